@@ -22,12 +22,13 @@ struct Safeguards {
 };
 
 struct Options {
-  // Limits the caches, and the segment that recovery reads at once, to a small part of a shard's
-  // `memory_size`.
+  // Limits the caches, the log on disk and the segment that recovery reads at once to a small part
+  // of a shard's `memory_size`.
   void FitToMemory(uint64_t memory_size) {
     max_cached_size = std::min(max_cached_size, memory_size / 16);
-    max_segment_size =
-        std::clamp(std::bit_floor(memory_size / 8), uint64_t{1} << 20, max_segment_size);
+    checkpoint_log_size =
+        std::clamp(std::bit_floor(memory_size / 8), uint64_t{8} << 20, checkpoint_log_size);
+    max_segment_size = std::min(max_segment_size, checkpoint_log_size / 8);
   }
 
   // The size of the log that causes a checkpoint of the row store. It bounds the restart time.

@@ -10,6 +10,8 @@
 namespace twinleaf::replication {
 namespace {
 
+using Urgency = storage::LogWriter::Urgency;
+
 // A larger message would delay the replica's first sync, and could exceed the transport's limit.
 constexpr size_t kMaxBatchedSize = size_t{1} << 20;
 
@@ -22,18 +24,19 @@ Peer::Peer(const io::Environment& environment, rpc::Transport* transport,
 bool Peer::IsUnresponsive() const { return silent_tick_count_ >= kUnresponsiveTickCount; }
 
 void Peer::Send(const Section& section) {
-  Queue(section);
+  Queue(section, Urgency::kImmediate);
   ScheduleFlush();
 }
 
-void Peer::Queue(const Section& section) {
+void Peer::Queue(const Section& section, Urgency urgency) {
+  has_immediate_output_ |= urgency == Urgency::kImmediate;
   ByteWriter writer(&output_);
   WriteSection(section, writer);
   if (output_.size() > kMaxBatchedSize) Flush();
 }
 
 void Peer::SendQueuedSections() {
-  if (!output_.empty()) ScheduleFlush();
+  if (has_immediate_output_) ScheduleFlush();
 }
 
 void Peer::ScheduleFlush() {
@@ -54,6 +57,7 @@ void Peer::Flush() {
     writer.WriteRaw(output_);
   });
   output_.clear();
+  has_immediate_output_ = false;
   if (output_.capacity() > 4 * kMaxBatchedSize) output_.shrink_to_fit();
 }
 

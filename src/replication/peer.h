@@ -10,6 +10,7 @@
 #include "io/environment.h"
 #include "replication/section.h"
 #include "rpc/transport.h"
+#include "storage/log_writer.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::replication {
@@ -41,8 +42,9 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   void Send(const Section& section);
 
-  // Adds `section` to the next message, which SendQueuedSections() causes at the latest.
-  void Queue(const Section& section);
+  // Adds `section` to the next message. SendQueuedSections() causes that message at the latest, or
+  // the next heartbeat if `urgency` is kLazy.
+  void Queue(const Section& section, storage::LogWriter::Urgency urgency);
   void SendQueuedSections();
 
   // Passes the sections of `message` to `handler`, then takes the lease that `message` grants.
@@ -68,6 +70,7 @@ class Peer : public std::enable_shared_from_this<Peer> {
   int silent_tick_count_ = 0;
 
   std::string output_;
+  bool has_immediate_output_ = false;
   bool is_flush_scheduled_ = false;
 };
 

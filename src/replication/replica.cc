@@ -88,12 +88,15 @@ void Replica::SendProbeReply(bool includes_tail) {
 bool Replica::HandleRecord(const Section& section) {
   const Lsn lsn = section.position.lsn;
   if (snapshot_receiver_ != nullptr) return false;
-  if (section.kind == Section::Kind::kRecord) {
+  const bool is_lazy = section.kind == Section::Kind::kLazyRecord;
+  if (is_lazy || section.kind == Section::Kind::kRecord) {
     if (lsn != matched_lsn_ + 1 || lsn <= log_.committed().lsn) return false;
-    log_.Append(section.position, section.payload, *context_->log_writer, Urgency::kImmediate);
+    log_.Append(section.position, section.payload, *context_->log_writer,
+                is_lazy ? Urgency::kLazy : Urgency::kImmediate);
   } else if (lsn > log_.last().lsn) {
     return false;
   }
+  if (section.kind == Section::Kind::kRecord || matched_lsn_ == 0) awaited_lsn_ = lsn;
   matched_lsn_ = lsn;
   primary_committed_lsn_ = section.committed_lsn;
   AdvanceCommit();
@@ -116,8 +119,10 @@ bool Replica::HandleSnapshotSection(const Section& section) {
 void Replica::AdvanceCommit() {
   const Lsn stored_lsn = std::min(matched_lsn_, log_.durable_lsn());
   if (stored_lsn > acknowledged_lsn_) {
+    const Section section{Section::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}};
+    // A queued section leaves with the next heartbeat at the latest.
+    acknowledged_lsn_ < awaited_lsn_ ? peer_->Send(section) : peer_->Queue(section, Urgency::kLazy);
     acknowledged_lsn_ = stored_lsn;
-    peer_->Send({Section::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}});
   }
   context_->RequireSuccess(log_.Commit(std::min(primary_committed_lsn_, stored_lsn)));
 }

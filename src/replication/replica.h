@@ -58,6 +58,7 @@ class Replica {
   Lsn matched_lsn_ = 0;
   Lsn primary_committed_lsn_ = 0;
   Lsn acknowledged_lsn_ = 0;
+  Lsn awaited_lsn_ = 0;  // The records after it are lazy.
   bool has_requested_snapshot_ = false;
   uint64_t received_size_ = 0;
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;

@@ -111,10 +111,11 @@ void ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
   SendBacklog();
 }
 
-void ReplicaStream::QueueNewRecord(const storage::LogRecord& record) {
-  if (is_required_ && IsStreaming() && record.position.lsn == next_lsn_) {
-    peer_->Queue(TakeRecord(record));
-  }
+void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urgency) {
+  if (!is_required_ || !IsStreaming() || record.position.lsn != next_lsn_) return;
+  Section section = TakeRecord(record);
+  if (urgency == Urgency::kLazy) section.kind = Section::Kind::kLazyRecord;
+  peer_->Queue(section, urgency);
 }
 
 Section ReplicaStream::TakeRecord(const storage::LogRecord& record) {

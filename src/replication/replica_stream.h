@@ -58,7 +58,7 @@ class ReplicaStream {
 
   // Queues the record that was just appended, if the stream is required and has all before it. It
   // is sent when the local write starts, so both copies sync the same batch at the same time.
-  void QueueNewRecord(const storage::LogRecord& record);
+  void QueueNewRecord(const storage::LogRecord& record, Urgency urgency);
 
   // Sends what the copy lacks, as far as flow control allows and it is not only on disk.
   void SendBacklog();

@@ -55,8 +55,8 @@ class ReplicatedLog {
   // share one sync and one message per replica.
   virtual Lsn Append(PartitionId partition, std::string_view batch) = 0;
 
-  // Like Append(), for a record that no client waits for: it causes no sync of its own for a few
-  // milliseconds.
+  // Like Append(), for a record that no client waits for: it causes no sync or message of its own,
+  // on any copy, for tens of milliseconds. A later Append() to the partition ends that delay.
   virtual Lsn AppendLazily(PartitionId partition, std::string_view batch) = 0;
 
   // Reads the clock and returns whether no other leaf can be serving the partition now. Test it

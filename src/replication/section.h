@@ -20,6 +20,7 @@ struct Section {
     // From the primary.
     kProbe,         // `payload` is a wire::Probe.
     kRecord,        // `payload` is the batch at `position`. Also sets `committed_lsn`.
+    kLazyRecord,    // Like kRecord. It needs no sync or acknowledgement of its own.
     kCommit,        // The logs agree up to `position.lsn`. Also sets `committed_lsn`.
     kSnapshotRows,  // `payload` is a batch of rows.
     kSnapshotEnd,   // `payload` is a batch of the metadata at `position`.

@@ -13,7 +13,7 @@ namespace {
 constexpr uint64_t kInitialSegmentSize = uint64_t{1} << 20;
 constexpr uint64_t kSegmentGrowthFactor = 2;
 constexpr size_t kMaxIdleBufferCapacity = size_t{4} << 20;
-constexpr Duration kLazyWriteDelay = std::chrono::milliseconds(5);
+constexpr Duration kLazyWriteDelay = std::chrono::milliseconds(50);
 
 }  // namespace
 

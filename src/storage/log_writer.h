@@ -31,7 +31,7 @@ class LogWriter {
  public:
   enum class Urgency {
     kImmediate,  // Written at the end of the loop iteration, or after the write in flight.
-    kLazy,       // Written with the next immediate record, or after a few milliseconds.
+    kLazy,       // Written with the next immediate record, or after 50 ms.
   };
   using ChunkCallback = absl::AnyInvocable<void(StatusOr<LogChunk>)>;
 

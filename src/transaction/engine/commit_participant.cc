@@ -293,6 +293,9 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
   }
   for (const auto& write_set : partition.write_sets()) {
     if (write_set->transaction != id) continue;
+    if (write_set->state() == WriteSet::State::kCommitted) {
+      partition.ExpediteRecord(partition.last_lsn());
+    }
     // In any other state a record of the transaction is in flight, and the sender asks again.
     if (write_set->state() == WriteSet::State::kPrepared) {
       reply.state = TransactionState::kPrepared;

@@ -82,6 +82,7 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
   next_record_.append(rows).append(metadata);
   last_lsn_ = urgency == Urgency::kLazy ? log_->AppendLazily(id_, next_record_)
                                         : log_->Append(id_, next_record_);
+  if (urgency == Urgency::kImmediate) last_immediate_lsn_ = last_lsn_;
   next_record_.clear();
   if (next_record_.capacity() > kMaxIdleRecordCapacity) next_record_.shrink_to_fit();
   deletion_tick_count_ = 0;
@@ -92,6 +93,12 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
 }
 
 void Partition::DeleteLater(const MetadataKey& key) { DeleteMetadata(key, &next_record_); }
+
+void Partition::ExpediteRecord(Lsn lsn) {
+  if (is_writable_ && lsn > std::max(last_immediate_lsn_, committed_lsn_)) {
+    Append({}, {}, 0, Urgency::kImmediate);
+  }
+}
 
 bool Partition::IsNearCeiling(Timestamp timestamp) const {
   return std::max(clock_->wall_timestamp() + kWallClockLead / 2, timestamp + kLogicalLead / 2) >
@@ -110,6 +117,7 @@ bool Partition::WaitForCeiling(Timestamp timestamp) {
 }
 
 bool Partition::WaitUntilCanAnswer(Lsn lsn) {
+  ExpediteRecord(lsn);
   while (!CanAnswer(lsn)) {
     if (is_stopped_ || IsStalled()) return false;
     io::FiberEvent event;
@@ -174,6 +182,11 @@ void Partition::WakeWaiters(Lsn lsn) {
   const auto end = waiters_.upper_bound(lsn);
   for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiter->second->Notify();
   waiters_.erase(waiters_.begin(), end);
+}
+
+void Partition::StopWriting() {
+  ExpediteRecord(last_lsn_);
+  is_writable_ = false;
 }
 
 void Partition::Stop() {

@@ -55,6 +55,9 @@ class Partition {
   // Adds the deletion of `key` to the next record, or to one of its own after a while.
   void DeleteLater(const MetadataKey& key);
 
+  // Ends the delay of record `lsn` if it is lazy.
+  void ExpediteRecord(Lsn lsn);
+
   // Logs a higher timestamp ceiling if `timestamp` is close to the present one.
   void RaiseCeiling(Timestamp timestamp);
 
@@ -84,7 +87,7 @@ class Partition {
   void HandleEpochChanged(Epoch epoch) { epoch_ = epoch; }
   void HandleCommitted(Lsn lsn);
   void HandleLeaseRestored() { WakeWaiters(committed_lsn_); }
-  void StopWriting() { is_writable_ = false; }
+  void StopWriting();
   void Stop();
 
   // Returns whether further ticks are needed.
@@ -141,6 +144,7 @@ class Partition {
 
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;
+  Lsn last_immediate_lsn_ = 0;
   std::deque<PendingRecord> pending_records_;
   absl::btree_multimap<Lsn, io::FiberEvent*> waiters_;
   int stalled_tick_count_ = 0;

@@ -106,7 +106,7 @@ TEST_F(LogWriterTest, RecordsThatArriveDuringAWriteShareTheNextFrame) {
 
 TEST_F(LogWriterTest, LazyRecordWaitsForAnotherOrForItsDelay) {
   Append(1, 10, 0, Urgency::kLazy);
-  simulator.RunFor(milliseconds(3));
+  simulator.RunFor(milliseconds(48));
   EXPECT_EQ(Append(2, 10, 0, Urgency::kLazy), 1);
   simulator.RunFor(milliseconds(10));
   EXPECT_EQ(log->durable_frame(), 1);
