@@ -20,11 +20,14 @@ class Recovery {
     TL_RETURN_IF_ERROR(LoadManifest(boot_id, must_exist || !numbers.empty()));
     log_.next_frame = log_.manifest.first_frame;
     log_.next_segment = log_.manifest.first_segment;
-    for (const SegmentNumber number : numbers) {
-      log_.next_segment = std::max(log_.next_segment, number + 1);
-      if (number >= log_.manifest.first_segment && !is_damaged_) {
-        TL_RETURN_IF_ERROR(ReplaySegment(number));
+    for (size_t i = 0; i < numbers.size(); ++i) {
+      log_.next_segment = std::max(log_.next_segment, numbers[i] + 1);
+      if (numbers[i] < log_.manifest.first_segment || is_damaged_) continue;
+      std::optional<FrameNumber> end_frame;
+      if (i + 1 < numbers.size()) {
+        TL_ASSIGN_OR_RETURN(end_frame, ReadFirstFrameNumber(numbers[i + 1]));
       }
+      TL_RETURN_IF_ERROR(ReplaySegment(numbers[i], end_frame));
     }
 
     // The loss must be durable before the evidence of it is removed.
@@ -66,7 +69,18 @@ class Recovery {
     return OkStatus();
   }
 
-  Status ReplaySegment(SegmentNumber number) {
+  // Returns nothing if the segment does not start with a valid frame.
+  StatusOr<std::optional<FrameNumber>> ReadFirstFrameNumber(SegmentNumber number) const {
+    TL_ASSIGN_OR_RETURN(const auto file, directory_.OpenSegment(number));
+    const uint64_t tag = ComputeFrameTag(log_.manifest.salt, {number, 0});
+    TL_ASSIGN_OR_RETURN(std::string bytes, file->Read(0, kFrameHeaderSize));
+    TL_ASSIGN_OR_RETURN(bytes, file->Read(0, PeekFrameSize(tag, bytes).value_or(0)));
+    const std::optional<Frame> frame = ParseFrame(tag, bytes);
+    return frame ? std::optional(frame->number) : std::nullopt;
+  }
+
+  // `end_frame` is the first frame of the next segment.
+  Status ReplaySegment(SegmentNumber number, std::optional<FrameNumber> end_frame) {
     TL_ASSIGN_OR_RETURN(const auto file, directory_.OpenSegment(number));
     TL_ASSIGN_OR_RETURN(const uint64_t file_size, file->GetSize());
     TL_ASSIGN_OR_RETURN(const std::string bytes, file->Read(0, file_size));
@@ -87,6 +101,7 @@ class Recovery {
                                  frame->number, offset, log_.next_frame));
         break;
       }
+      if (frame->number == end_frame) break;
       TL_RETURN_IF_ERROR(ReplayFrame(*frame));
       ++log_.next_frame;
       offset += frame->padded_size;

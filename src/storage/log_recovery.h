@@ -34,6 +34,9 @@ using RecordVisitor = absl::FunctionRef<Status(const LogRecord&, FrameNumber)>;
 // Only one write is ever in flight, so an invalid frame that no valid frame follows is a torn
 // write, which nobody was told is durable. Any other invalid or missing frame is damage: the log is
 // cut there, and the manifest records the loss. With `must_exist`, so is the absence of the log.
+//
+// An asynchronous write outlives a killed process, and can reach the disk after the next recovery.
+// So a frame is ignored if the next segment starts with the same frame number.
 StatusOr<RecoveredLog> RecoverLog(const LogDirectory& directory, BootId boot_id, bool must_exist,
                                   RecordVisitor visit);
 

@@ -154,6 +154,28 @@ TEST_F(LogWriterTest, DamageCutsTheLogAndIsRememberedUntilItIsForgotten) {
   EXPECT_FALSE(log->HasLostRecordsOf(kFirstBootId));
 }
 
+TEST_F(LogWriterTest, WriteThatOutlivesItsProcessDoesNotReplaceLaterFrames) {
+  constexpr uint64_t kOffset = 2 * io::kBlockSize;
+  const auto open_segment = [&] {
+    return *disk.OpenFile("/log/000000000001.log", io::Disk::OpenMode::kExisting);
+  };
+  const auto write_block = [&](std::string_view block) {
+    const auto file = open_segment();
+    ASSERT_TRUE(file->Write(kOffset, block).ok() && file->Sync().ok());
+  };
+  AppendDurably(1, 2);
+  AppendDurably(99, 99);
+  const std::string delayed_frame = *open_segment()->Read(kOffset, io::kBlockSize);
+  write_block(std::string(io::kBlockSize, '\0'));
+  ASSERT_TRUE(Restart().ok());
+  AppendDurably(3, 5);
+  write_block(delayed_frame);
+  ASSERT_TRUE(Restart().ok());
+  EXPECT_EQ(replayed_lsns, MakeRange(1, 5));
+  EXPECT_EQ(ReadFrom(1), MakeRange(1, 5));
+  EXPECT_FALSE(log->HasLostRecordsOf(kFirstBootId));
+}
+
 TEST_F(LogWriterTest, MissingSegmentIsDamage) {
   AppendDurably(1, 20);
   ASSERT_TRUE(disk.RemoveFile("/log/000000000001.log").ok());
