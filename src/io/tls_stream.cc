@@ -67,8 +67,12 @@ int FindSharedKey(SSL* ssl, const unsigned char*, size_t, SSL_SESSION** session)
 class TlsStream final : public BufferedStream, private StreamHandler {
  public:
   TlsStream(SSL_CTX* context, std::unique_ptr<Stream> stream, TlsContext::Role role,
-            EventLoop* loop)
-      : BufferedStream(loop, {}), loop_(loop), stream_(std::move(stream)), ssl_(SSL_new(context)) {
+            uint64_t key_usage_limit, EventLoop* loop)
+      : BufferedStream(loop, {}),
+        loop_(loop),
+        stream_(std::move(stream)),
+        ssl_(SSL_new(context)),
+        key_usage_limit_(key_usage_limit) {
     BIO* transport = BIO_new(GetTransportMethod());
     BIO_set_data(transport, this);
     BIO_set_init(transport, 1);
@@ -165,16 +169,22 @@ class TlsStream final : public BufferedStream, private StreamHandler {
 
   // Moves the plain output, once the handshake allows it, to `stream_`.
   void EncryptOutput() {
-    if (!plain_output_.empty() && SSL_is_init_finished(ssl_.get())) {
-      size_t written_size = 0;
-      SSL_write_ex(ssl_.get(), plain_output_.data(), plain_output_.size(), &written_size);
-      std::string().swap(plain_output_);
+    if (plain_output_.empty() || !SSL_is_init_finished(ssl_.get())) return;
+    if (key_usage_ >= key_usage_limit_ && SSL_version(ssl_.get()) == TLS1_3_VERSION &&
+        SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+      key_usage_ = 0;
     }
+    size_t written_size = 0;
+    SSL_write_ex(ssl_.get(), plain_output_.data(), plain_output_.size(), &written_size);
+    key_usage_ += written_size;
+    std::string().swap(plain_output_);
   }
 
   EventLoop* loop_;
   std::unique_ptr<Stream> stream_;
   std::unique_ptr<SSL, Deleter<SSL_free>> ssl_;
+  const uint64_t key_usage_limit_;
+  uint64_t key_usage_ = 0;            // The bytes that the current sending key has encrypted.
   std::string_view encrypted_input_;  // Only during HandleInput().
   std::string plain_output_;
   bool is_flush_scheduled_ = false;
@@ -240,7 +250,7 @@ StatusOr<std::unique_ptr<TlsContext>> TlsContext::CreateWithSharedSecret(std::st
 
 std::unique_ptr<Stream> TlsContext::WrapStream(std::unique_ptr<Stream> stream, Role role,
                                                EventLoop* loop) {
-  return std::make_unique<TlsStream>(context_, std::move(stream), role, loop);
+  return std::make_unique<TlsStream>(context_, std::move(stream), role, key_usage_limit_, loop);
 }
 
 }  // namespace twinleaf::io

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_IO_TLS_STREAM_H_
 #define TWINLEAF_IO_TLS_STREAM_H_
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -29,6 +30,9 @@ class TlsContext {
 
   ~TlsContext();
 
+  // Later TLS 1.3 streams replace their sending key whenever it has encrypted `byte_count` bytes.
+  void set_key_usage_limit(uint64_t byte_count) { key_usage_limit_ = byte_count; }
+
   // Returns a stream that encrypts the traffic of `stream` from its unconsumed input on. Output
   // that `stream` already holds is sent in clear text first. May be called during HandleInput().
   std::unique_ptr<Stream> WrapStream(std::unique_ptr<Stream> stream, Role role, EventLoop* loop);
@@ -38,6 +42,8 @@ class TlsContext {
 
   ssl_ctx_st* context_;
   std::string shared_key_;
+  // RFC 8446, section 5.5, allows about 360 GiB for an AES-GCM key. OpenSSL does not enforce it.
+  uint64_t key_usage_limit_ = uint64_t{64} << 30;
 };
 
 }  // namespace twinleaf::io

@@ -6,6 +6,8 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <utility>
 
@@ -39,6 +41,13 @@ StatusOr<FileDescriptor> CreateSocket(const SocketAddress& address) {
   return descriptor;
 }
 
+// accept(2) also reports the pending error of the new connection; the listener is unaffected.
+bool IsErrorOfNewConnection(int error_number) {
+  constexpr std::array kErrors{ECONNABORTED, ENETDOWN,     EPROTO,     ENOPROTOOPT, EHOSTDOWN,
+                               ENONET,       EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
+  return std::ranges::find(kErrors, error_number) != kErrors.end();
+}
+
 struct TcpSocket final : Socket {
   FileDescriptor descriptor;
   std::string unconsumed_input;
@@ -70,7 +79,7 @@ class TcpListener final : public Listener, private EpollLoop::Watcher {
         callback_(std::move(socket));
       } else if (errno == EAGAIN) {
         return;
-      } else if (errno != ECONNABORTED) {
+      } else if (!IsErrorOfNewConnection(errno)) {
         spdlog::warn("{}", GetMessage(MakeSystemError(errno, "cannot accept a connection")));
         delay = kAcceptRetryDelay;
         break;
