@@ -5,6 +5,7 @@
 #include "aggregator/login.h"
 #include "aggregator/statements/dispatch.h"
 #include "base/errors.h"
+#include "mysql/latin1.h"
 #include "mysql/password.h"
 #include "types/utf8.h"
 
@@ -21,6 +22,8 @@ constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 // An idle connection keeps space for this many parameters.
 constexpr size_t kMaxIdleParameterCount = 32;
 constexpr size_t kMaxListedStatementSize = 4096;
+// The second of the two options of COM_SET_OPTION.
+constexpr uint16_t kMultiStatementsOff = 1;
 
 std::string GetHost(const std::string& address) {
   const std::string host = address.substr(0, address.rfind(':'));
@@ -154,8 +157,13 @@ Status ClientConnection::StartSession(const Identity& identity, std::string_view
   statement_memory_.Release();
   session_.emplace(thread_, identity);
   if (collation_) TL_RETURN_IF_ERROR(session_->variables().SetConnectionCollation(*collation_));
-  if (database.empty()) return OkStatus();
-  return session_->RunCommand([&] { return session_->UseDatabase(database); });
+  return database.empty() ? OkStatus() : UseDatabase(database);
+}
+
+Status ClientConnection::UseDatabase(std::string_view name) {
+  std::string storage;
+  TL_RETURN_IF_ERROR(DecodeText(&name, &storage));
+  return session_->RunCommand([&] { return session_->UseDatabase(name); });
 }
 
 void ClientConnection::RunCommand(std::string_view message) {
@@ -196,7 +204,7 @@ void ClientConnection::RunCommand(std::string_view message) {
       return SendStatus(statement.status());
     }
     case Command::kInitDatabase:
-      return SendStatus(session_->RunCommand([&] { return session_->UseDatabase(arguments); }));
+      return SendStatus(UseDatabase(arguments));
     case Command::kPing:
       return SendStatus(OkStatus());
     case Command::kQuit:
@@ -213,10 +221,13 @@ void ClientConnection::RunCommand(std::string_view message) {
       session_->set_database(database);
       return SendStatus(status);
     }
-    case Command::kSetOption:
-      capabilities_ &= ~mysql::capability::kMultiStatements;
-      if (reader.ReadFixed<uint16_t>() == 0) capabilities_ |= mysql::capability::kMultiStatements;
+    case Command::kSetOption: {
+      const auto option = reader.ReadFixed<uint16_t>();
+      if (!reader.ok() || option > kMultiStatementsOff) break;
+      capabilities_ |= mysql::capability::kMultiStatements;
+      if (option == kMultiStatementsOff) capabilities_ &= ~mysql::capability::kMultiStatements;
       return SendEndOfRows();
+    }
   }
   SendStatus(MakeError(kUnknownCommand, "Unknown command {}", static_cast<int>(command)));
 }
@@ -234,7 +245,7 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
   Status status = execute();
   session.EndStatement(status, result);
   const uint16_t more_flag = remaining_text.empty() ? 0 : mysql::server_status::kMoreResults;
-  result.Finish(status, session.GetStatusFlags() | more_flag,
+  result.Finish(status.ok() ? status : EncodeError(status), session.GetStatusFlags() | more_flag,
                 session.evaluation().warnings.count());
   return status;
 }
@@ -270,6 +281,11 @@ Status ClientConnection::DecodeText(std::string_view* text, std::string* storage
   *storage = mysql::DecodeLatin1(*text);
   *text = *storage;
   return OkStatus();
+}
+
+Status ClientConnection::EncodeError(const Status& error) const {
+  if (!mysql::IsLatin1(session_->settings().result_collation)) return error;
+  return MakeErrorFromText(GetErrorCode(error), mysql::EncodeLatin1(GetMessage(error)));
 }
 
 Status ClientConnection::PrepareStatement(std::string_view text) {
@@ -335,8 +351,11 @@ Status ClientConnection::FetchRows(std::string_view arguments) {
   TL_ASSIGN_OR_RETURN(PreparedStatement* const statement, FindStatement(id));
   std::unique_ptr<ResultCursor>& cursor = statement->cursor;
   if (!cursor) return MakeError(kNoOpenCursor, "The statement ({}) has no open cursor.", id);
-  TL_RETURN_IF_ERROR(cursor->SendRows(reader.ReadFixed<uint32_t>(), channel_));
-  if (cursor->is_exhausted()) cursor.reset();
+  const auto row_count = reader.ReadFixed<uint32_t>();
+  // As in MySQL, only a fetch that gets fewer rows than it asks for closes the cursor.
+  const bool is_last_fetch = cursor->remaining_row_count() < row_count;
+  TL_RETURN_IF_ERROR(cursor->SendRows(row_count, channel_));
+  if (is_last_fetch) cursor.reset();
   SendEndOfRows(cursor ? mysql::server_status::kCursorExists : mysql::server_status::kLastRowSent);
   return OkStatus();
 }
@@ -412,7 +431,8 @@ void ClientConnection::SendEndOfRows(uint16_t cursor_flag) {
 }
 
 void ClientConnection::SendStatus(const Status& status) {
-  ResultWriter(&channel_, capabilities_, {}).Finish(status, session_->GetStatusFlags(), 0);
+  ResultWriter(&channel_, capabilities_, {})
+      .Finish(status.ok() ? status : EncodeError(status), session_->GetStatusFlags(), 0);
 }
 
 }  // namespace twinleaf::aggregator

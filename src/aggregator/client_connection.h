@@ -52,6 +52,7 @@ class ClientConnection final : private ClientChannel::Handler {
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);
   Status StartSession(const Identity& identity, std::string_view database);
+  Status UseDatabase(std::string_view name);
   void RunCommand(std::string_view message);
 
   ResultWriter CreateResultWriter(bool is_binary);
@@ -65,6 +66,8 @@ class ClientConnection final : private ClientChannel::Handler {
   void RunStatements(std::string_view text);
   // Makes `*text` UTF-8, in `*storage` if it has to change.
   Status DecodeText(std::string_view* text, std::string* storage) const;
+  // Returns `error` with its message in character_set_results.
+  Status EncodeError(const Status& error) const;
   Status PrepareStatement(std::string_view text);
   void ExecuteStatement(std::string_view arguments);
   Status FetchRows(std::string_view arguments);

@@ -13,6 +13,7 @@ bool ResultCursor::AddRow(absl::FunctionRef<void(mysql::MessageWriter&)> write) 
     mysql::MessageWriter writer(&packets_, &sequence);
     write(writer);
   }
+  ++remaining_row_count_;
   if (packets_.size() > kMaxCursorSize ||
       !memory_->Resize(memory_->size() - counted_size_ + packets_.size()).ok()) {
     return false;
@@ -23,11 +24,12 @@ bool ResultCursor::AddRow(absl::FunctionRef<void(mysql::MessageWriter&)> write) 
 
 Status ResultCursor::SendRows(uint64_t max_row_count, ClientChannel& channel) {
   std::string row;
-  for (uint64_t row_count = 0; row_count < max_row_count && !is_exhausted(); ++row_count) {
+  for (uint64_t row_count = 0; row_count < max_row_count && remaining_row_count_ > 0; ++row_count) {
     const std::string_view packets = std::string_view(packets_).substr(sent_size_);
     const mysql::Frame frame = **mysql::FindFrame(packets, 0, SIZE_MAX);
     frame.CopyPayload(packets, &row);
     sent_size_ += frame.input_size;
+    --remaining_row_count_;
     channel.BeginMessage().WriteRaw(row);
     if (channel.IsOutputFull()) TL_RETURN_IF_ERROR(channel.WaitForOutputSpace());
   }

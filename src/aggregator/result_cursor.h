@@ -26,7 +26,7 @@ class ResultCursor {
   // Sends the next `max_row_count` rows, or all that remain. Waits while the client is behind.
   Status SendRows(uint64_t max_row_count, ClientChannel& channel);
 
-  bool is_exhausted() const { return sent_size_ == packets_.size(); }
+  uint64_t remaining_row_count() const { return remaining_row_count_; }
 
  private:
   MessageMemory* memory_;
@@ -34,6 +34,7 @@ class ResultCursor {
   std::string packets_;
   size_t counted_size_ = 0;
   size_t sent_size_ = 0;
+  uint64_t remaining_row_count_ = 0;
 };
 
 }  // namespace twinleaf::aggregator

@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "base/errors.h"
+#include "mysql/latin1.h"
 #include "mysql/packet.h"
-#include "mysql/row_format.h"
 #include "types/data_type.h"
 
 namespace twinleaf::mysql {

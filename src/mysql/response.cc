@@ -1,5 +1,8 @@
 #include "mysql/response.h"
 
+#include "mysql/latin1.h"
+#include "types/utf8.h"
+
 namespace twinleaf::mysql {
 namespace {
 
@@ -9,6 +12,16 @@ constexpr uint8_t kEofHeader = 0xfe;
 constexpr uint8_t kErrorHeader = 0xff;
 // The size of the C client library's buffer, without its terminator.
 constexpr size_t kMaxErrorMessageSize = 511;
+
+// Returns at most `max_size` bytes, without a partial character.
+std::string_view TruncateText(std::string_view text, size_t max_size) {
+  size_t size = 0;
+  for (size_t end = 0; size < text.size(); size = end) {
+    DecodeCharacter(text, &end);
+    if (end > max_size) break;
+  }
+  return text.substr(0, size);
+}
 
 void WriteCompletion(uint8_t header, const Completion& completion, MessageWriter& writer) {
   writer.WriteByte(header);
@@ -30,7 +43,7 @@ void WriteError(const Status& status, MessageWriter& writer) {
   writer.WriteFixed(code.number);
   writer.WriteByte('#');
   writer.WriteRaw(code.GetSqlState());
-  writer.WriteRaw(GetMessage(status).substr(0, kMaxErrorMessageSize));
+  writer.WriteRaw(TruncateText(GetMessage(status), kMaxErrorMessageSize));
 }
 
 void WriteEof(const Completion& completion, MessageWriter& writer) {
@@ -50,7 +63,7 @@ void WriteColumnDefinition(const ColumnDefinition& column, MessageWriter& writer
   constexpr uint8_t kFixedFieldsSize = 12;
   for (const std::string_view text : {std::string_view("def"), column.database, column.table,
                                       column.original_table, column.name, column.original_name}) {
-    writer.WriteLengthEncodedString(text);
+    writer.WriteLengthEncodedString(column.has_latin1_names ? EncodeLatin1(text) : text);
   }
   writer.WriteByte(kFixedFieldsSize);
   writer.WriteFixed(column.collation_id);

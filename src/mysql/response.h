@@ -31,6 +31,8 @@ struct ColumnDefinition {
   FieldType type = FieldType::kVarString;
   uint16_t flags = 0;
   uint8_t decimals = 0;
+  // Whether the names, which are UTF-8 here, are sent as latin1.
+  bool has_latin1_names = false;
 };
 
 void WriteOk(const Completion& completion, MessageWriter& writer);

@@ -1,7 +1,5 @@
 #include "mysql/row_format.h"
 
-#include <unicode/ucnv.h>
-
 #include <algorithm>
 
 #include "types/conversion.h"
@@ -12,16 +10,6 @@ namespace {
 
 constexpr uint8_t kNullMarker = 0xfb;
 constexpr size_t kRowBitmapOffset = 2;
-constexpr const char* kLatin1Converter = "windows-1252";
-
-std::string ConvertEncoding(std::string_view text, const char* source, const char* target) {
-  constexpr size_t kMaxExpansion = 3;
-  std::string result(text.size() * kMaxExpansion, '\0');
-  UErrorCode error = U_ZERO_ERROR;
-  result.resize(
-      ucnv_convert(target, source, result.data(), result.size(), text.data(), text.size(), &error));
-  return result;
-}
 
 FieldType GetFieldType(TypeId id) {
   switch (id) {
@@ -72,15 +60,9 @@ FieldType GetFieldType(TypeId id) {
 void WriteText(const Value& value, const DataType& type, const RowFormat& format,
                MessageWriter& writer) {
   if (value.kind() == ValueKind::kString || value.kind() == ValueKind::kJson) {
-    const Collation collation = format.result_collation.value_or(type.collation);
-    const bool is_latin1 =
-        collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin;
-    if (is_latin1 && type.collation != Collation::kBinary) [[unlikely]] {
-      std::string text = ConvertEncoding(value.GetString(), "UTF-8", kLatin1Converter);
-      if (value.GetString().find('\x1a') == std::string_view::npos) {
-        std::ranges::replace(text, '\x1a', '?');  // ICU's and MySQL's substitution characters.
-      }
-      writer.WriteLengthEncodedString(text);
+    if (IsLatin1(format.result_collation.value_or(type.collation)) &&
+        type.collation != Collation::kBinary) [[unlikely]] {
+      writer.WriteLengthEncodedString(EncodeLatin1(value.GetString()));
     } else {
       writer.WriteLengthEncodedString(value.GetString());
     }
@@ -159,6 +141,7 @@ ColumnDefinition DescribeColumn(const DataType& type, std::optional<Collation> r
   ColumnDefinition column;
   column.type = GetFieldType(type.id);
   column.decimals = type.scale;
+  column.has_latin1_names = IsLatin1(result_collation);
   uint64_t length =
       type.id == TypeId::kText || type.id == TypeId::kBit ? type.length : GetDisplayLength(type);
   if (type.IsString() && !type.IsBinaryString()) {
@@ -192,10 +175,6 @@ void RowWriter::WriteValue(const Value& value, const DataType& type) {
   const size_t bit_offset = null_bit_offset_++;
   if (!value.is_null()) return WriteBinary(value, type, format_, *message_);
   (*message_->output())[bit_offset / 8] |= static_cast<char>(1 << bit_offset % 8);
-}
-
-std::string DecodeLatin1(std::string_view text) {
-  return ConvertEncoding(text, kLatin1Converter, "UTF-8");
 }
 
 }  // namespace twinleaf::mysql

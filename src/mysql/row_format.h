@@ -2,9 +2,8 @@
 #define TWINLEAF_MYSQL_ROW_FORMAT_H_
 
 #include <optional>
-#include <string>
-#include <string_view>
 
+#include "mysql/latin1.h"
 #include "mysql/packet.h"
 #include "mysql/response.h"
 #include "types/data_type.h"
@@ -36,9 +35,6 @@ class RowWriter {
   MessageWriter* message_;
   size_t null_bit_offset_ = 0;  // Of the next column's bit, from the start of the output.
 };
-
-// Converts MySQL's latin1, which is Windows-1252, to UTF-8.
-std::string DecodeLatin1(std::string_view text);
 
 }  // namespace twinleaf::mysql
 

@@ -88,6 +88,8 @@ TEST_F(ConnectionTest, MalformedInputAffectsOnlyItsConnection) {
   for (const auto& [message, error_number] : {std::pair("", 1047),
                                               {"\x63", 1047},
                                               {"\x17", 1243},
+                                              {"\x1b", 1047},
+                                              {"\x1b\7\7", 1047},
                                               {"\3", 1065},
                                               {"\3SELEC", 1064},
                                               {"\x16(", 1064}}) {
@@ -189,6 +191,17 @@ TEST_F(ConnectionTest, FetchesFromACursor) {
   client_->SendCommand(fetch_two_rows);
   EXPECT_EQ(read_messages().size(), 1);
 
+  // A fetch that gets all the rows it asks for leaves the cursor open.
+  Query("INSERT INTO items VALUES (1, 'a'), (2, 'b')");
+  client_->SendCommand(execute);
+  read_messages();
+  for (const uint16_t expected :
+       {mysql::server_status::kCursorExists, mysql::server_status::kLastRowSent}) {
+    client_->SendCommand(fetch_two_rows);
+    EXPECT_EQ(get_status_flags(read_messages().back()), expected);
+  }
+  Query("DELETE FROM items");
+
   // A result over the memory limit gets no cursor.
   const auto restore_limit = OverrideMemoryLimit(2 << 20);
   Query("INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')");
@@ -201,6 +214,17 @@ TEST_F(ConnectionTest, FetchesFromACursor) {
   messages = read_messages();
   ASSERT_EQ(messages.size(), 5);
   EXPECT_EQ(get_status_flags(messages[4]), 0);
+}
+
+TEST_F(ConnectionTest, ConvertsNamesAndErrorsForALatin1Client) {
+  ASSERT_EQ(Query("CREATE DATABASE café"), "OK 1");
+  Query("SET NAMES latin1");
+  client_->SendCommand("\2caf\xe9");
+  EXPECT_EQ(client_->ReadAnswer(), "OK");
+  EXPECT_THAT(Query("SELECT th\xe9"), HasSubstr("'th\xe9'"));
+  client_->SendQuery("SELECT 1 AS th\xe9");
+  client_->ReadMessage();
+  EXPECT_THAT(client_->ReadMessage().value(), HasSubstr("\3th\xe9"));
 }
 
 TEST_F(ConnectionTest, ResetClearsTheSessionButKeepsTheDatabase) {

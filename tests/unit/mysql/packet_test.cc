@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "mysql/constants.h"
+#include "mysql/response.h"
 
 namespace twinleaf::mysql {
 namespace {
@@ -11,6 +12,17 @@ std::string EncodeMessage(std::string_view payload, uint8_t* sequence) {
   std::string output;
   MessageWriter(&output, sequence).WriteRaw(payload);
   return output;
+}
+
+TEST(PacketTest, LongErrorMessageEndsWithAWholeCharacter) {
+  const std::string prefix(510, 'x');
+  std::string output;
+  uint8_t sequence = 0;
+  {
+    MessageWriter writer(&output, &sequence);
+    WriteError(MakeErrorFromText(kMalformedPacket, prefix + "é"), writer);
+  }
+  EXPECT_TRUE(output.ends_with(prefix));
 }
 
 TEST(PacketTest, MessagesAroundThePacketLimitRoundTrip) {
