@@ -36,4 +36,28 @@ broadcast, or leases, on every explicit insert. Instead:
    `REPLACE`, `IGNORE` and upserts treat that hit as a collision too; as a duplicate it would
    overwrite an unrelated row.
 
-Without a unique key on the column, a value can repeat within that second.
+## Columns without a unique key of their own
+With `PRIMARY KEY (tenant, id)` nothing detects the collision, and a value could repeat within that
+second. Only the last option was built.
+
+| Option | Defect |
+|---|---|
+| A hidden global unique index | Every insert becomes a transaction of two partitions, and it would refuse explicit duplicates that MySQL accepts |
+| No blocks | One more replicated write for each insert |
+| Revoking blocks by broadcast | Still needs a lease for an aggregator that is cut off |
+| Blocks are leases of 100 ms | Chosen |
+
+A block is renewed after 50 ms, which costs one write and three reads for each aggregator and table.
+An explicit value above the part that is known to be exclusive raises all allocators to the end of
+its aggregator's block, and then waits out one lease. The allocators count leases, so the wait is
+skipped unless another aggregator took one since the last wait. A restore, a parallel load of explicit
+values through several aggregators, and mixed inserts through one aggregator therefore never wait.
+
+The lease is checked against the start of `Generate()`, not against the current time. An explicit value
+that is acknowledged later is concurrent with the statement, and a claim that takes longer than a lease
+still makes progress.
+
+A lease alone is not enough: the owner of the value's stripe can miss the raise, return, and hand the
+value out. So a leased claim also reads three other allocators, and a raise needs five of the eight.
+If half of the allocators are on one pair, no rule can serve both sides without that pair; generating
+values was preferred.

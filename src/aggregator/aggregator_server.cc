@@ -16,9 +16,9 @@ constexpr const char* kRootHost = "%";
 
 StatusOr<std::unique_ptr<AggregatorServer>> AggregatorServer::Create(
     ServerOptions options, const std::vector<SqlThreadResources>& threads) {
-  std::unique_ptr<AggregatorServer> server(new AggregatorServer());
-  ServerState& state = *server->state_;
   const io::Environment& environment = threads.front().environment;
+  std::unique_ptr<AggregatorServer> server(new AggregatorServer(environment.clock));
+  ServerState& state = *server->state_;
   state.options = std::move(options);
   state.start_time = environment.clock->GetMonotonicTime();
   TL_ASSIGN_OR_RETURN(
@@ -33,7 +33,8 @@ StatusOr<std::unique_ptr<AggregatorServer>> AggregatorServer::Create(
   return server;
 }
 
-AggregatorServer::AggregatorServer() : state_(std::make_unique<ServerState>()) {}
+AggregatorServer::AggregatorServer(const io::Clock* clock)
+    : state_(std::make_unique<ServerState>(clock)) {}
 
 AggregatorServer::~AggregatorServer() = default;
 

@@ -67,7 +67,7 @@ class AggregatorServer {
   ServerStatistics GetStatistics() const;
 
  private:
-  AggregatorServer();
+  explicit AggregatorServer(const io::Clock* clock);
 
   void AssignConnection(std::unique_ptr<io::Socket> socket);
 

@@ -14,6 +14,8 @@ namespace twinleaf::aggregator {
 
 // What the SQL threads of one process share. Thread-safe once the runtime has started.
 struct ServerState {
+  explicit ServerState(const io::Clock* clock) : sequences(clock) {}
+
   ServerStatistics SumStatistics() const {
     ServerStatistics sum;
     for (const ThreadState& thread : threads) sum.Add(thread.statistics);

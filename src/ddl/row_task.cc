@@ -138,8 +138,7 @@ class Batch {
     catalog::Table table = *table_;  // The published version may not have the sequence yet.
     table.columns[*position].sequence_id = task_.storage_id();
     return resources_.sequences->AdvancePast(*resources_.data_client, {table, *position},
-                                             static_cast<uint64_t>(maximum),
-                                             evaluation_.statement_time);
+                                             static_cast<uint64_t>(maximum));
   }
 
   const Resources& resources_;

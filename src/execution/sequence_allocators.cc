@@ -14,7 +14,8 @@ namespace {
 constexpr uint32_t kMaxAllocatorCount = 8;
 constexpr uint64_t kMinStripeSize = 16;
 constexpr uint64_t kMaxStripeSize = uint64_t{1} << 20;
-constexpr uint8_t kAllocatorFormatVersion = 1;
+// Version 1 has no lease count.
+constexpr uint8_t kAllocatorFormatVersion = 2;
 constexpr Duration kAllocatorTimeout = std::chrono::seconds(2);
 
 class SequenceProgram : public access::LoadedProgram {
@@ -25,6 +26,7 @@ class SequenceProgram : public access::LoadedProgram {
     const uint64_t floor = arguments.ReadVarint();
     const uint64_t count = arguments.ReadVarint();
     const uint64_t limit = arguments.ReadVarint();
+    const bool is_leased = arguments.ReadBool();
     if (!arguments.ok() || key.front() == '\0') return MakeMalformedError("sequence request");
 
     access::PartitionAccess& partition = context.GetPartition(0);
@@ -34,15 +36,20 @@ class SequenceProgram : public access::LoadedProgram {
     ByteReader reader(entry);
     const auto version = reader.ReadFixed<uint8_t>();
     const uint64_t previous = reader.ReadVarint();
-    if (exists && (version != kAllocatorFormatVersion || !reader.ok())) {
+    const uint64_t lease_count = version == 1 ? 0 : reader.ReadVarint();
+    if (exists && (version == 0 || version > kAllocatorFormatVersion || !reader.ok())) {
       return MakeMalformedError("sequence allocator");
     }
-    ByteWriter(&context.GetOutput()).WriteVarint(previous);
+    ByteWriter output(&context.GetOutput());
+    output.WriteVarint(previous);
+    output.WriteVarint(lease_count);
 
     const uint64_t next = std::min(std::max(previous, floor) + count, limit);
     if (next <= previous) return OkStatus();
     entry.assign(1, kAllocatorFormatVersion);
-    ByteWriter(&entry).WriteVarint(next);
+    ByteWriter writer(&entry);
+    writer.WriteVarint(next);
+    writer.WriteVarint(lease_count + (is_leased ? 1 : 0));
     return partition.Put(key, entry);
   }
 };
@@ -65,6 +72,11 @@ ValueRange GetStripe(uint64_t value) {
   return {begin, begin + size};
 }
 
+Status MakeAllocatorsUnavailableError() {
+  return MakeError(errors::kRetryable,
+                   "Too few of the partitions that allocate AUTO_INCREMENT values are available");
+}
+
 SequenceAllocators::SequenceAllocators(access::DataClient& client, Sequence sequence)
     : session_(client.CreateSession()),
       sequence_id_(sequence.table.columns[sequence.position].sequence_id),
@@ -75,34 +87,58 @@ SequenceAllocators::SequenceAllocators(access::DataClient& client, Sequence sequ
           std::vector<access::TableVersion>{{sequence.table.id, sequence.table.version}},
           MakeProgramHeader(ProgramKind::kSequence))) {}
 
-StatusOr<ValueRange> SequenceAllocators::Claim(uint64_t floor, uint64_t count) {
+StatusOr<ValueRange> SequenceAllocators::Claim(uint64_t floor, uint64_t count, ClaimKind kind) {
   for (uint32_t failure_count = 0; failure_count < kMaxAllocatorCount;) {
     if (floor > kMaxSequenceValue) return ValueRange{floor, floor + 1};
     const ValueRange stripe = GetStripe(floor);
     const auto owner =
         static_cast<uint32_t>(stripe.begin / (stripe.end - stripe.begin) % allocator_count_);
-    TL_ASSIGN_OR_RETURN(const std::optional<uint64_t> previous,
-                        Advance(owner, floor, count, stripe.end));
+    TL_ASSIGN_OR_RETURN(const std::optional<State> previous,
+                        Advance(owner, floor, count, stripe.end, kind));
     if (!previous) ++failure_count;
-    floor = std::max(floor, previous.value_or(stripe.end));
-    if (floor < stripe.end) return ValueRange{floor, std::min(floor + count, stripe.end)};
+    floor = std::max(floor, previous ? previous->value : stripe.end);
+    if (floor >= stripe.end) continue;
+    const ValueRange range{floor, std::min(floor + count, stripe.end)};
+    if (kind == ClaimKind::kPlain) return range;
+    TL_ASSIGN_OR_RETURN(floor, ReadWitnesses(owner));
+    if (floor <= range.begin) return range;
   }
-  return MakeError(errors::kRetryable,
-                   "No partition that allocates AUTO_INCREMENT values is available");
+  return MakeAllocatorsUnavailableError();
 }
 
-StatusOr<uint64_t> SequenceAllocators::RaiseAll(uint64_t floor) {
-  uint64_t highest = 0;
+StatusOr<SequenceAllocators::Summary> SequenceAllocators::RaiseAll(uint64_t floor) {
+  Summary summary;
+  uint32_t unavailable_count = 0;
   for (uint32_t allocator = 0; allocator < allocator_count_; ++allocator) {
-    TL_ASSIGN_OR_RETURN(const std::optional<uint64_t> previous,
-                        Advance(allocator, floor, 0, floor));
-    highest = std::max(highest, previous.value_or(0));
+    TL_ASSIGN_OR_RETURN(const std::optional<State> previous, Advance(allocator, floor, 0, floor));
+    if (!previous) {
+      ++unavailable_count;
+      summary.lease_count.reset();
+      continue;
+    }
+    summary.highest = std::max(summary.highest, previous->value);
+    if (summary.lease_count) *summary.lease_count += previous->lease_count;
   }
+  summary.has_quorum = unavailable_count <= GetWitnessCount();
+  return summary;
+}
+
+StatusOr<uint64_t> SequenceAllocators::ReadWitnesses(uint32_t owner) {
+  uint64_t highest = 0;
+  uint32_t missing_count = GetWitnessCount();
+  for (uint32_t distance = 1; distance < allocator_count_ && missing_count > 0; ++distance) {
+    TL_ASSIGN_OR_RETURN(const std::optional<State> state,
+                        Advance((owner + distance) % allocator_count_, 0, 0, 0));
+    if (!state) continue;
+    highest = std::max(highest, state->value);
+    --missing_count;
+  }
+  if (missing_count > 0) return MakeAllocatorsUnavailableError();
   return highest;
 }
 
-StatusOr<std::optional<uint64_t>> SequenceAllocators::Advance(uint32_t allocator, uint64_t floor,
-                                                              uint64_t count, uint64_t limit) {
+StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
+    uint32_t allocator, uint64_t floor, uint64_t count, uint64_t limit, ClaimKind kind) {
   // The allocators differ both in the quotient and in the remainder of their partition ids, so they
   // are on different pairs whether placement assigns partitions in ranges or in turn.
   const uint32_t stride = partition_count_ / allocator_count_;
@@ -114,14 +150,15 @@ StatusOr<std::optional<uint64_t>> SequenceAllocators::Advance(uint32_t allocator
   writer.WriteVarint(floor);
   writer.WriteVarint(count);
   writer.WriteVarint(limit);
+  writer.WriteBool(kind == ClaimKind::kLeased);
 
   CallChannel channel(session_.get(), partition_count_, {.timeout = kAllocatorTimeout});
-  std::optional<uint64_t> previous;
+  std::optional<State> previous;
   const Status status = channel.Finish([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result,
                         channel.Call(program_, arguments, {&target, 1}, /*is_last=*/true));
     return ReadRecords(*result, [&](ByteReader& reader) {
-      previous = reader.ReadVarint();
+      previous = {.value = reader.ReadVarint(), .lease_count = reader.ReadVarint()};
       return OkStatus();
     });
   }());

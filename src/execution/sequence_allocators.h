@@ -28,26 +28,55 @@ struct ValueRange {
 // wastes little of a small column type. They are a stored format.
 ValueRange GetStripe(uint64_t value);
 
+// Returns the retryable error for too few available allocators.
+Status MakeAllocatorsUnavailableError();
+
 // The durable state of one sequence. Up to eight allocators, on different partitions, own its
 // stripes in turn. Each stores the lowest value that it may still hand out. A claim skips the
 // stripes of unavailable allocators, so it depends neither on the master nor on any one pair.
 // Each step is a transaction of its own.
 class SequenceAllocators {
  public:
+  enum class ClaimKind : uint8_t {
+    kPlain,
+    // Values are generated from the range under a lease. The claim is counted, and its range lies
+    // above the floor of every earlier RaiseAll() that had a quorum.
+    kLeased,
+  };
+
+  struct Summary {
+    // The highest value that an available allocator stored before.
+    uint64_t highest = 0;
+    // The number of kLeased ranges ever handed out; nothing if an allocator is unavailable.
+    std::optional<uint64_t> lease_count = 0;
+    bool has_quorum = false;
+  };
+
   SequenceAllocators(access::DataClient& client, Sequence sequence);
 
   // Claims up to `count` consecutive values, and at least one, from `floor` or above.
-  StatusOr<ValueRange> Claim(uint64_t floor, uint64_t count);
+  StatusOr<ValueRange> Claim(uint64_t floor, uint64_t count, ClaimKind kind);
 
-  // Makes the available allocators hand out nothing below `floor`, and returns the highest value
-  // that one of them stored before.
-  StatusOr<uint64_t> RaiseAll(uint64_t floor);
+  // Makes the available allocators hand out nothing below `floor`.
+  StatusOr<Summary> RaiseAll(uint64_t floor);
 
  private:
+  struct State {
+    uint64_t value = 0;
+    uint64_t lease_count = 0;
+  };
+
+  // A kLeased claim reads this many allocators beside the owner of its stripe. All others make a
+  // quorum, so a witness has seen each RaiseAll() with a quorum that the owner missed.
+  uint32_t GetWitnessCount() const { return (allocator_count_ - 1) / 2; }
+
+  // Returns the highest value of GetWitnessCount() allocators other than `owner`.
+  StatusOr<uint64_t> ReadWitnesses(uint32_t owner);
+
   // Sets the value of `allocator` to min(max(value, floor) + count, limit), unless that is lower.
-  // Returns the previous value, or nothing if the allocator is unavailable.
-  StatusOr<std::optional<uint64_t>> Advance(uint32_t allocator, uint64_t floor, uint64_t count,
-                                            uint64_t limit);
+  // Returns the previous state, or nothing if the allocator is unavailable.
+  StatusOr<std::optional<State>> Advance(uint32_t allocator, uint64_t floor, uint64_t count,
+                                         uint64_t limit, ClaimKind kind = ClaimKind::kPlain);
 
   std::unique_ptr<access::DataSession> session_;
   catalog::StorageId sequence_id_;

@@ -14,6 +14,9 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr Duration kBlockLifetime = std::chrono::seconds(1);
+// A leased block is renewed after half of its lease. Waiting for it allows for clock drift.
+constexpr Duration kLeaseDuration = std::chrono::milliseconds(100);
+constexpr Duration kLeaseWaitDuration = kLeaseDuration * 11 / 10;
 constexpr uint64_t kMaxClaimSize = 16384;
 // A block holds at most this fraction of a type's values.
 constexpr uint64_t kMinBlocksPerType = 4096;
@@ -23,6 +26,19 @@ constexpr int kMaxPollCount = 250;
 
 const catalog::Column& GetColumn(Sequence sequence) {
   return sequence.table.columns[sequence.position];
+}
+
+// Returns whether the column takes explicit values, and no unique key would detect a collision.
+bool NeedsLeases(Sequence sequence) {
+  return !GetColumn(sequence).is_hidden &&
+         std::ranges::none_of(sequence.table.indexes, [&](const catalog::Index& index) {
+           return index.is_unique && index.state == catalog::SchemaState::kPublic &&
+                  index.columns.size() == 1 && index.columns[0].position == sequence.position;
+         });
+}
+
+Duration GetBlockLifetime(bool needs_leases) {
+  return needs_leases ? kLeaseDuration / 2 : kBlockLifetime;
 }
 
 uint64_t GetMaxValue(const DataType& type) {
@@ -38,8 +54,11 @@ uint64_t GetMaxValue(const DataType& type) {
 }  // namespace
 
 StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence sequence,
-                                           uint64_t count, WallTime now) {
+                                           uint64_t count) {
   const catalog::Column& column = GetColumn(sequence);
+  const bool needs_leases = NeedsLeases(sequence);
+  // An explicit value that is acknowledged after this time is concurrent with the statement.
+  const MonotonicTime start_time = clock_->GetMonotonicTime();
   std::unique_lock lock(mutex_);
   Block& block = blocks_[column.sequence_id];
   if (!column.is_hidden) block.next = std::max(block.next, sequence.table.auto_increment_start);
@@ -51,9 +70,11 @@ StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence 
                        column.name);
     }
     // While one statement checks an aged block, the others keep using it.
-    const bool is_aged =
-        std::chrono::abs(now - block.claim_time) > kBlockLifetime && block.running_claim_count == 0;
-    const bool needs_check = !has_claimed && (is_aged || block.follows_explicit_value);
+    const bool is_aged = start_time - block.claim_time > GetBlockLifetime(needs_leases) &&
+                         block.running_claim_count == 0;
+    const bool has_lease = block.check_time && start_time - *block.check_time < kLeaseDuration;
+    const bool needs_check =
+        (needs_leases && !has_lease) || (!has_claimed && (is_aged || !block.check_time));
     if (block.GetAvailableCount() >= count && !needs_check) {
       return std::exchange(block.next, block.next + count);
     }
@@ -63,28 +84,50 @@ StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence 
       lock.lock();
       continue;
     }
-    TL_RETURN_IF_ERROR(ExtendBlock(client, sequence, block.next, count, now, block, lock));
-    block.follows_explicit_value = false;
+    TL_RETURN_IF_ERROR(
+        ExtendBlock(client, sequence, block.next, count, Purpose::kGeneratedValues, block, lock));
     has_claimed = true;
   }
 }
 
-Status SequenceCache::AdvancePast(access::DataClient& client, Sequence sequence, uint64_t value,
-                                  WallTime now) {
+Status SequenceCache::AdvancePast(access::DataClient& client, Sequence sequence, uint64_t value) {
+  const bool needs_leases = NeedsLeases(sequence);
   const uint64_t floor = std::min(value, kMaxSequenceValue) + 1;
   std::unique_lock lock(mutex_);
   Block& block = blocks_[GetColumn(sequence).sequence_id];
   if (floor > block.end) {
     // A claim finds the highest stripe in use by visiting the owners of the earlier ones.
-    if (GetStripe(floor) != GetStripe(block.end)) {
+    if (!needs_leases && GetStripe(floor) != GetStripe(block.end)) {
       lock.unlock();
       TL_RETURN_IF_ERROR(SequenceAllocators(client, sequence).RaiseAll(floor).status());
       lock.lock();
     }
-    TL_RETURN_IF_ERROR(ExtendBlock(client, sequence, floor, 1, now, block, lock));
-    block.follows_explicit_value = true;
+    TL_RETURN_IF_ERROR(
+        ExtendBlock(client, sequence, floor, 1, Purpose::kExplicitValues, block, lock));
   }
   block.next = std::max(block.next, floor);
+  if (!needs_leases || floor <= block.exclusive_end) return OkStatus();
+  return WaitForOtherLeases(client, sequence, block, lock);
+}
+
+Status SequenceCache::WaitForOtherLeases(access::DataClient& client, Sequence sequence,
+                                         Block& block, std::unique_lock<std::mutex>& lock) {
+  const Block earlier = block;
+  lock.unlock();
+  TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary,
+                      SequenceAllocators(client, sequence).RaiseAll(earlier.end));
+  if (!summary.has_quorum) return MakeAllocatorsUnavailableError();
+  lock.lock();
+  if (summary.lease_count != earlier.own_lease_count + earlier.expired_lease_count) {
+    // A concurrent claim of this process may or may not be in the count.
+    const bool is_count_exact = summary.lease_count && block.running_claim_count == 0 &&
+                                block.own_lease_count == earlier.own_lease_count;
+    lock.unlock();
+    io::SleepFiber(kLeaseWaitDuration);
+    lock.lock();
+    if (is_count_exact) block.expired_lease_count = *summary.lease_count - earlier.own_lease_count;
+  }
+  block.exclusive_end = std::max(block.exclusive_end, earlier.end);
   return OkStatus();
 }
 
@@ -96,10 +139,14 @@ void SequenceCache::DiscardBlock(Sequence sequence) {
 }
 
 Status SequenceCache::ExtendBlock(access::DataClient& client, Sequence sequence, uint64_t floor,
-                                  uint64_t count, WallTime now, Block& block,
-                                  std::unique_lock<std::mutex>& lock) {
+                                  uint64_t count, Purpose purpose, Block& block,
+                                  std::unique_lock<std::mutex>& lock) const {
+  const bool needs_leases = NeedsLeases(sequence);
+  const bool is_generating = purpose == Purpose::kGeneratedValues;
+  const bool is_leased = needs_leases && is_generating;
+  const MonotonicTime now = clock_->GetMonotonicTime();
   // The size doubles with each claim within a lifetime, and halves with each lifetime that passed.
-  const int64_t age = std::chrono::abs(now - block.claim_time) / kBlockLifetime;
+  const int64_t age = (now - block.claim_time) / GetBlockLifetime(is_leased);
   const uint64_t max_size =
       std::min(kMaxClaimSize, GetMaxValue(GetColumn(sequence).type) / kMinBlocksPerType + 1);
   block.claim_size = std::clamp<uint64_t>(
@@ -122,13 +169,18 @@ Status SequenceCache::ExtendBlock(access::DataClient& client, Sequence sequence,
     SequenceAllocators allocators(client, sequence);
     // The owner of the next stripe may have been unavailable when the explicit values arrived.
     if (was_discarded) {
-      TL_ASSIGN_OR_RETURN(const uint64_t highest, allocators.RaiseAll(0));
-      floor = std::max(floor, highest);
+      TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary, allocators.RaiseAll(0));
+      floor = std::max(floor, summary.highest);
     }
-    TL_ASSIGN_OR_RETURN(range, allocators.Claim(floor, size));
+    using enum SequenceAllocators::ClaimKind;
+    TL_ASSIGN_OR_RETURN(range, allocators.Claim(floor, size, is_leased ? kLeased : kPlain));
   }
+  // The allocators do not count a range beyond the end of the sequence.
+  if (is_leased && range.begin <= kMaxSequenceValue) ++block.own_lease_count;
+  if (range.end <= block.end) return OkStatus();
   if (range.begin > block.end) block.next = std::max(block.next, range.begin);
-  block.end = std::max(block.end, range.end);
+  block.end = range.end;
+  block.check_time = is_generating ? std::optional(now) : std::nullopt;
   return OkStatus();
 }
 

@@ -52,7 +52,7 @@ class SteppedDatabase {
   simulated_io::Simulator simulator_{1};
   std::mt19937_64 random_{1};
   MemoryDataClient data_;
-  execution::SequenceCache sequences_;
+  execution::SequenceCache sequences_{&simulator_.GetHost("aggregator")};
   ddl::Resources resources_;
   ddl::SessionContext session_{.database = "test"};
   topology::CatalogState state_;

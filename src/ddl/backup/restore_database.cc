@@ -154,8 +154,7 @@ class Restorer {
     Int128 maximum = 0;
     for (const Row& row : rows) maximum = std::max(maximum, row[position].GetInt128());
     return resources_.sequences->AdvancePast(*resources_.data_client, {table, position},
-                                             static_cast<uint64_t>(maximum),
-                                             resources_.environment.clock->GetWallTime());
+                                             static_cast<uint64_t>(maximum));
   }
 
   const std::string& name_;

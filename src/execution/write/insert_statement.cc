@@ -185,9 +185,8 @@ class InsertBody : public StatementBody {
       size_t end = row;
       while (end < rows.size() && needs_value(end)) ++end;
       if (end == row) break;
-      TL_ASSIGN_OR_RETURN(uint64_t next,
-                          context.sequences->Generate(*context.client, {table, position}, end - row,
-                                                      frame.evaluation().statement_time));
+      TL_ASSIGN_OR_RETURN(uint64_t next, context.sequences->Generate(*context.client,
+                                                                     {table, position}, end - row));
       for (; row < end; ++row) {
         Value& value = rows.GetValues(row)[position];
         value = Value::Uint(next++);

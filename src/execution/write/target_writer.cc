@@ -35,8 +35,7 @@ Status AdvanceSequence(const catalog::Table& table, uint32_t position, Int128 va
   const StatementContext& statement = *frame.statement();
   return statement.sequences->AdvancePast(
       *statement.client, {table, position},
-      static_cast<uint64_t>(std::min<Int128>(value, UINT64_MAX)),
-      frame.evaluation().statement_time);
+      static_cast<uint64_t>(std::min<Int128>(value, UINT64_MAX)));
 }
 
 Status TargetWriter::Assign(std::span<const plan::Assignment> assignments, uint64_t row_number) {

@@ -2,8 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <chrono>
+#include <deque>
+#include <random>
 #include <set>
 
+#include "io/fiber.h"
 #include "tests/unit/execution/test_database.h"
 
 namespace twinleaf::execution {
@@ -71,7 +74,7 @@ TEST_F(SequenceTest, AgedBlockFollowsOtherAggregators) {
   CreateTable();
   for (int i = 0; i < 20; ++i) Generate(first_);
   ASSERT_EQ(second_.Run("INSERT INTO t VALUES (5000, 1)"), "ok 1");
-  first_.AdvanceTime(std::chrono::seconds(2));
+  database_.simulator().RunFor(std::chrono::seconds(2));
   EXPECT_GT(Generate(first_), 5000);
 }
 
@@ -90,8 +93,8 @@ TEST_F(SequenceTest, GeneratesUniqueValuesWhileAnyPartitionsAreUnavailable) {
       database_.client().SetPartitionAvailable(id,
                                                id % 2 == available % 2 || id / 8 == available % 3);
     }
-    SequenceCache cache;
-    const StatusOr<uint64_t> first = cache.Generate(database_.client(), sequence, 3, {});
+    SequenceCache cache(&database_.host());
+    const StatusOr<uint64_t> first = cache.Generate(database_.client(), sequence, 3);
     ASSERT_TRUE(first.ok()) << first.status();
     for (uint64_t i = 0; i < 3; ++i) ASSERT_TRUE(values.insert(*first + i).second);
   }
@@ -104,6 +107,98 @@ TEST_F(SequenceTest, UpsertThatInsertsNothingGeneratesNoId) {
   EXPECT_EQ(first_.Run("INSERT INTO t (v) VALUES (0) ON DUPLICATE KEY UPDATE v = 1"), "ok 2");
   EXPECT_EQ(first_.result().generated_id, 0);
   EXPECT_EQ(first_.result().last_insert_id, 1);
+}
+
+// The AUTO_INCREMENT column has no unique key of its own.
+class LeasedSequenceTest : public SequenceTest {
+ protected:
+  LeasedSequenceTest() {
+    database_.PutTable(
+        TableBuilder("t").AddColumn("id").AddColumn("v").SetAutoIncrement("id").SetPrimaryKey(
+            {"v", "id"}));
+  }
+
+  // Runs each of `tasks` on a fiber until all have ended.
+  void RunFibers(std::vector<Task> tasks) {
+    io::FiberGroup fibers(environment_.loop);
+    for (Task& task : tasks) fibers.Start(std::move(task));
+    while (fibers.size() > 0) database_.simulator().RunFor(std::chrono::milliseconds(1));
+  }
+
+  void RunFiber(Task task) {
+    std::vector<Task> tasks;
+    tasks.push_back(std::move(task));
+    RunFibers(std::move(tasks));
+  }
+
+  MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
+
+  simulated_io::Process process_{&database_.host()};
+  io::Environment environment_ = process_.CreateLoop("sql", io::Runtime::Priority::kNormal);
+};
+
+TEST_F(LeasedSequenceTest, NeverRepeatsAnExplicitValueOfAnotherAggregator) {
+  RunFiber([&] {
+    for (int round = 0; round < 5; ++round) {
+      uint64_t last_id = 0;
+      for (int i = 0; i < 20; ++i) last_id = Generate(first_);
+      EXPECT_EQ(second_.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", last_id + 1)), "ok 1");
+      EXPECT_GT(Generate(first_), last_id + 1);
+    }
+  });
+}
+
+TEST_F(LeasedSequenceTest, WaitsOnlyForTheLeasesOfOtherAggregators) {
+  RunFiber([&] {
+    const MonotonicTime start_time = GetTime();
+    for (int id = 1; id <= 100; ++id) {
+      TestSession& session = id % 2 == 0 ? first_ : second_;
+      EXPECT_EQ(session.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id * 100)), "ok 1");
+    }
+    for (uint64_t id = 100'000; id < 110'000; id += 1000) {
+      EXPECT_EQ(first_.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id)), "ok 1");
+      EXPECT_EQ(Generate(first_), id + 1);
+    }
+    EXPECT_EQ(GetTime(), start_time);
+  });
+}
+
+TEST_F(LeasedSequenceTest, GeneratesAboveAcknowledgedValuesWhileAllocatorsFail) {
+  constexpr int kAggregatorCount = 4;
+  const Sequence sequence{*database_.GetTable("t"), 0};
+  std::mt19937 random(1);
+  std::deque<SequenceCache> caches;
+  for (int i = 0; i < kAggregatorCount; ++i) caches.emplace_back(&database_.host());
+  std::set<uint64_t> generated_values = {0};
+  uint64_t highest_explicit_value = 0;
+  const auto run_step = [&](SequenceCache& cache) {
+    // One of four pairs is unavailable, or none.
+    const uint32_t failed_pair = random() % 5;
+    for (PartitionId id = 0; id < 16; ++id) {
+      database_.client().SetPartitionAvailable(id, id / 4 != failed_pair);
+    }
+    if (random() % 50 == 0) {
+      const uint64_t value = *generated_values.rbegin() + 1 + random() % 20;
+      ASSERT_EQ(cache.AdvancePast(database_.client(), sequence, value), OkStatus());
+      highest_explicit_value = std::max(highest_explicit_value, value);
+      return;
+    }
+    const uint64_t floor = highest_explicit_value;
+    const StatusOr<uint64_t> value = cache.Generate(database_.client(), sequence, 1);
+    ASSERT_TRUE(value.ok()) << value.status();
+    ASSERT_GT(*value, floor);
+    ASSERT_TRUE(generated_values.insert(*value).second);
+  };
+  std::vector<Task> tasks;
+  for (int i = 0; i < 2 * kAggregatorCount; ++i) {
+    tasks.emplace_back([&, i] {
+      for (int step = 0; step < 2000 && !HasFatalFailure(); ++step) {
+        run_step(caches[i % kAggregatorCount]);
+        io::SleepFiber(std::chrono::milliseconds(random() % 10));
+      }
+    });
+  }
+  RunFibers(std::move(tasks));
 }
 
 }  // namespace

@@ -193,7 +193,7 @@ TestSession::TestSession(TestDatabase* database)
                .session = session_.get(),
                .sequences = &sequences_,
                .evaluation = &evaluation_} {
-  AdvanceTime(std::chrono::hours(24));
+  evaluation_.statement_time += std::chrono::hours(24);
 }
 
 StatusOr<CompiledStatementPointer> TestSession::Compile(std::string_view sql) {

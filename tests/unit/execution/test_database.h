@@ -10,6 +10,7 @@
 #include "catalog/catalog.h"
 #include "execution/leaf_program.h"
 #include "execution/statement.h"
+#include "tests/simulated_io/simulator.h"
 #include "tests/support/memory_data_client.h"
 
 namespace twinleaf::execution {
@@ -57,10 +58,13 @@ class TestDatabase {
 
   const catalog::Catalog& catalog() const { return *catalog_; }
   test_support::MemoryDataClient& client() { return client_; }
+  simulated_io::Simulator& simulator() { return simulator_; }
+  simulated_io::Host& host() { return simulator_.GetHost("aggregator"); }
 
  private:
   void ApplyChange(const catalog::CatalogEditor& editor);
 
+  simulated_io::Simulator simulator_{1};
   topology::CatalogState state_;
   catalog::CatalogPointer catalog_;
   test_support::MemoryDataClient client_;
@@ -81,12 +85,11 @@ class TestSession {
   const StatementResult& result() const { return result_; }
   const std::string& error_message() const { return error_message_; }
   uint64_t GetWarningCount() const { return evaluation_.warnings.count(); }
-  void AdvanceTime(Duration duration) { evaluation_.statement_time += duration; }
 
  private:
   TestDatabase& database_;
   std::unique_ptr<access::DataSession> session_;
-  SequenceCache sequences_;
+  SequenceCache sequences_{&database_.host()};
   expression::EvaluationContext evaluation_;
   StatementContext context_;
   std::vector<DataType> column_types_;
