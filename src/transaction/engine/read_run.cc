@@ -40,9 +40,9 @@ std::optional<size_t> ReadRun::FindDamagedTarget() const {
   return std::nullopt;
 }
 
-Status BoundedRun::CountRow() {
-  if (remaining_row_count_ == 0) return ExceedBudget();
-  --remaining_row_count_;
+Status BoundedRun::CountRows(size_t row_count) {
+  if (remaining_row_count_ < row_count) return ExceedBudget();
+  remaining_row_count_ -= row_count;
   return OkStatus();
 }
 
@@ -52,7 +52,7 @@ Status BoundedRun::WaitForOutcome(WriteSet& write_set) {
 }
 
 Status BoundedRun::FlushOutputIfFull() {
-  return GetOutput().size() > kMaxBoundedOutputSize ? ExceedBudget() : CountRow();
+  return GetOutput().size() > kMaxBoundedOutputSize ? ExceedBudget() : CountRows(1);
 }
 
 Status BoundedRun::ExceedBudget() {
@@ -64,8 +64,10 @@ void ScanSignals::WakeRun() {
   scan_loop->Post([signals = shared_from_this()] { signals->event.Notify(); });
 }
 
-Status StreamingRun::CountRow() {
-  if (++step_count_ % kStepsPerTurn != 0) return OkStatus();
+Status StreamingRun::CountRows(size_t row_count) {
+  step_count_ += row_count;
+  if (step_count_ < kStepsPerTurn) return OkStatus();
+  step_count_ = 0;
   io::YieldFiber();
   return CheckCancellation();
 }
@@ -82,7 +84,7 @@ Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
 }
 
 Status StreamingRun::FlushOutputIfFull() {
-  if (GetOutput().size() < kChunkSize) return CountRow();
+  if (GetOutput().size() < kChunkSize) return CountRows(1);
   while (signals_->chunk_credit == 0 && !signals_->is_cancelled) signals_->event.Wait();
   TL_RETURN_IF_ERROR(CheckCancellation());
   --signals_->chunk_credit;

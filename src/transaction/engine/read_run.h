@@ -64,7 +64,7 @@ class BoundedRun final : public ReadRun {
   BoundedRun(const Call* call, std::string* output, size_t row_budget)
       : ReadRun(call, output), remaining_row_count_(row_budget) {}
 
-  Status CountRow() override;
+  Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
   Status FlushOutputIfFull() override;
 
@@ -105,7 +105,7 @@ class StreamingRun final : public ReadRun {
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
 
-  Status CountRow() override;
+  Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
   Status FlushOutputIfFull() override;
 
@@ -115,7 +115,7 @@ class StreamingRun final : public ReadRun {
   io::EventLoop* shard_loop_;
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
-  uint32_t step_count_ = 0;
+  size_t step_count_ = 0;
 };
 
 }  // namespace twinleaf::transaction

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "base/errors.h"
 
@@ -30,7 +31,7 @@ std::optional<std::string_view> FindNextKey(const Map& map, const KeyRange& rang
 
 }  // namespace
 
-class RowView::MergingCursor final : public Cursor {
+class RowView::MergingCursor final : public BatchCursor {
  public:
   MergingCursor(RowView* view, const KeyRange& range, ScanDirection direction)
       : view_(view),
@@ -40,30 +41,32 @@ class RowView::MergingCursor final : public Cursor {
     if (override_key_) range_ = range;
   }
 
-  bool Next() override {
+  std::span<const Entry> NextBatch() override {
     while (status_.ok()) {
-      if (Status status = view_->controller_->CountRow(); !status.ok()) [[unlikely]] {
+      // A batch is charged when the next one is requested, because the caller may stop within it.
+      if (Status status = view_->controller_->CountRows(std::exchange(uncharged_row_count_, 1));
+          !status.ok()) [[unlikely]] {
         status_ = std::move(status);
         break;
       }
-      if (is_row_consumed_) {
-        is_row_consumed_ = false;
-        has_row_ = rows_->Next();
-        if (!has_row_ && !rows_->status().ok()) {
+      if (unread_rows_.empty() && !are_rows_exhausted_) {
+        unread_rows_ = rows_->NextBatch();
+        are_rows_exhausted_ = unread_rows_.empty();
+        if (are_rows_exhausted_ && !rows_->status().ok()) {
           status_ = rows_->status();
           view_->NoteStoreError(status_);
           break;
         }
       }
-      if (!override_key_ || (has_row_ && Precedes(rows_->key(), *override_key_))) {
-        is_row_consumed_ = has_row_;
-        key_ = rows_->key();
-        value_ = rows_->value();
-        return has_row_;
+      if (const size_t row_count = CountRowsBeforeOverride(); row_count > 0 || !override_key_) {
+        const std::span<const Entry> batch = unread_rows_.first(row_count);
+        unread_rows_ = unread_rows_.subspan(row_count);
+        uncharged_row_count_ = row_count;
+        return batch;
       }
-      if (ApplyOverride()) return true;
+      if (ApplyOverride()) return {&override_entry_, 1};
     }
-    return false;
+    return {};
   }
 
  private:
@@ -71,17 +74,28 @@ class RowView::MergingCursor final : public Cursor {
     return direction_ == ScanDirection::kForward ? left < right : left > right;
   }
 
-  // Consumes `override_key_`, and returns whether it has become the current entry.
+  size_t CountRowsBeforeOverride() const {
+    if (unread_rows_.empty() || !override_key_) return unread_rows_.size();
+    const auto precedes_override = [&](const Entry& row) {
+      return Precedes(row.key, *override_key_);
+    };
+    if (precedes_override(unread_rows_.back())) return unread_rows_.size();
+    return std::ranges::partition_point(unread_rows_, precedes_override) - unread_rows_.begin();
+  }
+
+  // Consumes `override_key_`, and returns whether it has become `override_entry_`.
   bool ApplyOverride() {
-    key_ = *override_key_;
-    const StatusOr<Override> found = view_->FindOverride(key_);
+    const std::string_view key = *override_key_;
+    const StatusOr<Override> found = view_->FindOverride(key);
     if (!found.ok()) {
       status_ = found.status();
       return false;
     }
     FindNextOverride(range_);
-    is_row_consumed_ = found->exists && has_row_ && rows_->key() == key_;
-    if (found->value) value_ = *found->value;
+    if (found->exists && !unread_rows_.empty() && unread_rows_.front().key == key) {
+      unread_rows_ = unread_rows_.subspan(1);
+    }
+    if (found->value) override_entry_ = {key, *found->value};
     return found->value.has_value();
   }
 
@@ -98,13 +112,15 @@ class RowView::MergingCursor final : public Cursor {
   KeyRange range_;  // Copied only if it holds an override.
   ScanDirection direction_;
   std::unique_ptr<Cursor> rows_;
-  bool has_row_ = false;
-  bool is_row_consumed_ = true;
+  std::span<const Entry> unread_rows_;
+  bool are_rows_exhausted_ = false;
+  size_t uncharged_row_count_ = 1;
   std::optional<std::string_view> override_key_;
+  Entry override_entry_;
 };
 
 StatusOr<bool> RowView::Get(std::string_view key, std::string* value) {
-  TL_RETURN_IF_ERROR(controller_->CountRow());
+  TL_RETURN_IF_ERROR(controller_->CountRows(1));
   TL_ASSIGN_OR_RETURN(const Override found, FindOverride(key));
   if (found.exists) {
     if (found.value) value->assign(*found.value);

@@ -39,8 +39,8 @@ class ReadController {
  public:
   virtual ~ReadController() = default;
 
-  // Runs before each lookup and each step of a cursor. An error ends the read.
-  virtual Status CountRow() = 0;
+  // Runs before each lookup and between the batches of a cursor. An error ends the read.
+  virtual Status CountRows(size_t row_count) = 0;
 
   // Returns OK once the state of `write_set` is final.
   virtual Status WaitForOutcome(WriteSet& write_set) = 0;

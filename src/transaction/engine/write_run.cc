@@ -26,7 +26,7 @@ constexpr Duration kMaxProbeDelay = 128ms;
 // Ends a read at the first write set whose outcome it needs.
 class NonBlockingController final : public ReadController {
  public:
-  Status CountRow() override { return OkStatus(); }
+  Status CountRows(size_t) override { return OkStatus(); }
   Status WaitForOutcome(WriteSet& write_set) override {
     blocker = &write_set;
     return MakeErrorFromText(errors::kInternal, "");
