@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -100,6 +101,14 @@ class DataSession {
   virtual void Interrupt() = 0;
 };
 
+// Records which keys are written. A put or deletion of a key that starts with one of
+// `tracked_prefixes` also puts an empty entry, in the same partition and transaction, whose key is
+// `key_prefix` followed by that key. No prefix starts with another.
+struct ChangeLog {
+  std::string key_prefix;
+  std::vector<std::string> tracked_prefixes;
+};
+
 // One aggregator thread's access to all partitions. Calls that wait must be made on a fiber.
 class DataClient {
  public:
@@ -114,6 +123,11 @@ class DataClient {
   // `minimum.version`. Waits until the transactions that wrote under such versions have ended,
   // then deletes `obsolete_ranges` in every partition. Idempotent; retry it after an error.
   virtual Status FenceTable(TableVersion minimum, std::span<const KeyRange> obsolete_ranges) = 0;
+
+  // Fences like FenceTable(), and makes every partition maintain `log`, durably, until a higher
+  // version of `owner` is fenced. Writes that `log` misses have committed or aborted on return.
+  // Does not wait for open transactions. Idempotent; retry it after an error.
+  virtual Status StartChangeLog(TableVersion owner, const ChangeLog& log) = 0;
 };
 
 }  // namespace twinleaf::access

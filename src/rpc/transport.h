@@ -40,6 +40,7 @@ enum class Service : uint8_t {
   kResolution,
   kMonitoring,
   kCopyCheck,
+  kBackup,
   kCount
 };
 

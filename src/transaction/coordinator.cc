@@ -25,6 +25,18 @@ class RoutingCoordinator final : public Coordinator {
     for (const KeyRange& range : obsolete_ranges) {
       message.obsolete_ranges.push_back({range.begin, range.end});
     }
+    return FenceAllPartitions(message);
+  }
+
+  Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
+    Fence message{
+        .minimum = {owner.table_id, owner.version},
+        .change_log = {log.key_prefix, {log.tracked_prefixes.begin(), log.tracked_prefixes.end()}}};
+    return FenceAllPartitions(message);
+  }
+
+ private:
+  Status FenceAllPartitions(Fence& message) {
     List<PartitionId> partitions;
     for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);
     for (RetryState retry;;) {
@@ -34,7 +46,6 @@ class RoutingCoordinator final : public Coordinator {
     }
   }
 
- private:
   // Returns the partitions that need another attempt.
   StatusOr<List<PartitionId>> SendFences(Fence& message, const List<PartitionId>& partitions) {
     StatementWaiter waiter;

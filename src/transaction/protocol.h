@@ -286,12 +286,20 @@ struct Fence {
     TL_ENCODED_FIELDS(begin, end)
   };
 
+  // See access::ChangeLog. It is also a stored format: MetadataKind::kChangeLog.
+  struct ChangeLog {
+    std::string_view key_prefix;  // Empty if the fence starts no log.
+    List<std::string_view> tracked_prefixes;
+    TL_ENCODED_FIELDS(key_prefix, tracked_prefixes)
+  };
+
   static constexpr MessageType kType = MessageType::kFence;
   uint64_t request_id = 0;
   DefineProgram::Table minimum;
   List<Range> obsolete_ranges;
   List<PartitionEpoch> partitions;
-  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions)
+  ChangeLog change_log;
+  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log)
 };
 
 // States that `initiator` waits, directly or not, for `target`. A shard sends it to the

@@ -118,6 +118,11 @@ class MemoryDataClient::Session : public access::DataSession {
         } else {
           entries.erase(key);
         }
+        for (const auto& [id, log] : client_.change_logs_) {
+          for (const std::string& prefix : log.tracked_prefixes) {
+            if (key.starts_with(prefix)) entries[log.key_prefix + key] = "";
+          }
+        }
       }
     }
     EndTransaction();
@@ -390,6 +395,7 @@ std::unique_ptr<access::DataSession> MemoryDataClient::CreateSession() {
 Status MemoryDataClient::FenceTable(access::TableVersion minimum,
                                     std::span<const KeyRange> obsolete_ranges) {
   uint64_t& version = minimum_versions_[minimum.table_id];
+  if (minimum.version > version) change_logs_.erase(minimum.table_id);
   version = std::max(version, minimum.version);
   for (const KeyRange& range : obsolete_ranges) {
     for (PartitionId partition = 0; partition < partitions_.size(); ++partition) {
@@ -398,6 +404,12 @@ Status MemoryDataClient::FenceTable(access::TableVersion minimum,
       entries.erase(begin, end);
     }
   }
+  return OkStatus();
+}
+
+Status MemoryDataClient::StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) {
+  TL_RETURN_IF_ERROR(FenceTable(owner, {}));
+  if (minimum_versions_[owner.table_id] == owner.version) change_logs_[owner.table_id] = log;
   return OkStatus();
 }
 

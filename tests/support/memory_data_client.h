@@ -35,6 +35,7 @@ class MemoryDataClient : public access::DataClient {
   // Does not wait for open transactions.
   Status FenceTable(access::TableVersion minimum,
                     std::span<const KeyRange> obsolete_ranges) override;
+  Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override;
 
   // A call that targets an unavailable partition fails with errors::kRetryable.
   void SetPartitionAvailable(PartitionId partition, bool is_available);
@@ -62,6 +63,7 @@ class MemoryDataClient : public access::DataClient {
   Snapshot partitions_;
   std::set<PartitionId> unavailable_partitions_;
   std::map<TableId, uint64_t> minimum_versions_;
+  std::map<TableId, access::ChangeLog> change_logs_;
   std::map<access::Program::Id, std::shared_ptr<const access::LoadedProgram>> programs_;
   std::map<PartitionKey, std::map<const Session*, access::LockMode>> locks_;
   uint64_t call_count_ = 0;

@@ -19,9 +19,10 @@ constexpr Duration kSealTimeout = 200ms;
 // A transaction that was held back may have locks that an open one needs.
 constexpr Duration kDrainAdmissionPeriod = 100ms;
 
-// A recovered branch has no list of tables, so it may have used any.
+// A recovered branch has no list of tables, so it may have used any. The batch of any prepared
+// branch was encoded for the change logs of the older version.
 bool UsesOlderVersion(const Branch& branch, access::TableVersion minimum) {
-  if (branch.peer_id == 0) return true;
+  if (branch.peer_id == 0 || branch.is_prepared()) return true;
   return std::ranges::any_of(branch.tables, [&](const access::TableVersion& table) {
     return table.table_id == minimum.table_id && table.version < minimum.version;
   });
@@ -64,6 +65,10 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
   const access::TableVersion minimum{request.minimum.id, request.minimum.version};
   const StatusOr<std::string> deletions = EncodeRangeDeletions(request);
   if (!deletions.ok()) return operation.SendStatus(deletions.status());
+  if (storage::IsMetadataKey(request.change_log.key_prefix)) {
+    return operation.SendStatus(
+        MakeError(errors::kInvalidArgument, "a change log must not consist of metadata keys"));
+  }
   std::vector<std::shared_ptr<Partition>> partitions;
   for (const PartitionEpoch target : request.partitions) {
     partitions.push_back(shard.FindServingPartition(target));
@@ -74,7 +79,7 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
       shard.RefuseRequest(*present_peer, request_id, partition.id());
     }
   };
-  for (const auto& partition : partitions) partition->RaiseFence(minimum);
+  for (const auto& partition : partitions) partition->RaiseFence(minimum, request.change_log);
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
       for (Duration delay = kPollPeriod; !branch->has_ended && UsesOlderVersion(*branch, minimum);

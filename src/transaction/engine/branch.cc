@@ -58,6 +58,7 @@ std::string Branch::EncodeWrites() const {
         value ? storage::Mutation{Kind::kPut, key, *value} : storage::Mutation{Kind::kDelete, key},
         &batch);
   }
+  partition->change_logs().AppendEntries(&batch);
   return batch;
 }
 

@@ -27,7 +27,13 @@ constexpr size_t kMaxHistoryBatchSize = 2 << 10;
 
 Partition::Partition(PartitionId id, Epoch epoch, replication::ReplicatedLog* log,
                      storage::RowStore* store, const HybridClock* clock)
-    : id_(id), start_epoch_(epoch), epoch_(epoch), log_(log), store_(store), clock_(clock) {
+    : id_(id),
+      start_epoch_(epoch),
+      epoch_(epoch),
+      log_(log),
+      store_(store),
+      clock_(clock),
+      change_logs_(metadata()) {
   ceiling_ = FindMetadata<Timestamp>(metadata(), MetadataKey(MetadataKind::kCeiling)).value_or(0);
   committed_ceiling_ = ceiling_;
   history_start_ = ceiling_;
@@ -50,11 +56,15 @@ Status Partition::CheckFences(std::span<const access::TableVersion> tables) cons
   return OkStatus();
 }
 
-void Partition::RaiseFence(access::TableVersion minimum) {
+void Partition::RaiseFence(access::TableVersion minimum, const Fence::ChangeLog& change_log) {
   auto fences = std::make_shared<Fences>(*fences_);
   uint64_t& version = (*fences)[minimum.table_id];
-  version = std::max(version, minimum.version);
   std::string metadata;
+  if (minimum.version > version) change_logs_.EndLog(minimum.table_id, &metadata);
+  if (minimum.version >= version && !change_log.key_prefix.empty()) {
+    change_logs_.StartLog(minimum.table_id, change_log, &metadata);
+  }
+  version = std::max(version, minimum.version);
   PutMetadata(MetadataKey(MetadataKind::kFence, minimum.table_id), version, &metadata);
   Append({}, metadata, 0, Urgency::kImmediate);
   fences_ = std::move(fences);

@@ -14,6 +14,7 @@
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
 #include "storage/row_store.h"
+#include "transaction/engine/change_log.h"
 #include "transaction/engine/lock_table.h"
 #include "transaction/engine/metadata.h"
 #include "transaction/engine/overlay.h"
@@ -40,7 +41,9 @@ class Partition {
 
   // Returns errors::kStaleSchema if one of `tables` has been fenced.
   Status CheckFences(std::span<const access::TableVersion> tables) const;
-  void RaiseFence(access::TableVersion minimum);
+  // Ends the change log of an older version of the table, and starts `change_log` if it has a key
+  // prefix and `minimum` has not been fenced.
+  void RaiseFence(access::TableVersion minimum, const Fence::ChangeLog& change_log);
 
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);
@@ -101,6 +104,7 @@ class Partition {
   Timestamp committed_ceiling() const { return committed_ceiling_; }
   const storage::Metadata& metadata() const { return store_->GetMetadata(id_); }
   const std::shared_ptr<const Fences>& fences() const { return fences_; }
+  const ChangeLogs& change_logs() const { return change_logs_; }
   const WriteSetList& write_sets() const { return write_sets_; }
   // The last applied write sets. Those that it lacks are at or below history_start().
   const std::deque<std::shared_ptr<WriteSet>>& history() const { return history_; }
@@ -157,6 +161,7 @@ class Partition {
   Timestamp committed_ceiling_ = 0;
   Lsn ceiling_lsn_ = 0;
   std::shared_ptr<const Fences> fences_;
+  ChangeLogs change_logs_;
 
   WriteSetList write_sets_;  // In log order for each key.
   Overlay overlay_;

@@ -253,5 +253,47 @@ TEST_F(StatementTest, FenceWaitsForOlderWritersThenRefusesThemAndDeletesRanges) 
   EXPECT_EQ(Describe(first.Run({Scan(0), Scan(1)}, {.table_version = 2})), "row=1");
 }
 
+TEST_F(StatementTest, ChangeLogRecordsTrackedKeysThroughFailoverUntilItIsFenced) {
+  constexpr TableId kOwnerId = 7;
+  const auto start_log = [&](auto&) {
+    return cluster.GetCoordinator(1).StartChangeLog({kOwnerId, 1}, {"log:", {"b", "a"}});
+  };
+  ASSERT_EQ(Describe(first.Run({Put(0, "a0", "1"), Put(0, "b0", "1")})), "");
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Put(0, "a1", "1"), Put(1, "a2", "1"), Put(1, "c", "1")})), "");
+  ASSERT_EQ(Describe(second.Wait(second.StartTask(start_log))), "ok");
+  ASSERT_EQ(Describe(first.Commit()), "ok");
+  cluster.FailOver(0, 2, ScriptedCluster::PendingRecords::kKept);
+  ASSERT_EQ(Describe(first.Run({{test_support::Step::Kind::kDelete, 0, "b0"}})), "");
+  const ScriptedClient::Steps scans = {Scan(0, "log:"), Scan(1, "log:")};
+  EXPECT_EQ(Describe(second.Run(scans)), "log:a1= log:a2= log:b0=");
+
+  const auto end_log = [&](auto&) {
+    const KeyRange entries = MakePrefixRange("log:");
+    return cluster.GetCoordinator(1).FenceTable({kOwnerId, 2}, {&entries, 1});
+  };
+  ASSERT_EQ(Describe(second.Wait(second.StartTask(end_log))), "ok");
+  ASSERT_EQ(Describe(second.Wait(second.StartTask(start_log))), "ok");
+  ASSERT_EQ(Describe(first.Run({Put(0, "a3", "1")})), "");
+  EXPECT_EQ(Describe(second.Run(scans)), "");
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kChangeLog), 0);
+}
+
+TEST_F(StatementTest, ChangeLogStartsOnlyAfterPreparedTransactionsHaveEnded) {
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Put(0, "a", "1"), Put(1, "a", "1")})), "");
+  cluster.HoldMessages(ScriptedCluster::GetLeafId(1), ScriptedCluster::GetAggregatorId(0),
+                       MessageType::kReply);
+  const auto commit = first.StartCommit();
+  cluster.simulator().RunFor(20ms);
+  const auto start = second.StartTask([&](auto&) {
+    return cluster.GetCoordinator(1).StartChangeLog({7, 1}, {"log:", {"a"}});
+  });
+  EXPECT_EQ(Describe(second.Wait(start, 200ms)), "unfinished");
+  cluster.ReleaseMessages(ScriptedCluster::GetLeafId(1), ScriptedCluster::GetAggregatorId(0));
+  EXPECT_EQ(Describe(first.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(second.Wait(start)), "ok");
+}
+
 }  // namespace
 }  // namespace twinleaf::transaction
