@@ -111,21 +111,19 @@ StatusOr<LocalCluster> LocalCluster::OpenOrCreate(const std::string& directory,
 
 Status LocalCluster::Start() const {
   std::vector<uint32_t> started_indexes;
-  Status status;
-  for (uint32_t index = 0; index < GetNodeCount() && status.ok(); ++index) {
-    if (GetProcess(index).IsRunning()) continue;
-    status = GetProcess(index).Start(GetArguments(index));
-    started_indexes.push_back(index);
-  }
+  // Every poll looks for stopped nodes, since one that was killed may still be exiting at first.
   const auto is_ready = [&]() -> StatusOr<bool> {
+    for (uint32_t index = 0; index < GetNodeCount(); ++index) {
+      if (std::ranges::count(started_indexes, index) > 0 || GetProcess(index).IsRunning()) continue;
+      started_indexes.push_back(index);
+      TL_RETURN_IF_ERROR(GetProcess(index).Start(GetArguments(index)));
+    }
     TL_RETURN_IF_ERROR(CheckRunning(started_indexes));
     const StatusOr<json> reply = FetchClusterStatus({GetNodeAddress(0)}, kStatusTimeout);
     return reply.ok() && IsReady(*reply);
   };
-  if (status.ok()) {
-    status = WaitUntil(is_ready, kStartTimeout,
-                       fmt::format("all partitions to serve; the logs are in {}", directory_));
-  }
+  Status status = WaitUntil(is_ready, kStartTimeout,
+                            fmt::format("all partitions to serve; the logs are in {}", directory_));
   if (!CheckRunning(started_indexes).ok()) StopNodes(started_indexes).IgnoreError();
   return status;
 }
