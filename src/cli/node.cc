@@ -22,6 +22,7 @@
 #include "execution/leaf_program.h"
 #include "execution/memory_budget.h"
 #include "io/linux/file_descriptor.h"
+#include "io/linux/huge_pages.h"
 #include "io/linux/linux_runtime.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/socket_address.h"
@@ -149,6 +150,9 @@ class Node {
   void ApplyDefaults() {
     auto& control = options_.control;
     if (options_.memory_limit == 0) options_.memory_limit = io::GetPhysicalMemorySize() / 2;
+    // The code is shared by all nodes of a machine, so it gets huge pages under any limit.
+    prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
+    io::MapProgramWithHugePages();
     prctl(PR_SET_THP_DISABLE, options_.memory_limit < kMinHugePageMemoryLimit ? 1 : 0, 0, 0, 0);
     const bool has_shards = std::filesystem::exists(GetShardDirectory(control.data_directory, 0));
     if (control.shard_count == 0 && !has_shards) {

@@ -1,6 +1,5 @@
 #include "io/linux/epoll_loop.h"
 
-#include <absl/time/time.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
@@ -104,7 +103,8 @@ void EpollLoop::WaitForEvents() {
     timeout = std::clamp(timers_.begin()->first.first - clock_->GetMonotonicTime(),
                          Duration::zero(), timeout);
   }
-  const timespec timeout_spec = absl::ToTimespec(absl::FromChrono(timeout));
+  const timespec timeout_spec{.tv_sec = timeout / std::chrono::seconds(1),
+                              .tv_nsec = (timeout % std::chrono::seconds(1)).count()};
   std::array<epoll_event, kMaxEventsPerIteration> events;
   int event_count =
       epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
