@@ -92,8 +92,9 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                      FormatPrivileges(missing));
   }
   if (table == kAnyObject) {
-    return MakeError(kDatabaseAccessDenied, "Access denied for user '{}'@'{}' to database '{}'",
-                     account.name(), account.host(), database);
+    return MakeError(errors::kDatabaseAccessDenied,
+                     "Access denied for user '{}'@'{}' to database '{}'", account.name(),
+                     account.host(), database);
   }
   return MakeError(kTableAccessDenied, "{} command denied to user '{}'@'{}' for table '{}'",
                    FormatPrivileges(missing), account.name(), account.host(), table);

@@ -45,7 +45,6 @@ inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUse
 
 inline constexpr std::string_view kAnyObject = "*";
 
-inline constexpr ErrorCode kDatabaseAccessDenied{1044, "42000"};
 inline constexpr ErrorCode kNoSuchGrant{1141, "42000"};
 inline constexpr ErrorCode kTableAccessDenied{1142, "42000"};
 inline constexpr ErrorCode kPrivilegeRequired{1227, "42000"};

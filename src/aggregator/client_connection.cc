@@ -152,9 +152,7 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
 }
 
 Status ClientConnection::StartSession(const Identity& identity, std::string_view database) {
-  statements_.clear();
-  long_data_size_ = prepared_text_size_ = 0;
-  statement_memory_.Release();
+  statements_.Clear();
   session_.emplace(thread_, identity);
   if (collation_) TL_RETURN_IF_ERROR(session_->variables().SetConnectionCollation(*collation_));
   return database.empty() ? OkStatus() : UseDatabase(database);
@@ -181,24 +179,20 @@ void ClientConnection::RunCommand(std::string_view message) {
         return command == Command::kFieldList ? ListFields(arguments) : PrepareStatement(arguments);
       });
       if (status.ok()) return;
-      ResizeStatementMemory(0).IgnoreError();
+      statements_.CancelReservation();
       return SendStatus(status);
     }
     case Command::kFetchRows:
       if (const Status status = FetchRows(arguments); !status.ok()) SendStatus(status);
       return;
     case Command::kSendLongData:
-      return AppendLongData(arguments);
+      return statements_.AppendLongData(arguments, thread_->options().max_allowed_packet);
     case Command::kCloseStatement:
-      if (auto entry = statements_.extract(reader.ReadFixed<uint32_t>())) {
-        prepared_text_size_ -= entry.mapped().prepared->text().size();
-        ClearLongData(entry.mapped());
-      }
-      return;
+      return statements_.Remove(reader.ReadFixed<uint32_t>());
     case Command::kResetStatement: {
-      const StatusOr<PreparedStatement*> statement = FindStatement(reader.ReadFixed<uint32_t>());
+      const StatusOr<PreparedStatement*> statement = statements_.Find(reader.ReadFixed<uint32_t>());
       if (statement.ok()) {
-        ClearLongData(**statement);
+        statements_.ClearLongData(**statement);
         (*statement)->cursor.reset();
       }
       return SendStatus(statement.status());
@@ -289,11 +283,9 @@ Status ClientConnection::EncodeError(const Status& error) const {
 }
 
 Status ClientConnection::PrepareStatement(std::string_view text) {
-  TL_RETURN_IF_ERROR(CheckPreparedLimits(statements_.size(), prepared_text_size_ + text.size(),
-                                         thread_->options()));
   std::string storage;
   TL_RETURN_IF_ERROR(DecodeText(&text, &storage));
-  TL_RETURN_IF_ERROR(ResizeStatementMemory(text.size()));
+  TL_RETURN_IF_ERROR(statements_.Reserve(text.size(), thread_->options()));
   PreparedStatement statement{.database = std::string(session_->GetDatabase()),
                               .has_converted_text = !storage.empty()};
   TL_ASSIGN_OR_RETURN(statement.prepared,
@@ -306,10 +298,8 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
   statement.parameters.count = parameter_count;
   TL_ASSIGN_OR_RETURN(const PlanPointer plan, DescribePrepared(*statement.prepared, *session_));
   const size_t column_count = plan && plan->into_variables.empty() ? plan->columns.size() : 0;
-  while (statements_.contains(next_statement_id_)) ++next_statement_id_;
-  channel_.Send(mysql::WritePrepareOk, next_statement_id_, column_count, parameter_count);
-  prepared_text_size_ += text.size();
-  statements_.emplace(next_statement_id_++, std::move(statement));
+  channel_.Send(mysql::WritePrepareOk, statements_.Add(std::move(statement)), column_count,
+                parameter_count);
   for (uint32_t i = 0; i < parameter_count; ++i) {
     channel_.Send(mysql::WriteColumnDefinition, mysql::ColumnDefinition{.name = "?"});
   }
@@ -325,15 +315,14 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
   PreparedStatement* statement = nullptr;
   RunStatement(result, {}, [&]() -> Status {
     mysql::MessageReader reader(arguments);
-    TL_ASSIGN_OR_RETURN(statement, FindStatement(reader.ReadFixed<uint32_t>()));
+    TL_ASSIGN_OR_RETURN(statement, statements_.Find(reader.ReadFixed<uint32_t>()));
     statement->cursor.reset();
-    if (mysql::RequestsCursor(reader.remaining()))
-      result.set_cursor(std::make_unique<ResultCursor>(&cursor_memory_));
+    if (mysql::RequestsCursor(reader.remaining())) result.set_cursor(statements_.CreateCursor());
     const Status status = !statement->long_data_status.ok()
                               ? statement->long_data_status
                               : mysql::ReadParameters(reader.remaining(), capabilities_,
                                                       &statement->parameters, &parameters_);
-    ClearLongData(*statement);
+    statements_.ClearLongData(*statement);
     TL_RETURN_IF_ERROR(status);
     const bool has_converted_parameters =
         session_->settings().is_client_latin1 &&
@@ -348,7 +337,7 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
 Status ClientConnection::FetchRows(std::string_view arguments) {
   mysql::MessageReader reader(arguments);
   const auto id = reader.ReadFixed<uint32_t>();
-  TL_ASSIGN_OR_RETURN(PreparedStatement* const statement, FindStatement(id));
+  TL_ASSIGN_OR_RETURN(PreparedStatement* const statement, statements_.Find(id));
   std::unique_ptr<ResultCursor>& cursor = statement->cursor;
   if (!cursor) return MakeError(kNoOpenCursor, "The statement ({}) has no open cursor.", id);
   const auto row_count = reader.ReadFixed<uint32_t>();
@@ -358,42 +347,6 @@ Status ClientConnection::FetchRows(std::string_view arguments) {
   if (is_last_fetch) cursor.reset();
   SendEndOfRows(cursor ? mysql::server_status::kCursorExists : mysql::server_status::kLastRowSent);
   return OkStatus();
-}
-
-// This command has no answer, so the next execution reports an error.
-void ClientConnection::AppendLongData(std::string_view arguments) {
-  mysql::MessageReader reader(arguments);
-  const StatusOr<PreparedStatement*> statement = FindStatement(reader.ReadFixed<uint32_t>());
-  const auto index = reader.ReadFixed<uint16_t>();
-  if (!statement.ok()) return;
-  Status& status = (*statement)->long_data_status;
-  if (!reader.ok() || index >= (*statement)->parameters.count ||
-      long_data_size_ + reader.remaining().size() > thread_->options().max_allowed_packet) {
-    status =
-        MakeError(mysql::kPacketTooLarge,
-                  "Long data was sent for no parameter, or exceeds 'max_allowed_packet' bytes");
-  }
-  if (status.ok()) status = ResizeStatementMemory(reader.remaining().size());
-  if (!status.ok()) return;
-  long_data_size_ += reader.remaining().size();
-  (*statement)->parameters.long_data[index].append(reader.remaining());
-}
-
-void ClientConnection::ClearLongData(PreparedStatement& statement) {
-  for (const auto& [index, data] : statement.parameters.long_data) long_data_size_ -= data.size();
-  statement.parameters.long_data.clear();
-  statement.long_data_status = OkStatus();
-  ResizeStatementMemory(0).IgnoreError();
-}
-
-Status ClientConnection::ResizeStatementMemory(size_t added_size) {
-  return statement_memory_.Resize(prepared_text_size_ + long_data_size_ + added_size);
-}
-
-StatusOr<ClientConnection::PreparedStatement*> ClientConnection::FindStatement(uint32_t id) {
-  const auto found = statements_.find(id);
-  if (found != statements_.end()) return &found->second;
-  return MakeError(kUnknownStatement, "Unknown prepared statement handler ({})", id);
 }
 
 Status ClientConnection::ListFields(std::string_view arguments) {

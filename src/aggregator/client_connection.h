@@ -1,18 +1,15 @@
 #ifndef TWINLEAF_AGGREGATOR_CLIENT_CONNECTION_H_
 #define TWINLEAF_AGGREGATOR_CLIENT_CONNECTION_H_
 
-#include <absl/container/flat_hash_map.h>
-
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <string>
 
 #include "aggregator/client_channel.h"
-#include "aggregator/result_cursor.h"
+#include "aggregator/prepared_statement_table.h"
 #include "aggregator/session.h"
 #include "mysql/handshake.h"
-#include "mysql/parameters.h"
 
 namespace twinleaf::aggregator {
 
@@ -35,14 +32,7 @@ class ClientConnection final : private ClientChannel::Handler {
   void Describe(Process* process) const;
 
  private:
-  struct PreparedStatement {
-    std::shared_ptr<const PreparedText> prepared;
-    std::string database;
-    mysql::ParameterState parameters;
-    bool has_converted_text = false;
-    Status long_data_status;
-    std::unique_ptr<ResultCursor> cursor;
-  };
+  using PreparedStatement = PreparedStatementTable::Statement;
 
   void HandleExchange() override;
   void HandleDisconnect() override;
@@ -71,11 +61,6 @@ class ClientConnection final : private ClientChannel::Handler {
   Status PrepareStatement(std::string_view text);
   void ExecuteStatement(std::string_view arguments);
   Status FetchRows(std::string_view arguments);
-  void AppendLongData(std::string_view arguments);
-  void ClearLongData(PreparedStatement& statement);
-  // Accounts for the texts and long data of all statements, and for `added_size` more bytes.
-  Status ResizeStatementMemory(size_t added_size);
-  StatusOr<PreparedStatement*> FindStatement(uint32_t id);
   Status ListFields(std::string_view arguments);
   void SendStatistics();
   void SendColumnsEnd();
@@ -92,13 +77,7 @@ class ClientConnection final : private ClientChannel::Handler {
   std::optional<Collation> collation_;  // From the login.
   std::optional<Session> session_;
   Row parameters_;
-  MessageMemory cursor_memory_;
-  absl::flat_hash_map<uint32_t, PreparedStatement> statements_;
-  uint32_t next_statement_id_ = 1;
-  // The totals of all statements.
-  size_t prepared_text_size_ = 0;
-  size_t long_data_size_ = 0;
-  MessageMemory statement_memory_;
+  PreparedStatementTable statements_;
   uint32_t observed_progress_count_ = 0;
   uint32_t seconds_without_progress_ = 0;
   uint32_t seconds_since_connect_ = 0;

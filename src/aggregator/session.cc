@@ -19,7 +19,7 @@ constexpr Duration kStaleSchemaRetryDelay = std::chrono::milliseconds(20);
 // An object that another aggregator has just created or changed can cause these errors.
 bool IsMetadataError(ErrorCode code) {
   return code == errors::kUnknownTable || code == errors::kUnknownColumn ||
-         code == errors::kUnknownDatabase || code == kDatabaseAccessDenied ||
+         code == errors::kUnknownDatabase || code == errors::kDatabaseAccessDenied ||
          code == kTableAccessDenied || code == kPrivilegeRequired ||
          code == planner::kValueCountMismatch || code == planner::kUnknownIndex ||
          code == planner::kNoDefaultValue;

@@ -15,6 +15,7 @@ inline constexpr ErrorCode kNoMaster{1290, "HY000"};
 
 inline constexpr ErrorCode kIo{1030, "HY000"};
 inline constexpr ErrorCode kOutOfMemory{1041, "HY000"};
+inline constexpr ErrorCode kDatabaseAccessDenied{1044, "42000"};
 inline constexpr ErrorCode kAccessDenied{1045, "28000"};
 inline constexpr ErrorCode kNoDatabaseSelected{1046, "3D000"};
 inline constexpr ErrorCode kNullNotAllowed{1048, "23000"};
@@ -23,6 +24,7 @@ inline constexpr ErrorCode kUnknownColumn{1054, "42S22"};
 inline constexpr ErrorCode kDuplicateEntry{1062, "23000"};
 inline constexpr ErrorCode kSyntax{1064, "42000"};
 inline constexpr ErrorCode kInternal{1105, "HY000"};
+inline constexpr ErrorCode kTooManyTables{1116, "HY000"};
 inline constexpr ErrorCode kUnknownTable{1146, "42S02"};
 inline constexpr ErrorCode kNetwork{1158, "08S01"};
 inline constexpr ErrorCode kTransactionTooLarge{1197, "HY000"};
@@ -33,6 +35,7 @@ inline constexpr ErrorCode kInterrupted{1317, "70100"};
 inline constexpr ErrorCode kNestingTooDeep{1436, "HY000"};
 inline constexpr ErrorCode kCorruption{1877, "HY000"};
 inline constexpr ErrorCode kStatementTimeout{3024, "HY000"};
+inline constexpr ErrorCode kStatementTooLarge{3170, "HY000"};
 inline constexpr ErrorCode kLockNotAvailable{3572, "HY000"};
 
 // Codes from 60000 control retries inside the cluster and never reach a client.

@@ -18,7 +18,6 @@ namespace {
 
 constexpr ErrorCode kDatabaseExists{1007, "HY000"};
 constexpr ErrorCode kDroppedDatabaseMissing{1008, "HY000"};
-constexpr ErrorCode kDatabaseAccessDenied{1044, "42000"};
 constexpr ErrorCode kRecursiveView{1462, "HY000"};
 
 Status PutDatabase(const std::string& name, const sql::CharacterSetOptions& options,
@@ -94,7 +93,8 @@ Status NameViewColumns(const planner::StatementPlan& plan, catalog::View& view) 
 Status ValidateNewDatabaseName(std::string_view name, const catalog::Catalog& catalog) {
   TL_RETURN_IF_ERROR(ValidateName(name, NameKind::kDatabase));
   if (catalog::AreNamesEqual(name, "information_schema") || name == "performance_schema") {
-    return MakeError(kDatabaseAccessDenied, "Access denied to the system database '{}'", name);
+    return MakeError(errors::kDatabaseAccessDenied, "Access denied to the system database '{}'",
+                     name);
   }
   if (catalog.FindDatabase(MakeInternalName(name)) != nullptr) {
     return MakeError(errors::kLockWaitTimeout, "Database '{}' is being restored", name);

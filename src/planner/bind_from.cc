@@ -98,7 +98,7 @@ Status MergeAliases(BoundFrom& left, BoundFrom& right) {
     left.aliases.push_back(std::move(alias));
   }
   if (left.group.sources.size() + right.group.sources.size() > sql::kMaxJoinedTables) {
-    return MakeError(kTooManyTables, "Too many tables; a join can use only {} tables",
+    return MakeError(errors::kTooManyTables, "Too many tables; a join can use only {} tables",
                      sql::kMaxJoinedTables);
   }
   return OkStatus();

@@ -45,7 +45,7 @@ Status PlanningState::ChargeWork(size_t units) {
   constexpr size_t kMaxWork = 500'000;
   work += units;
   if (work <= kMaxWork) return OkStatus();
-  return MakeError(kPlanTooLarge,
+  return MakeError(errors::kStatementTooLarge,
                    "The statement is too complex: its views, common table expressions and "
                    "subqueries expand to more than {} planning steps",
                    kMaxWork);

@@ -35,7 +35,7 @@ StatusOr<std::vector<plan::Subquery>> SlotResolver::TakeSubqueries() {
   TL_RETURN_IF_ERROR(status_);
   if (fragment_count_ * slots_.size() > kMaxFragmentSlotCount) {
     return MakeError(
-        kPlanTooLarge,
+        errors::kStatementTooLarge,
         "The statement is too complex: {} separate reads times {} columns and values exceeds {}",
         fragment_count_, slots_.size(), kMaxFragmentSlotCount);
   }

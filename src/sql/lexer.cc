@@ -10,6 +10,8 @@
 #include <cstring>
 #include <limits>
 
+#include "types/utf8.h"
+
 namespace twinleaf::sql {
 namespace {
 
@@ -23,8 +25,6 @@ constexpr std::array<bool, 256> kIsWordByte = [] {
 }();
 
 bool IsWordByte(char byte) { return kIsWordByte[static_cast<uint8_t>(byte)]; }
-bool IsDigit(char byte) { return byte >= '0' && byte <= '9'; }
-bool IsSpace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
 
 // `radix_letter` is x or b, in either case.
 bool AreDigitsOfRadix(std::string_view digits, char radix_letter) {

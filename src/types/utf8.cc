@@ -1,5 +1,6 @@
 #include "types/utf8.h"
 
+#include <absl/strings/ascii.h>
 #include <unicode/utf8.h>
 
 #include <algorithm>
@@ -64,9 +65,7 @@ std::string_view TrimWhitespace(std::string_view text) {
 
 std::string ToLowerAscii(std::string_view text) {
   std::string result(text);
-  for (char& byte : result) {
-    if (byte >= 'A' && byte <= 'Z') byte += 'a' - 'A';
-  }
+  absl::AsciiStrToLower(&result);
   return result;
 }
 

@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
 namespace {
 
-constexpr ErrorCode kTooManyTables{1116, "HY000"};
 constexpr ErrorCode kDerivedTableWithoutAlias{1248, "42000"};
 constexpr int kQueryHeight = 4;
 constexpr size_t kMaxColumnNameSize = 256;
@@ -75,8 +75,8 @@ class JoinReader {
       return ReadParenthesized(tokens_, [this](TokenStream&) { return ReadCommaList(); });
     }
     if (++table_count_ > kMaxJoinedTables) {
-      tokens_.Fail(MakeError(kTooManyTables, "Too many tables; a join can have only {} tables",
-                             kMaxJoinedTables));
+      tokens_.Fail(MakeError(errors::kTooManyTables,
+                             "Too many tables; a join can have only {} tables", kMaxJoinedTables));
     }
     auto factor = std::make_shared<TableReference>();
     if (tokens_.Is("(")) {

@@ -9,7 +9,6 @@
 namespace twinleaf::sql {
 namespace {
 
-constexpr ErrorCode kStatementTooLarge{3170, "HY000"};
 constexpr size_t kQuotedTextSize = 80;
 
 }  // namespace
@@ -31,7 +30,8 @@ TokenStream::TokenStream(std::string_view text, const ParseOptions& options,
     if (token.kind == TokenKind::kInvalid) {
       Fail(MakeSyntaxError(text, token.text.data() - text.data()));
     } else if (index > kMaxTokenCount) {
-      Fail(MakeError(kStatementTooLarge, "The statement has more than {} tokens", kMaxTokenCount));
+      Fail(MakeError(errors::kStatementTooLarge, "The statement has more than {} tokens",
+                     kMaxTokenCount));
     } else if (token.text == "(") {
       open_indexes.push_back(index);
       CheckHeight(static_cast<int>(open_indexes.size()));

@@ -101,10 +101,10 @@ TEST_F(ConnectionTest, MalformedInputAffectsOnlyItsConnection) {
   EXPECT_THAT(client->ReadAnswer(), IsError(1156));
   EXPECT_EQ(client->ReadAnswer(), "CLOSED");
 
-  const auto stranger = Connect(0);
-  stranger->ReadMessage();
-  stranger->SendMessage("GET / HTTP/1.1");
-  EXPECT_THAT(stranger->ReadAnswer(), IsError(1043));
+  const auto http_client = Connect(0);
+  http_client->ReadMessage();
+  http_client->SendMessage("GET / HTTP/1.1");
+  EXPECT_THAT(http_client->ReadAnswer(), IsError(1043));
   EXPECT_EQ(Query("SELECT 1"), "1");
 }
 
