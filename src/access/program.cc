@@ -7,8 +7,11 @@
 namespace twinleaf::access {
 
 Program::Program(Kind program_kind, std::vector<TableVersion> table_versions,
-                 std::string program_code)
-    : kind(program_kind), tables(std::move(table_versions)), code(std::move(program_code)) {
+                 std::string program_code, Effect program_effect)
+    : kind(program_kind),
+      tables(std::move(table_versions)),
+      code(std::move(program_code)),
+      effect(program_effect) {
   std::string bytes;
   ByteWriter writer(&bytes);
   writer.WriteFixed(kind);

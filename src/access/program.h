@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_ACCESS_PROGRAM_H_
 #define TWINLEAF_ACCESS_PROGRAM_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -8,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "access/increment.h"
 #include "base/cursor.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
@@ -33,18 +36,30 @@ struct Program {
     // Locks or writes. Runs on a fiber of the shard's loop, on one partition at a time.
     kWrite,
   };
+  // What a kWrite program does, as far as concurrent increments are concerned.
+  enum class Effect : uint8_t {
+    kAny,
+    // It locks each key before it reads it, scans nothing, and has no output that is read.
+    kInsertion,
+    // The same, and it may call PartitionAccess::TryIncrement().
+    kIncrement,
+  };
   using Id = std::pair<uint64_t, uint64_t>;
 
-  Program(Kind program_kind, std::vector<TableVersion> table_versions, std::string program_code);
+  Program(Kind program_kind, std::vector<TableVersion> table_versions, std::string program_code,
+          Effect program_effect = Effect::kAny);
 
   Kind kind;
   // A partition that has fenced one of these versions answers errors::kStaleSchema.
   std::vector<TableVersion> tables;
   std::string code;
-  Id id;  // XXH3-128 of the other members.
+  Effect effect;  // Only the aggregator uses it.
+  Id id;          // XXH3-128 of `kind`, `tables` and `code`.
 };
 
-enum class LockMode : uint8_t { kShared, kExclusive };
+// Two locks are compatible if both are kShared, or both kIncrement, which only TryIncrement()
+// takes.
+enum class LockMode : uint8_t { kShared, kExclusive, kIncrement };
 enum class LockWait : uint8_t { kWait, kNoWait };
 
 // One partition as a running program sees it, the writes of its own transaction included. Keys
@@ -78,6 +93,22 @@ class PartitionAccess {
   // another key that every writer of `key` locks, such as the row of an index entry.
   virtual Status Put(std::string_view key, std::string_view value) = 0;
   virtual Status Delete(std::string_view key) = 0;
+
+  // Returns whether TryIncrement() can succeed in this run.
+  virtual bool AllowsIncrements() const { return false; }
+
+  // Buffers `increments`, which have distinct fields, without excluding the increments of other
+  // transactions. Returns false, and the caller must lock `key`, unless the key exists, its value
+  // satisfies `accepts_value`, and the bounds hold however those transactions end. `accepts_value`
+  // does not suspend, and ignores the fields that can be incremented.
+  virtual StatusOr<bool> TryIncrement(std::string_view /*key*/,
+                                      std::span<const Increment> /*increments*/,
+                                      absl::FunctionRef<bool(std::string_view)> /*accepts_value*/) {
+    return false;
+  }
+
+  // If the transaction has increments on `key`, the key exists until the transaction ends.
+  virtual bool HasIncrements(std::string_view /*key*/) const { return false; }
 };
 
 // One run of a program. A read-only run covers all target partitions of one leaf shard, so that it

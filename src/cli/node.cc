@@ -21,6 +21,7 @@
 #include "cli/status_service.h"
 #include "execution/leaf_program.h"
 #include "execution/memory_budget.h"
+#include "execution/write/increment_update.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/huge_pages.h"
 #include "io/linux/linux_runtime.h"
@@ -191,7 +192,8 @@ class Node {
   Status OpenLeaf() {
     const uint32_t shard_count = agent_->GetShardCount();
     const storage::RocksDbStoreFactory store_factory(options_.memory_limit, shard_count);
-    leaf::Shard::Options shard_options{.program_loader = &execution::LoadProgram};
+    leaf::Shard::Options shard_options{.program_loader = &execution::LoadProgram,
+                                       .field_codec = execution::GetRowFieldCodec()};
     shard_options.engine.max_fiber_count = kMaxLeafFiberCount / shard_count;
     shard_options.engine.max_total_branch_size =
         std::max(options_.memory_limit / 4 / shard_count, kMinTransactionMemory);

@@ -9,9 +9,11 @@
 #include "execution/errors.h"
 #include "execution/fragment_fields.h"
 #include "execution/program_kinds.h"
+#include "execution/write/increment_update.h"
 
 // The code of a fragment program is: the slot types, the fragment, each subquery that it uses after
 // its index plus one, a zero, and the indexes of its parameters.
+
 namespace twinleaf::execution {
 namespace {
 
@@ -225,11 +227,13 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
   writer.WriteSubqueries(subqueries);
   std::vector<uint32_t> parameter_indexes = writer.WriteParameterIndexes();
 
+  using Effect = access::Program::Effect;
+  const Effect effect = IncrementUpdate::Match(fragment) ? Effect::kIncrement : Effect::kAny;
   using Kind = access::Program::Kind;
   const Kind read_kind = fragment.is_short ? Kind::kShortRead : Kind::kScan;
   return {std::make_shared<access::Program>(
               writer.is_write() || fragment.reads_latest ? Kind::kWrite : read_kind,
-              writer.tables(), std::move(code)),
+              writer.tables(), std::move(code), effect),
           std::move(parameter_indexes)};
 }
 

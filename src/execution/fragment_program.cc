@@ -7,6 +7,7 @@
 #include "execution/fragment.h"
 #include "execution/operator_builder.h"
 #include "execution/program_kinds.h"
+#include "execution/write/increment_update.h"
 #include "execution/write/modification.h"
 #include "types/row_encoding.h"
 
@@ -28,6 +29,7 @@ class FragmentProgram : public access::LoadedProgram {
     }
     table_.emplace(fragment_.target.table);
     if (fragment_.action == Action::kInsert) return;
+    increment_update_ = IncrementUpdate::Match(fragment_);
     modification_.emplace(plan::Modify{.source = fragment_.root,
                                        .targets = {fragment_.target},
                                        .is_delete = fragment_.action == Action::kDelete,
@@ -93,12 +95,20 @@ class FragmentProgram : public access::LoadedProgram {
   Status WriteRows(Frame& frame) const {
     LocalEntryWriter entries(*frame.partition(), frame.partition_count());
     WriteCounts counts;
-    TL_RETURN_IF_ERROR(modification_ ? modification_->Run(frame, entries, counts)
+    TL_RETURN_IF_ERROR(modification_ ? ModifyRows(frame, entries, counts)
                                      : InsertRows(frame, entries, counts));
     ByteWriter writer(&frame.program()->GetOutput());
     writer.WriteVarint(kFirstRowHeader);
     counts.Write(writer);
     return OkStatus();
+  }
+
+  Status ModifyRows(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
+    if (increment_update_) {
+      TL_ASSIGN_OR_RETURN(counts.changed, increment_update_->TryRun(frame));
+      if (counts.changed != 0) return OkStatus();
+    }
+    return modification_->Run(frame, entries, counts);
   }
 
   Status InsertRows(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
@@ -120,6 +130,7 @@ class FragmentProgram : public access::LoadedProgram {
   OperatorPointer root_;
   std::optional<WritableTable> table_;
   std::optional<Modification> modification_;
+  std::optional<IncrementUpdate> increment_update_;
 };
 
 }  // namespace

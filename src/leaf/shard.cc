@@ -14,7 +14,7 @@ class ReplicatedShard final : public Shard {
       : loop_(options.environment.loop),
         log_(std::move(log)),
         engine_({options.environment, options.scan_environments, options.transport, options.control,
-                 options.store, log_.get(), options.program_loader},
+                 options.store, log_.get(), options.program_loader, options.field_codec},
                 options.engine) {}
 
   void NotifyWhenIdle(Task callback) override {

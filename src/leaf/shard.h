@@ -32,6 +32,7 @@ class Shard {
     // Holds the write-ahead log. It is created if it is missing.
     std::string directory;
     access::ProgramLoader program_loader = nullptr;
+    access::FieldCodec field_codec;
     replication::Options replication;
     transaction::EngineOptions engine;
   };

@@ -10,13 +10,14 @@ namespace {
 class RoutingCoordinator final : public Coordinator {
  public:
   RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
-                     topology::ControlClient* control)
-      : router_(environment, transport, control) {}
+                     topology::ControlClient* control, const CoordinatorOptions& options)
+      : router_(environment, transport, control),
+        increment_predictor_(options.increment_training_count) {}
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
 
   std::unique_ptr<access::DataSession> CreateSession() override {
-    return std::make_unique<Session>(&router_);
+    return std::make_unique<Session>(&router_, &increment_predictor_);
   }
 
   Status FenceTable(access::TableVersion minimum,
@@ -77,14 +78,16 @@ class RoutingCoordinator final : public Coordinator {
   }
 
   Router router_;
+  IncrementPredictor increment_predictor_;
 };
 
 }  // namespace
 
 std::unique_ptr<Coordinator> Coordinator::Create(const io::Environment& environment,
                                                  rpc::Transport* transport,
-                                                 topology::ControlClient* control) {
-  return std::make_unique<RoutingCoordinator>(environment, transport, control);
+                                                 topology::ControlClient* control,
+                                                 const CoordinatorOptions& options) {
+  return std::make_unique<RoutingCoordinator>(environment, transport, control, options);
 }
 
 }  // namespace twinleaf::transaction

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "transaction/codec.h"
@@ -118,6 +119,11 @@ struct Call {
     kReleasesSnapshot = 4,
     // The catalog has changed since the snapshot was pinned.
     kHasNewerCatalog = 8,
+    // The program may use PartitionAccess::TryIncrement(). The coordinator then sends
+    // kLocksIncrementedKeys before any call with Program::Effect::kAny.
+    kAllowsIncrements = 16,
+    // A write that runs no program, but locks the keys of the targets' increments exclusively.
+    kLocksIncrementedKeys = 32,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
 
@@ -312,6 +318,11 @@ struct DeadlockProbe {
   uint32_t hop_count = 0;
   TL_ENCODED_FIELDS(initiator, target, youngest, hop_count)
 };
+
+inline Status MakeDeadlockError() {
+  return MakeError(errors::kRetryable,
+                   "Deadlock found when trying to get lock; try restarting transaction");
+}
 
 // For the shard's statistics.
 struct ReportShedding {

@@ -28,6 +28,12 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
     while (cursor->Next()) TL_RETURN_IF_ERROR(WriteRow(context, cursor->key(), cursor->value()));
     return cursor->status();
   }
+  if (kind == Kind::kIncrement) {
+    const access::Increment increment{.amount = std::stoll(std::string(argument)), .min_result = 0};
+    TL_ASSIGN_OR_RETURN(const bool is_done,
+                        partition.TryIncrement(key, {&increment, 1}, [](auto) { return true; }));
+    if (is_done) return OkStatus();
+  }
   if (kind != Kind::kGet) {
     TL_RETURN_IF_ERROR(
         partition.Lock(key, kind == Kind::kGetShared ? LockMode::kShared : LockMode::kExclusive,
@@ -37,7 +43,7 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
   if (kind == Kind::kDelete) return partition.Delete(key);
   std::string value;
   TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &value));
-  if (kind == Kind::kAdd) {
+  if (kind == Kind::kAdd || kind == Kind::kIncrement) {
     const int64_t sum = (exists ? std::stoll(value) : 0) + std::stoll(std::string(argument));
     if (sum < 0) return MakeError(kNegativeBalance, "the value of {} would be {}", key, sum);
     value = std::to_string(sum);
@@ -47,7 +53,7 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
     return exists ? WriteRow(context, key, value) : OkStatus();
   }
   TL_RETURN_IF_ERROR(partition.Put(key, value));
-  return WriteRow(context, key, value);
+  return kind == Kind::kIncrement ? OkStatus() : WriteRow(context, key, value);
 }
 
 class KeyValueProgram final : public access::LoadedProgram {
@@ -71,13 +77,25 @@ StatusOr<std::shared_ptr<const access::LoadedProgram>> LoadKeyValueProgram(std::
   return std::make_shared<KeyValueProgram>();
 }
 
+access::FieldCodec GetKeyValueFieldCodec() {
+  return {[](std::string_view value, uint32_t) -> std::optional<int64_t> {
+            return std::stoll(std::string(value));
+          },
+          [](uint32_t, int64_t amount, std::string* value) {
+            *value = std::to_string(std::stoll(*value) + amount);
+          }};
+}
+
 StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::vector<Step>& steps,
                                       const ScriptOptions& options) {
   using ProgramKind = access::Program::Kind;
   ProgramKind kind = options.is_scan ? ProgramKind::kScan : ProgramKind::kShortRead;
+  using Effect = access::Program::Effect;
+  Effect effect = Effect::kIncrement;
   std::map<PartitionId, std::string> scripts;
   for (const Step& step : steps) {
     if (step.kind >= Kind::kGetShared) kind = ProgramKind::kWrite;
+    if (step.kind != Kind::kIncrement) effect = Effect::kAny;
     ByteWriter writer(&scripts[step.partition]);
     writer.WriteFixed(step.kind);
     writer.WriteString(step.key);
@@ -87,7 +105,8 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
   targets.reserve(scripts.size());
   for (const auto& [partition, script] : scripts) targets.push_back({partition, script});
   const auto program = std::make_shared<access::Program>(
-      kind, std::vector<access::TableVersion>{{kKeyValueTableId, options.table_version}}, "");
+      kind, std::vector<access::TableVersion>{{kKeyValueTableId, options.table_version}}, "",
+      effect);
   TL_ASSIGN_OR_RETURN(const auto result, session.Call(program, "", targets));
   std::vector<Row> rows;
   for (size_t stream = 0; stream < result->GetStreamCount(); ++stream) {

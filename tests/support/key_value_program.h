@@ -30,6 +30,8 @@ struct Step {
     kDelete,
     kAdd,     // Adds the decimal integer `value`. Fails with kNegativeBalance below zero.
     kAppend,  // Appends `value`.
+    // Like kAdd, but returns nothing, and shares the key with other increments if it can.
+    kIncrement,
   };
 
   Kind kind = Kind::kGet;
@@ -56,6 +58,9 @@ struct ScriptOptions {
 
 // The access::ProgramLoader of the scripts.
 StatusOr<std::shared_ptr<const access::LoadedProgram>> LoadKeyValueProgram(std::string_view code);
+
+// For values that are one decimal integer.
+access::FieldCodec GetKeyValueFieldCodec();
 
 // Runs `steps` as one call of the session's current statement. The steps of a partition run in
 // order, and so do their rows; the order of the partitions is unspecified.

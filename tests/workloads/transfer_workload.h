@@ -13,18 +13,31 @@ namespace twinleaf::workloads {
 // transaction. Every total must be zero.
 class TransferWorkload final : public Workload {
  public:
+  // With kIncrements, most transactions share their accounts, and amounts can be negative. No
+  // account may then fall below zero.
+  enum class Kind { kExclusive, kIncrements };
+
   TransferWorkload(simulated_io::Scheduler* scheduler, Duration max_think_time,
-                   size_t account_count)
-      : Workload(scheduler, max_think_time), account_count_(account_count) {}
+                   size_t account_count, Kind kind = Kind::kExclusive)
+      : Workload(scheduler, max_think_time),
+        account_count_(account_count),
+        kind_(kind),
+        key_prefix_(kind == Kind::kExclusive ? "account/" : "counter/") {}
 
  private:
   Status RunOperation(access::DataSession& session, uint32_t partition_count) override;
   Status CheckFinalState(access::DataSession& session, uint32_t partition_count) override;
 
   Status RunTransfer(access::DataSession& session, uint32_t partition_count);
+  Status RunIncrements(access::DataSession& session, uint32_t partition_count);
   Status RunAudit(access::DataSession& session, uint32_t partition_count, bool is_restartable);
 
+  test_support::Step DrawStep(test_support::Step::Kind kind, std::string_view suffix,
+                              int64_t amount, uint32_t partition_count);
+
   size_t account_count_;
+  Kind kind_;
+  std::string key_prefix_;
 };
 
 }  // namespace twinleaf::workloads

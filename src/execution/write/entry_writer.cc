@@ -25,6 +25,7 @@ constexpr size_t kFirstAnnouncedMutation = 5;
 StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation& mutation,
                              std::string* stored_value) {
   const auto& [kind, key, value] = mutation;
+  if (kind == Kind::kRequire && partition.HasIncrements(key)) return true;
   if (kind >= Kind::kLock) {
     const LockMode mode = kind >= Kind::kRequire ? LockMode::kShared : LockMode::kExclusive;
     TL_RETURN_IF_ERROR(partition.Lock(key, mode, access::LockWait::kWait));
@@ -138,9 +139,10 @@ StatusOr<bool> LocalEntryWriter::LockAndGet(PartitionId /*partition*/, std::stri
 
 LoadedProgramPointer LoadMutationProgram() { return std::make_shared<MutationProgram>(); }
 
-ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables) {
+ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
+                                   access::Program::Effect effect) {
   return std::make_shared<access::Program>(access::Program::Kind::kWrite, std::move(tables),
-                                           MakeProgramHeader(ProgramKind::kMutations));
+                                           MakeProgramHeader(ProgramKind::kMutations), effect);
 }
 
 Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,

@@ -112,7 +112,8 @@ class LocalEntryWriter final : public EntryWriter {
 };
 
 // Returns the program that a RemoteEntryWriter calls to write, or to lock entries of, `tables`.
-ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables);
+ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
+                                   access::Program::Effect effect = access::Program::Effect::kAny);
 
 // Collects mutations on an aggregator, and sends those of all partitions in one call.
 class RemoteEntryWriter final : public EntryWriter {

@@ -75,13 +75,13 @@ StatusOr<const WritableTable*> WriteGraph::AddTarget(const catalog::TablePointer
   return &target.table;
 }
 
-ProgramPointer WriteGraph::MakeProgram() const {
+ProgramPointer WriteGraph::MakeProgram(access::Program::Effect effect) const {
   std::vector<access::TableVersion> versions;
   versions.reserve(vertices_.size());
   for (const auto& [id, vertex] : vertices_) {
     versions.push_back({id, vertex.table.writer.table().version});
   }
-  return MakeMutationProgram(std::move(versions));
+  return MakeMutationProgram(std::move(versions), effect);
 }
 
 WriteGraph::Vertex& WriteGraph::GetVertex(const catalog::TablePointer& table) {

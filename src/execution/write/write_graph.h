@@ -61,7 +61,7 @@ class WriteGraph {
                                            const catalog::Catalog& catalog);
 
   // Returns the program for the RemoteEntryWriter of the statement.
-  ProgramPointer MakeProgram() const;
+  ProgramPointer MakeProgram(access::Program::Effect effect = access::Program::Effect::kAny) const;
 
  private:
   struct Vertex {

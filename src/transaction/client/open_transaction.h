@@ -44,6 +44,11 @@ class OpenTransaction {
   Timestamp start_timestamp() const { return start_timestamp_; }
   bool has_branches() const { return !branch_links_.empty(); }
 
+  // The increment programs after which nothing but insertions and increments has run, and the
+  // partitions that may have their increments.
+  absl::InlinedVector<access::Program::Id, 2> increment_programs;
+  absl::InlinedVector<PartitionId, 4> increment_partitions;
+
  private:
   struct UsedLink {
     Link* link = nullptr;

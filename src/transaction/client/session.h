@@ -8,6 +8,7 @@
 
 #include "access/data_session.h"
 #include "transaction/client/cluster_snapshot.h"
+#include "transaction/client/increment_predictor.h"
 #include "transaction/client/open_transaction.h"
 #include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
@@ -18,7 +19,10 @@ namespace twinleaf::transaction {
 // session_reads.cc and session_writes.cc have the calls.
 class Session final : public access::DataSession {
  public:
-  explicit Session(Router* router) : router_(router), timeout_timer_(router->environment().loop) {}
+  Session(Router* router, IncrementPredictor* increment_predictor)
+      : router_(router),
+        increment_predictor_(increment_predictor),
+        timeout_timer_(router->environment().loop) {}
 
   void BeginTransaction(access::Isolation isolation) override;
   bool IsInTransaction() const override { return is_in_transaction_; }
@@ -43,6 +47,7 @@ class Session final : public access::DataSession {
     const access::Program& program;
     std::string_view shared_arguments;
     std::span<const access::Target> targets;
+    uint8_t write_flags = 0;  // Of Call::Flag.
   };
 
   bool HasTransactionSnapshot() const {
@@ -77,6 +82,11 @@ class Session final : public access::DataSession {
   Status SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
+  // Notes the call of an increment program. Returns whether it may share its rows.
+  bool NoteIncrementCall(const Invocation& invocation);
+  // Gives the transaction the rows that it has incremented exclusively, as an ordinary UPDATE would
+  // have, before `program` reads something that they may protect.
+  Status LockIncrementedRows(const access::Program& program);
   // Returns whether the shard answers a ping.
   bool ConfirmLink(Link* link);
   Status RunAutocommitWrite(const Invocation& invocation, std::string* output);
@@ -86,6 +96,7 @@ class Session final : public access::DataSession {
   Status WaitForWrites(RequestBatch& batch);
 
   Router* router_;
+  IncrementPredictor* increment_predictor_;
   StatementWaiter waiter_;
   io::Timer timeout_timer_;
   bool is_in_transaction_ = false;

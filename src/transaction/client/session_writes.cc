@@ -38,17 +38,51 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
+  Invocation write = invocation;
+  if (NoteIncrementCall(invocation)) write.write_flags = Call::kAllowsIncrements;
   Status status;
   if (target_count > 1 && target_count == router_->partition_count()) {
     // Two writers of one row of a reference table would each lock some copies and deadlock. This
     // way they queue on the first copy.
-    status = RunWrites(invocation, {0}, result->outputs());
+    status = RunWrites(write, {0}, result->outputs());
     indexes.erase(indexes.begin());
   }
-  if (status.ok()) status = RunWrites(invocation, std::move(indexes), result->outputs());
+  if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
   if (status.ok()) return result;
   transaction_->UndoCalls(last_call_number_);
   return status;
+}
+
+bool Session::NoteIncrementCall(const Invocation& invocation) {
+  constexpr size_t kMaxCallCount = 64;
+  const access::Program& program = invocation.program;
+  if (program.effect != access::Program::Effect::kIncrement || !is_in_transaction_ ||
+      invocation.targets.size() != 1 ||
+      transaction_->increment_partitions.size() >= kMaxCallCount) {
+    return false;
+  }
+  if (std::ranges::count(transaction_->increment_programs, program.id) == 0) {
+    transaction_->increment_programs.push_back(program.id);
+  }
+  if (!increment_predictor_->AllowsSharing(program.id)) return false;
+  transaction_->increment_partitions.push_back(invocation.targets[0].partition);
+  return true;
+}
+
+Status Session::LockIncrementedRows(const access::Program& program) {
+  for (const access::Program::Id& id : std::exchange(transaction_->increment_programs, {})) {
+    increment_predictor_->RecordDependency(id);
+  }
+  // One at a time and in the order of the increments, which is the application's lock order.
+  for (auto& partitions = transaction_->increment_partitions; !partitions.empty();
+       partitions.erase(partitions.begin())) {
+    const access::Target target{partitions.front()};
+    if (FindBranchLink(target.partition) == nullptr) continue;
+    std::string output;
+    TL_RETURN_IF_ERROR(
+        RunWrites({program, {}, {&target, 1}, Call::kLocksIncrementedKeys}, {0}, {&output, 1}));
+  }
+  return OkStatus();
 }
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
@@ -97,10 +131,10 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     const bool may_hold_locks = transaction_->has_branches() || invocation.targets.size() > 1;
     for (Request& request : batch.requests()) {
       transaction_->AddCall(request.link, last_call_number_);
-      SendCall(
-          invocation,
-          MakeWriteCall(transaction_->start_timestamp(), may_hold_locks ? Call::kHoldsLocks : 0),
-          request);
+      SendCall(invocation,
+               MakeWriteCall(transaction_->start_timestamp(),
+                             invocation.write_flags | (may_hold_locks ? Call::kHoldsLocks : 0)),
+               request);
     }
     Status status = WaitForWrites(batch);
     target_indexes.clear();

@@ -32,6 +32,9 @@ void Branch::Write(std::string_view key, std::optional<std::string_view> value,
 }
 
 void Branch::UndoCalls(uint64_t first_call_number) {
+  while (!increments.empty() && increments.back().call_number >= first_call_number) {
+    increments.pop_back();
+  }
   for (; !undo_log.empty() && undo_log.back().call_number >= first_call_number;
        undo_log.pop_back()) {
     UndoEntry& entry = undo_log.back();
@@ -84,6 +87,7 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
     branch.Interrupt(reason.ok() ? MakeError(errors::kRetryable, "the transaction was rolled back")
                                  : reason);
   }
+  branch.increments.clear();
   branch.partition->locks().ReleaseAll(branch);
   total_size_ -= branch.size;
   branches_.erase(std::pair(branch.id, branch.partition->id()));

@@ -27,6 +27,12 @@ struct Branch : LockOwner {
     std::optional<std::string> previous_value;
   };
 
+  struct PendingIncrement : access::Increment {
+    Lock* lock = nullptr;
+    uint64_t call_number = 0;
+  };
+
+  bool HasWrites() const { return (writes != nullptr && !writes->empty()) || !increments.empty(); }
   bool is_prepared() const { return write_set != nullptr; }
 
   // Returns whether it can take another call or a request to prepare.
@@ -53,7 +59,8 @@ struct Branch : LockOwner {
   bool is_end_pending = false;
   bool is_running = false;
   Status interruption;
-  size_t size = 0;  // The memory that it has been charged for.
+  std::vector<PendingIncrement> increments;  // In call order.
+  size_t size = 0;                           // The memory that it has been charged for.
   // The lowest version of each table that it has used.
   absl::InlinedVector<access::TableVersion, 2> tables;
 

@@ -25,6 +25,7 @@ class ChangeLogs {
   void AppendEntries(std::string* batch) const {
     if (!logs_.empty()) batch->append(EncodeEntries(*batch));
   }
+  std::string EncodeEntries(std::string_view batch) const;
 
  private:
   struct Log {
@@ -33,7 +34,6 @@ class ChangeLogs {
   };
 
   void AddLog(TableId id, const Fence::ChangeLog& definition);
-  std::string EncodeEntries(std::string_view batch) const;
 
   std::map<TableId, Log> logs_;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/engine/increments.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -48,16 +49,53 @@ CommitParticipant::CommitParticipant(ShardState* shard)
   });
 }
 
+std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
+                                                            WriteSet::State state,
+                                                            Timestamp timestamp) const {
+  std::string increments = EncodeIncrements(branch);
+  std::string batch = branch.EncodeWrites();
+  batch.append(branch.partition->change_logs().EncodeEntries(increments));
+  auto write_set = std::make_shared<WriteSet>(branch.id, std::move(batch), state, timestamp);
+  write_set->increments = std::move(increments);
+  write_set->field_codec = shard_->field_codec;
+  return write_set;
+}
+
+Lsn CommitParticipant::AppendCommit(const Branch& branch,
+                                    const std::shared_ptr<WriteSet>& write_set,
+                                    std::string metadata, Urgency urgency) {
+  CommitIncrements(branch, shard_->field_codec, &metadata);
+  return branch.partition->Append(write_set->batch(), metadata, write_set->timestamp(), urgency,
+                                  write_set);
+}
+
+// No commit has changed such a key in this term, so the row store has its value. The read can block
+// the loop, but happens only for the few rows that were prepared at a failover.
+bool CommitParticipant::LoadIncrementedValues(const Branch& branch) {
+  for (const Branch::PendingIncrement& increment : branch.increments) {
+    Lock& lock = *increment.lock;
+    if (lock.value) continue;
+    std::string value;
+    const StatusOr<bool> exists =
+        shard_->store->Get(branch.partition->id(), lock.key, storage::ReadMode::kBlocking, &value);
+    if (!exists.value_or(false)) {
+      branch.partition->ReportReadError(exists.status()).IgnoreError();
+      return false;
+    }
+    lock.value = std::move(value);
+  }
+  return true;
+}
+
 Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   Partition& partition = *branch.partition;
   const Timestamp timestamp = shard_->clock.CreateTimestamp();
-  const auto write_set = std::make_shared<WriteSet>(branch.id, branch.EncodeWrites(),
-                                                    WriteSet::State::kPending, timestamp);
+  const auto write_set = CreateWriteSet(branch, WriteSet::State::kPending, timestamp);
   std::string metadata;
   PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
               OutcomeValue{timestamp, partition.id(), {}, output}, &metadata);
-  write_set->lsn =
-      partition.Append(write_set->batch(), metadata, timestamp, Urgency::kImmediate, write_set);
+  write_set->lsn = AppendCommit(branch, write_set, std::move(metadata), Urgency::kImmediate);
+  for (const auto& increment : branch.increments) increment.lock->value_lsn = write_set->lsn;
   partition.AddWriteSet(write_set);
   shard_->branches.EndBranch(branch);
   return write_set->lsn;
@@ -74,6 +112,12 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     const BranchPointer branch = shard_->branches.FindOrCreateBranch(id, partition);
     branch->write_set = std::make_shared<WriteSet>(id, std::string(value.batch),
                                                    WriteSet::State::kPrepared, value.timestamp);
+    branch->write_set->increments =
+        FindMetadata<std::string_view>(partition->metadata(),
+                                       MetadataKey(MetadataKind::kIncrements, id))
+            .value_or("");
+    branch->write_set->field_codec = shard_->field_codec;
+    RestoreIncrements(*branch, branch->write_set->increments);
     branch->anchor = value.anchor;
     branch->participants = value.participants;
     branch->ticks_until_resolution = 1;
@@ -155,14 +199,14 @@ void CommitParticipant::PrepareBranches(Peer& peer, const Prepare& borrowed_requ
 
 Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp) {
   Partition& partition = *branch.partition;
-  branch.write_set = std::make_shared<WriteSet>(branch.id, branch.EncodeWrites(),
-                                                WriteSet::State::kPreparing, timestamp);
+  branch.write_set = CreateWriteSet(branch, WriteSet::State::kPreparing, timestamp);
   branch.anchor = request.anchor;
   if (request.anchor == partition.id()) branch.participants = request.participants;
   branch.ticks_until_resolution = kDecisionTickCount;
   PreparedValue value{timestamp, branch.anchor, branch.participants};
   value.batch = branch.write_set->batch();
   for (const Lock* lock : branch.held_locks) {
+    if (lock->mode == access::LockMode::kIncrement) continue;
     if (branch.writes != nullptr && branch.writes->contains(lock->key)) continue;
     (lock->mode == access::LockMode::kShared ? value.shared_locks : value.exclusive_locks)
         .push_back(lock->key);
@@ -171,6 +215,10 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
   branch.undo_log = {};
   std::string metadata;
   PutMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), value, &metadata);
+  if (!branch.increments.empty()) {
+    PutMetadata(MetadataKey(MetadataKind::kIncrements, branch.id),
+                std::string_view(branch.write_set->increments), &metadata);
+  }
   partition.AddWriteSet(branch.write_set);
   return partition.Append({}, metadata, timestamp, Urgency::kImmediate, branch.write_set);
 }
@@ -178,7 +226,9 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
 // The prepare records have made the commit durable, so the rows are visible and the locks are free
 // before its record is. Later records of the partition follow that one in the log.
 void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp timestamp) {
-  if (branch->has_ended || branch->is_end_pending || !branch->is_prepared()) return;
+  if (branch->has_ended || branch->is_end_pending || !branch->is_prepared() ||
+      !LoadIncrementedValues(*branch))
+    return;
   shard_->clock.ObserveTimestamp(timestamp);
   branch->write_set->Commit(timestamp);
   ScheduleEnd(branch);
@@ -219,12 +269,14 @@ void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
   if (const std::shared_ptr<WriteSet>& write_set = branch.write_set) {
     std::string metadata;
     DeleteMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), &metadata);
+    if (!branch.increments.empty()) {
+      DeleteMetadata(MetadataKey(MetadataKind::kIncrements, branch.id), &metadata);
+    }
     if (write_set->state() == WriteSet::State::kCommitted) {
       PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
                   OutcomeValue{write_set->timestamp(), branch.anchor, branch.participants},
                   &metadata);
-      partition.Append(write_set->batch(), metadata, write_set->timestamp(), Urgency::kLazy,
-                       write_set);
+      AppendCommit(branch, write_set, std::move(metadata), Urgency::kLazy);
     } else {
       partition.RemoveWriteSet(*write_set);
       partition.Append({}, metadata, 0, Urgency::kLazy);

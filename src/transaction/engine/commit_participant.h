@@ -55,6 +55,13 @@ class CommitParticipant {
     ResolveReply reply;
   };
 
+  std::shared_ptr<WriteSet> CreateWriteSet(const Branch& branch, WriteSet::State state,
+                                           Timestamp timestamp) const;
+  // Appends the record that commits `write_set`, which belongs to `branch`.
+  Lsn AppendCommit(const Branch& branch, const std::shared_ptr<WriteSet>& write_set,
+                   std::string metadata, Partition::Urgency urgency);
+  // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
+  bool LoadIncrementedValues(const Branch& branch);
   void PrepareBranches(Peer& peer, const Prepare& request);
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);

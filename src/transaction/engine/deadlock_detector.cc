@@ -43,9 +43,7 @@ void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
   for (const BranchPointer& branch : shard.branches.ListTransaction(probe.target)) {
     if (branch->awaited_lock == nullptr) continue;
     if (has_returned && probe.target == probe.youngest) {
-      shard.branches.EndBranch(
-          *branch, MakeError(errors::kRetryable,
-                             "Deadlock found when trying to get lock; try restarting transaction"));
+      shard.branches.EndBranch(*branch, MakeDeadlockError());
     } else {
       SendProbeToHolders(shard, *branch, probe);
     }

@@ -143,7 +143,8 @@ void Engine::Handle(Peer& peer, const Call& message) {
   CachedProgramPointer& program = peer.programs[message.program_slot];
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
-  } else if (program->kind == access::Program::Kind::kWrite) {
+  } else if (program->kind == access::Program::Kind::kWrite ||
+             message.HasFlag(Call::kLocksIncrementedKeys)) {
     writes_.HandleCall(peer, message, program);
   } else {
     reads_.HandleCall(peer, message, program);

@@ -14,11 +14,11 @@ bool IsHolder(const Lock& lock, const LockOwner& owner) {
 
 bool IsCompatible(const Lock& lock, const LockOwner& owner, LockMode mode) {
   return lock.holders.empty() || (lock.holders.size() == 1 && lock.holders[0] == &owner) ||
-         (lock.mode == LockMode::kShared && mode == LockMode::kShared);
+         (lock.mode == mode && mode != LockMode::kExclusive);
 }
 
 void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
-  if (lock.holders.empty() || mode == LockMode::kExclusive) lock.mode = mode;
+  lock.mode = lock.holders.empty() || lock.mode == mode ? mode : LockMode::kExclusive;
   if (IsHolder(lock, owner)) return;
   lock.holders.push_back(&owner);
   owner.held_locks.push_back(&lock);
@@ -59,11 +59,24 @@ void LockTable::CancelWait(LockOwner& owner) {
 
 void LockTable::ReleaseAll(LockOwner& owner) {
   CancelWait(owner);
-  for (Lock* lock : owner.held_locks) {
-    lock->holders.erase(std::ranges::find(lock->holders, &owner));
-    AdvanceQueue(*lock);
-  }
+  for (Lock* lock : owner.held_locks) Release(*lock, owner);
   owner.held_locks.clear();
+}
+
+void LockTable::ReleaseLast(LockOwner& owner) {
+  Release(*owner.held_locks.back(), owner);
+  owner.held_locks.pop_back();
+}
+
+Lock* LockTable::FindLock(std::string_view key) const {
+  const auto entry = locks_.find(key);
+  return entry == locks_.end() ? nullptr : entry->second.get();
+}
+
+void LockTable::Release(Lock& lock, const LockOwner& owner) {
+  if (lock.mode == LockMode::kExclusive) lock.value.reset();
+  lock.holders.erase(std::ranges::find(lock.holders, &owner));
+  AdvanceQueue(lock);
 }
 
 void LockTable::AdvanceQueue(Lock& lock) {

@@ -7,6 +7,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -34,10 +35,14 @@ struct Lock {
   boost::intrusive::list<LockOwner, boost::intrusive::constant_time_size<false>> waiters;
   // Counts the grants to waiters. A queue that advances is not part of a deadlock.
   uint64_t grant_count = 0;
+  // For increments: the key's value after all logged commits, if it is known, and the record that
+  // must be committed before something that depends on it is revealed.
+  std::optional<std::string> value;
+  Lsn value_lsn = 0;
 };
 
 // The row locks of one partition. Waiters are served in order of arrival, except that a holder
-// of a shared lock that needs it exclusively goes first.
+// that needs its lock in another mode goes first, and gets it exclusively.
 class LockTable {
  public:
   // Returns whether `owner` has the lock. If not, and `wait` is kWait, it has become a waiter.
@@ -50,7 +55,15 @@ class LockTable {
   // Also cancels a wait.
   void ReleaseAll(LockOwner& owner);
 
+  // Releases the lock that `owner` has acquired last.
+  void ReleaseLast(LockOwner& owner);
+
+  // Returns null if nobody holds `key`.
+  Lock* FindLock(std::string_view key) const;
+
  private:
+  void Release(Lock& lock, const LockOwner& owner);
+
   // Grants `lock` to the waiters that can have it, and deletes it if it is unused.
   void AdvanceQueue(Lock& lock);
 

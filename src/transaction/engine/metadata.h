@@ -15,12 +15,13 @@ namespace twinleaf::transaction {
 
 // The second byte of a key. A change of a value's format needs a new kind, so it is the version.
 enum class MetadataKind : char {
-  kCeiling = 'c',    // A Timestamp at or above that of every record and of every snapshot read.
-  kExpiry = 'x',     // A Timestamp at or above that of every outcome that has expired.
-  kFence = 'f',      // By table id: the minimum version.
-  kChangeLog = 'l',  // By table id: Fence::ChangeLog.
-  kPrepared = 'p',   // By transaction id: PreparedValue.
-  kOutcome = 'o',    // By transaction id: OutcomeValue. Aborted transactions have none.
+  kCeiling = 'c',     // A Timestamp at or above that of every record and of every snapshot read.
+  kExpiry = 'x',      // A Timestamp at or above that of every outcome that has expired.
+  kFence = 'f',       // By table id: the minimum version.
+  kChangeLog = 'l',   // By table id: Fence::ChangeLog.
+  kPrepared = 'p',    // By transaction id: PreparedValue.
+  kIncrements = 'i',  // By the id of a prepared transaction: the result of EncodeIncrements().
+  kOutcome = 'o',     // By transaction id: OutcomeValue. Aborted transactions have none.
 };
 
 struct PreparedValue {

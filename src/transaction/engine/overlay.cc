@@ -31,14 +31,19 @@ void Overlay::Add(WriteSet* write_set, bool may_precede_reader) {
     if (mutation.kind == storage::Mutation::Kind::kPut) version.value = mutation.value;
     versions_.insert({mutation.key, version});
   });
+  storage::VisitMutations(write_set->increments, [&](const storage::Mutation& mutation) {
+    versions_.insert({mutation.key, {mutation.value, write_set, may_precede_reader, true}});
+  });
 }
 
 void Overlay::Remove(const WriteSet* write_set) {
-  storage::VisitMutations(write_set->batch(), [&](const storage::Mutation& mutation) {
+  const auto remove = [&](const storage::Mutation& mutation) {
     auto entry = versions_.lower_bound(mutation.key);
     while (entry->second.write_set != write_set) ++entry;
     versions_.erase(entry);
-  });
+  };
+  storage::VisitMutations(write_set->batch(), remove);
+  storage::VisitMutations(write_set->increments, remove);
 }
 
 }  // namespace twinleaf::transaction

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "access/increment.h"
 #include "base/identifiers.h"
 #include "base/task.h"
 #include "transaction/protocol.h"
@@ -57,6 +58,9 @@ class WriteSet {
   bool has_unprepared_sibling = false;
   // Of the record of a set that was created as kPending.
   Lsn lsn = 0;
+  // The result of EncodeIncrements(), and what applies it. Set before the set is published.
+  std::string increments;
+  access::FieldCodec field_codec;
   // In the list of the partition.
   std::list<std::shared_ptr<WriteSet>>::iterator position;
 
@@ -75,8 +79,10 @@ class Overlay {
     WriteSet* write_set = nullptr;
     // A client may have seen the transaction commit before the reader began.
     bool may_precede_reader = false;
+    // `value` is an operand that applies to the preceding version.
+    bool is_increment = false;
   };
-  // The versions of one key are in log order.
+  // The versions of one key are in log order, except among successive increments.
   using Versions = absl::btree_multimap<std::string_view, Version>;
 
   void Add(WriteSet* write_set, bool may_precede_reader = false);

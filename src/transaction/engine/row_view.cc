@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/engine/increments.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -86,7 +87,7 @@ class RowView::MergingCursor final : public BatchCursor {
   // Consumes `override_key_`, and returns whether it has become `override_entry_`.
   bool ApplyOverride() {
     const std::string_view key = *override_key_;
-    const StatusOr<Override> found = view_->FindOverride(key);
+    const StatusOr<Override> found = view_->FindOverride(key, &override_value_);
     if (!found.ok()) {
       status_ = found.status();
       return false;
@@ -117,11 +118,12 @@ class RowView::MergingCursor final : public BatchCursor {
   size_t uncharged_row_count_ = 1;
   std::optional<std::string_view> override_key_;
   Entry override_entry_;
+  std::string override_value_;
 };
 
 StatusOr<bool> RowView::Get(std::string_view key, std::string* value) {
   TL_RETURN_IF_ERROR(controller_->CountRows(1));
-  TL_ASSIGN_OR_RETURN(const Override found, FindOverride(key));
+  TL_ASSIGN_OR_RETURN(const Override found, FindOverride(key, value));
   if (found.exists) {
     if (found.value) value->assign(*found.value);
     return found.value.has_value();
@@ -135,18 +137,39 @@ std::unique_ptr<Cursor> RowView::Scan(const KeyRange& range, ScanDirection direc
   return std::make_unique<MergingCursor>(this, range, direction);
 }
 
-StatusOr<RowView::Override> RowView::FindOverride(std::string_view key) {
+StatusOr<RowView::Override> RowView::FindOverride(std::string_view key, std::string* buffer) {
   if (sources_.own_writes != nullptr) {
     const auto entry = sources_.own_writes->find(key);
     if (entry != sources_.own_writes->end()) return Override{true, entry->second};
   }
   const Overlay::Versions& versions = sources_.overlay->versions();
+  Override base;
+  absl::InlinedVector<const Overlay::Version*, 4> increments;
   for (auto entry = std::make_reverse_iterator(versions.upper_bound(key));
-       entry != versions.rend() && entry->first == key; ++entry) {
+       !base.exists && entry != versions.rend() && entry->first == key; ++entry) {
     TL_ASSIGN_OR_RETURN(const bool is_visible, IsVisible(entry->second));
-    if (is_visible) return Override{true, entry->second.value};
+    if (!is_visible) continue;
+    if (entry->second.is_increment) {
+      increments.push_back(&entry->second);
+    } else {
+      base = {true, entry->second.value};
+    }
   }
-  return Override{};
+  if (increments.empty()) return base;
+
+  StatusOr<bool> exists = base.value.has_value();
+  if (base.value) buffer->assign(*base.value);
+  if (!base.exists) exists = sources_.rows->Get(partition(), key, sources_.mode, buffer);
+  if (!exists.ok()) {
+    NoteStoreError(exists.status());
+    return exists.status();
+  }
+  // The row's table may have been dropped since.
+  if (!*exists) return Override{true, std::nullopt};
+  for (const Overlay::Version* increment : increments) {
+    ApplyOperand(*increment->value, increment->write_set->field_codec, buffer);
+  }
+  return Override{true, *buffer};
 }
 
 StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
@@ -179,6 +202,10 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
         [[fallthrough]];
       case State::kPrepared:
         if (!visibility_.waits_for_prepared_rows) return false;
+        if (kind == Kind::kLatest && version.is_increment &&
+            write_set.timestamp() > visibility_.timestamp) {
+          return false;
+        }
         break;
     }
     TL_RETURN_IF_ERROR(controller_->WaitForOutcome(write_set));

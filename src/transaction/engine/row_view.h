@@ -25,7 +25,8 @@ struct Visibility {
     // The same, without a pinned state: a version above `timestamp` that a client may have seen
     // committed is an error.
     kTimestamp,
-    // Pending records too. For writers, whose reply then waits for these records.
+    // Pending records too. For writers, whose reply then waits for these records. Undecided
+    // increments above `timestamp` are skipped, since a busy row always has some.
     kLatest,
   };
 
@@ -81,7 +82,8 @@ class RowView {
     std::optional<std::string_view> value;  // Empty for a deletion.
   };
 
-  StatusOr<Override> FindOverride(std::string_view key);
+  // The value of the result can point into `buffer`.
+  StatusOr<Override> FindOverride(std::string_view key, std::string* buffer);
   StatusOr<bool> IsVisible(const Overlay::Version& version);
   void NoteStoreError(const Status& status);
 

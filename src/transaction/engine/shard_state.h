@@ -76,6 +76,7 @@ struct EngineDependencies {
   storage::RowStore* store = nullptr;
   replication::ReplicatedLog* log = nullptr;
   access::ProgramLoader program_loader = nullptr;
+  access::FieldCodec field_codec;
 };
 
 // Since the start of the shard. See topology::RequestLoad.

@@ -94,11 +94,12 @@ class WriteExecutor::Write final : public Operation {
     Run& run = runs_[index];
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
-    Status status = (*program_->code)->Run(context);
+    Status status = call_->HasFlag(Call::kLocksIncrementedKeys) ? context.LockIncrementedKeys()
+                                                                : (*program_->code)->Run(context);
     branch.is_running = false;
     if (!branch.interruption.ok()) status = branch.interruption;
     if (branch.has_ended || branch.is_end_pending) return status;
-    run.has_writes = status.ok() && branch.writes != nullptr && !branch.writes->empty();
+    run.has_writes = status.ok() && branch.HasWrites();
     Lsn lsn = context.dependency_lsn();
     const bool is_autocommit = call_->HasFlag(Call::kAutocommit);
     if (is_autocommit && run.has_writes) {

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "transaction/engine/deadlock_detector.h"
+#include "transaction/engine/increments.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -17,6 +18,8 @@ constexpr uint32_t kStepsPerTurn = 512;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The memory of a lock or a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
+// Per branch. Lookups among them are linear.
+constexpr size_t kMaxIncrementCount = 32;
 constexpr size_t kFirstBatchRowCount = 8;
 constexpr size_t kMaxBatchRowCount = 256;
 constexpr size_t kMaxBatchSize = 256 << 10;
@@ -99,7 +102,8 @@ class WriteRun::BatchingCursor final : public Cursor {
 
 template <typename Reader>
 Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
-  const Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest);
+  const Visibility visibility =
+      shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
   for (;;) {
     NonBlockingController controller;
     RowView view({partition_.id(), shard_.store, storage::ReadMode::kCacheOnly,
@@ -179,7 +183,72 @@ Status WriteRun::WaitForOutcome(WriteSet& write_set) {
   return branch_->interruption;
 }
 
+bool WriteRun::HasIncrements(std::string_view key) const {
+  return transaction::HasIncrements(*branch_, key);
+}
+
+StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
+                                      std::span<const access::Increment> increments,
+                                      absl::FunctionRef<bool(std::string_view)> accepts_value) {
+  Branch& branch = *branch_;
+  LockTable& locks = partition_.locks();
+  transaction::Lock* lock = locks.FindLock(key);
+  const bool was_holder = lock != nullptr && std::ranges::count(lock->holders, &branch) > 0;
+  if (!AllowsIncrements() || branch.increments.size() + increments.size() > kMaxIncrementCount ||
+      (was_holder && lock->mode != access::LockMode::kIncrement)) {
+    return false;
+  }
+  TL_RETURN_IF_ERROR(AcquireLock(key, access::LockMode::kIncrement, access::LockWait::kWait));
+  lock = locks.FindLock(key);
+  TL_RETURN_IF_ERROR(LoadValue(*lock));
+  std::span<LockOwner* const> holders(lock->holders.data(), lock->holders.size());
+  if (!shard_.options.safeguards.counts_undecided_increments) holders = {};
+  if (!lock->value || !accepts_value(*lock->value) ||
+      !CanAdmitIncrements(*lock, holders, increments, shard_.field_codec)) {
+    // Two holders that both needed the key exclusively would deadlock.
+    if (!was_holder && lock->holders.size() > 1) locks.ReleaseLast(branch);
+    return false;
+  }
+  TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
+      branch, increments.size() * (key.size() + lock->value->size() + kEntryOverhead)));
+  dependency_lsn_ = std::max(dependency_lsn_, lock->value_lsn);
+  for (const access::Increment& increment : increments) {
+    branch.increments.push_back({increment, lock, call_.call_number});
+  }
+  return true;
+}
+
+Status WriteRun::LoadValue(transaction::Lock& lock) {
+  if (lock.value) return OkStatus();
+  const std::string key = lock.key;  // The lock can end with the branch, during the read.
+  std::string value;
+  TL_ASSIGN_OR_RETURN(const bool exists, Get(key, &value));
+  // During the read, another holder may have loaded the value and committed a change of it.
+  if (exists && !lock.value) {
+    lock.value = std::move(value);
+    lock.value_lsn = dependency_lsn_;
+  }
+  return OkStatus();
+}
+
+Status WriteRun::LockIncrementedKeys() {
+  while (!branch_->increments.empty()) {
+    const std::string key = branch_->increments.front().lock->key;
+    TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  }
+  return OkStatus();
+}
+
 Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+  Status status = AcquireLock(key, mode, wait);
+  if (!HasIncrements(key)) return status;
+  // The lock may have been granted although the wait was interrupted.
+  dependency_lsn_ = std::max(dependency_lsn_, partition_.locks().FindLock(key)->value_lsn);
+  ConvertIncrements(*branch_, key, shard_.field_codec);
+  return status;
+}
+
+Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
   const size_t held_count = branch_->held_locks.size();
   if (!partition_.locks().Acquire(*branch_, key, mode, wait)) {

@@ -48,6 +48,13 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
+  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  StatusOr<bool> TryIncrement(std::string_view key, std::span<const access::Increment> increments,
+                              absl::FunctionRef<bool(std::string_view)> accepts_value) override;
+  bool HasIncrements(std::string_view key) const override;
+
+  // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
+  Status LockIncrementedKeys();
 
  private:
   class BatchingCursor;
@@ -61,7 +68,10 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status ReadLatest(const WriteBuffer* own_writes, Reader read);
 
   Status WaitForOutcome(WriteSet& write_set);
+  Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
   Status WaitForLock();
+  // Sets the value of `lock`, which the branch holds, unless it is known or the key does not exist.
+  Status LoadValue(transaction::Lock& lock);
   Status Write(std::string_view key, std::optional<std::string_view> value);
 
   ShardState& shard_;

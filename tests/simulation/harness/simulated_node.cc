@@ -84,8 +84,8 @@ Status SimulatedNode::OpenShard(ShardIndex index, const io::Environment& scan_en
   rpc::Transport* transport = agent_->GetMessenger().AddShard(index, shard.environment);
   boot_id_ = transport->GetBootId();
   if (!is_leaf()) {
-    shard.coordinator =
-        transaction::Coordinator::Create(shard.environment, transport, shard.control.get());
+    shard.coordinator = transaction::Coordinator::Create(
+        shard.environment, transport, shard.control.get(), {.increment_training_count = 0});
     shard.clients = std::make_unique<io::FiberGroup>(shard.environment.loop);
     return OkStatus();
   }
@@ -100,6 +100,7 @@ Status SimulatedNode::OpenShard(ShardIndex index, const io::Environment& scan_en
                                          .store = shard.store.get(),
                                          .directory = directory + "/log",
                                          .program_loader = test_support::LoadKeyValueProgram,
+                                         .field_codec = test_support::GetKeyValueFieldCodec(),
                                          .replication = options_.replication,
                                          .engine = options_.engine}));
   return OkStatus();

@@ -22,6 +22,10 @@ std::vector<std::unique_ptr<Workload>> CreateWorkloads(SimulatedCluster* cluster
   workloads.push_back(std::make_unique<DataWorkload>(
       cluster,
       std::make_unique<workloads::TransferWorkload>(scheduler, max_think_time, key_count)));
+  workloads.push_back(
+      std::make_unique<DataWorkload>(cluster, std::make_unique<workloads::TransferWorkload>(
+                                                  scheduler, max_think_time, key_count / 4 + 1,
+                                                  workloads::TransferWorkload::Kind::kIncrements)));
   return workloads;
 }
 

@@ -67,9 +67,11 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   simulated_io::Simulator& simulator = cluster.simulator();
   workloads.push_back(std::make_unique<workloads::ListWorkload>(&simulator, 10ms, 8));
   workloads.push_back(std::make_unique<workloads::TransferWorkload>(&simulator, 10ms, 8));
-  for (int i = 0; i < 16; ++i) {
-    const int aggregator = i / 2 % Cluster::kAggregatorCount;
-    cluster.StartFiber(aggregator, [&cluster, aggregator, &workload = *workloads[i % 2]] {
+  workloads.push_back(std::make_unique<workloads::TransferWorkload>(
+      &simulator, 4ms, 2, workloads::TransferWorkload::Kind::kIncrements));
+  for (int i = 0; i < 24; ++i) {
+    const int aggregator = i / 3 % Cluster::kAggregatorCount;
+    cluster.StartFiber(aggregator, [&cluster, aggregator, &workload = *workloads[i % 3]] {
       workload.RunClient(cluster.GetCoordinator(aggregator));
     });
   }
@@ -89,6 +91,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   }
   simulator.RunFor(200s);
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPrepared), 0) << "seed " << seed;
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kIncrements), 0) << "seed " << seed;
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 0) << "seed " << seed;
   return OkStatus();
 }
@@ -117,6 +120,10 @@ TEST(RandomFaultTest, HistoriesAreCorrect) {
 
 TEST(RandomFaultTest, CheckerDetectsRemovalOfOutcomeLookup) {
   EXPECT_TRUE(FindsViolation({.looks_up_outcomes = false}));
+}
+
+TEST(RandomFaultTest, CheckerDetectsIncrementsThatIgnoreEachOther) {
+  EXPECT_TRUE(FindsViolation({.counts_undecided_increments = false}));
 }
 
 TEST(RandomFaultTest, CheckerDetectsReadsThatSkipPreparedRows) {

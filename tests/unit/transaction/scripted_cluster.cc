@@ -157,7 +157,8 @@ struct ScriptedCluster::Node {
   io::FiberGroup fibers;
 };
 
-ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
+ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options,
+                                 const CoordinatorOptions& coordinator_options)
     : simulator_(seed), logs_(kPartitionCount) {
   for (int leaf = 0; leaf < kLeafCount; ++leaf) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, GetLeafId(leaf)));
@@ -170,12 +171,14 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
                            &node.control,
                            node.store.get(),
                            node.log.get(),
-                           &test_support::LoadKeyValueProgram},
+                           &test_support::LoadKeyValueProgram,
+                           test_support::GetKeyValueFieldCodec()},
         options);
   }
   for (int aggregator = 0; aggregator < kAggregatorCount; ++aggregator) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, GetAggregatorId(aggregator)));
-    node.coordinator = Coordinator::Create(node.environment, &node.transport, &node.control);
+    node.coordinator =
+        Coordinator::Create(node.environment, &node.transport, &node.control, coordinator_options);
   }
   for (const auto& node : nodes_) {
     for (const auto& other : nodes_)

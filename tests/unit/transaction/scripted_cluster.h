@@ -28,7 +28,9 @@ class ScriptedCluster {
   // What happens at a failover to the records that the old primary has not committed.
   enum class PendingRecords { kLost, kKept };
 
-  explicit ScriptedCluster(uint64_t seed = 1, const EngineOptions& options = {});
+  explicit ScriptedCluster(uint64_t seed = 1, const EngineOptions& options = {},
+                           const CoordinatorOptions& coordinator_options = {
+                               .increment_training_count = 0});
   ~ScriptedCluster();
 
   // Runs `task` on a fiber of `aggregator`.
@@ -168,6 +170,9 @@ inline test_support::Step Scan(PartitionId partition, std::string prefix = "") {
 }
 inline test_support::Step Put(PartitionId partition, std::string key, std::string value) {
   return {test_support::Step::Kind::kPut, partition, std::move(key), std::move(value)};
+}
+inline test_support::Step Increment(PartitionId partition, std::string key, int amount) {
+  return {test_support::Step::Kind::kIncrement, partition, std::move(key), std::to_string(amount)};
 }
 inline test_support::Step Add(PartitionId partition, std::string key, int amount) {
   return {test_support::Step::Kind::kAdd, partition, std::move(key), std::to_string(amount)};

@@ -1,0 +1,123 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/transaction/scripted_cluster.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Partition 0 has the key "stock" with the value 10.
+class IncrementTest : public testing::Test {
+ protected:
+  explicit IncrementTest(uint64_t training_count = 0)
+      : cluster_(1, {}, {.increment_training_count = training_count}) {
+    EXPECT_EQ(Describe(reader_.Run({Put(0, "stock", "10")})), "");
+  }
+
+  // Begins a transaction that adds `amount` to the stock.
+  Future<ScriptedClient::Rows> StartIncrement(ScriptedClient& client, int amount) {
+    client.Begin();
+    auto future = client.Start({Increment(0, "stock", amount)});
+    cluster_.simulator().RunFor(20ms);
+    return future;
+  }
+  bool IncrementsAtOnce(ScriptedClient& client, int amount) {
+    const auto future = StartIncrement(client, amount);
+    return future->has_value() && (*future)->ok();
+  }
+  std::string ReadStock() { return Describe(reader_.Run({Get(0, "stock")})); }
+
+  ScriptedCluster cluster_;
+  ScriptedClient first_{&cluster_};
+  ScriptedClient second_{&cluster_};
+  ScriptedClient reader_{&cluster_, 1};
+};
+
+TEST_F(IncrementTest, TransactionsShareRowAndEndInAnyOrder) {
+  ScriptedClient third(&cluster_, 1);
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, -2));
+  ASSERT_TRUE(IncrementsAtOnce(third, -4));
+  EXPECT_EQ(ReadStock(), "stock=10");
+  EXPECT_EQ(Describe(third.Commit()), "ok");
+  EXPECT_EQ(ReadStock(), "stock=6");
+  second_.session().Rollback();
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(ReadStock(), "stock=5");
+}
+
+TEST_F(IncrementTest, WaitsIfResultDependsOnAnotherTransaction) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -6));
+  auto waiting = StartIncrement(second_, -6);
+  EXPECT_FALSE(waiting->has_value());
+  first_.session().Rollback();
+  EXPECT_EQ(Describe(second_.Wait(waiting)), "");
+
+  waiting = StartIncrement(first_, -6);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(Describe(second_.Commit()), "ok");
+  EXPECT_EQ(Describe(first_.Wait(waiting)), "error 3819");
+}
+
+TEST_F(IncrementTest, ReadAfterIncrementWaitsForOthersAndThenExcludesThem) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, -2));
+  const auto unrelated_read = second_.Start({Get(1, "other")});
+  cluster_.simulator().RunFor(20ms);
+  EXPECT_FALSE(unrelated_read->has_value());
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(second_.Wait(unrelated_read)), "");
+  const auto waiting = StartIncrement(first_, -1);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(Describe(second_.Run({Get(0, "stock")})), "stock=7");
+  EXPECT_EQ(Describe(second_.Commit()), "ok");
+  EXPECT_EQ(Describe(first_.Wait(waiting)), "");
+}
+
+TEST_F(IncrementTest, PreparedIncrementsSurviveFailover) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, -2));
+  cluster_.HoldMessages(ScriptedCluster::GetAggregatorId(0), ScriptedCluster::GetLeafId(0),
+                        MessageType::kResolve);
+  ASSERT_TRUE(first_.Run({Increment(1, "first", 1)}).ok());
+  ASSERT_TRUE(second_.Run({Increment(1, "second", 1)}).ok());
+  const auto first_commit = first_.StartCommit();
+  const auto second_commit = second_.StartCommit();
+  EXPECT_EQ(Describe(first_.Wait(first_commit)), "ok");
+  EXPECT_EQ(Describe(second_.Wait(second_commit)), "ok");
+  EXPECT_EQ(cluster_.CountMetadata(MetadataKind::kIncrements), 2);
+  cluster_.Kill(ScriptedCluster::GetAggregatorId(0));
+  cluster_.FailOver(0, 2, ScriptedCluster::PendingRecords::kLost);
+  cluster_.simulator().RunFor(3s);
+  EXPECT_EQ(ReadStock(), "stock=7");
+}
+
+class IncrementTrainingTest : public IncrementTest {
+ protected:
+  IncrementTrainingTest() : IncrementTest(/*training_count=*/2) {}
+
+  // Commits two increments, and returns whether the second ran beside the first.
+  bool RunTwoTransactions() {
+    EXPECT_TRUE(IncrementsAtOnce(first_, 1));
+    const auto second_increment = StartIncrement(second_, 1);
+    const bool is_shared = second_increment->has_value();
+    EXPECT_EQ(Describe(first_.Commit()), "ok");
+    EXPECT_EQ(Describe(second_.Wait(second_increment)), "");
+    EXPECT_EQ(Describe(second_.Commit()), "ok");
+    return is_shared;
+  }
+};
+
+TEST_F(IncrementTrainingTest, SharesAfterTrainingAndBacksOffAfterRead) {
+  EXPECT_FALSE(RunTwoTransactions());
+  EXPECT_TRUE(RunTwoTransactions());
+  ASSERT_TRUE(IncrementsAtOnce(first_, 1));
+  EXPECT_EQ(Describe(first_.Run({Get(0, "stock")})), "stock=15");
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  for (int i = 0; i < 4; ++i) EXPECT_FALSE(RunTwoTransactions());
+  EXPECT_TRUE(RunTwoTransactions());
+}
+
+}  // namespace
+}  // namespace twinleaf::transaction
