@@ -2,6 +2,8 @@
  * The pair protocol of docs/replication.md for one partition on two leaves.
  *
  * Property: a read that a primary answers sees every write that was acknowledged or read before.
+ * The master may drop the replica at any time here. That the product waits for the primary's
+ * request only removes behaviours.
  *
  * The master may suspect any leaf at any time. Leaves learn its map late or never, lose unsynced
  * records and recent maps in a crash, and one crash may bring back an old disk. A log is the set of

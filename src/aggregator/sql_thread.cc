@@ -29,6 +29,11 @@ const topology::Node* SqlThread::FindLocalNode() const {
 StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
   const Status status =
       AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); });
+  if (!status.ok()) {
+    AwaitCallback<bool>([&](auto callback) {
+      control().FetchMapFromPeers([callback]() mutable { callback(true); });
+    });
+  }
   if (GetMetadata()->version() > known_version) return true;
   TL_RETURN_IF_ERROR(status);
   return false;

@@ -59,7 +59,8 @@ void FailureDetector::RecordHeartbeat(const Node& node, BootId boot_id,
     if (subject == records_.end()) continue;
     subject->second.reports[node.id()] = {.time = now_,
                                           .silence = milliseconds(opinion.silence_milliseconds()),
-                                          .is_refused = opinion.is_refused()};
+                                          .is_refused = opinion.is_refused(),
+                                          .has_answered = opinion.has_answered()};
   }
 }
 
@@ -88,6 +89,19 @@ std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const Cluste
     if (!reason.empty()) failed_nodes[node.id()] = reason;
   }
   return failed_nodes;
+}
+
+std::set<NodeId> FailureDetector::FindNodesCutFromMaster() const {
+  // A witness that has just begun to probe a dead node reports no silence either.
+  const auto is_reached = [](const auto& entry) { return entry.second.has_answered; };
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, record] : records_) {
+    if (now_ - record.heartbeat_time >= kFailureTimeout &&
+        std::ranges::any_of(record.reports, is_reached)) {
+      node_ids.insert(node_id);
+    }
+  }
+  return node_ids;
 }
 
 FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& state) const {

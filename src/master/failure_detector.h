@@ -2,6 +2,7 @@
 #define TWINLEAF_MASTER_FAILURE_DETECTOR_H_
 
 #include <map>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -30,6 +31,9 @@ class FailureDetector {
   // Returns the nodes that should be down, each with the reason.
   std::map<NodeId, std::string_view> FindFailedNodes(const topology::ClusterState& state);
 
+  // Returns the nodes that the master has not heard from for long, although a witness reaches them.
+  std::set<NodeId> FindNodesCutFromMaster() const;
+
   // Returns the probes that would give a second opinion on each node that the master misses.
   ProbeRequests PlanProbes(const topology::ClusterState& state) const;
 
@@ -41,6 +45,7 @@ class FailureDetector {
     Duration time{};
     Duration silence{};
     bool is_refused = false;
+    bool has_answered = false;
   };
   struct NodeRecord {
     // Before the first heartbeat, the time at which the record was created.

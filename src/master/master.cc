@@ -34,6 +34,12 @@ constexpr Duration kFailbackDelay = milliseconds(1000);
 constexpr Duration kJoinPause = milliseconds(1000);
 constexpr Duration kVoterReplacementDelay = milliseconds(3000);
 
+// Returns whether a partition cannot commit until the master has applied `change`.
+bool IsUrgent(const topology::MapChange& change) {
+  return std::ranges::count(change.partitions().changes(), topology::PartitionChange::DROP_COPY,
+                            &topology::PartitionChange::kind) != 0;
+}
+
 // After a forced election, leaves and aggregators may know numbers from versions that are lost.
 // Each counter must continue above them.
 void SkipLostVersions(uint64_t gap, topology::ClusterState& state) {
@@ -123,7 +129,7 @@ void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
     Request& confirmed = unproposed_requests_.at(number);
     if (confirmed.message.has_change()) {
       confirmed.is_confirmed = true;
-      ScheduleStep(/*is_urgent=*/false);
+      ScheduleStep(IsUrgent(confirmed.message.change()));
       return;
     }
     SendChangeReply(*transport_, confirmed.requester.node_id, confirmed.message.id(), OkStatus(),
@@ -207,7 +213,7 @@ void Master::RunStep() {
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
-  ReconcilePartitions(state_, FindFreshLeaves());
+  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster());
   ReportCompletedFailovers(editor);
   DeleteRemovedNodes(editor);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);

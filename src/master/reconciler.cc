@@ -22,8 +22,9 @@ constexpr int kMaxRebuildsPerLeaf = 4;
 
 class Reconciler {
  public:
-  Reconciler(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids)
-      : state_(state), fresh_leaf_ids_(fresh_leaf_ids) {
+  Reconciler(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
+             const std::set<NodeId>& cut_node_ids)
+      : state_(state), fresh_leaf_ids_(fresh_leaf_ids), cut_node_ids_(cut_node_ids) {
     for (const Node& node : state.nodes()) {
       Leaf& leaf = leaves_[node.id()];
       leaf.node = &node;
@@ -47,6 +48,7 @@ class Reconciler {
     Partition& partition = *state_.mutable_partitions(id);
     const Node* home = FindLeaf(state_.home_leaf_ids(id));
     HandleLeafFailures(*this, &partition);
+    if (cut_node_ids_.contains(partition.primary_node_id())) DropFailedReplicas(*this, &partition);
     if (home == nullptr) return;
     if (partition.copies().empty()) {
       Place(*home, partition);
@@ -159,13 +161,15 @@ class Reconciler {
 
   ClusterState& state_;
   const std::set<NodeId>& fresh_leaf_ids_;
+  const std::set<NodeId>& cut_node_ids_;
   absl::flat_hash_map<NodeId, Leaf> leaves_;
 };
 
 }  // namespace
 
-void ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids) {
-  Reconciler reconciler(state, fresh_leaf_ids);
+void ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
+                         const std::set<NodeId>& cut_node_ids) {
+  Reconciler reconciler(state, fresh_leaf_ids, cut_node_ids);
   for (int id = 0; id < state.home_leaf_ids_size(); ++id) reconciler.Reconcile(id);
 }
 

@@ -11,8 +11,10 @@ namespace twinleaf::master {
 // Takes the next safe step of every partition toward its home leaf and that leaf's partner:
 // promotion, then new copies, then the move of the primary, then the removal of other copies. It
 // keeps no state outside the map, so a new master simply continues. It never takes a partition
-// below two available copies, and plans no move of a primary to one of `fresh_leaf_ids`.
-void ReconcilePartitions(topology::ClusterState& state, const std::set<NodeId>& fresh_leaf_ids);
+// below two available copies, and plans no move of a primary to one of `fresh_leaf_ids`. It drops
+// failed replicas on behalf of the primaries in `cut_node_ids`, which run but cannot ask for that.
+void ReconcilePartitions(topology::ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
+                         const std::set<NodeId>& cut_node_ids);
 
 }  // namespace twinleaf::master
 

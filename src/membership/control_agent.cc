@@ -17,6 +17,7 @@
 #include "membership/shard_client.h"
 #include "membership/status_collector.h"
 #include "membership/stop_sequence.h"
+#include "membership/version_poller.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -73,6 +74,7 @@ class Agent final : public ControlAgent {
         link_(environment, transport_, &distributor_, options.join_addresses),
         host_(environment, transport_, &distributor_, &link_, &description_),
         collector_(environment, transport_, &distributor_),
+        version_poller_(environment, transport_, &distributor_),
         stop_sequence_(identity.node_id(), &distributor_, &link_, &host_),
         tick_timer_(environment.loop) {}
 
@@ -100,8 +102,8 @@ class Agent final : public ControlAgent {
   rpc::Messenger& GetMessenger() override { return messenger_; }
 
   topology::ControlClient* CreateClient(const io::Environment& environment) override {
-    const ShardClient::Services services = {environment_.loop, &distributor_, &link_, &host_,
-                                            &prober_,          &collector_};
+    const ShardClient::Services services = {
+        environment_.loop, &distributor_, &link_, &host_, &prober_, &collector_, &version_poller_};
     return clients_.emplace_back(std::make_unique<ShardClient>(environment, GetNodeId(), services))
         .get();
   }
@@ -163,6 +165,7 @@ class Agent final : public ControlAgent {
     ShareMap();
     for (const auto& client : clients_) client->DeliverMap(distributor_.map());
     if (link_.HandleMapChange()) link_.SendHeartbeat(CreateHeartbeat());
+    version_poller_.HandleMapChange();
     // Deferred, because the host's master may be the caller.
     environment_.loop->Defer([this] { host_.HandleMapChange(); });
   }
@@ -172,6 +175,7 @@ class Agent final : public ControlAgent {
     link_.HandleLinkFailure(node_id);
     host_.HandleLinkFailure(node_id);
     collector_.HandleLinkFailure(node_id);
+    version_poller_.HandleLinkFailure(node_id);
   }
 
   void HandleMasterMessage(const rpc::Message& received) {
@@ -212,6 +216,10 @@ class Agent final : public ControlAgent {
       AnswerStatusQuery(sender_id, message.status_query_id());
     } else if (message.has_status_reply()) {
       collector_.HandleReply(sender_id, std::move(*message.mutable_status_reply()));
+    } else if (message.has_version_query_id()) {
+      version_poller_.HandleQuery(sender_id, message.version_query_id());
+    } else if (message.has_version_reply()) {
+      version_poller_.HandleReply(sender_id, message.version_reply());
     }
   }
 
@@ -246,6 +254,7 @@ class Agent final : public ControlAgent {
   MasterLink link_;
   MasterHost host_;
   StatusCollector collector_;
+  VersionPoller version_poller_;
   StopSequence stop_sequence_;
   std::vector<std::unique_ptr<ShardClient>> clients_;
   int stalled_tick_count_ = 0;

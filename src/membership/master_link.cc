@@ -117,6 +117,14 @@ bool MasterLink::IsMasterLost() const {
   return has_link_failed_ || silent_tick_count_ >= kMasterLostTickCount;
 }
 
+// Returns whether a master is likely to answer within kUnsentRequestTickCount.
+bool MasterLink::IsMasterExpected() const {
+  if (!IsMasterLost()) return true;
+  if (distributor_->map()->state().settings().is_election_manual()) return false;
+  return silent_tick_count_ <=
+         kUnsentRequestTickCount + (has_link_failed_ ? 0 : kMasterLostTickCount);
+}
+
 void MasterLink::SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat) {
   if (++unanswered_counts_[node_id] % kReconnectTickCount == 0) {
     transport_->CloseLink({node_id, kControlShard});
@@ -177,8 +185,7 @@ std::optional<Status> MasterLink::AdvanceRequest(Request& request) {
     return std::nullopt;
   }
   if (request.receiver_id == 0) {
-    const bool is_long_lost = silent_tick_count_ >= 2 * kMasterLostTickCount;
-    if (request.tick_count <= kUnsentRequestTickCount && !is_long_lost) return std::nullopt;
+    if (request.tick_count <= kUnsentRequestTickCount && IsMasterExpected()) return std::nullopt;
   } else if (request.tick_count < kSentRequestTickCount &&
              (request.result || request.tick_count <= kUnsentRequestTickCount ||
               (request.receiver_id == master_id_ && !IsMasterLost()))) {

@@ -60,6 +60,7 @@ class MasterLink {
     uint64_t awaited_version = 0;
   };
 
+  bool IsMasterExpected() const;
   void SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat);
   void SearchForMaster(const master::Heartbeat& heartbeat);
   // Sends, completes or fails each request, as far as that is possible now.

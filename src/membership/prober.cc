@@ -36,7 +36,8 @@ void Prober::HandleProbeReply(NodeId node_id) {
   const auto entry = targets_.find(node_id);
   if (entry == targets_.end()) return;
   entry->second = {.remaining_tick_count = entry->second.remaining_tick_count,
-                   .is_probe_answered = true};
+                   .is_probe_answered = true,
+                   .has_answered = true};
 }
 
 bool Prober::HandleLinkFailure(NodeId node_id) {
@@ -54,6 +55,7 @@ void Prober::AddOpinions(master::Heartbeat& heartbeat) const {
     opinion.set_silence_milliseconds(target.silent_tick_count * master::kHeartbeatPeriod /
                                      std::chrono::milliseconds(1));
     opinion.set_is_refused(target.link_failure_count >= kRefusalFailureCount);
+    opinion.set_has_answered(target.has_answered && target.silent_tick_count == 0);
   }
 }
 

@@ -35,6 +35,7 @@ class Prober {
     int silent_tick_count = 0;
     int link_failure_count = 0;
     bool is_probe_answered = false;
+    bool has_answered = false;  // Any probe.
   };
 
   void SendProbe(NodeId node_id);

@@ -40,6 +40,14 @@ void ShardClient::SynchronizeMap(StatusCallback callback) {
   });
 }
 
+void ShardClient::FetchMapFromPeers(Task callback) {
+  services_.loop->Post([this, callback = std::move(callback)]() mutable {
+    services_.version_poller->FetchNewestMap([this, callback = std::move(callback)]() mutable {
+      environment_.loop->Post(std::move(callback));
+    });
+  });
+}
+
 void ShardClient::SubmitChange(topology::MapChange change, StatusCallback callback) {
   services_.loop->Post(
       [this, change = std::move(change), callback = BindToShard(std::move(callback))]() mutable {

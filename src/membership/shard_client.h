@@ -14,6 +14,7 @@
 #include "membership/master_link.h"
 #include "membership/prober.h"
 #include "membership/status_collector.h"
+#include "membership/version_poller.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::membership {
@@ -30,6 +31,7 @@ class ShardClient final : public topology::ControlClient {
     MasterHost* host = nullptr;
     Prober* prober = nullptr;
     StatusCollector* collector = nullptr;
+    VersionPoller* version_poller = nullptr;
   };
 
   ShardClient(const io::Environment& environment, NodeId node_id, Services services);
@@ -39,6 +41,7 @@ class ShardClient final : public topology::ControlClient {
   void AddMapListener(Task listener) override;
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
+  void FetchMapFromPeers(Task callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override;
   void ReportShardProgress() override;

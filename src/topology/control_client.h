@@ -37,6 +37,10 @@ class ControlClient {
   // with errors::kNoMaster if that cannot be established within a short timeout.
   virtual void SynchronizeMap(StatusCallback callback) = 0;
 
+  // Runs `callback` once GetMap() is as new as the map of every aggregator and voter that answers
+  // within a short timeout. Needs no master. The aggregator that acknowledged a change has it.
+  virtual void FetchMapFromPeers(Task callback) = 0;
+
   // Asks the master for `change`. On success GetMap() includes it. errors::kNoMaster means that
   // nothing changed; errors::kOutcomeUnknown, that the master failed while it held the request.
   virtual void SubmitChange(MapChange change, StatusCallback callback) = 0;

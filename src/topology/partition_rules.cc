@@ -44,7 +44,7 @@ const Copy* FindSuccessor(const Partition& partition, LeafLookup get_leaf) {
 }
 
 // Leaves the epoch to the caller.
-bool DropFailedReplicas(LeafLookup get_leaf, Partition* partition) {
+bool MarkFailedReplicas(LeafLookup get_leaf, Partition* partition) {
   bool is_changed = false;
   for (Copy& copy : *partition->mutable_copies()) {
     if (copy.in_sync() && copy.node_id() != partition->primary_node_id() &&
@@ -61,7 +61,7 @@ bool ConfirmPrimary(BootId boot_id, LeafLookup get_leaf, Copy* primary, Partitio
   partition->set_is_primary_started(true);
   if (primary->boot_id() == boot_id) return !was_started;
   primary->set_boot_id(boot_id);
-  DropFailedReplicas(get_leaf, partition);
+  MarkFailedReplicas(get_leaf, partition);
   AdvanceEpoch(partition);
   return true;
 }
@@ -152,15 +152,15 @@ void PlacePartition(std::span<const rpc::Endpoint> endpoints, LeafLookup get_lea
 }
 
 bool HandleLeafFailures(LeafLookup get_leaf, Partition* partition) {
-  if (partition->copies().empty()) return false;
-  if (get_leaf(partition->primary_node_id()).is_down) {
-    const Copy* successor = FindSuccessor(*partition, get_leaf);
-    if (successor == nullptr) return false;
-    SetPrimary(successor->node_id(), partition);
-    if (IsCopyAvailable(*successor, get_leaf)) DropFailedReplicas(get_leaf, partition);
-    return true;
-  }
-  if (!IsPrimaryAvailable(*partition, get_leaf) || !DropFailedReplicas(get_leaf, partition)) {
+  if (partition->copies().empty() || !get_leaf(partition->primary_node_id()).is_down) return false;
+  const Copy* successor = FindSuccessor(*partition, get_leaf);
+  if (successor == nullptr) return false;
+  SetPrimary(successor->node_id(), partition);
+  return true;
+}
+
+bool DropFailedReplicas(LeafLookup get_leaf, Partition* partition) {
+  if (!IsPrimaryAvailable(*partition, get_leaf) || !MarkFailedReplicas(get_leaf, partition)) {
     return false;
   }
   AdvanceEpoch(partition);

@@ -36,10 +36,16 @@ bool IsServing(const Partition& partition, LeafLookup get_leaf);
 void PlacePartition(std::span<const rpc::Endpoint> endpoints, LeafLookup get_leaf,
                     Partition* partition);
 
-// Replaces a primary that is down with an in-sync copy that is up, and drops copies that are down
-// from the in-sync set. Drops none while the primary is unverified, since its disk may be old.
-// Idempotent: call it for every partition in the map version that changes a leaf's state.
+// Replaces a primary that is down with an in-sync copy that is up. Idempotent: call it for every
+// partition in the map version that changes a leaf's state.
+//
+// A copy that is down stays in sync until the primary asks to drop it. If both leaves fail at once,
+// nobody asks, and either can restore the partition even if the other returns with an old disk.
 bool HandleLeafFailures(LeafLookup get_leaf, Partition* partition);
+
+// Drops the copies that are down from the in-sync set without a request. Only for a primary that
+// runs but cannot reach the master. Refuses while the primary is down or unverified.
+bool DropFailedReplicas(LeafLookup get_leaf, Partition* partition);
 
 // Applies the requests that are still valid. `partitions` is indexed by partition id.
 bool ApplyPartitionChanges(const PartitionChanges& request, LeafLookup get_leaf,

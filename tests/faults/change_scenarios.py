@@ -8,8 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 
-from tests.cluster.harness import RETRYABLE_ERROR, query, wait_until
-from tests.faults.availability_checks import PROMISED_OUTAGE_SECONDS
+from tests.cluster.harness import RETRYABLE_ERROR, query
 from tests.faults.experiment import Experiment
 from tests.faults.history import Kind, Observation, Operation
 from tests.faults.injection import (
@@ -54,23 +53,14 @@ def change_schema(run: Experiment, seconds: float) -> None:
 
 
 def expect_value(run: Experiment, aggregator: str, sql: str) -> None:
-    """`sql` needs an acknowledged schema change. Only error 1213 may delay its non-NULL value."""
-
-    def has_value() -> bool:
-        try:
-            rows = run.cluster.run_sql(aggregator, sql)
-        except pymysql.MySQLError as error:
-            if error.args[0] != RETRYABLE_ERROR:
-                raise
-            return False
-        if not rows or rows[0][0] is None:
-            run.report("value missing after a schema change", f"{aggregator}: {sql}")
-        return True
-
+    """`sql` needs an acknowledged schema change, and must give a non-NULL value at once."""
     try:
-        wait_until(has_value, f"{sql} to get no error 1213", PROMISED_OUTAGE_SECONDS)
-    except (pymysql.MySQLError, TimeoutError) as error:
+        rows = run.cluster.run_sql(aggregator, sql)
+    except pymysql.MySQLError as error:
         run.report("schema change not visible", f"{aggregator}: {error}")
+        return
+    if not rows or rows[0][0] is None:
+        run.report("value missing after a schema change", f"{aggregator}: {sql}")
 
 
 def miss_schema_change(run: Experiment) -> None:

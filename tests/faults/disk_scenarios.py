@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from collections.abc import Collection
 
-from tests.cluster.harness import query
+from tests.cluster.harness import query, wait_until
 from tests.faults.disk import Disk
 from tests.faults.experiment import Experiment
 from tests.faults.fault_cluster import FaultCluster
@@ -30,7 +30,7 @@ def write_every_partition(run: Experiment) -> None:
 
 
 def restart_with_old_disk(
-    run: Experiment, is_partner_down: bool, is_same_epoch: bool, is_partner_dropped: bool = False
+    run: Experiment, is_partner_down: bool, is_same_epoch: bool, is_partner_first: bool = False
 ) -> None:
     """The leaf is in sync when it stops, and returns at once with a copy of its earlier disk."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
@@ -42,7 +42,7 @@ def restart_with_old_disk(
         cluster.wait_until_healthy()
         hold_fault(run, 1)
         write_every_partition(run)
-        if is_partner_dropped:
+        if is_partner_first:
             cluster.freeze([leaf, partner])
             cluster.kill_nodes([partner])
             time.sleep(0.15)
@@ -55,29 +55,51 @@ def restart_with_old_disk(
             time.sleep(5)
             run.restart_outage_clock()
             cluster.start_node(partner)
-            time.sleep(2)
-            promote_dropped_partner(run, leaf)
         hold_fault(run, 1)
 
 
-def promote_dropped_partner(run: Experiment, leaf: str) -> None:
-    """If the master saw the partner fail first, the old disk has the only in-sync copies.
+def promote_dropped_partner(run: Experiment) -> None:
+    """The leaf outlives its partner, becomes the only in-sync copy, and returns with an old disk.
 
-    They refuse service until an operator gives them up. That must lose nothing here, because the
-    partner stopped at the same moment.
+    Nothing shows that it acknowledged no write alone, so its partitions refuse service until an
+    operator gives it up. That must lose nothing here, because no aggregator could reach it.
     """
-    sql = (
-        "SELECT COUNT(*) FROM information_schema.cluster_partitions WHERE state = 'unavailable'"
-        f" AND primary_leaf = '{leaf}' AND is_replica_in_sync = 'NO'"
-    )
-    run.result.figures["forced_partitions"] = partition_count = run.run_sql(sql)[0][0]
-    if partition_count:
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+
+    def count_unavailable_sole_copies() -> int:
+        sql = (
+            "SELECT COUNT(*) FROM information_schema.cluster_partitions WHERE state = 'unavailable'"
+            f" AND primary_leaf = '{leaf}' AND is_replica_in_sync = 'NO'"
+        )
+        return int(run.run_sql(sql)[0][0])
+
+    with run.record([leaf, partner]):
+        resume = freeze(cluster, [leaf])
+        cluster.save_disk(leaf)
+        resume()
+        cluster.wait_until_healthy()
+        hold_fault(run, 1)
+        write_every_partition(run)
+        run.expected.allows_unknown_outcomes = True
+        allow_locked_rows(run)
+        cluster.cut([leaf], cluster.aggregators, both_ways=True)
+        cluster.kill_nodes([partner])
+        wait_until(count_unavailable_sole_copies, f"the copies of {partner} to be dropped")
+        cluster.kill_nodes([leaf])
+        cluster.heal()
+        cluster.restore_disk(leaf)
+        cluster.start_nodes([leaf, partner])
+        time.sleep(STALL_SECONDS)
+        run.result.figures["forced_partitions"] = partition_count = count_unavailable_sole_copies()
+        if not partition_count:
+            run.report("partitions serve without an operator", leaf)
         run.restart_outage_clock()
-        restart = kill(run.cluster, [leaf])
+        restart = kill(cluster, [leaf])
         time.sleep(1)
         run.run_sql(f"DETACH LEAF '{leaf}' FORCE")
         restart()
         run.run_sql(f"ATTACH LEAF '{leaf}'")
+        hold_fault(run, 1)
 
 
 def restart_solo_leaf_with_old_disk(run: Experiment) -> None:

@@ -30,6 +30,7 @@ from tests.faults.disk_scenarios import (
     fail_disk,
     fill_disk,
     measure_copy_rate,
+    promote_dropped_partner,
     restart_solo_leaf_with_old_disk,
     restart_with_old_disk,
     stall_disk,
@@ -65,8 +66,8 @@ SCENARIOS: dict[str, Scenario] = {
     "leaf-empty-disk": partial(fail_leaves, fault=erase),
     "leaf-old-disk": partial(restart_with_old_disk, is_partner_down=False, is_same_epoch=False),
     "leaf-old-disk-alone": partial(restart_with_old_disk, is_partner_down=True, is_same_epoch=True),
-    "leaf-old-disk-forced": partial(
-        restart_with_old_disk, is_partner_down=True, is_same_epoch=True, is_partner_dropped=True
+    "leaf-old-disk-partner-first": partial(
+        restart_with_old_disk, is_partner_down=True, is_same_epoch=True, is_partner_first=True
     ),
     "solo-leaf-old-disk": restart_solo_leaf_with_old_disk,
     "leaf-copy-rate": measure_copy_rate,
@@ -116,6 +117,7 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "aggregator-isolate": partial(fail_aggregator, fault=isolate),
     "cluster-split": split_cluster,
     "overlapping-faults": partial(overlap_faults, seconds=20),
+    "leaf-old-disk-forced": promote_dropped_partner,
     "disk-stall": stall_disk,
     "disk-full": fill_disk,
     "disk-error": fail_disk,

@@ -108,6 +108,28 @@ TEST_F(FailureDetectionTest, KeepsAllLeavesIfOnlyTheMasterReachesNone) {
   EXPECT_LE(probe.GetLongestOutage(), seconds(2));
 }
 
+TEST_F(FailureDetectionTest, PairRecoversFromOldDiskOfTheLeafThatWasDeclaredDownSecond) {
+  StartCluster();
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  SimulatedNode& partner = *cluster_->FindPartner(leaf);
+  cluster_->RunFor(milliseconds(500));
+  const auto old_image = leaf.disk().CaptureImage();
+  cluster_->RunFor(milliseconds(500));
+  leaf.LosePower();
+  partner.Kill();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return IsDown(partner); }));
+  ASSERT_FALSE(IsDown(leaf));
+  cluster_->RunFor(seconds(5));
+  leaf.disk().RestoreImage(old_image);
+  cluster_->StartNode(leaf);
+  cluster_->RunFor(seconds(5));
+  EXPECT_FALSE(cluster_->AreAllPartitionsServing());
+  cluster_->StartNode(partner);
+  ExpectHealthy();
+  cluster_->RunFor(seconds(1));
+}
+
 TEST_F(FailureDetectionTest, PausedMasterBlamesNobody) {
   for (const int pause_milliseconds : {300, 600, 900, 1500, 5000}) {
     StartCluster();

@@ -67,6 +67,35 @@ TEST_F(MasterFailureTest, NewMasterDetectsSilentLeafWheneverTheOldOneFroze) {
   }
 }
 
+TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMaster) {
+  for (const bool is_frozen : {false, true}) {
+    StartCluster({.aggregator_count = 8});
+    SetElectionManual(true);
+    SimulatedNode& stale = cluster_->GetAggregator(7);
+    SimulatedNode& master = cluster_->GetMaster();
+    stale.Kill();
+    ASSERT_EQ(AddCatalogEntry(cluster_->GetAggregator(6), "table"), OkStatus());
+    is_frozen ? master.SetPaused(true) : master.Kill();
+    cluster_->StartNode(stale);
+    std::optional<bool> has_entry;
+    stale.control().FetchMapFromPeers([&] {
+      has_entry = stale.control().GetMap()->state().catalog().entries().contains("table");
+    });
+    cluster_->RunFor(milliseconds(20));
+    EXPECT_EQ(has_entry, true);
+  }
+}
+
+TEST_F(MasterFailureTest, ChangeIsRefusedWithoutDelayWhileNoElectionCanFollow) {
+  StartCluster();
+  SetElectionManual(true);
+  cluster_->GetMaster().Kill();
+  cluster_->RunFor(milliseconds(10));
+  const Duration start_time = cluster_->now();
+  EXPECT_EQ(GetErrorCode(AddCatalogEntry(cluster_->GetAggregator(1), "a")), errors::kNoMaster);
+  EXPECT_LE(cluster_->now() - start_time, milliseconds(10));
+}
+
 TEST_F(MasterFailureTest, DataIsServedForAMinuteWithoutMaster) {
   StartCluster();
   SetElectionManual(true);

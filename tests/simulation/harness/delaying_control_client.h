@@ -33,6 +33,12 @@ class DelayingControlClient final : public topology::ControlClient {
   void SynchronizeMap(StatusCallback callback) override {
     client_->SynchronizeMap(Delay(std::move(callback)));
   }
+  void FetchMapFromPeers(Task callback) override {
+    client_->FetchMapFromPeers(
+        [delayed = Delay([callback = std::move(callback)](const Status&) mutable {
+           callback();
+         })]() mutable { delayed(OkStatus()); });
+  }
   void SubmitChange(topology::MapChange change, StatusCallback callback) override {
     client_->SubmitChange(std::move(change), Delay(std::move(callback)));
   }

@@ -46,7 +46,9 @@ TEST_F(CopyCheckerTest, ExtraRowIsDetected) {
 
 TEST_F(CopyCheckerTest, FrozenLeafEndsTheWait) {
   cluster.GetLeaf(2)->process.SetPaused(true);
-  EXPECT_THAT(CompareCopies(), ElementsAre(Result::kFailed, Result::kFailed, Result::kSingleCopy));
+  EXPECT_THAT(CompareCopies(), ElementsAre(Result::kFailed, Result::kFailed, testing::_));
+  cluster.RunFor(seconds(1));
+  EXPECT_THAT(CompareCopies(), Each(Result::kSingleCopy));
 }
 
 }  // namespace

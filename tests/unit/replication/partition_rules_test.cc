@@ -46,14 +46,25 @@ TEST_F(PartitionRulesTest, PromotionIsCompleteOnlyAfterTheConfirmation) {
   EXPECT_TRUE(SetDown(1, true));
   EXPECT_FALSE(HandleLeafFailures(get_leaf, &partition));
   EXPECT_EQ(partition.primary_node_id(), 2);
-  EXPECT_FALSE(IsInSync(1) || IsServing(partition, get_leaf));
+  EXPECT_FALSE(IsServing(partition, get_leaf));
   EXPECT_TRUE(Request(2, 20, PartitionChange::CONFIRM_PRIMARY));
   EXPECT_TRUE(IsServing(partition, get_leaf));
   EXPECT_EQ(partition.epoch(), 2);
 }
 
+TEST_F(PartitionRulesTest, FailedCopyStaysInSyncUntilThePrimaryAsksToDropIt) {
+  EXPECT_FALSE(SetDown(2, true));
+  EXPECT_FALSE(SetDown(1, true));
+  EXPECT_FALSE(DropFailedReplicas(get_leaf, &partition));
+  EXPECT_TRUE(SetDown(2, false));
+  EXPECT_TRUE(IsInSync(1) && IsInSync(2));
+  EXPECT_TRUE(Request(2, 20, PartitionChange::DROP_COPY, 1));
+  EXPECT_FALSE(IsInSync(1));
+}
+
 TEST_F(PartitionRulesTest, LastInSyncCopyIsNeitherDroppedNorReplaced) {
   SetDown(2, true);
+  EXPECT_TRUE(DropFailedReplicas(get_leaf, &partition));
   SetDown(2, false);
   EXPECT_FALSE(SetDown(1, true));
   EXPECT_FALSE(Request(1, 10, PartitionChange::DROP_COPY, 1));
@@ -79,7 +90,7 @@ TEST_F(PartitionRulesTest, RestartedPrimaryKeepsItsReplicaUntilItIsConfirmed) {
   EXPECT_FALSE(SetDown(2, true));
   EXPECT_FALSE(Request(1, 11, PartitionChange::DROP_COPY, 2));
   EXPECT_FALSE(Request(1, 10, PartitionChange::DROP_COPY, 2));
-  EXPECT_FALSE(RemoveCopy(2, get_leaf, &partition));
+  EXPECT_FALSE(RemoveCopy(2, get_leaf, &partition) || DropFailedReplicas(get_leaf, &partition));
   EXPECT_TRUE(Request(1, 11, PartitionChange::CONFIRM_PRIMARY));
   EXPECT_FALSE(IsInSync(2));
 }
@@ -99,6 +110,7 @@ TEST_F(PartitionRulesTest, FailureOfTheTargetCancelsAMove) {
   EXPECT_FALSE(Request(1, 10, PartitionChange::HAND_OVER, 2));
   EXPECT_TRUE(RequestMove(2, get_leaf, &partition));
   SetDown(2, true);
+  EXPECT_TRUE(Request(1, 10, PartitionChange::DROP_COPY, 2));
   EXPECT_EQ(partition.move_target_node_id(), 0);
   EXPECT_FALSE(RequestMove(2, get_leaf, &partition));
 }

@@ -1,0 +1,54 @@
+#ifndef TWINLEAF_MEMBERSHIP_VERSION_POLLER_H_
+#define TWINLEAF_MEMBERSHIP_VERSION_POLLER_H_
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/task.h"
+#include "io/environment.h"
+#include "membership/map_distributor.h"
+#include "rpc/transport.h"
+
+namespace twinleaf::membership {
+
+// Finds the newest map without a master, by asking every aggregator and voter for its version.
+// Concurrent calls share one poll.
+class VersionPoller {
+ public:
+  VersionPoller(const io::Environment& environment, rpc::Transport* transport,
+                MapDistributor* distributor);
+
+  // As ControlClient::FetchMapFromPeers().
+  void FetchNewestMap(Task callback);
+
+  void HandleQuery(NodeId node_id, uint64_t query_id);
+  void HandleReply(NodeId node_id, const VersionReply& reply);
+  void HandleLinkFailure(NodeId node_id);
+  void HandleMapChange();
+
+ private:
+  void StartPoll();
+  void HandleTick();
+  // Fetches the newest reported version, or ends the poll if nothing is missing.
+  void AdvancePoll();
+  void FinishPoll();
+
+  rpc::Transport* transport_;
+  MapDistributor* distributor_;
+  uint64_t query_id_;
+  std::vector<Task> callbacks_;  // Not empty during a poll.
+  std::vector<Task> next_callbacks_;
+  std::set<NodeId> awaited_ids_;
+  // These have not answered an earlier poll, so later polls ask them but do not wait for them.
+  std::set<NodeId> silent_ids_;
+  uint64_t newest_version_ = 0;
+  NodeId newest_node_id_ = 0;
+  int tick_count_ = 0;
+  io::Timer tick_timer_;
+};
+
+}  // namespace twinleaf::membership
+
+#endif  // TWINLEAF_MEMBERSHIP_VERSION_POLLER_H_
