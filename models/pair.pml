@@ -11,7 +11,8 @@
  * its grantor's wait ends only after that.
  *
  * Each of these macros removes one safeguard, and the verifier must then find a violation:
- * NO_LEASE, NO_EPOCH_CHECK, NO_SYNC, NO_IN_SYNC_RULE, NO_RESTART_CHECK, NO_ADMISSION_RULE.
+ * NO_LEASE, NO_EPOCH_CHECK, NO_SYNC, NO_IN_SYNC_RULE, NO_RESTART_CHECK, NO_ADMISSION_RULE,
+ * NO_ROUTING_CHECK.
  */
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 4
@@ -60,6 +61,9 @@ byte admission_epoch;
 byte admission_primary_boot;
 byte admission_replica_boot;
 
+/* No aggregator routes by a map from before this primary epoch. */
+byte routed_epoch = 1;
+
 byte acknowledged;
 byte write_count;
 byte crash_count;
@@ -86,6 +90,14 @@ bit has_used_old_disk;
 #else
 #define MAY_ANSWER (has_lease[self] || !NEEDS_REPLICA)
 #endif
+
+#ifdef NO_ROUTING_CHECK
+#define IS_HOLDER_FENCED true
+#else
+#define IS_HOLDER_FENCED (routed_epoch >= view[self].primary_epoch)
+#endif
+/* A leaf also takes requests that were routed by a later map than its own. */
+#define GETS_REQUESTS (routed_epoch < map.primary_epoch || map.primary == self)
 
 #ifdef NO_RESTART_CHECK
 #define AGREES_WITH_AGGREGATORS true
@@ -215,7 +227,7 @@ end:
        IS_PRIMARY && phase[self] == VERIFYING && IS_CONFIRMED -> phase[self] = AWAITING_LEASE
      }
   :: d_step {
-       IS_PRIMARY && phase[self] == AWAITING_LEASE && !has_granted[self] &&
+       IS_PRIMARY && phase[self] == AWAITING_LEASE && (!has_granted[self] || IS_HOLDER_FENCED) &&
        log_epoch[self] <= view[self].epoch ->
        phase[self] = COMMITTING_TAIL;
        log_epoch[self] = view[self].epoch
@@ -250,7 +262,7 @@ end:
 
   /* An answer to a client. */
   :: d_step {
-       IS_PRIMARY && phase[self] == SERVING && MAY_ANSWER ->
+       IS_PRIMARY && phase[self] == SERVING && MAY_ANSWER && GETS_REQUESTS ->
        assert(CONTAINS(committed[self], acknowledged));
        acknowledged = committed[self]
      }
@@ -281,6 +293,7 @@ end:
   /* The promotion of a restarted replica, or a planned move, which may reach the master after the
      primary has resumed. */
   :: d_step { map.epoch < MAX_EPOCH && map.is_replica_in_sync -> promote_replica(1) }
+  :: d_step { routed_epoch = map.primary_epoch }
   :: d_step { map.epoch < MAX_EPOCH -> map.epoch++; map.is_replica_in_sync = 0 }
   :: d_step {
        admission_epoch == map.epoch && admission_primary_boot == map.boot[map.primary] ->

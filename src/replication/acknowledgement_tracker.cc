@@ -14,6 +14,7 @@ AcknowledgementTracker::AcknowledgementTracker(rpc::Transport* transport,
 void AcknowledgementTracker::HandleQuery(const rpc::Message& message) {
   wire::AcknowledgementReply reply;
   if (!ParsePayload(message.payload, reply.mutable_query())) return;
+  control_->ReportNewerMap(message.sender.node_id, reply.query().map_version());
   reply.set_leaf_boot_id(message.sender_boot_id);
   reply.set_map_version(control_->GetMap()->version());
   for (const PartitionId partition : reply.query().partition_ids()) {

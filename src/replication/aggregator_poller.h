@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_REPLICATION_AGGREGATOR_POLLER_H_
 #define TWINLEAF_REPLICATION_AGGREGATOR_POLLER_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 
 #include "io/environment.h"
@@ -29,6 +31,10 @@ class AggregatorPoller {
   // once one has answered. A leaf that reaches none has no clients either.
   bool PollBriefly(MonotonicTime since);
 
+  // Returns whether every aggregator, also one that is down, routes by `map_version` or a later map
+  // according to its answer to a query sent at `since` or later. Asks those that have not said so.
+  bool PollRouting(MonotonicTime since, uint64_t map_version);
+
   // Returns whether a log that ends at `last` lacks a record that an aggregator has acknowledged.
   // Records from before an operator accepted a loss do not count.
   bool IsLogStale(PartitionId id, LogPosition last) const;
@@ -40,8 +46,16 @@ class AggregatorPoller {
   struct Aggregator {
     MonotonicTime query_time = MonotonicTime::min();
     MonotonicTime answered_query_time = MonotonicTime::min();
+    // Of the latest answer.
+    BootId boot_id = 0;
+    uint64_t map_version = 0;
   };
 
+  // Queries the shards of the aggregators that are up, unless they have answered since `since` and
+  // satisfy `is_accepted`. Returns whether all have.
+  bool PollAggregators(
+      MonotonicTime since,
+      absl::FunctionRef<bool(const topology::Node&, const Aggregator&)> is_accepted);
   wire::AcknowledgementQuery BuildQuery(MonotonicTime now) const;
   void HandleReply(const rpc::Message& message);
 

@@ -13,6 +13,8 @@ namespace twinleaf::replication {
 struct Safeguards {
   // A primary needs a lease from each replica, and its successor waits for that lease to expire.
   bool checks_lease = true;
+  // A successor skips that wait only once every aggregator routes by a map that names it.
+  bool checks_routing = true;
   // A replica refuses the stream of a primary that has been replaced.
   bool checks_epoch = true;
   // A record commits only after every in-sync replica has stored it.

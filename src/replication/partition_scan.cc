@@ -11,7 +11,7 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 }  // namespace
 
 PartitionScan::PartitionScan(storage::RowStore& store, PartitionId partition)
-    : partition_(partition), snapshot_(store.CreateSnapshot()) {
+    : store_(store), partition_(partition), snapshot_(store.CreateSnapshot()) {
   for (const auto& [key, value] : store.GetMetadata(partition)) {
     storage::AppendMutation({.key = key, .value = value}, &metadata_);
   }
@@ -29,7 +29,19 @@ Status PartitionScan::ReadChunk() {
     storage::AppendMutation({.key = cursor_->key(), .value = cursor_->value()}, &rows_);
     ++row_count_;
   }
+  read_size_ += rows_.size();
   return cursor_->status();
+}
+
+// The stored rows are compressed, by about as much as those that have been read.
+uint64_t PartitionScan::EstimateRemainingSize() const {
+  if (is_finished_) return 0;
+  const auto total_size = static_cast<double>(store_.EstimateSize(partition_, {}));
+  const auto remaining_size = static_cast<double>(store_.EstimateSize(partition_, cursor_->key()));
+  const double ratio = remaining_size < total_size
+                           ? static_cast<double>(read_size_) / (total_size - remaining_size)
+                           : 1;
+  return static_cast<uint64_t>(remaining_size * ratio);
 }
 
 }  // namespace twinleaf::replication

@@ -18,6 +18,10 @@ class PartitionScan {
   // Replaces rows() with the next chunk, which can be empty at the end. Blocks; any thread.
   Status ReadChunk();
 
+  // Returns about how many bytes the remaining chunks have, or 0 if that is unknown. Like
+  // ReadChunk(), which must have succeeded.
+  uint64_t EstimateRemainingSize() const;
+
   const std::string& metadata() const { return metadata_; }
   const std::string& rows() const { return rows_; }
   // Counts the rows of all chunks so far.
@@ -25,12 +29,14 @@ class PartitionScan {
   bool is_finished() const { return is_finished_; }
 
  private:
+  const storage::RowStore& store_;
   const PartitionId partition_;
   std::shared_ptr<storage::RowReader> snapshot_;
   std::unique_ptr<Cursor> cursor_;
   std::string metadata_;
   std::string rows_;
   uint64_t row_count_ = 0;
+  uint64_t read_size_ = 0;
   bool is_finished_ = false;
 };
 

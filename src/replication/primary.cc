@@ -16,6 +16,8 @@ Primary::Primary(ShardContext* context, CopyState* copy)
       copy_(copy),
       log_(copy->log),
       primary_epoch_(context->GetPartition(log_.id()).primary_epoch()),
+      start_time_(context->GetTime()),
+      start_map_version_(context->control->GetMap()->version()),
       lease_timer_(context->environment.loop) {
   FollowMap(context_->GetPartition(log_.id()));
   if (!is_boot_confirmed_) {
@@ -181,7 +183,7 @@ void Primary::AdvanceStart(topology::PartitionChanges* request) {
   }
   if (phase_ == Phase::kAwaitingLeases) {
     const MonotonicTime now = context_->GetTime();
-    if (const MonotonicTime expiry = GetGrantExpiry(); now < expiry) {
+    if (const MonotonicTime expiry = GetGrantExpiry(); now < expiry && !AreLeaseHoldersFenced()) {
       return lease_timer_.Start(expiry - now, [this] { context_->schedule_advance(); });
     }
     phase_ = Phase::kCommittingTail;
@@ -210,6 +212,20 @@ MonotonicTime Primary::GetGrantExpiry() const {
     expiry = std::max(expiry, grant_expiry);
   }
   return expiry;
+}
+
+// A former primary cannot commit without this copy, so its lease only lets it answer reads. It gets
+// no more of those once every aggregator has the map of this promotion. A holder that is up answers
+// the probe instead, which is cheaper.
+bool Primary::AreLeaseHoldersFenced() {
+  const MonotonicTime now = context_->GetTime();
+  const auto is_holder_up = [&](const auto& grant) {
+    return now < grant.second && !context_->IsNodeDown(grant.first);
+  };
+  return now >= context_->boot_time + kGrantDuration &&
+         std::ranges::none_of(copy_->grant_expiries, is_holder_up) &&
+         (!context_->options.safeguards.checks_routing ||
+          context_->aggregators->PollRouting(start_time_, start_map_version_));
 }
 
 void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* request) {

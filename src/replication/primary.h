@@ -59,6 +59,7 @@ class Primary {
   void FollowMap(const topology::Partition& partition);
   void AdvanceStart(topology::PartitionChanges* request);
   MonotonicTime GetGrantExpiry() const;
+  bool AreLeaseHoldersFenced();
   void AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* request);
   void AdvanceMove(topology::PartitionChanges* request);
   void PrepareDrain();
@@ -69,6 +70,9 @@ class Primary {
   CopyState* copy_;
   PartitionLog& log_;
   const Epoch primary_epoch_;
+  // When this role began, and with which map.
+  const MonotonicTime start_time_;
+  const uint64_t start_map_version_;
   Epoch epoch_ = 0;
   bool is_boot_confirmed_ = false;  // The map names this boot of the leaf.
   Phase phase_ = Phase::kAwaitingLeases;

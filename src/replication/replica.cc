@@ -34,6 +34,10 @@ void Replica::HandleSection(const Peer& sender, const Section& section) {
   if (&sender != peer_.get() || is_stopped_) return;
   if (section.kind == Section::Kind::kProbe) return HandleProbe(section);
   if (section.session != session_ || session_ == 0) return;
+  if (section.kind == Section::Kind::kProgress) {
+    total_size_ = section.position.lsn == 0 ? 0 : received_size_ + section.position.lsn;
+    return;
+  }
   received_size_ += section.payload.size();
   const bool is_snapshot =
       section.kind == Section::Kind::kSnapshotRows || section.kind == Section::Kind::kSnapshotEnd;
@@ -63,7 +67,7 @@ void Replica::HandleProbe(const Section& section) {
   needs_probe_ = !CanOpenSession();
   if (needs_probe_) return;
   session_ = section.session;
-  received_size_ = 0;
+  received_size_ = total_size_ = 0;
   SendProbeReply(probe.has_unverified_end() &&
                  DecodePosition(probe.unverified_end()) < log_.last());
 }
@@ -152,6 +156,7 @@ void Replica::FillStatus(topology::CopyStatus* status) const {
   } else {
     status->set_state(topology::CopyStatus::CATCHING_UP);
     status->set_copied_bytes(received_size_);
+    if (total_size_ != 0) status->set_total_bytes(std::max(total_size_, received_size_));
   }
 }
 

@@ -61,6 +61,7 @@ class Replica {
   Lsn awaited_lsn_ = 0;  // The records after it are lazy.
   bool has_requested_snapshot_ = false;
   uint64_t received_size_ = 0;
+  uint64_t total_size_ = 0;  // What the catch-up is expected to take, or zero if that is unknown.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;
 };
 

@@ -16,8 +16,8 @@ constexpr size_t kMaxBurstSize = size_t{2} << 20;
 // this many times in any burst, so that heavy writes cannot keep it out.
 constexpr size_t kSmallBurstSize = size_t{64} << 10;
 constexpr int kMaxCatchUpCount = 4;
-// The second one reads while the first one is being installed.
-constexpr int kMaxOutgoingSnapshotCount = 2;
+// Each keeps about one worker busy on either leaf, except while it waits for its files' syncs.
+constexpr int kMaxOutgoingSnapshotCount = 6;
 // Releases the snapshot of a copy that makes no progress.
 constexpr int kSnapshotTimeoutTickCount = 300;
 
@@ -98,6 +98,7 @@ void ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
   acknowledged_lsn_ = 0;
   burst_size_ = 0;
   catch_up_count_ = 0;
+  stored_record_count_ = stored_record_size_ = 0;
   is_nearly_caught_up_ = false;
   read_offset_.reset();
   // After an accepted loss, the copy's rows can reflect records that its log does not show.
@@ -156,6 +157,8 @@ void ReplicaStream::LocateStoredRecords() {
 
 void ReplicaStream::HandleStoredRecord(const storage::LogRecord& record) {
   if (record.position.lsn < next_lsn_ || !log_.Contains(record.position)) return;
+  ++stored_record_count_;
+  stored_record_size_ += record.batch.size();
   // A later record comes first if the needed one was in a released segment.
   record.position.lsn == next_lsn_ ? peer_->Send(TakeRecord(record)) : RequireSnapshot();
 }
@@ -210,6 +213,15 @@ void ReplicaStream::HandleTick() {
   if (IsStreaming() && sent_committed_lsn_ < std::min(log_.committed().lsn, next_lsn_ - 1)) {
     SendCommit();
   }
+  if (IsCatchingUp()) {
+    peer_->Send({Section::Kind::kProgress, log_.id(), session_, {0, EstimateRemainingSize()}});
+  }
+}
+
+uint64_t ReplicaStream::EstimateRemainingSize() const {
+  if (snapshot_sender_ != nullptr) return snapshot_sender_->remaining_size();
+  if (!IsStreaming() || stored_record_count_ == 0) return 0;
+  return (log_.last().lsn + 1 - next_lsn_) * (stored_record_size_ / stored_record_count_);
 }
 
 std::vector<LogPosition> DecodeEpochEnds(const wire::ProbeReply& reply) {

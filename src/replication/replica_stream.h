@@ -96,6 +96,7 @@ class ReplicaStream {
   void LocateStoredRecords();
   void RequireSnapshot();
   void StartSnapshot();
+  uint64_t EstimateRemainingSize() const;
 
   ShardContext* context_;
   CopyState* copy_;
@@ -116,6 +117,9 @@ class ReplicaStream {
   size_t burst_size_ = 0;
   int catch_up_count_ = 0;  // How often a backlog was sent to the end of the log.
   bool is_nearly_caught_up_ = false;
+  // What this session has sent from the write-ahead log.
+  uint64_t stored_record_count_ = 0;
+  uint64_t stored_record_size_ = 0;
   std::optional<storage::LogOffset> read_offset_;
   std::unique_ptr<SnapshotSender> snapshot_sender_;
 };

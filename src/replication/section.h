@@ -25,6 +25,7 @@ struct Section {
     kSnapshotRows,  // `payload` is a batch of rows.
     kSnapshotEnd,   // `payload` is a batch of the metadata at `position`.
     kChecksum,      // `payload` is a topology::ChecksumRequest for the state after `position.lsn`.
+    kProgress,      // About `position.lsn` bytes of a catch-up are still to be sent.
     // From the replica.
     kProbeReply,      // `payload` is a wire::ProbeReply. Also sent after a snapshot's installation.
     kAcknowledge,     // The records up to `position.lsn` are durable.

@@ -6,6 +6,7 @@ namespace twinleaf::replication {
 namespace {
 
 constexpr int kInitialCreditCount = 4;
+constexpr uint64_t kEstimatePeriod = 16;  // In chunks.
 
 }  // namespace
 
@@ -33,10 +34,18 @@ void SnapshotSender::HandleCredit() {
 void SnapshotSender::ReadRows() {
   if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
   is_reading_ = true;
-  context_->blocking_tasks->Run([scan = scan_] { return scan->ReadChunk(); },
-                                [sender = weak_factory_.GetPointer()](const Status& status) {
-                                  if (sender) sender->HandleRowsRead(status);
-                                });
+  const auto remaining_size = std::make_shared<uint64_t>(remaining_size_);
+  context_->blocking_tasks->Run(
+      [scan = scan_, remaining_size, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
+        TL_RETURN_IF_ERROR(scan->ReadChunk());
+        if (is_estimate_due) *remaining_size = scan->EstimateRemainingSize();
+        return OkStatus();
+      },
+      [sender = weak_factory_.GetPointer(), remaining_size](const Status& status) {
+        if (!sender) return;
+        sender->remaining_size_ = *remaining_size;
+        sender->HandleRowsRead(status);
+      });
 }
 
 void SnapshotSender::HandleRowsRead(const Status& status) {

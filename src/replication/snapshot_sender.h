@@ -22,6 +22,9 @@ class SnapshotSender {
 
   void HandleCredit();
 
+  // An estimate of the bytes that have not been read yet.
+  uint64_t remaining_size() const { return remaining_size_; }
+
  private:
   void ReadRows();
   void HandleRowsRead(const Status& status);
@@ -34,6 +37,8 @@ class SnapshotSender {
   StatusCallback failure_handler_;
   std::shared_ptr<PartitionScan> scan_;  // Null after the end has been sent.
   int credit_count_;
+  uint64_t chunk_count_ = 0;
+  uint64_t remaining_size_ = 0;
   bool is_reading_ = false;
   WeakPointerFactory<SnapshotSender> weak_factory_{this};
 };

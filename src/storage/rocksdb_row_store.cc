@@ -172,6 +172,16 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     return std::make_shared<RocksDbReader>(database_.get(), database_->GetSnapshot());
   }
 
+  uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
+    const std::string begin = EncodeRocksDbKey(partition, first_key);
+    const std::string end = EncodeRocksDbKey(partition + 1, {});
+    const rocksdb::Range range(begin, end);
+    uint64_t size = 0;
+    const rocksdb::Status status = database_->GetApproximateSizes(
+        {.include_memtables = true}, database_->DefaultColumnFamily(), &range, 1, &size);
+    return status.ok() ? size : 0;
+  }
+
   StatusOr<std::unique_ptr<PartitionLoader>> CreateLoader(PartitionId partition) override {
     // An abandoned loader may have finished without InstallPartition(), so always delete the rows.
     InstallPartition(partition, {}, {});

@@ -76,6 +76,12 @@ class RowStore : public RowReader {
   // which must not outlive the store.
   virtual std::shared_ptr<RowReader> CreateSnapshot() = 0;
 
+  // Returns about how many stored bytes the rows from `first_key` on take, or 0 if that is unknown.
+  // Blocks; any thread.
+  virtual uint64_t EstimateSize(PartitionId /*partition*/, std::string_view /*first_key*/) const {
+    return 0;
+  }
+
   // Makes everything that has been applied so far durable, then runs `callback` on the loop.
   virtual void Checkpoint(StatusCallback callback) = 0;
 

@@ -20,6 +20,7 @@ def test_pair_protocol_is_safe(tmp_path: Path) -> None:
         "NO_IN_SYNC_RULE",
         "NO_RESTART_CHECK",
         "NO_ADMISSION_RULE",
+        "NO_ROUTING_CHECK",
     ],
 )
 def test_each_safeguard_is_needed(tmp_path: Path, macro: str) -> None:

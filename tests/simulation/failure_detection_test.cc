@@ -32,7 +32,7 @@ class FailureDetectionTest : public ControlPlaneFixture {
 };
 
 TEST_F(FailureDetectionTest, KilledLeafIsDetectedByRefusedConnections) {
-  ExpectFailover([](SimulatedNode& leaf) { leaf.Kill(); }, milliseconds(50), seconds(1));
+  ExpectFailover([](SimulatedNode& leaf) { leaf.Kill(); }, milliseconds(50), milliseconds(100));
 }
 
 TEST_F(FailureDetectionTest, LeafWithoutPowerIsDetectedBySilence) {

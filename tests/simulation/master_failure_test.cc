@@ -81,7 +81,7 @@ TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMa
     stale.control().FetchMapFromPeers([&] {
       has_entry = stale.control().GetMap()->state().catalog().entries().contains("table");
     });
-    cluster_->RunFor(milliseconds(20));
+    cluster_->RunFor(milliseconds(100));
     EXPECT_EQ(has_entry, true);
   }
 }

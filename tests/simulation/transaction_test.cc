@@ -2,6 +2,7 @@
 
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
+#include "tests/simulation/harness/availability_probe.h"
 #include "tests/simulation/harness/data_workload.h"
 #include "tests/simulation/harness/randomized_run.h"
 #include "tests/workloads/list_workload.h"
@@ -198,6 +199,42 @@ TEST(TransactionSafeguardTest, CheckerDetectsRemovalOfOutcomeLookup) {
   }
   EXPECT_THAT(violations,
               testing::Contains(testing::ContainsRegex("write [0-9]+ was|accounts sum to")));
+}
+
+// The leaf keeps its lease up to the promotion, and one aggregator still routes to it afterwards.
+TEST_F(TransactionFailureTest, SuccessorSkipsTheLeaseOnlyOnceEveryAggregatorKnowsIt) {
+  for (const bool checks_routing : {true, false}) {
+    ClusterOptions options;
+    options.replication.safeguards.checks_routing = checks_routing;
+    StartCluster(options);
+    SimulatedNode& leaf = cluster_->GetPrimary(0);
+    SimulatedNode& stale = cluster_->GetAggregator(2);
+    const auto run_step = [&](SimulatedNode& aggregator, const Step& step) {
+      std::string value = "error";
+      cluster_
+          ->RunClient(aggregator,
+                      [&](access::DataClient& client) {
+                        TL_ASSIGN_OR_RETURN(const auto rows, test_support::RunScript(
+                                                                 *client.CreateSession(), {step}));
+                        value = rows.empty() ? "" : rows.back().value;
+                        return OkStatus();
+                      })
+          .IgnoreError();
+      return value;
+    };
+    const Step increment{Step::Kind::kAdd, 0, "row", "1"};
+    ASSERT_NE(run_step(stale, increment), "error");
+    leaf.SetMapWithheld(true);
+    stale.SetMapWithheld(true);
+    const AvailabilityProbe first(cluster_.get(), cluster_->GetAggregator(0));
+    const AvailabilityProbe second(cluster_.get(), cluster_->GetAggregator(1));
+    for (const char* name : {"aggregator-0", "aggregator-1"}) {
+      cluster_->fabric().SetBlocked(leaf.name(), name, true);
+    }
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return IsDown(leaf); }));
+    while (run_step(cluster_->GetAggregator(1), increment) == "error") cluster_->RunFor(10ms);
+    EXPECT_EQ(run_step(stale, {Step::Kind::kGet, 0, "row"}) == "1", !checks_routing);
+  }
 }
 
 }  // namespace

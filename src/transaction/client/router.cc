@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "replication/timing.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -17,10 +18,14 @@ using namespace std::chrono_literals;
 constexpr int kPingTickCount = CountTicks(150ms);
 constexpr int kSuspicionTickCount = CountTicks(500ms);
 constexpr int kLinkTimeoutTickCount = CountTicks(1200ms);
+// The silence after which the control thread probes the leaf. That alone fails nothing over.
+constexpr int kProbeTickCount = CountTicks(250ms);
 constexpr int kReportTickCount = CountTicks(200ms);
 
-// How long a statement retries during a failover, and during anything else.
-constexpr Duration kFailoverRetryTimeout = 20ms;
+// How long after a partition's first refusal statements retry during a failover, and during
+// anything else.
+constexpr Duration kFailoverRetryTimeout = 30ms;
+constexpr Duration kMaxFailoverRetryDelay = 2ms;
 constexpr Duration kMoveRetryTimeout = 5s;
 // Refusals that are further apart belong to different events.
 constexpr Duration kMaxRefusalGap = 1s;
@@ -51,12 +56,24 @@ Router::Router(const io::Environment& environment, rpc::Transport* transport,
                   FindOrCreateLink(receiver).channel.Send(message);
                 }),
       program_slots_(1),
-      tick_timer_(environment.loop) {
+      tick_timer_(environment.loop),
+      start_timer_(environment.loop) {
   transport->SetHandler(rpc::Service::kReply,
                         [this](const rpc::Message& message) { HandleMessages(message); });
   transport->AddLinkFailureHandler([this](rpc::Endpoint endpoint) { HandleLinkFailure(endpoint); });
   control->AddMapListener([this] { HandleMapChanged(); });
+  start_timer_.Start(replication::kGrantDuration, [this] {
+    has_outlived_leases_ = true;
+    HandleMapChanged();
+  });
   HandleMapChanged();
+}
+
+// A promoted leaf serves before its predecessor's lease has ended if all aggregators of its map
+// have learned of the promotion. An earlier boot may have said so, and then saved an older map.
+bool Router::MayRouteBy(const topology::ClusterMap& map) const {
+  const topology::Node* node = map.FindNode(transport_->GetLocalEndpoint().node_id);
+  return node != nullptr && (has_outlived_leases_ || node->boot_id() == transport_->GetBootId());
 }
 
 Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
@@ -66,13 +83,22 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
   if (route.last_refusal_time < now - kMaxRefusalGap) route.first_refusal_time = now;
   route.last_refusal_time = now;
   const char* cause = nullptr;
+  Duration delay = 1ms * (1 << std::min(retry.attempt_count++, 3));
   if (route.link == nullptr) {
-    cause = "it has not been placed on a leaf";
+    if (MayRouteBy(*control_->GetMap())) {
+      cause = "it has not been placed on a leaf";
+    } else if (has_outlived_leases_) {
+      cause = "the master has not admitted this aggregator";
+    }
   } else if (route.link->is_suspected) {
     if (now - route.link->suspicion_time >= kFailoverRetryTimeout)
       cause = "its leaf does not answer";
+    delay = std::min(delay, kMaxFailoverRetryDelay);
   } else if (route.failure_time > now - kMaxFailoverDuration) {
-    if (now - retry.start_time >= kFailoverRetryTimeout) cause = "a failover is in progress";
+    if (now - std::min(route.first_refusal_time, retry.start_time) >= kFailoverRetryTimeout) {
+      cause = "a failover is in progress";
+    }
+    delay = std::min(delay, kMaxFailoverRetryDelay);
   }
   if (cause == nullptr &&
       now - std::min(route.first_refusal_time, retry.start_time) >= kMoveRetryTimeout) {
@@ -83,7 +109,7 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
     return MakeError(errors::kRetryable, "partition {} is unavailable: {}; try again", partition,
                      cause);
   }
-  SleepWithJitter(1ms * (1 << std::min(retry.attempt_count++, 3)));
+  SleepWithJitter(delay);
   return OkStatus();
 }
 
@@ -257,14 +283,17 @@ void Router::HandleMapChanged() {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   for (const auto& link : links_) link->primary_count = 0;
   routes_.resize(std::max<size_t>(routes_.size(), map.partition_count()));
+  const bool may_route = MayRouteBy(map);
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     Route& route = routes_[id];
     const std::optional<rpc::Endpoint> primary = map.FindPrimary(id);
-    Link* link = primary ? &FindOrCreateLink(*primary) : nullptr;
+    Link* link = primary && may_route ? &FindOrCreateLink(*primary) : nullptr;
     if (route.link != nullptr && route.link != link &&
         (route.link->is_suspected ||
          down_node_ids.contains(route.link->channel.endpoint().node_id))) {
       route.failure_time = now;
+      // The partner may have failed too. A write to it would then wait for one of them to return.
+      if (link != nullptr) link->has_answered = false;
     }
     route.link = link;
     route.epoch = map.GetPartition(id).epoch();
@@ -357,7 +386,7 @@ bool Router::TickLink(Link& link) {
   if (std::exchange(link.needs_ping, false) || tick_count == kPingTickCount) SendPing(link);
   if (tick_count == kSuspicionTickCount && !link.is_suspected) SuspectLink(link);
   if (tick_count >= kLinkTimeoutTickCount) transport_->CloseLink(link.channel.endpoint());
-  if (link.is_suspected && tick_count_ % kReportTickCount == 0) {
+  if (tick_count == kProbeTickCount || (link.is_suspected && tick_count_ % kReportTickCount == 0)) {
     control_->ReportUnresponsiveNode(link.channel.endpoint().node_id);
   }
   return true;

@@ -30,7 +30,7 @@ struct Link {
   int silent_tick_count = 0;
   // The link has failed or is silent. New statements are refused until the shard answers.
   bool is_suspected = false;
-  // The shard has answered since the link last failed.
+  // The shard has answered since the link last failed or took over from a failed one.
   bool has_answered = false;
   bool needs_ping = false;
   bool is_down_in_map = false;
@@ -159,6 +159,7 @@ class Router {
   void RecordPosition(const Reply::Partition& partition);
   void FinishRequest(Request& request);
 
+  bool MayRouteBy(const topology::ClusterMap& map) const;
   void HandleMapChanged();
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void SuspectLink(Link& link);
@@ -193,6 +194,9 @@ class Router {
 
   uint64_t tick_count_ = 0;
   io::Timer tick_timer_;
+  // No lease from before this router's start is still valid.
+  bool has_outlived_leases_ = false;
+  io::Timer start_timer_;
 };
 
 }  // namespace twinleaf::transaction

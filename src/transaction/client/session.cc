@@ -123,8 +123,8 @@ void Session::Interrupt() {
 }
 
 Link* Session::FindPrimaryLink(PartitionId partition) const {
-  Link* link = FindBranchLink(partition);
-  return link != nullptr ? link : router_->FindLink(partition);
+  // Also if the branch is elsewhere: a demoted primary would answer from stale rows.
+  return router_->FindLink(partition);
 }
 
 void Session::SendCall(const Invocation& invocation, transaction::Call message, Request& request) {

@@ -29,6 +29,10 @@ void ScheduleNextAttempt(Branch& branch) {
   branch.ticks_until_resolution = kRetryTickCount;
 }
 
+// Appends a record that commits only if no successor has started. The lease does not show that to
+// a leaf: a successor skips the wait once the aggregators know it, and may hold the branch.
+Lsn ProvePrimacy(Partition& partition) { return partition.Append({}, {}, 0, Urgency::kImmediate); }
+
 }  // namespace
 
 void CommitParticipant::SendToLeaf(rpc::Endpoint receiver, const auto& message) {
@@ -316,6 +320,8 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           is_commit ? CommitPrepared(branch, request.timestamp) : AbortBranch(branch);
           // The sender asks again.
           if (!branch->has_ended) continue;
+        } else if (peer == nullptr) {
+          ProvePrimacy(*partition);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
         acknowledgements_.push_back(
@@ -323,6 +329,10 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
         continue;
       }
       if (partition->CanAnswer(0)) reply = AnswerQuery(*partition, request);
+      if (peer == nullptr && IsAbsent(reply.state)) {
+        acknowledgements_.push_back({sender, 0, partition, ProvePrimacy(*partition), reply});
+        continue;
+      }
     }
     peer != nullptr ? peer->channel.Send(reply) : SendToLeaf(sender, reply);
   }

@@ -185,6 +185,12 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options,
     for (const auto& other : nodes_)
       node->messenger.SetNodeAddress(other->id, GetAddress(other->id));
   }
+  for (const auto& node : nodes_) {
+    topology::Node description;
+    description.set_id(node->id);
+    description.set_boot_id(node->transport.GetBootId());
+    topology::PutNode(state_, std::move(description));
+  }
   for (PartitionId id = 0; id < kPartitionCount; ++id) StartPrimary(id, id % kLeafCount);
   simulator_.RunFor(1000us);
 }
