@@ -1,6 +1,5 @@
 #include "io/linux/tcp_network.h"
 
-#include <liburing.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
@@ -12,7 +11,6 @@
 #include <cerrno>
 #include <utility>
 
-#include "base/check.h"
 #include "base/errors.h"
 #include "io/buffered_stream.h"
 #include "io/linux/socket_address.h"
@@ -22,7 +20,6 @@ namespace {
 
 constexpr size_t kMaxSpareBufferCount = 512;
 constexpr size_t kMaxSpareBufferCapacity = size_t{32} << 10;
-constexpr size_t kRingSize = 64;
 constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
@@ -140,10 +137,7 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   std::string& GetOutputBuffer() override {
     if (!is_send_scheduled_) {
       is_send_scheduled_ = true;
-      if (network_->send_queue_.empty()) {
-        network_->loop_->DeferSend([network = network_] { network->SendAll(); });
-      }
-      network_->send_queue_.push_back(GetWeakPointer());
+      network_->loop_->DeferSend(BindWeakly<TcpStream, &TcpStream::RunScheduledSend>());
       if (auto& spares = network_->spare_output_buffers_; output_.empty() && !spares.empty()) {
         output_.swap(spares.back());
         spares.pop_back();
@@ -161,8 +155,6 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   }
 
  private:
-  friend class TcpNetwork;
-
   void ConnectTo(const StatusOr<SocketAddress>& address) {
     const Status status = [&] {
       TL_RETURN_IF_ERROR(address.status());
@@ -195,16 +187,8 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   void ReceiveInput() {
     if (is_closed() || !may_have_input_) return;
     if (!is_accepting_input() && !may_be_shut_down_) return;
-    if (std::exchange(is_receive_scheduled_, true)) return;
-    if (network_->receive_queue_.empty()) {
-      network_->loop_->Defer([network = network_] { network->ReceiveAll(); });
-    }
-    network_->receive_queue_.push_back(GetWeakPointer());
-  }
-
-  void FinishReceive(const char* buffer, size_t capacity, int size) {
-    is_receive_scheduled_ = false;
-    errno = -size;
+    char* buffer = network_->input_buffer_.get();
+    const ssize_t size = recv(descriptor_.get(), buffer, kInputBufferSize, 0);
     if (size <= 0) {
       may_have_input_ = false;
       if (size == 0) {
@@ -216,7 +200,7 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
       }
       return;
     }
-    may_have_input_ = may_be_shut_down_ || std::cmp_equal(size, capacity);
+    may_have_input_ = may_be_shut_down_ || std::cmp_equal(size, kInputBufferSize);
     if (DeliverInput({buffer, static_cast<size_t>(size)}) && may_have_input_) {
       network_->loop_->Post(BindWeakly<TcpStream, &TcpStream::ReceiveInput>());
     }
@@ -231,11 +215,9 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
     return true;
   }
 
-  void FinishSend(int size) {
+  void RunScheduledSend() {
     is_send_scheduled_ = false;
-    if (size >= 0) {
-      sent_size_ += size;
-    } else if (size != -EAGAIN && descriptor_.is_valid()) {
+    if (descriptor_.is_valid() && GetPendingOutputSize() > 0 && !SendPendingOutput()) {
       sent_size_ = output_.size();
       shutdown(descriptor_.get(), SHUT_RDWR);
     }
@@ -266,73 +248,10 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   std::string output_;
   size_t sent_size_ = 0;
   bool is_send_scheduled_ = false;
-  bool is_receive_scheduled_ = false;
   bool is_output_blocked_ = false;
   bool may_have_input_ = false;
   bool may_be_shut_down_ = false;
 };
-
-TcpNetwork::TcpNetwork(EpollLoop* loop, WorkerPool* workers)
-    : ring_(std::make_unique<io_uring>()), loop_(loop), workers_(workers) {
-  const int result = io_uring_queue_init(kRingSize, ring_.get(), 0);
-  TL_CHECK(result == 0, "io_uring_queue_init returned {}", result);
-}
-
-TcpNetwork::~TcpNetwork() { io_uring_queue_exit(ring_.get()); }
-
-template <typename Prepare, typename Finish>
-void TcpNetwork::RunBatches(StreamQueue& queue, Prepare prepare, Finish finish) {
-  StreamQueue streams;
-  streams.swap(queue);
-  queue.reserve(streams.capacity());
-  std::erase_if(streams, [](const auto& stream) { return !stream; });
-  for (size_t first = 0; first < streams.size(); first += kRingSize) {
-    const size_t count = std::min(kRingSize, streams.size() - first);
-    const auto get = [&](size_t i) { return static_cast<TcpStream*>(streams[first + i].get()); };
-    for (size_t i = 0; i < count; ++i) {
-      io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-      streams[first + i] ? prepare(*get(i), entry, i, count) : io_uring_prep_nop(entry);
-      io_uring_sqe_set_data64(entry, i);
-    }
-    io_uring_submit(ring_.get());
-    std::array<int, kRingSize> results{};
-    for (size_t i = 0; i < count; ++i) {
-      io_uring_cqe* completion = nullptr;
-      while (io_uring_wait_cqe(ring_.get(), &completion) != 0) {
-      }
-      results[io_uring_cqe_get_data64(completion)] = completion->res;
-      io_uring_cqe_seen(ring_.get(), completion);
-    }
-    for (size_t i = 0; i < count; ++i) {
-      if (streams[first + i]) finish(*get(i), results[i], i, count);
-    }
-  }
-}
-
-void TcpNetwork::ReceiveAll() {
-  RunBatches(
-      receive_queue_,
-      [this](TcpStream& stream, io_uring_sqe* entry, size_t index, size_t count) {
-        const size_t capacity = kInputBufferSize / count;
-        io_uring_prep_recv(entry, stream.descriptor_.get(), &input_buffer_[index * capacity],
-                           capacity, MSG_DONTWAIT);
-      },
-      [this](TcpStream& stream, int result, size_t index, size_t count) {
-        const size_t capacity = kInputBufferSize / count;
-        stream.FinishReceive(&input_buffer_[index * capacity], capacity, result);
-      });
-}
-
-void TcpNetwork::SendAll() {
-  RunBatches(
-      send_queue_,
-      [](TcpStream& stream, io_uring_sqe* entry, size_t, size_t) {
-        io_uring_prep_send(entry, stream.descriptor_.get(),
-                           stream.output_.data() + stream.sent_size_, stream.GetPendingOutputSize(),
-                           MSG_DONTWAIT | MSG_NOSIGNAL);
-      },
-      [](TcpStream& stream, int result, size_t, size_t) { stream.FinishSend(result); });
-}
 
 StatusOr<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
                                                        AcceptCallback callback) {

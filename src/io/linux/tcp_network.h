@@ -4,12 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "io/buffered_stream.h"
 #include "io/event_loop.h"
 #include "io/linux/epoll_loop.h"
 #include "io/network.h"
-
-struct io_uring;  // NOLINT(readability-identifier-naming): declared by liburing.
 
 namespace twinleaf::io {
 
@@ -17,8 +14,7 @@ namespace twinleaf::io {
 class TcpNetwork final : public Network {
  public:
   // Host names are resolved in `workers`.
-  TcpNetwork(EpollLoop* loop, WorkerPool* workers);
-  ~TcpNetwork() override;
+  TcpNetwork(EpollLoop* loop, WorkerPool* workers) : loop_(loop), workers_(workers) {}
 
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback callback) override;
@@ -31,17 +27,6 @@ class TcpNetwork final : public Network {
 
   static constexpr size_t kInputBufferSize = size_t{256} << 10;
 
-  using StreamQueue = std::vector<WeakPointer<BufferedStream>>;
-
-  // Runs one operation of each queued stream, up to a ring's worth with each system call.
-  template <typename Prepare, typename Finish>
-  void RunBatches(StreamQueue& queue, Prepare prepare, Finish finish);
-  void ReceiveAll();
-  void SendAll();
-
-  std::unique_ptr<io_uring> ring_;
-  StreamQueue receive_queue_;
-  StreamQueue send_queue_;
   EpollLoop* loop_;
   WorkerPool* workers_;
   std::unique_ptr<char[]> input_buffer_ = std::make_unique_for_overwrite<char[]>(kInputBufferSize);
