@@ -61,8 +61,11 @@ std::map<PartitionId, LogPosition> CheckpointingRowStore::GetAppliedPositions() 
 Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
                                     std::string_view batch) {
   const auto [entry, is_new] = partitions_.try_emplace(partition);
-  // No row may reach the disk without a state, or a restart would take its partition for empty.
-  if (is_new) StageMutation(partition, {Mutation::Kind::kPut, kStateKey, EncodeState({}, {})});
+  if (is_new) {
+    HandleNewPartition(partition);
+    // No row may reach the disk without a state, or a restart would take its partition for empty.
+    StageMutation(partition, {Mutation::Kind::kPut, kStateKey, EncodeState({}, {})});
+  }
   PartitionState& state = entry->second;
   state.position = position;
   state.has_changed = true;
@@ -70,7 +73,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     IsMetadataKey(mutation.key) ? ApplyToMetadata(mutation, state.metadata)
                                 : StageMutation(partition, mutation);
   });
-  if (is_valid) return WriteStagedMutations();
+  if (is_valid) return FinishRecord();
   return MakeError(errors::kCorruption, "record {} of partition {} is malformed", position.lsn,
                    partition);
 }

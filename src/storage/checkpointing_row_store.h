@@ -36,6 +36,11 @@ class CheckpointingRowStore : public RowStore {
   // Adds `mutation` to the next atomic write. An empty range end means the end of the partition.
   virtual void StageMutation(PartitionId partition, const Mutation& mutation) = 0;
   virtual Status WriteStagedMutations() = 0;
+  // Runs after the mutations of a record are staged. An engine may write them with later ones, if
+  // its readers see them meanwhile.
+  virtual Status FinishRecord() { return WriteStagedMutations(); }
+  // Runs before the first record of a partition that starts empty.
+  virtual void HandleNewPartition(PartitionId /*partition*/) {}
   // Writes the staged mutations, makes all writes durable, and runs `callback` on the loop.
   virtual void Flush(StatusCallback callback) = 0;
 

@@ -1,14 +1,14 @@
 #include "storage/rocksdb_reader.h"
 
-#include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
 #include "storage/block_load_monitor.h"
-#include "storage/checkpointing_row_store.h"
 
 namespace twinleaf::storage {
 namespace {
+
+constexpr uint64_t kMaxSpeculativeSkipCount = 256;
 
 class RocksDbCursor final : public Cursor {
  public:
@@ -39,7 +39,7 @@ class RocksDbCursor final : public Cursor {
       iterator_.reset();
       return false;
     }
-    key_ = iterator_->key().ToStringView().substr(kPartitionPrefixSize);
+    key_ = iterator_->key().ToStringView();
     value_ = iterator_->value().ToStringView();
     return true;
   }
@@ -95,13 +95,12 @@ StatusOr<bool> RocksDbReader::Get(PartitionId partition, std::string_view key, R
   return true;
 }
 
-std::unique_ptr<Cursor> RocksDbReader::Scan(PartitionId partition, const KeyRange& range,
-                                            ScanDirection direction, ReadMode mode) {
-  const std::string_view begin =
-      std::max<std::string_view>(range.begin, CheckpointingRowStore::kFirstRowKey);
-  return std::make_unique<RocksDbCursor>(*database_, MakeReadOptions(mode),
-                                         EncodeRocksDbKey(partition, begin),
-                                         EncodeRocksDbRangeEnd(partition, range.end), direction);
+std::unique_ptr<Cursor> RocksDbReader::ScanEncodedRange(const KeyRange& range,
+                                                        ScanDirection direction, ReadMode mode,
+                                                        bool is_speculative) {
+  rocksdb::ReadOptions options = MakeReadOptions(mode);
+  if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeSkipCount;
+  return std::make_unique<RocksDbCursor>(*database_, options, range.begin, range.end, direction);
 }
 
 rocksdb::ReadOptions RocksDbReader::MakeReadOptions(ReadMode mode) const {

@@ -21,18 +21,21 @@ Status ConvertStatus(const rocksdb::Status& status);
 
 // Reads the latest rows of a database, or those of a snapshot that it owns. Thread-safe. The
 // database must have the statistics of CreateBlockLoadMonitor().
-class RocksDbReader final : public RowReader {
+class RocksDbReader {
  public:
   RocksDbReader(rocksdb::DB* database, const rocksdb::Snapshot* snapshot)
       : database_(database), snapshot_(snapshot) {}
   RocksDbReader(const RocksDbReader&) = delete;
   RocksDbReader& operator=(const RocksDbReader&) = delete;
-  ~RocksDbReader() override;
+  ~RocksDbReader();
 
   StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
-                     std::string* value) override;
-  std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
-                               ScanDirection direction, ReadMode mode) override;
+                     std::string* value);
+
+  // The bounds of `range` and the keys of the cursor are RocksDB keys. A speculative cursor ends
+  // with errors::kCacheMiss at a long run of deleted or overwritten rows.
+  std::unique_ptr<Cursor> ScanEncodedRange(const KeyRange& range, ScanDirection direction,
+                                           ReadMode mode, bool is_speculative = false);
 
  private:
   rocksdb::ReadOptions MakeReadOptions(ReadMode mode) const;

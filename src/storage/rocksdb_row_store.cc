@@ -12,9 +12,9 @@
 
 #include "base/errors.h"
 #include "storage/block_load_monitor.h"
-#include "storage/caching_reader.h"
 #include "storage/checkpointing_row_store.h"
 #include "storage/rocksdb_reader.h"
+#include "storage/row_cache.h"
 #include "storage/tree_memtable.h"
 
 namespace twinleaf::storage {
@@ -23,11 +23,24 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMebibyte = size_t{1} << 20;
 constexpr size_t kLoadFileSize = 64 * kMebibyte;
+constexpr size_t kMaxStagedSize = 8 << 10;
 // Beyond these, IsWriteStalled() is true. RocksDB's own limits are far higher, because its write
 // stalls would block the event loop.
 constexpr uint64_t kMaxImmutableMemtableCount = 2;
 constexpr uint64_t kMaxLevel0FileCount = 36;
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
+
+size_t GetWriteBufferSize(size_t memory_limit) {
+  return std::clamp(memory_limit / 16, kMebibyte, 64 * kMebibyte);
+}
+
+// The write buffers may take a quarter of `memory_limit`, and the pages get what they leave of it.
+RowCache::Capacities GetCacheCapacities(size_t memory_limit) {
+  const size_t write_buffer_size_sum =
+      (kMaxImmutableMemtableCount + 2) * GetWriteBufferSize(memory_limit);
+  const size_t spare_size = memory_limit / 4 - std::min(memory_limit / 4, write_buffer_size_sum);
+  return {.pages = memory_limit / 6 + spare_size, .points = memory_limit / 12};
+}
 
 rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb::Cache>& cache) {
   rocksdb::BlockBasedTableOptions table;
@@ -48,7 +61,7 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
-  options.write_buffer_size = std::clamp(memory_limit / 16, kMebibyte, 64 * kMebibyte);
+  options.write_buffer_size = GetWriteBufferSize(memory_limit);
   options.max_write_buffer_number = 64;
   options.level0_slowdown_writes_trigger = 1000;
   options.level0_stop_writes_trigger = 1000;
@@ -132,12 +145,13 @@ class RocksDbLoader final : public PartitionLoader {
 class RocksDbRowStore final : public CheckpointingRowStore {
  public:
   RocksDbRowStore(std::unique_ptr<rocksdb::DB> database, std::string load_directory,
-                  const io::Environment& environment, size_t row_cache_capacity)
+                  const io::Environment& environment, RowCache::Capacities cache_capacities)
       : database_(std::move(database)),
         load_directory_(std::move(load_directory)),
         environment_(environment),
-        database_reader_(database_.get(), nullptr),
-        reader_(&database_reader_, row_cache_capacity) {
+        reader_(
+            database_.get(), [this] { return WriteStagedMutations(); }, environment,
+            cache_capacities) {
     write_options_.disableWAL = true;
   }
 
@@ -168,9 +182,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     return reader_.Scan(partition, range, direction, mode);
   }
 
-  std::shared_ptr<RowReader> CreateSnapshot() override {
-    return std::make_shared<RocksDbReader>(database_.get(), database_->GetSnapshot());
-  }
+  std::shared_ptr<RowReader> CreateSnapshot() override { return reader_.CreateSnapshot(); }
 
   uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
     const std::string begin = EncodeRocksDbKey(partition, first_key);
@@ -210,8 +222,8 @@ class RocksDbRowStore final : public CheckpointingRowStore {
 
  private:
   void StageMutation(PartitionId partition, const Mutation& mutation) override {
-    reader_.HandleMutation(partition, mutation);
     const std::string key = EncodeRocksDbKey(partition, mutation.key);
+    reader_.HandleMutation(partition, mutation, key);
     switch (mutation.kind) {
       case Mutation::Kind::kPut:
         staged_status_.Update(ConvertStatus(staged_batch_.Put(key, mutation.value)));
@@ -230,9 +242,19 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   Status WriteStagedMutations() override {
     TL_RETURN_IF_ERROR(staged_status_);
     if (staged_batch_.Count() == 0) return OkStatus();
-    const rocksdb::Status status = database_->Write(write_options_, &staged_batch_);
+    staged_status_ = ConvertStatus(database_->Write(write_options_, &staged_batch_));
     staged_batch_.Clear();
-    return ConvertStatus(status);
+    return staged_status_;
+  }
+
+  // A call of RocksDB costs more than a row, and the cache answers most reads without it.
+  Status FinishRecord() override {
+    return staged_batch_.GetDataSize() < kMaxStagedSize ? staged_status_ : WriteStagedMutations();
+  }
+
+  // Caches the empty key range, so that the pages hold the rows to come until they are evicted.
+  void HandleNewPartition(PartitionId partition) override {
+    reader_.Scan(partition, {}, ScanDirection::kForward, ReadMode::kCacheOnly)->Next();
   }
 
   void Flush(StatusCallback callback) override {
@@ -249,11 +271,10 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   const std::unique_ptr<rocksdb::DB> database_;
   const std::string load_directory_;
   const io::Environment environment_;
-  RocksDbReader database_reader_;
-  CachingReader reader_;
+  RowCache reader_;
   rocksdb::WriteOptions write_options_;
   rocksdb::WriteBatch staged_batch_;
-  Status staged_status_;
+  Status staged_status_;  // The first error of a write, which all later calls return.
   uint64_t loader_count_ = 0;
   mutable MonotonicTime next_stall_check_time_;
   mutable bool is_write_stalled_ = false;
@@ -277,7 +298,7 @@ Status PrepareDirectory(io::Disk& disk, const std::string& directory,
 
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count)
     : shard_memory_limit_(memory_limit / shard_count),
-      block_cache_(rocksdb::NewLRUCache(memory_limit / 3)) {}
+      block_cache_(rocksdb::NewLRUCache(memory_limit / 4)) {}
 
 StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
     const std::string& directory, const io::Environment& environment) const {
@@ -286,8 +307,9 @@ StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
   rocksdb::DB* database = nullptr;
   TL_RETURN_IF_ERROR(ConvertStatus(
       rocksdb::DB::Open(MakeOptions(shard_memory_limit_, block_cache_), directory, &database)));
-  auto store = std::make_unique<RocksDbRowStore>(
-      std::unique_ptr<rocksdb::DB>(database), load_directory, environment, shard_memory_limit_ / 6);
+  auto store =
+      std::make_unique<RocksDbRowStore>(std::unique_ptr<rocksdb::DB>(database), load_directory,
+                                        environment, GetCacheCapacities(shard_memory_limit_));
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }

@@ -51,9 +51,11 @@ class RocksDbReaderTest : public testing::TestWithParam<ScanDirection> {
   // Returns the concatenated keys.
   StatusOr<std::string> ScanKeys(ReadMode mode) const {
     RocksDbReader reader(database.get(), nullptr);
-    const auto cursor = reader.Scan(kPartition, {}, GetParam(), mode);
+    const auto cursor = reader.ScanEncodedRange(
+        {EncodeRocksDbKey(kPartition, ""), EncodeRocksDbRangeEnd(kPartition, "")}, GetParam(),
+        mode);
     std::string keys;
-    while (cursor->Next()) keys += cursor->key();
+    while (cursor->Next()) keys += cursor->key().substr(kPartitionPrefixSize);
     TL_RETURN_IF_ERROR(cursor->status());
     return keys;
   }

@@ -4,9 +4,10 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <future>
 #include <map>
+#include <mutex>
 #include <random>
+#include <thread>
 
 #include "base/errors.h"
 #include "io/linux/linux_runtime.h"
@@ -37,9 +38,34 @@ Rows ReadRows(RowReader& reader, PartitionId partition, const KeyRange& range = 
   return rows;
 }
 
+// Makes the test's thread the store's loop.
+class ManualLoop final : public io::EventLoop {
+ public:
+  void Post(Task task) override {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+  }
+  void Defer(Task task) override { Post(std::move(task)); }
+  void DeferFlush(Task task) override { Post(std::move(task)); }
+  TimerId StartTimer(Duration, Task) override { return 1; }
+  void CancelTimer(TimerId) override {}
+
+  void RunPostedTasks() {
+    std::unique_lock lock(mutex_);
+    std::vector<Task> tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (Task& task : tasks) task();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<Task> tasks_;
+};
+
 class RocksDbRowStoreTest : public testing::Test {
  protected:
   void SetUp() override {
+    environment.loop = &loop;
     runtime.Start();
     Reopen();
   }
@@ -53,19 +79,24 @@ class RocksDbRowStoreTest : public testing::Test {
   // Loses everything since the last flush, as a crash does, and starts with a cold cache.
   void Reopen() {
     store.reset();
-    store = RocksDbStoreFactory(8 << 20, 32).OpenStore(directory, environment).value();
+    store = RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).value();
   }
 
   void Checkpoint() {
-    std::promise<Status> result;
-    store->Checkpoint([&](const Status& status) { result.set_value(status); });
-    ASSERT_EQ(result.get_future().get(), OkStatus());
+    std::optional<Status> result;
+    store->Checkpoint([&](const Status& status) { result = status; });
+    while (!result) {
+      std::this_thread::yield();
+      loop.RunPostedTasks();
+    }
+    ASSERT_EQ(*result, OkStatus());
   }
 
   void Apply(PartitionId partition, const std::string& batch) {
     ASSERT_EQ(store->Apply(partition, {1, ++last_lsn}, batch), OkStatus());
   }
 
+  ManualLoop loop;
   io::LinuxRuntime runtime;
   io::Environment environment = runtime.CreateLoop("test", io::Runtime::Priority::kNormal);
   const std::string directory = "row_store_test_" + std::to_string(getpid());
@@ -120,50 +151,178 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"b", "2"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, AgreesWithAnOrderedMap) {
-  std::mt19937_64 random(1);
-  const auto draw_key = [&] { return std::to_string(random() % 3000); };
-  Rows expected;
-  Rows expected_snapshot;
-  std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
-  for (int step = 0; step < 60000; ++step) {
-    const std::string key = draw_key();
-    const KeyRange range = random() % 2 == 0 ? MakePrefixRange(key.substr(0, 1 + random() % 4))
-                                             : KeyRange{key, key + "5"};
-    const auto begin = expected.lower_bound(range.begin);
-    const auto end = expected.lower_bound(range.end);
-    const uint64_t action = random() % 1000;
+TEST_F(RocksDbRowStoreTest, LongScanOfASnapshotFillsTheCache) {
+  for (int i = 0; i < 1000; ++i) Apply(1, MakePut("key" + std::to_string(i), "old"));
+  Checkpoint();
+  Reopen();
+  {
+    const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+    Apply(1, MakePut("key500", "new") + MakePut("key5000", "new"));
+    EXPECT_EQ(ReadRows(*snapshot, 1).at("key500"), "old");
+    loop.RunPostedTasks();
+    EXPECT_EQ(ReadRows(*snapshot, 1).size(), 1000);
+  }
+  const Rows rows = ReadRows(*store, 1);
+  EXPECT_EQ(rows.at("key500"), "new");
+  EXPECT_EQ(rows.size(), 1001);
+}
+
+// Compares the store and its snapshots with ordered maps, under random operations.
+class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr PartitionId kPartitionCount = 2;
+
+  using Partitions = std::array<Rows, kPartitionCount>;
+
+  struct Snapshot {
+    std::shared_ptr<RowReader> reader;
+    Partitions expected;
+  };
+
+  // Depending on the seed, the rows fit into the cache or not, and some keys are very long.
+  std::string DrawKey() {
+    std::string key = std::to_string(random() % (GetParam() % 2 == 0 ? 1500 : 9000));
+    if (GetParam() % 3 == 0 && random() % 8 == 0) key.append(random() % 260, '\0');
+    return key;
+  }
+
+  std::string DrawValue() {
+    const size_t max_size = GetParam() % 4 == 1 && random() % 30 == 0 ? 5000 : 200;
+    return std::to_string(random()) + std::string(random() % max_size, 'v');
+  }
+
+  KeyRange DrawRange() {
+    const std::string key = DrawKey();
+    if (random() % 16 == 0) return {random() % 2 == 0 ? key : "", ""};
+    return random() % 2 == 0 ? MakePrefixRange(key.substr(0, 1 + random() % 4))
+                             : KeyRange{key, key + "5"};
+  }
+
+  void Write(PartitionId partition) {
     std::string batch;
-    if (action < 400) {
-      batch = MakePut(key, expected[key] = std::string(random() % (step % 9 == 0 ? 5000 : 90),
-                                                       'a' + step % 26));
-    } else if (action < 500) {
-      AppendMutation({Mutation::Kind::kDelete, key}, &batch);
-      expected.erase(key);
-    } else if (action < 502) {
-      AppendMutation({Mutation::Kind::kDeleteRange, range.begin, range.end}, &batch);
-      expected.erase(begin, end);
-    } else if (action < 800) {
-      std::string value;
-      ASSERT_EQ(*store->Get(1, key, ReadMode::kBlocking, &value), expected.contains(key)) << step;
-      ASSERT_EQ(value, expected.contains(key) ? expected[key] : "") << step;
-    } else if (action < 999) {
-      const auto direction = step % 2 == 0 ? ScanDirection::kForward : ScanDirection::kBackward;
-      const size_t limit = random() % 16;
-      Rows rows(begin, end);
-      while (rows.size() > limit) rows.erase(step % 2 == 0 ? std::prev(rows.end()) : rows.begin());
-      ASSERT_EQ(ReadRows(*store, 1, range, direction, limit), rows) << step;
-    } else {
-      ASSERT_EQ(ReadRows(*snapshot, 1), expected_snapshot) << step;
-      snapshot.reset();
-      if (step % 4 == 0) Checkpoint();
-      if (step % 8 == 0) Reopen();
-      snapshot = store->CreateSnapshot();
-      expected_snapshot = expected;
+    for (uint64_t count = 1 + random() % 3; count > 0; --count) {
+      const std::string key = DrawKey();
+      const uint64_t action = random() % 2000;
+      if (action < 1500) {
+        batch += MakePut(key, expected[partition][key] = DrawValue());
+      } else if (action < 1999) {
+        AppendMutation({Mutation::Kind::kDelete, key}, &batch);
+        expected[partition].erase(key);
+      } else {
+        const KeyRange range = MakePrefixRange(key.substr(0, 2));
+        AppendMutation({Mutation::Kind::kDeleteRange, range.begin, range.end}, &batch);
+        std::erase_if(expected[partition],
+                      [&](const auto& row) { return range.Contains(row.first); });
+      }
     }
-    Apply(1, batch);
+    Apply(partition, batch);
+  }
+
+  void CheckGet(RowReader& reader, PartitionId partition, const Rows& rows, ReadMode mode) {
+    const std::string key = DrawKey();
+    std::string value;
+    const StatusOr<bool> exists = reader.Get(partition, key, mode, &value);
+    if (mode == ReadMode::kCacheOnly && HasErrorCode(exists.status(), errors::kCacheMiss)) return;
+    ASSERT_EQ(exists, StatusOr<bool>(rows.contains(key)));
+    ASSERT_EQ(value, *exists ? rows.at(key) : "");
+  }
+
+  // Other reads and the installation of pages happen between the steps of the cursor.
+  void CheckScan(RowReader& reader, PartitionId partition, const Rows& rows, ReadMode mode) {
+    const KeyRange range = DrawRange();
+    const bool is_forward = random() % 2 == 0;
+    auto begin = rows.lower_bound(range.begin);
+    auto end = range.end.empty() ? rows.end() : rows.lower_bound(range.end);
+    const auto cursor = reader.Scan(
+        partition, range, is_forward ? ScanDirection::kForward : ScanDirection::kBackward, mode);
+    for (uint64_t limit = random() % 8 == 0 ? UINT64_MAX : random() % 16; limit > 0; --limit) {
+      if (!cursor->Next()) {
+        if (mode == ReadMode::kCacheOnly && HasErrorCode(cursor->status(), errors::kCacheMiss)) {
+          return;
+        }
+        ASSERT_EQ(cursor->status(), OkStatus());
+        ASSERT_TRUE(begin == end) << "missing " << begin->first;
+        return;
+      }
+      if (random() % 500 == 0) {
+        ReadRows(*store, partition, DrawRange(), ScanDirection::kForward, 50);
+        loop.RunPostedTasks();
+        if (&reader != store.get()) Write(partition);
+      }
+      ASSERT_TRUE(begin != end) << "unexpected " << cursor->key();
+      const auto& [key, value] = is_forward ? *begin++ : *--end;
+      ASSERT_EQ(cursor->key(), key);
+      ASSERT_EQ(cursor->value(), value);
+    }
+  }
+
+  void Read(PartitionId partition) {
+    const size_t index = random() % (2 * snapshots.size());
+    const bool is_snapshot = index < snapshots.size() && snapshots[index].reader != nullptr;
+    RowReader& reader = is_snapshot ? *snapshots[index].reader : *store;
+    const Rows& rows = (is_snapshot ? snapshots[index].expected : expected)[partition];
+    const ReadMode mode = random() % 2 == 0 ? ReadMode::kBlocking : ReadMode::kCacheOnly;
+    random() % 2 == 0 ? CheckGet(reader, partition, rows, mode)
+                      : CheckScan(reader, partition, rows, mode);
+  }
+
+  void ReplacePartition(PartitionId partition) {
+    expected[partition].clear();
+    if (random() % 2 == 0) {
+      ASSERT_EQ(store->DropPartition(partition), OkStatus());
+      return;
+    }
+    for (int i = 0; i < 2000; ++i) expected[partition][DrawKey()] = DrawValue();
+    const auto loader = store->CreateLoader(partition).value();
+    ReadRows(*store, partition);
+    for (const auto& [key, value] : expected[partition]) {
+      ASSERT_EQ(loader->AddRows(MakePut(key, value)), OkStatus());
+    }
+    ASSERT_EQ(loader->Finish({}, {1, ++last_lsn}), OkStatus());
+    store->InstallPartition(partition, {}, {1, last_lsn});
+  }
+
+  void RunStep() {
+    const PartitionId partition = random() % kPartitionCount;
+    const uint64_t action = random() % 20000;
+    if (action < 10000) {
+      Write(partition);
+    } else if (action < 19500) {
+      Read(partition);
+    } else if (action < 19900) {
+      loop.RunPostedTasks();
+    } else if (action < 19960) {
+      snapshots[random() % snapshots.size()] = {store->CreateSnapshot(), expected};
+    } else if (action < 19994) {
+      snapshots[random() % snapshots.size()] = {};
+    } else if (action < 19999) {
+      Checkpoint();
+      if (action % 2 == 0) return;
+      snapshots = {};
+      Reopen();
+    } else {
+      ReplacePartition(partition);
+    }
+  }
+
+  void TearDown() override {
+    snapshots = {};
+    RocksDbRowStoreTest::TearDown();
+  }
+
+  std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+  Partitions expected;
+  std::array<Snapshot, 2> snapshots;
+};
+
+TEST_P(RowStoreModelTest, AgreesWithOrderedMaps) {
+  for (int step = 0; step < 25000; ++step) ASSERT_NO_FATAL_FAILURE(RunStep()) << "step " << step;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    EXPECT_EQ(ReadRows(*store, partition), expected[partition]);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RowStoreModelTest, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace twinleaf::storage

@@ -1,0 +1,54 @@
+#ifndef TWINLEAF_STORAGE_PAGE_READER_H_
+#define TWINLEAF_STORAGE_PAGE_READER_H_
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/page_tree.h"
+#include "storage/rocksdb_reader.h"
+
+namespace twinleaf::storage {
+
+// All rows of a range of RocksDB keys.
+struct PageFill {
+  // Returns views of `rows`, in key order.
+  std::vector<Cursor::Entry> DecodeRows() const;
+
+  PartitionId partition = 0;
+  KeyRange range;
+  // The key and the value of each row as ByteWriter::WriteString() encodes them, in scan order.
+  std::string rows;
+  ScanDirection direction = ScanDirection::kForward;
+};
+
+// Reads one version of the rows from a PageTree with RocksDB's keys. For the keys that the tree
+// lacks it reads RocksDB, and scans offer those rows for the tree.
+class PageReader : public RowReader {
+ public:
+  explicit PageReader(const PageTree* pages) : pages_(pages) {}
+
+  std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
+                               ScanDirection direction, ReadMode mode) final;
+
+ protected:
+  // Returns nothing if the tree cannot answer.
+  std::optional<bool> GetFromPages(PartitionId partition, std::string_view key,
+                                   std::string* value) const;
+
+  virtual PageTree::Version GetVersion() const = 0;
+  // Returns the reader of RocksDB at GetVersion().
+  virtual StatusOr<RocksDbReader*> GetSource() = 0;
+  // Returns whether the tree should get `size` more bytes of a long scan.
+  virtual bool AdmitLongScan(size_t size) = 0;
+  virtual void OfferFill(const PageFill& fill) = 0;
+
+ private:
+  class PageCursor;
+
+  const PageTree* pages_;
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_PAGE_READER_H_

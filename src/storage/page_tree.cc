@@ -1,0 +1,489 @@
+#include "storage/page_tree.h"
+
+#include <absl/base/dynamic_annotations.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/check.h"
+
+namespace twinleaf::storage {
+namespace {
+
+using FrameId = uint32_t;
+
+constexpr size_t kFrameSize = 4096;
+constexpr size_t kMinFrameCount = 64;
+constexpr size_t kCacheLineSize = 64;
+// The header, the fence keys and the slots of a typical page.
+constexpr size_t kSearchedSize = 8 * kCacheLineSize;
+// A batch of this many rows belongs to a scan that will probably need the next page too.
+constexpr size_t kMinLongBatchRowCount = 64;
+// Bounds the duration of an eviction when all pages are in use.
+constexpr size_t kMaxClockStepCount = 32;
+constexpr int kMaxReadAttemptCount = 3;
+constexpr uint8_t kFreeLevel = UINT8_MAX;
+
+size_t GetMappingSize(size_t frame_count) {
+  return frame_count * kFrameSize + Page::kMaxReadExtent;
+}
+
+void* MapMemory(size_t size) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  TL_CHECK(memory != MAP_FAILED, "cannot map {} bytes for the row cache", size);
+  madvise(memory, size, MADV_HUGEPAGE);
+  return memory;
+}
+
+void Prefetch(const void* address, size_t size) {
+  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset);
+  }
+}
+
+// Returns whether a scan from `key` in `direction` starts before the end of `page`.
+bool StartsBeforeEnd(const Page& page, std::string_view key, ScanDirection direction) {
+  return direction == ScanDirection::kForward ? key < page.end() : key <= page.end();
+}
+
+bool StartsInPage(const Page& page, std::string_view key, ScanDirection direction) {
+  return (direction == ScanDirection::kForward ? page.begin() <= key : page.begin() < key) &&
+         StartsBeforeEnd(page, key, direction);
+}
+
+// Returns the indexes that delimit the entries of `page` in `range`, which overlaps the page.
+std::pair<size_t, size_t> FindEntries(const Page& page, const KeyRange& range) {
+  const size_t first_index = range.begin <= page.begin() ? 0 : page.FindLowerBound(range.begin);
+  const size_t end_index =
+      range.end >= page.end() ? page.entry_count() : page.FindLowerBound(range.end);
+  return {first_index, std::max(first_index, end_index)};
+}
+
+// Returns the end of the interval around `key` that no child of `parent` holds.
+std::string_view FindGapEnd(const Page& parent, std::string_view key) {
+  const size_t index = parent.FindUpperBound(key);
+  return index < parent.entry_count() ? parent.GetEntry(index).key : parent.end();
+}
+
+// A copy of a key or a value that needs no allocation.
+template <size_t kCapacity>
+class FixedString {
+ public:
+  void Assign(std::string_view text) { size_ = text.copy(bytes_.data(), kCapacity); }
+  std::string_view view() const { return {bytes_.data(), size_}; }
+
+ private:
+  size_t size_ = 0;
+  std::array<char, kCapacity> bytes_;
+};
+
+}  // namespace
+
+// An entry of a page above level 0 has the `begin` key of a child and its FrameId.
+struct alignas(kFrameSize) PageTree::Frame {
+  std::atomic<uint32_t> sequence;  // Odd during a change.
+  std::atomic<bool> is_referenced;
+  Version version;
+  Page page;
+};
+
+class PageTree::WriteGuard {
+ public:
+  explicit WriteGuard(Frame& frame)
+      : frame_(frame), sequence_(frame.sequence.load(std::memory_order_relaxed)) {
+    frame_.sequence.store(sequence_ + 1, std::memory_order_relaxed);
+    std::atomic_thread_fence(std::memory_order_release);
+  }
+  WriteGuard(const WriteGuard&) = delete;
+  WriteGuard& operator=(const WriteGuard&) = delete;
+  ~WriteGuard() { frame_.sequence.store(sequence_ + 2, std::memory_order_release); }
+
+ private:
+  Frame& frame_;
+  const uint32_t sequence_;
+};
+
+PageTree::PageTree(size_t capacity)
+    : frame_count_(std::max(capacity / kFrameSize, kMinFrameCount)),
+      frames_(static_cast<Frame*>(MapMemory(GetMappingSize(frame_count_)))),
+      free_frame_count_(frame_count_) {
+  static_assert(sizeof(Frame) == kFrameSize);
+  AllocateFrame().page.Reset("", kKeyLimit, 1);
+}
+
+PageTree::~PageTree() { munmap(frames_, GetMappingSize(frame_count_)); }
+
+bool PageTree::IsFull() const {
+  return free_frame_count_.load(std::memory_order_relaxed) < kMinFrameCount / 2;
+}
+
+size_t PageTree::capacity() const { return frame_count_ * kFrameSize; }
+
+// A concurrent reader may get any frame.
+PageTree::Frame& PageTree::GetChild(const Page& parent, size_t index) const {
+  FrameId id = 0;
+  std::memcpy(&id, parent.GetEntry(index).value.data(), sizeof(id));
+  return frames_[id < frame_count_ ? id : 0];
+}
+
+PageTree::Frame& PageTree::FindFrame(std::string_view key, uint8_t level,
+                                     ScanDirection direction) const {
+  Frame* frame = frames_;
+  for (uint8_t frame_level = frame->page.level(); frame_level > level; --frame_level) {
+    const size_t index = direction == ScanDirection::kForward ? frame->page.FindUpperBound(key)
+                                                              : frame->page.FindLowerBound(key);
+    if (index == 0) break;
+    Frame& child = GetChild(frame->page, index - 1);
+    Prefetch(&child, frame_level > 1 ? 2 * kSearchedSize : kSearchedSize);
+    if (!StartsBeforeEnd(child.page, key, direction)) break;
+    frame = &child;
+  }
+  return *frame;
+}
+
+PageTree::Frame& PageTree::FindParent(const Frame& child) const {
+  return FindFrame(child.page.begin(), child.page.level() + 1);
+}
+
+// `read` must tolerate a page that changes, and its results count only if this returns kHit.
+template <typename Reader>
+PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection direction, Version version,
+                                    Reader read) const {
+  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
+    ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+    Frame& frame = FindFrame(key, 0, direction);
+    const uint32_t sequence = frame.sequence.load(std::memory_order_acquire);
+    Lookup lookup = Lookup::kNotCached;
+    if (frame.page.level() == 0 && StartsInPage(frame.page, key, direction)) {
+      lookup = frame.version <= version ? Lookup::kHit : Lookup::kChanged;
+    }
+    if (lookup == Lookup::kHit) read(frame.page);
+    ABSL_ANNOTATE_IGNORE_READS_END();
+    if (lookup != Lookup::kHit) return lookup;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (sequence % 2 != 0 || frame.sequence.load(std::memory_order_relaxed) != sequence) continue;
+    if (!frame.is_referenced.load(std::memory_order_relaxed)) {
+      frame.is_referenced.store(true, std::memory_order_relaxed);
+    }
+    return lookup;
+  }
+  return Lookup::kChanged;
+}
+
+PageTree::Lookup PageTree::Get(std::string_view key, Version version, bool* exists,
+                               std::string* value) const {
+  FixedString<Page::kMaxValueSize> found_value;
+  const Lookup lookup = ReadPage(key, ScanDirection::kForward, version, [&](const Page& page) {
+    const size_t index = page.FindLowerBound(key);
+    const Entry entry = index < page.entry_count() ? page.GetEntry(index) : Entry{};
+    *exists = entry.key == key;
+    if (*exists) found_value.Assign(entry.value);
+  });
+  if (lookup == Lookup::kHit && *exists) value->assign(found_value.view());
+  return lookup;
+}
+
+PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, Version version,
+                                     size_t max_row_count, Batch* batch) const {
+  const bool is_forward = direction == ScanDirection::kForward;
+  std::string& position = is_forward ? range->begin : range->end;
+  FixedString<Page::kMaxKeySize> next_position;
+  const Lookup lookup = ReadPage(position, direction, version, [&](const Page& page) {
+    const auto [first_index, end_index] = FindEntries(page, *range);
+    const size_t row_count = std::min(end_index - first_index, max_row_count);
+    if (row_count < end_index - first_index) {
+      const size_t index = is_forward ? first_index + row_count : end_index - row_count;
+      next_position.Assign(page.GetEntry(index).key);
+    } else {
+      next_position.Assign(is_forward ? page.end() : page.begin());
+    }
+    batch->entries.resize(row_count);
+    if (row_count == 0) return;
+    if (!batch->bytes)
+      batch->bytes = std::make_unique_for_overwrite<decltype(batch->bytes)::element_type>();
+    char* output = batch->bytes->data();
+    const char* const output_end = output + batch->bytes->size();
+    Entry* const entries = batch->entries.data();
+    for (size_t i = 0; i < row_count; ++i) {
+      const auto [key, value] = page.GetEntry(is_forward ? first_index + i : end_index - 1 - i);
+      const size_t size = key.size() + value.size();
+      if (size > static_cast<size_t>(output_end - output)) return;
+      std::memcpy(output, key.data(), size);
+      entries[i] = {{output, key.size()}, {output + key.size(), value.size()}};
+      output += size;
+    }
+  });
+  if (lookup != Lookup::kHit) return lookup;
+  if (is_forward ? next_position.view() >= range->end : next_position.view() <= range->begin) {
+    range->end.clear();
+    return lookup;
+  }
+  position.assign(next_position.view());
+  if (max_row_count >= kMinLongBatchRowCount) {
+    ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+    Prefetch(&FindFrame(position, 0, direction), kFrameSize);
+    ABSL_ANNOTATE_IGNORE_READS_END();
+  }
+  return lookup;
+}
+
+void PageTree::Fill(const KeyRange& range, std::span<const Entry> rows, Version version) {
+  for (std::string begin = range.begin; begin < range.end;) {
+    ReserveFrames();
+    const Page& found = FindFrame(begin).page;
+    if (found.level() == 0) {
+      begin = found.end();
+      rows = {std::ranges::lower_bound(rows, std::string_view(begin), {}, &Entry::key), rows.end()};
+      continue;
+    }
+    const std::string_view limit = std::min<std::string_view>(FindGapEnd(found, begin), range.end);
+    const auto get_end = [&](size_t row_count) {
+      return row_count < rows.size() ? std::min(rows[row_count].key, limit) : limit;
+    };
+    size_t row_count = 0;
+    for (size_t size = 0; get_end(row_count) < limit; ++row_count) {
+      size += Page::GetEntrySize(rows[row_count]);
+      if (size + Page::GetFenceSize(begin, get_end(row_count + 1)) > Page::kCapacity) break;
+    }
+    Frame& frame = AllocateFrame();
+    {
+      const WriteGuard guard(frame);
+      frame.version = version;
+      frame.page.Reset(begin, get_end(row_count), 0);
+      for (size_t i = 0; i < row_count; ++i) TL_CHECK(frame.page.Insert(i, rows[i]));
+    }
+    rows = rows.subspan(row_count);
+    begin = frame.page.end();
+    Link(frame);
+    MergeWithSiblings(frame);
+  }
+}
+
+void PageTree::Update(std::string_view key, std::optional<std::string_view> value,
+                      Version version) {
+  if (!value) {
+    DeleteRow(key, version);
+    return;
+  }
+  for (;;) {
+    Frame& frame = FindFrame(key);
+    Page& page = frame.page;
+    if (page.level() != 0) return;
+    if (!IsCacheable({key, *value})) {
+      Remove(frame);
+      return;
+    }
+    const size_t index = page.FindLowerBound(key);
+    {
+      const WriteGuard guard(frame);
+      frame.version = version;
+      if (index < page.entry_count() && page.GetEntry(index).key == key) {
+        if (page.GetEntry(index).value.size() == value->size()) {
+          page.OverwriteValue(index, *value);
+          return;
+        }
+        page.Erase(index, index + 1);
+      }
+      if (page.Insert(index, {key, *value})) return;
+    }
+    if (!ReserveFrames()) Split(frame, index);
+  }
+}
+
+void PageTree::DeleteRow(std::string_view key, Version version) {
+  constexpr size_t kMergeThreshold = Page::kCapacity / 4;
+  Frame& frame = FindFrame(key);
+  Page& page = frame.page;
+  if (page.level() != 0) return;
+  const size_t index = page.FindLowerBound(key);
+  if (index == page.entry_count() || page.GetEntry(index).key != key) return;
+  const size_t old_size = page.entry_size_sum();
+  {
+    const WriteGuard guard(frame);
+    frame.version = version;
+    page.Erase(index, index + 1);
+  }
+  if (page.entry_count() > 0) {
+    if (old_size >= kMergeThreshold && page.entry_size_sum() < kMergeThreshold) {
+      MergeWithSiblings(frame);
+    }
+    return;
+  }
+  MergeWithSiblings(frame);
+  // Pages of different parents are not merged, so a queue would leave one empty page per parent
+  // behind. The next scan replaces these two by one.
+  Frame& merged = FindFrame(key);
+  Frame& previous = FindFrame(merged.page.begin(), 0, ScanDirection::kBackward);
+  if (merged.page.entry_count() == 0 && previous.page.level() == 0 &&
+      previous.page.entry_count() == 0) {
+    Remove(previous);
+    Remove(merged);
+  }
+}
+
+template <typename Visitor>
+void PageTree::VisitPages(const KeyRange& range, Visitor visit) {
+  for (std::string position = range.begin; position < range.end;) {
+    Frame& frame = FindFrame(position);
+    const bool has_rows = frame.page.level() == 0;
+    position = has_rows ? frame.page.end() : FindGapEnd(frame.page, position);
+    if (has_rows) visit(frame);
+  }
+}
+
+void PageTree::DeleteRange(const KeyRange& range, Version version) {
+  VisitPages(range, [&](Frame& frame) {
+    if (range.begin <= frame.page.begin() && frame.page.end() <= range.end) {
+      Remove(frame);
+      return;
+    }
+    const auto [first_index, end_index] = FindEntries(frame.page, range);
+    const WriteGuard guard(frame);
+    frame.version = version;
+    frame.page.Erase(first_index, end_index);
+  });
+}
+
+void PageTree::Evict(const KeyRange& range) {
+  VisitPages(range, [this](Frame& frame) { Remove(frame); });
+}
+
+void PageTree::Split(Frame& frame, size_t insert_index) {
+  const Page full = frame.page;
+  Frame& added = AllocateFrame();
+  if (&frame == frames_) {
+    {
+      const WriteGuard added_guard(added);
+      const WriteGuard root_guard(frame);
+      added.page = full;
+      frame.page.Reset(full.begin(), full.end(), full.level() + 1);
+    }
+    Link(added);
+    return;
+  }
+  const size_t index = full.ChooseSplitIndex(insert_index);
+  const std::string_view separator = full.GetEntry(index).key;
+  {
+    const WriteGuard guard(frame);
+    frame.page.Reset(full.begin(), separator, full.level());
+    TL_CHECK(frame.page.Append(full, 0, index));
+  }
+  {
+    const WriteGuard guard(added);
+    added.version = frame.version;
+    added.page.Reset(separator, full.end(), full.level());
+    // The left half is at least half of the bytes, which is more than a fence key takes.
+    if (!added.page.Append(full, index, full.entry_count())) {
+      TL_CHECK(full.level() == 0);
+      added.page.Reset("", "", kFreeLevel);
+    }
+  }
+  added.page.level() == kFreeLevel ? FreeFrame(added) : Link(added);
+}
+
+void PageTree::Link(const Frame& child) {
+  const std::string_view key = child.page.begin();
+  const auto id = static_cast<FrameId>(&child - frames_);
+  for (;;) {
+    Frame& ancestor = FindParent(child);
+    const Page& page = ancestor.page;
+    const size_t index = page.FindUpperBound(key);
+    if (page.level() > child.page.level() + 1) {
+      Frame& gap = AllocateFrame();
+      {
+        const WriteGuard guard(gap);
+        gap.page.Reset(index > 0 ? GetChild(page, index - 1).page.end() : page.begin(),
+                       FindGapEnd(page, key), page.level() - 1);
+      }
+      Link(gap);
+      continue;
+    }
+    {
+      const WriteGuard guard(ancestor);
+      if (ancestor.page.Insert(index, {key, {reinterpret_cast<const char*>(&id), sizeof(id)}})) {
+        return;
+      }
+    }
+    Split(ancestor, index);
+  }
+}
+
+void PageTree::MergeWithSiblings(const Frame& frame) {
+  Frame& parent = FindParent(frame);
+  size_t index = parent.page.FindLowerBound(frame.page.begin());
+  if (index > 0 && MergeChildren(parent, index - 1)) --index;
+  if (index + 1 < parent.page.entry_count()) MergeChildren(parent, index);
+}
+
+bool PageTree::MergeChildren(Frame& parent, size_t left_index) {
+  Frame& left = GetChild(parent.page, left_index);
+  Frame& right = GetChild(parent.page, left_index + 1);
+  const size_t size = Page::GetFenceSize(left.page.begin(), right.page.end()) +
+                      left.page.entry_size_sum() + right.page.entry_size_sum();
+  if (size > Page::kCapacity || left.page.end() != right.page.begin()) return false;
+  {
+    const Page old_left = left.page;
+    const WriteGuard guard(left);
+    left.version = std::max(left.version, right.version);
+    left.page.Reset(old_left.begin(), right.page.end(), 0);
+    TL_CHECK(left.page.Append(old_left, 0, old_left.entry_count()) &&
+             left.page.Append(right.page, 0, right.page.entry_count()));
+  }
+  if (right.is_referenced.load(std::memory_order_relaxed)) {
+    left.is_referenced.store(true, std::memory_order_relaxed);
+  }
+  const WriteGuard guard(parent);
+  parent.page.Erase(left_index + 1, left_index + 2);
+  FreeFrame(right);
+  return true;
+}
+
+void PageTree::Remove(Frame& frame) {
+  Frame& parent = FindParent(frame);
+  const size_t index = parent.page.FindLowerBound(frame.page.begin());
+  TL_CHECK(&GetChild(parent.page, index) == &frame);
+  {
+    const WriteGuard guard(parent);
+    parent.page.Erase(index, index + 1);
+  }
+  FreeFrame(frame);
+  if (parent.page.entry_count() == 0 && &parent != frames_) Remove(parent);
+}
+
+bool PageTree::ReserveFrames() {
+  // Each level can get a page for a gap and a page from a split, and the root can grow.
+  const size_t required_count = 2 * size_t{frames_->page.level()} + 4;
+  bool has_evicted = false;
+  for (size_t step_count = 1; free_frame_count_.load(std::memory_order_relaxed) < required_count;) {
+    clock_hand_ = (clock_hand_ + 1) % touched_frame_count_;
+    Frame& frame = frames_[clock_hand_];
+    if (frame.page.level() != 0) continue;
+    if (frame.is_referenced.exchange(false, std::memory_order_relaxed) &&
+        step_count++ % kMaxClockStepCount != 0) {
+      continue;
+    }
+    Remove(frame);
+    has_evicted = true;
+  }
+  return has_evicted;
+}
+
+PageTree::Frame& PageTree::AllocateFrame() {
+  TL_CHECK(free_frame_count_.fetch_sub(1, std::memory_order_relaxed) > 0);
+  if (free_frame_ids_.empty()) return frames_[touched_frame_count_++];
+  Frame& frame = frames_[free_frame_ids_.back()];
+  free_frame_ids_.pop_back();
+  frame.is_referenced.store(false, std::memory_order_relaxed);
+  return frame;
+}
+
+void PageTree::FreeFrame(Frame& frame) {
+  const WriteGuard guard(frame);
+  frame.page.Reset("", "", kFreeLevel);
+  free_frame_ids_.push_back(&frame - frames_);
+  free_frame_count_.fetch_add(1, std::memory_order_relaxed);
+}
+
+}  // namespace twinleaf::storage

@@ -1,0 +1,126 @@
+#ifndef TWINLEAF_STORAGE_PAGE_TREE_H_
+#define TWINLEAF_STORAGE_PAGE_TREE_H_
+
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/key_range.h"
+#include "storage/page.h"
+
+namespace twinleaf::storage {
+
+// An ordered cache: a B+tree whose pages each hold all rows of one key interval. Keys between the
+// pages are not cached. It evicts pages by the CLOCK rule.
+//
+// One thread changes it, and any threads may call the const methods meanwhile. They take no lock:
+// a reader copies what it needs from a page and then checks that the page has not changed. Memory
+// is never unmapped, so a reader that follows a stale link merely finds the wrong fence keys.
+//
+// Each change carries a version, which is at least that of earlier changes and above that of every
+// concurrent read. A read at a version uses only pages whose last change is not newer, so the tree
+// serves snapshots without keeping old rows.
+class PageTree {
+ public:
+  using Entry = Page::Entry;
+  using Version = uint64_t;
+
+  // Above every key.
+  static constexpr std::string_view kKeyLimit = "\xff\xff\xff\xff\xff";
+
+  enum class Lookup : uint8_t {
+    kHit,
+    kNotCached,
+    kChanged,  // The page is newer than the version of the read.
+  };
+
+  // Rows that were copied from a page.
+  struct Batch {
+    absl::InlinedVector<Entry, 4> entries;
+    std::unique_ptr<std::array<char, Page::kCapacity>> bytes;
+  };
+
+  // Takes memory as it fills, up to `capacity` bytes or 256 KiB, whichever is more.
+  explicit PageTree(size_t capacity);
+  PageTree(const PageTree&) = delete;
+  PageTree& operator=(const PageTree&) = delete;
+  ~PageTree();
+
+  // Returns whether a page can hold the row, and has room for the key's successor as a fence key.
+  static bool IsCacheable(const Entry& row) {
+    return row.key.size() < Page::kMaxKeySize && row.value.size() <= Page::kMaxValueSize;
+  }
+
+  // On a hit, sets `*exists`, and replaces `*value` if the key exists.
+  Lookup Get(std::string_view key, Version version, bool* exists, std::string* value) const;
+
+  // On a hit, replaces `*batch` by the first rows of `*range` in `direction`, at most
+  // `max_row_count` and perhaps none, and removes the keys that it has passed from `*range`. The
+  // range must be bounded and not empty.
+  Lookup ReadBatch(KeyRange* range, ScanDirection direction, Version version, size_t max_row_count,
+                   Batch* batch) const;
+
+  // Returns whether a new page would evict another one.
+  bool IsFull() const;
+  size_t capacity() const;
+
+  // Caches the parts of `range` that are not cached. `rows` are all of its rows at `version` and
+  // since, in key order, and are cacheable. The bounds have at most Page::kMaxKeySize bytes.
+  void Fill(const KeyRange& range, std::span<const Entry> rows, Version version);
+
+  // These change the pages that they concern, if any. No `value` means a deletion.
+  void Update(std::string_view key, std::optional<std::string_view> value, Version version);
+  void DeleteRange(const KeyRange& range, Version version);
+  // Removes the pages that overlap `range`.
+  void Evict(const KeyRange& range);
+
+ private:
+  struct Frame;
+  class WriteGuard;
+
+  // Returns the lowest page from `level` up that holds `key`, or for kBackward the keys before it.
+  Frame& FindFrame(std::string_view key, uint8_t level = 0,
+                   ScanDirection direction = ScanDirection::kForward) const;
+  Frame& GetChild(const Page& parent, size_t index) const;
+  Frame& FindParent(const Frame& child) const;
+  template <typename Reader>
+  Lookup ReadPage(std::string_view key, ScanDirection direction, Version version,
+                  Reader read) const;
+  // Calls `visit(frame)`, which may remove it, for each page of rows that overlaps `range`.
+  template <typename Visitor>
+  void VisitPages(const KeyRange& range, Visitor visit);
+
+  void DeleteRow(std::string_view key, Version version);
+  void Split(Frame& frame, size_t insert_index);
+  // Adds `child`, whose keys no other page of its level holds, to the level above.
+  void Link(const Frame& child);
+  // Merges `frame` with the adjacent pages of the same parent as far as their rows fit.
+  void MergeWithSiblings(const Frame& frame);
+  bool MergeChildren(Frame& parent, size_t left_index);
+  void Remove(Frame& frame);
+
+  // Evicts pages until any one insertion can proceed. Returns whether it has evicted one.
+  bool ReserveFrames();
+  // The caller fills the page while it holds a WriteGuard.
+  Frame& AllocateFrame();
+  void FreeFrame(Frame& frame);
+
+  const size_t frame_count_;
+  Frame* const frames_;  // The first is the root.
+  size_t touched_frame_count_ = 0;
+  std::vector<uint32_t> free_frame_ids_;
+  std::atomic<size_t> free_frame_count_;
+  size_t clock_hand_ = 0;
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_PAGE_TREE_H_
