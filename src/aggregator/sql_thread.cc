@@ -13,7 +13,7 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       peers_(resources, std::move(peer_handler)),
       copy_checker_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
-                       &server->sequences, server->options.backup_directory},
+                       &server->sequences, server->options.backup_directory, resources.transport},
                       /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }

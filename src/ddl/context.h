@@ -11,6 +11,7 @@
 #include "execution/sequence_cache.h"
 #include "io/environment.h"
 #include "planner/planner.h"
+#include "rpc/transport.h"
 #include "topology/control_client.h"
 #include "types/time_zone.h"
 
@@ -24,6 +25,7 @@ struct Resources {
   execution::SequenceCache* sequences = nullptr;
   // Holds one subdirectory for each backup. If it is empty, BACKUP and RESTORE are refused.
   std::string backup_directory;
+  rpc::Transport* transport = nullptr;
 };
 
 // The state of the client's session that a schema change depends on.

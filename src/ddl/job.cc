@@ -133,7 +133,8 @@ Status JobEditor::PublishFirstStep(Job job) {
     for (const std::string& key : step.deletes()) editor_.DeleteEntry(key);
     step.clear_puts();
     step.clear_deletes();
-    has_work = job.steps_size() > 1 || !step.tasks().empty() || job.owner_node_id() != 0;
+    has_work = job.steps_size() > 1 || !step.tasks().empty() || job.owner_node_id() != 0 ||
+               step.ended_change_log_id() != 0;
     for (TableChange& change : *step.mutable_tables()) {
       catalog::TablePointer table = snapshot_.catalog->FindTable(change.table_id());
       has_work |= table != nullptr;

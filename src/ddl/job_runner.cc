@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/row_task.h"
+#include "execution/backup_scan.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -108,6 +109,10 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
 }
 
 Status JobRunner::FenceTables(const Step& step) {
+  if (step.ended_change_log_id() != 0) {
+    TL_RETURN_IF_ERROR(
+        execution::EndBackupChangeLog(*resources_.data_client, step.ended_change_log_id()));
+  }
   const auto fence = [&](size_t index) {
     return FenceTable(step.tables(static_cast<int>(index)), *resources_.data_client);
   };

@@ -56,7 +56,8 @@ struct CommandRunner {
 SchemaService::SchemaService(Resources resources, bool runs_jobs)
     : resources_(std::move(resources)),
       store_(std::make_unique<CatalogStore>(resources_)),
-      job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr) {}
+      job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr),
+      task_service_(std::make_unique<TaskService>(resources_, *store_)) {}
 
 SchemaService::~SchemaService() = default;
 
@@ -71,7 +72,8 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
   TL_ASSIGN_OR_RETURN(const BackupFiles files, BackupFiles::Locate(resources_, statement.name));
   OwnedJob job(resources_, *store_, session);
   const auto run = statement.is_restore ? RestoreDatabase : BackUpDatabase;
-  TL_ASSIGN_OR_RETURN(const uint64_t row_count, run(statement.database, files, job));
+  TL_ASSIGN_OR_RETURN(const uint64_t row_count,
+                      run(statement.database, files, job, *task_service_));
   return StatementResult{row_count};
 }
 

@@ -12,6 +12,7 @@ namespace twinleaf::ddl {
 
 class CatalogStore;
 class JobRunner;
+class TaskService;
 
 // One SQL thread's entry point for schema changes, backups and restores. Create and use it on
 // `resources.environment.loop`. It must outlive the fibers that call it.
@@ -38,6 +39,7 @@ class SchemaService {
   Resources resources_;
   std::unique_ptr<CatalogStore> store_;
   std::unique_ptr<JobRunner> job_runner_;
+  std::unique_ptr<TaskService> task_service_;
 };
 
 }  // namespace twinleaf::ddl

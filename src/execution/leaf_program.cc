@@ -27,6 +27,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadMutationProgram();
     case ProgramKind::kSequence:
       return LoadSequenceProgram();
+    case ProgramKind::kBackupScan:
+      return LoadBackupScanProgram();
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

@@ -12,7 +12,7 @@
 // The programs that this library runs on leaves.
 namespace twinleaf::execution {
 
-enum class ProgramKind : uint8_t { kFragment, kMutations, kSequence, kRowBatch };
+enum class ProgramKind : uint8_t { kFragment, kMutations, kSequence, kRowBatch, kBackupScan };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
 std::string MakeProgramHeader(ProgramKind kind);
@@ -23,6 +23,7 @@ using LoadedProgramPointer = std::shared_ptr<const access::LoadedProgram>;
 StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader);
 LoadedProgramPointer LoadMutationProgram();
 LoadedProgramPointer LoadSequenceProgram();
+LoadedProgramPointer LoadBackupScanProgram();
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

@@ -1,6 +1,9 @@
 """BACKUP DATABASE and RESTORE DATABASE on real processes."""
 
+import json
 import shutil
+import tarfile
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
@@ -8,10 +11,18 @@ import pytest
 
 from tests.cluster.harness import Marketplace, create_large_table, query, wait_until
 from tests.cluster.test_schema_changes import LAST_JOB, LOAD_OPTIONS, ROW_COUNT
+from tests.cluster.test_stored_formats import ARCHIVE_DIRECTORY
 
 
 def get_backup_path(cluster, aggregator_index, name):
     return cluster.directory / f"aggregator-{aggregator_index}" / "backups" / name
+
+
+def share_backup_directory(cluster):
+    """Gives all aggregators the same storage, as a network file system would."""
+    (cluster.directory / "backups").mkdir()
+    for index in range(len(cluster.mysql_ports)):
+        (cluster.directory / f"aggregator-{index}" / "backups").symlink_to("../backups")
 
 
 def get_error(connection, statement):
@@ -22,6 +33,7 @@ def get_error(connection, statement):
 
 def test_backup_under_load_is_consistent_in_a_cluster_of_another_size(start_cluster):
     source = start_cluster(threads=2, partitions=16)
+    share_backup_directory(source)
     marketplace = Marketplace(source, ports=source.mysql_ports[1:])
     marketplace.load()
     with (
@@ -40,6 +52,7 @@ def test_backup_under_load_is_consistent_in_a_cluster_of_another_size(start_clus
         marketplace.finish_run(run, interrupt=True)
 
     target = start_cluster(threads=1, leaves=6, partitions=9)
+    share_backup_directory(target)
     shutil.copytree(get_backup_path(source, 1, "peak"), get_backup_path(target, 1, "peak"))
     with (
         target.connect(1) as connection,
@@ -54,6 +67,76 @@ def test_backup_under_load_is_consistent_in_a_cluster_of_another_size(start_clus
     # With an empty ledger, this checks the invariants that span tables and partitions.
     (target.directory / "ledger").mkdir()
     Marketplace(target).verify()
+
+
+def test_backup_is_one_state_of_concurrent_transactions(cluster, database, connection):
+    query(connection, "CREATE TABLE a (id INT PRIMARY KEY, code INT UNIQUE, amount INT)")
+    query(connection, "CREATE REFERENCE TABLE totals (writer INT PRIMARY KEY, amount INT)")
+    query(connection, "INSERT INTO totals VALUES (0, 0), (1, 0), (2, 0)")
+    query(connection, "INSERT INTO a VALUES " + ",".join(f"({i}, {i}, 0)" for i in range(300)))
+    is_finished = threading.Event()
+
+    # Each transaction moves a unique code to a new row, which is usually in another partition.
+    def move_rows(writer_id):
+        with cluster.connect(writer_id, database=database) as writer:
+            row_id = writer_id
+            while not is_finished.is_set():
+                query(writer, "BEGIN")
+                query(
+                    writer, f"UPDATE a SET id = id + 300, amount = amount + 1 WHERE id = {row_id}"
+                )
+                query(writer, f"UPDATE totals SET amount = amount + 1 WHERE writer = {writer_id}")
+                query(writer, "COMMIT")
+                row_id += 3
+
+    read_total = "SELECT SUM(amount) FROM totals"
+    lower_bounds = []
+    with ThreadPoolExecutor(3) as executor:
+        writes = executor.map(move_rows, range(3))
+        try:
+            for index in range(8):
+                lower_bounds.append(query(connection, read_total)[0][0])
+                query(connection, f"BACKUP DATABASE {database} TO '{database}-{index}'")
+        finally:
+            is_finished.set()
+        list(writes)
+    assert lower_bounds[-1] > lower_bounds[0]
+    for index, lower_bound in enumerate(lower_bounds):
+        query(connection, f"RESTORE DATABASE {database}_{index} FROM '{database}-{index}'")
+        query(connection, f"USE {database}_{index}")
+        total = query(connection, read_total)[0][0]
+        assert total >= lower_bound
+        summary = "SELECT COUNT(*), COUNT(DISTINCT code), SUM(amount) FROM a"
+        assert query(connection, summary) == [(300, 300, total)]
+
+
+def test_backup_disturbs_no_open_transaction(cluster, database, connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    with cluster.connect(1, database=database) as client:
+        query(client, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        query(client, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        query(client, "INSERT INTO t VALUES (1)")
+        query(connection, "INSERT INTO t VALUES (2)")
+        query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+        assert query(client, "SELECT * FROM t") == [(1,)]
+        query(client, "COMMIT")
+    query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
+    assert query(connection, f"SELECT * FROM {database}_copy.t") == [(2,)]
+    # The other aggregators have directories of their own, and leave nothing in them.
+    assert not get_backup_path(cluster, 1, database).exists()
+
+
+def test_backup_of_release_0_1_0_is_restored(cluster, connection):
+    with tarfile.open(ARCHIVE_DIRECTORY / "backups/0.1.0.tar.xz") as archive:
+        archive.extractall(get_backup_path(cluster, 0, "release"))
+    query(connection, "RESTORE DATABASE released FROM 'release'")
+    with tarfile.open(ARCHIVE_DIRECTORY / "0.1.0.tar.xz") as archive:
+        answers_file = archive.extractfile("answers.json")
+        assert answers_file is not None
+        expected_answers = json.load(answers_file)
+    query(connection, "USE released")
+    for sql, expected in expected_answers.items():
+        assert [list(map(str, row)) for row in query(connection, sql)] == expected
 
 
 def test_restore_keeps_definitions_indexes_and_sequences(cluster, database, connection):
@@ -96,7 +179,7 @@ DAMAGES = {
     "truncated rows": lambda manifest, chunks: chunks[0].write_bytes(b""),
     "missing rows": lambda manifest, chunks: chunks[1].unlink(),
     "missing manifest": lambda manifest, chunks: manifest.unlink(),
-    "rows of another table": lambda manifest, chunks: shutil.copy(*chunks),
+    "rows of another partition": lambda manifest, chunks: shutil.copy(*chunks),
 }
 
 
@@ -143,6 +226,7 @@ def test_backup_name_is_not_a_path(database, connection, name):
 
 def test_backup_and_restore_survive_failures_in_their_middle(start_cluster):
     cluster = start_cluster(threads=1, partitions=8)
+    share_backup_directory(cluster)
     summary = "SELECT COUNT(*), SUM(a) FROM {}.t"
     with (
         cluster.connect(1) as connection,
@@ -156,7 +240,9 @@ def test_backup_and_restore_survive_failures_in_their_middle(start_cluster):
         path = get_backup_path(cluster, 1, "full")
         wait_until(lambda: list(path.glob("rows-*")), "the first file of the backup")
         cluster.kill_node("leaf-0")
+        early_files = set(path.glob("rows-*"))
         backup.result()
+        assert early_files <= set(path.glob("rows-*")), "the backup started again"
 
         restore = executor.submit(query, connection, "RESTORE DATABASE copy FROM 'full'")
         restore_jobs = "SHOW SCHEMA JOBS WHERE table_schema = 'copy'"

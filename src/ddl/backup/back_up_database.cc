@@ -1,178 +1,226 @@
 #include <algorithm>
-#include <memory>
+#include <numeric>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "ddl/backup/backup.h"
+#include "ddl/backup/segment_file.h"
+#include "ddl/backup/task_attempt.h"
 #include "ddl/parallel.h"
-#include "execution/statement.h"
-#include "io/fiber.h"
-#include "plan/statement.h"
-#include "types/row_encoding.h"
+#include "execution/backup_scan.h"
 
 namespace twinleaf::ddl {
 namespace {
 
-using namespace std::chrono_literals;
+using execution::BackupBlock;
+using execution::BackupScan;
 
-constexpr size_t kChunkSize = size_t{4} << 20;
-constexpr size_t kConcurrentWriteCount = 4;
-constexpr uint64_t kRowsBetweenYields = 256;
-// Together they outlast a failover several times over.
-constexpr int kMaxAttemptCount = 40;
-constexpr Duration kAttemptDelay = 500ms;
+// Each occupies one scan thread. Two leave most of a leaf's disk bandwidth to other statements.
+constexpr size_t kTasksPerLeaf = 2;
+// Of one call, so that no snapshot keeps a leaf from compacting for long.
+constexpr uint64_t kMaxScanSize = uint64_t{64} << 20;
+// It outlasts a failover, and the restart of a pair, several times over.
+constexpr Duration kMaxStallDuration = std::chrono::seconds(60);
 
-// Returns a plan that streams every column of `table`, hidden ones included, from all leaves at
-// once.
-plan::Statement PlanFullScan(const catalog::TablePointer& table) {
-  plan::Statement statement;
-  plan::Scan scan{.table = table};
-  plan::Slots slots;
-  for (uint32_t position = 0; position < table->columns.size(); ++position) {
-    statement.slot_types.push_back(table->columns[position].type);
-    scan.columns.push_back({position, position});
-    slots.push_back(position);
+// Repeats `run` after transient errors, until they have followed each other for too long. `run`
+// sets its argument whenever it makes progress.
+Status RunWithRetries(const io::Clock& clock, CancellationCheck check_cancellation,
+                      absl::FunctionRef<Status(bool& has_progressed)> run) {
+  for (MonotonicTime deadline = clock.GetMonotonicTime() + kMaxStallDuration;;) {
+    TL_RETURN_IF_ERROR(check_cancellation());
+    bool has_progressed = false;
+    Status status = run(has_progressed);
+    if (HasErrorCode(status, errors::kStaleSchema)) {
+      return MakeError(errors::kInterrupted, "The job of the backup was cancelled");
+    }
+    if (has_progressed) deadline = clock.GetMonotonicTime() + kMaxStallDuration;
+    if (!IsTransient(status) || clock.GetMonotonicTime() > deadline) return status;
+    io::SleepFiber(kRetryDelay);
   }
-  const auto make_node = [](auto operation) {
-    return std::make_shared<const plan::Node>(plan::Node{std::move(operation)});
-  };
-  plan::Remote remote{
-      .fragment = make_node(plan::EachPartition{make_node(std::move(scan))}),
-      .route = {table->is_reference ? plan::Route::Kind::kAny : plan::Route::Kind::kAll},
-      .outputs = slots};
-  statement.body = plan::Query{make_node(std::move(remote)), slots};
-  return statement;
 }
 
-// One attempt at a backup. It compresses and writes full chunks while it receives the next one.
-class SnapshotWriter : public execution::ResultSink {
- public:
-  SnapshotWriter(const BackupFiles& files, OwnedJob& job)
-      : files_(files), job_(job), writers_(job.resources().environment.loop) {}
-
-  uint64_t row_count() const { return row_count_; }
-
-  // Leaves no file behind if it fails.
-  Status Write(const catalog::Catalog& catalog, const catalog::Database& database) {
-    Status status = ScanTables(catalog, database);
-    WaitForWrites(0);
-    status.Update(write_status_);
-    if (status.ok()) {
-      catalog::CatalogEditor entries(catalog);
-      entries.PutDatabase(database);
-      for (const auto& [name, table] : database.tables) entries.PutTable(*table);
-      for (const auto& [name, view] : database.views) entries.PutView(view);
-      *manifest_.mutable_catalog_entries() = entries.change().puts();
-      status = files_.WriteManifest(manifest_);
-    }
-    if (!status.ok()) {
-      for (const Chunk& chunk : manifest_.chunks()) files_.RemoveChunk(chunk).IgnoreError();
-    }
-    return status;
+BackupScan MakeScan(const TaskContext& context) {
+  BackupScan scan{context.change_log_id(), context.checksum_seed()};
+  for (const TaskContext::Table& table : context.tables()) {
+    scan.tables.push_back({table.primary_index_id(), table.is_reference()});
   }
+  return scan;
+}
 
-  Status AddRow(const execution::ResultRow& row) override {
-    ByteWriter writer(&rows_);
-    for (size_t i = 0; i < row.size(); ++i) WriteValue(row[i], writer);
-    ++chunk_row_count_;
-    if (++row_count_ % kRowsBetweenYields == 0) {
-      io::YieldFiber();
-      job_.ReportProgress(row_count_);
-      TL_RETURN_IF_ERROR(job_.CheckRunning());
+class BackupWriter {
+ public:
+  BackupWriter(const BackupFiles& files, OwnedJob& job, TaskService& task_service)
+      : files_(files),
+        job_(job),
+        task_service_(task_service),
+        client_(*job.resources().data_client),
+        clock_(*job.resources().environment.clock) {}
+
+  StatusOr<uint64_t> Run(const std::string& database) {
+    TL_RETURN_IF_ERROR(job_.Start([&](ChangeBuilder& builder) { return Plan(database, builder); }));
+    context_.set_job_id(job_.id());
+    context_.set_checksum_seed((*job_.resources().environment.random)());
+    Status status = files_.ReserveDirectory(job_.id());
+    if (status.ok()) {
+      status = WriteFiles();
+      files_.ReleaseDirectory(job_.id(), status.ok() ? manifest_ : Manifest()).IgnoreError();
     }
-    return rows_.size() < kChunkSize ? OkStatus() : EndChunk();
+    // The end of the change log needs every partition, so a failure is reported without it. A
+    // backup with a manifest is complete, even if its job was cancelled after that.
+    if (IsTransient(status)) {
+      job_.EndFirstStep(status, row_count_);
+    } else {
+      job_.Finish(status, row_count_).IgnoreError();
+    }
+    TL_RETURN_IF_ERROR(status);
+    return row_count_;
   }
 
  private:
-  Status ScanTables(const catalog::Catalog& catalog, const catalog::Database& database) {
-    const Resources& resources = job_.resources();
-    const std::unique_ptr<access::DataSession> session = resources.data_client->CreateSession();
-    session->BeginTransaction(access::Isolation::kRepeatableRead);
-    TL_RETURN_IF_ERROR(session->AcquireTransactionSnapshot());
-    expression::EvaluationContext evaluation;
-    execution::StatementContext context{resources.data_client, session.get(), resources.sequences,
-                                        &evaluation};
-    for (const auto& [name, table] : database.tables) {
-      table_id_ = table->id;
-      TL_ASSIGN_OR_RETURN(const auto scan,
-                          execution::CompileStatement(PlanFullScan(table), catalog));
-      TL_RETURN_IF_ERROR(scan->Execute(context, this).status());
-      TL_RETURN_IF_ERROR(EndChunk());
+  Status Plan(const std::string& name, ChangeBuilder& builder) {
+    builder.DescribeJob("BACKUP DATABASE", {name});
+    TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name));
+    catalog::CatalogEditor entries(builder.catalog());
+    entries.PutDatabase(*database);
+    for (const auto& [view_name, view] : database->views) entries.PutView(view);
+    for (const auto& [table_name, table] : database->tables) {
+      TL_RETURN_IF_ERROR(builder.LockTable(*table));
+      entries.PutTable(*table);
+    }
+    *manifest_.mutable_catalog_entries() = entries.change().puts();
+    context_ = MakeTaskContext(files_, *database);
+    context_.set_change_log_id(builder.AllocateId());
+    builder.job().add_steps()->set_is_reversible(true);
+    builder.job().add_steps()->set_ended_change_log_id(context_.change_log_id());
+    builder.job().add_rollback_steps()->set_ended_change_log_id(context_.change_log_id());
+    return OkStatus();
+  }
+
+  Status WriteFiles() {
+    const auto check_job = [this] { return job_.CheckRunning(); };
+    TL_RETURN_IF_ERROR(RunWithRetries(clock_, check_job, [this](bool& /*has_progressed*/) {
+      return execution::StartBackupChangeLog(client_, MakeScan(context_));
+    }));
+    TL_RETURN_IF_ERROR(CopyPartitions());
+    uint32_t attempt_number = 0;
+    TL_RETURN_IF_ERROR(RunWithRetries(clock_, check_job, [&](bool& has_progressed) {
+      return CopyChanges(++attempt_number, has_progressed);
+    }));
+    for (const PartitionContents& partition : manifest_.partitions()) {
+      row_count_ += partition.changes().entry_count();
+    }
+    return files_.WriteManifest(manifest_);
+  }
+
+  Status CopyPartitions() {
+    std::vector<BackupTask> tasks(client_.GetPartitionCount());
+    for (PartitionId id = 0; id < tasks.size(); ++id) {
+      tasks[id].set_kind(BackupTask::COPY_PARTITION);
+      tasks[id].set_partition(id);
+    }
+    TL_ASSIGN_OR_RETURN(
+        const std::vector<TaskReport> reports,
+        task_service_.RunTasks(context_, tasks, kTasksPerLeaf, [this](uint64_t row_count) {
+          row_count_ = row_count;
+          job_.ReportProgress(row_count);
+          return job_.CheckRunning();
+        }));
+    for (const TaskReport& report : reports) {
+      *manifest_.add_partitions()->mutable_rows() = report.segment();
     }
     return OkStatus();
   }
 
-  Status EndChunk() {
-    if (chunk_row_count_ == 0) return OkStatus();
-    WaitForWrites(kConcurrentWriteCount - 1);
-    Chunk* chunk = manifest_.add_chunks();
-    chunk->set_file_name(fmt::format("rows-{}-{:06}", job_.id(), manifest_.chunks_size()));
-    chunk->set_table_id(table_id_);
-    chunk->set_row_count(std::exchange(chunk_row_count_, 0));
-    ++write_count_;
-    writers_.Start([this, chunk, rows = std::exchange(rows_, {})] {
-      write_status_.Update(files_.WriteChunk(rows, *chunk));
-      --write_count_;
-      write_completion_.Notify();
-    });
-    return write_status_;
-  }
-
-  void WaitForWrites(size_t max_count) {
-    while (write_count_ > max_count) write_completion_.Wait();
+  Status CopyChanges(uint32_t attempt_number, bool& has_progressed) {
+    BackupScan scan = MakeScan(context_);
+    scan.reads_changes = true;
+    std::vector<PartitionId> partitions(manifest_.partitions_size());
+    std::iota(partitions.begin(), partitions.end(), 0);
+    const auto get_segment = [this](PartitionId id) -> Segment& {
+      return *manifest_.mutable_partitions(static_cast<int>(id))->mutable_changes();
+    };
+    for (const PartitionId id : partitions) {
+      get_segment(id).Clear();
+      get_segment(id).set_checksum_seed(scan.GetChecksumSeed(id));
+    }
+    SegmentWriter writer(files_, job_.id(), fmt::format("changes-{}", attempt_number));
+    TL_RETURN_IF_ERROR(
+        execution::RunBackupScan(client_, scan, partitions, [&](const BackupBlock& block) {
+          if (block.partition >= partitions.size()) {
+            return MakeError(errors::kInternal, "A leaf returned rows of the unknown partition {}",
+                             block.partition);
+          }
+          has_progressed = true;
+          TL_RETURN_IF_ERROR(job_.CheckRunning());
+          return writer.AppendBlock(block, get_segment(block.partition));
+        }));
+    return writer.Finish();
   }
 
   const BackupFiles& files_;
   OwnedJob& job_;
+  TaskService& task_service_;
+  access::DataClient& client_;
+  const io::Clock& clock_;
+  TaskContext context_;
   Manifest manifest_;
-  TableId table_id_ = 0;
-  std::string rows_;
-  uint64_t chunk_row_count_ = 0;
   uint64_t row_count_ = 0;
-  size_t write_count_ = 0;
-  Status write_status_;
-  io::FiberEvent write_completion_;
-  io::FiberGroup writers_;
 };
-
-Status WriteWithRetries(const std::string& name, const catalog::Catalog& catalog,
-                        const BackupFiles& files, OwnedJob& job, uint64_t* row_count) {
-  for (int attempt = 1;; ++attempt) {
-    TL_RETURN_IF_ERROR(job.CheckRunning());
-    SnapshotWriter writer(files, job);
-    Status status = writer.Write(catalog, *catalog.FindDatabase(name));
-    *row_count = writer.row_count();
-    if (HasErrorCode(status, errors::kStaleSchema)) {
-      return MakeError(errors::kRetryable, "A table of '{}' changed during its backup", name);
-    }
-    if (!IsTransient(status) || attempt == kMaxAttemptCount) return status;
-    io::SleepFiber(kAttemptDelay);
-  }
-}
 
 }  // namespace
 
-StatusOr<uint64_t> BackUpDatabase(const std::string& database, const BackupFiles& files,
-                                  OwnedJob& job) {
-  catalog::CatalogPointer catalog;
-  TL_RETURN_IF_ERROR(job.Start([&](ChangeBuilder& builder) -> Status {
-    builder.DescribeJob("BACKUP DATABASE", {database});
-    TL_ASSIGN_OR_RETURN(const catalog::Database* found, builder.GetDatabase(database));
-    for (const auto& [name, table] : found->tables) TL_RETURN_IF_ERROR(builder.LockTable(*table));
-    builder.job().add_steps()->set_is_reversible(true);
-    catalog = builder.snapshot().catalog;
-    return OkStatus();
-  }));
-  uint64_t row_count = 0;
-  Status status = files.ReserveDirectory(job.id());
-  if (status.ok()) {
-    status = WriteWithRetries(database, *catalog, files, job, &row_count);
-    files.ReleaseDirectory(job.id()).IgnoreError();
+TaskContext MakeTaskContext(const BackupFiles& files, const catalog::Database& database) {
+  TaskContext context;
+  context.set_backup_name(files.name());
+  for (const auto& [name, table] : database.tables) {
+    TaskContext::Table& entry = *context.add_tables();
+    entry.set_table_id(table->id);
+    entry.set_primary_index_id(table->GetPrimaryIndex().id);
+    entry.set_is_reference(table->is_reference);
   }
-  // A backup with a manifest is complete, even if its job was cancelled after that.
-  job.Finish(status, row_count).IgnoreError();
-  TL_RETURN_IF_ERROR(status);
-  return row_count;
+  std::sort(context.mutable_tables()->begin(), context.mutable_tables()->end(),
+            [](const TaskContext::Table& left, const TaskContext::Table& right) {
+              return left.primary_index_id() < right.primary_index_id();
+            });
+  return context;
+}
+
+// The calls need no common snapshot, so after a failover the copy continues behind its last block.
+Status CopyPartition(const TaskAttempt& attempt) {
+  const PartitionId partition = attempt.request.task().partition();
+  BackupScan scan = MakeScan(attempt.request.context());
+  scan.max_size = kMaxScanSize;
+  SegmentWriter writer(attempt.files, attempt.request.context().job_id(),
+                       fmt::format("{}-{:x}", partition, attempt.id));
+  Segment segment;
+  segment.set_checksum_seed(scan.GetChecksumSeed(partition));
+  uint64_t scanned_size = 0;
+  const auto scan_next_rows = [&](bool& has_progressed) {
+    scanned_size = 0;
+    return execution::RunBackupScan(*attempt.resources.data_client, BackupScan(scan),
+                                    {&partition, 1}, [&](const BackupBlock& block) -> Status {
+                                      TL_RETURN_IF_ERROR(attempt.check_cancellation());
+                                      TL_RETURN_IF_ERROR(writer.AppendBlock(block, segment));
+                                      scan.start_key.assign(block.last_key).push_back('\0');
+                                      scanned_size += block.entries_size;
+                                      attempt.report.set_row_count(segment.entry_count());
+                                      has_progressed = true;
+                                      return OkStatus();
+                                    });
+  };
+  do {
+    TL_RETURN_IF_ERROR(RunWithRetries(*attempt.resources.environment.clock,
+                                      attempt.check_cancellation, scan_next_rows));
+  } while (scanned_size >= kMaxScanSize);
+  TL_RETURN_IF_ERROR(writer.Finish());
+  *attempt.report.mutable_segment() = std::move(segment);
+  return OkStatus();
+}
+
+StatusOr<uint64_t> BackUpDatabase(const std::string& database, const BackupFiles& files,
+                                  OwnedJob& job, TaskService& task_service) {
+  return BackupWriter(files, job, task_service).Run(database);
 }
 
 }  // namespace twinleaf::ddl

@@ -7,19 +7,25 @@
 #include "base/status.h"
 #include "ddl/backup/backup_files.h"
 #include "ddl/backup/owned_job.h"
+#include "ddl/backup/task_service.h"
 
-// Both functions start and finish `job`, run on a fiber, and return the number of rows.
+// Both functions start and finish `job`, run on a fiber, and return the number of rows. See
+// journal/backup.md.
 namespace twinleaf::ddl {
 
-// Writes all rows of `database` as of one snapshot. Its tables cannot be altered meanwhile. If a
-// failover ends the snapshot, it starts again with a new one.
+// Copies each partition of `database` while the leaves log which rows change, and then reads those
+// rows in one snapshot. So the backup holds the state of that snapshot, and a failure repeats only
+// a small part of the work. The tables cannot be altered meanwhile.
 StatusOr<uint64_t> BackUpDatabase(const std::string& database, const BackupFiles& files,
-                                  OwnedJob& job);
+                                  OwnedJob& job, TaskService& task_service);
 
 // Verifies every file, loads the rows into a hidden database, and then publishes that as
 // `database`, which must not exist.
 StatusOr<uint64_t> RestoreDatabase(const std::string& database, const BackupFiles& files,
-                                   OwnedJob& job);
+                                   OwnedJob& job, TaskService& task_service);
+
+// Returns the context of the tasks that back up or restore `database`, without the fields of a job.
+TaskContext MakeTaskContext(const BackupFiles& files, const catalog::Database& database);
 
 }  // namespace twinleaf::ddl
 

@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/errors.h"
 #include "io/disk.h"
@@ -15,7 +16,7 @@ namespace {
 
 constexpr ErrorCode kFileExists{1086, "HY000"};
 constexpr ErrorCode kBackupNotFound{1017, "HY000"};
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kChunkFormatVersion = 1;
 constexpr std::string_view kManifestName = "manifest";
 constexpr size_t kMaxNameSize = 200;
 // LZ4 cannot compress by more than this.
@@ -29,6 +30,20 @@ bool IsPlainFileName(std::string_view name) {
 }
 
 std::string MakeReservationName(uint64_t job_id) { return fmt::format("running-{}", job_id); }
+
+// Returns the size of each file of `manifest`.
+std::map<std::string, uint64_t> ListFileSizes(const Manifest& manifest) {
+  std::map<std::string, uint64_t> sizes;
+  for (const PartitionContents& partition : manifest.partitions()) {
+    for (const Segment* segment : {&partition.rows(), &partition.changes()}) {
+      if (segment->extents().empty()) continue;
+      const Segment::Extent& last_extent = *segment->extents().rbegin();
+      uint64_t& size = sizes[segment->file_name()];
+      size = std::max(size, last_extent.offset() + last_extent.size());
+    }
+  }
+  return sizes;
+}
 
 }  // namespace
 
@@ -58,28 +73,55 @@ Status BackupFiles::ReserveDirectory(uint64_t job_id) const {
   });
 }
 
-Status BackupFiles::ReleaseDirectory(uint64_t job_id) const {
-  return RunOnWorker(
-      [&](io::Disk& disk) { return disk.RemoveFile(GetPath(MakeReservationName(job_id))); });
-}
-
-Status BackupFiles::WriteChunk(std::string_view rows, Chunk& chunk) const {
+Status BackupFiles::ReleaseDirectory(uint64_t job_id, const Manifest& manifest) const {
   return RunOnWorker([&](io::Disk& disk) -> Status {
-    if (rows.size() > LZ4_MAX_INPUT_SIZE)
-      return MakeUnsupportedError("the backup of a row of 2 GiB");
-    chunk.set_size(rows.size());
-    chunk.set_checksum(XXH3_64bits(rows.data(), rows.size()));
-    std::string compressed(LZ4_compressBound(rows.size()), '\0');
-    compressed.resize(
-        LZ4_compress_default(rows.data(), compressed.data(), rows.size(), compressed.size()));
-    return io::WriteCheckedFile(disk, GetPath(chunk.file_name()), kFormatVersion, compressed);
+    const std::map<std::string, uint64_t> listed_files = ListFileSizes(manifest);
+    TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(path_));
+    for (const std::string& name : names) {
+      if (!name.starts_with(MakeFileName(job_id, "")) || listed_files.contains(name)) continue;
+      TL_RETURN_IF_ERROR(disk.RemoveFile(GetPath(name)));
+    }
+    return disk.RemoveFile(GetPath(MakeReservationName(job_id)));
   });
 }
 
+std::string BackupFiles::MakeFileName(uint64_t job_id, std::string_view suffix) {
+  return fmt::format("rows-{}-{}", job_id, suffix);
+}
+
+StatusOr<std::unique_ptr<io::File>> BackupFiles::CreateFile(uint64_t job_id,
+                                                            std::string_view file_name) const {
+  TL_RETURN_IF_ERROR(CheckFileName(file_name));
+  std::unique_ptr<io::File> file;
+  TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) -> Status {
+    TL_RETURN_IF_ERROR(
+        disk.OpenFile(GetPath(MakeReservationName(job_id)), io::Disk::OpenMode::kExisting)
+            .status());
+    TL_ASSIGN_OR_RETURN(file,
+                        disk.OpenFile(GetPath(file_name), io::Disk::OpenMode::kCreateIfMissing));
+    return OkStatus();
+  }));
+  return file;
+}
+
+StatusOr<std::unique_ptr<io::File>> BackupFiles::OpenFile(std::string_view file_name) const {
+  TL_RETURN_IF_ERROR(CheckFileName(file_name));
+  StatusOr<std::unique_ptr<io::File>> file;
+  TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) {
+    file = disk.OpenFile(GetPath(file_name), io::Disk::OpenMode::kExisting);
+    return ExplainReadError(file.status(), file_name);
+  }));
+  return file;
+}
+
 StatusOr<std::string> BackupFiles::ReadChunk(const Chunk& chunk) const {
+  TL_RETURN_IF_ERROR(CheckFileName(chunk.file_name()));
   std::string rows;
   TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) -> Status {
-    TL_ASSIGN_OR_RETURN(const std::string compressed, ReadFile(disk, chunk.file_name()));
+    const StatusOr<std::string> bytes =
+        io::ReadCheckedFile(disk, GetPath(chunk.file_name()), kChunkFormatVersion);
+    TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), chunk.file_name()));
+    const std::string& compressed = *bytes;
     rows.resize(std::min<uint64_t>(
         {chunk.size(), compressed.size() * kMaxCompressionRatio, LZ4_MAX_INPUT_SIZE}));
     const int size =
@@ -93,13 +135,18 @@ StatusOr<std::string> BackupFiles::ReadChunk(const Chunk& chunk) const {
   return rows;
 }
 
-Status BackupFiles::RemoveChunk(const Chunk& chunk) const {
-  return RunOnWorker([&](io::Disk& disk) { return disk.RemoveFile(GetPath(chunk.file_name())); });
-}
-
 Status BackupFiles::WriteManifest(const Manifest& manifest) const {
+  for (const auto& entry : ListFileSizes(manifest)) {
+    TL_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, OpenFile(entry.first));
+    TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk&) -> Status {
+      TL_ASSIGN_OR_RETURN(const uint64_t size, file->GetSize());
+      if (size == entry.second) return OkStatus();
+      return MakeDamageError(
+          fmt::format("{} has {} bytes, expected {}", entry.first, size, entry.second));
+    }));
+  }
   return RunOnWorker([&](io::Disk& disk) {
-    return io::WriteCheckedFile(disk, GetPath(kManifestName), kFormatVersion,
+    return io::WriteCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion,
                                 manifest.SerializeAsString());
   });
 }
@@ -112,9 +159,14 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
       return MakeError(kBackupNotFound, "Backup '{}' is not in this aggregator's backup directory",
                        name_);
     }
-    TL_ASSIGN_OR_RETURN(const std::string bytes, ReadFile(disk, kManifestName));
-    return manifest.ParseFromString(bytes) ? OkStatus()
-                                           : MakeDamageError("the manifest is malformed");
+    const std::string path = GetPath(kManifestName);
+    StatusOr<std::string> bytes = io::ReadCheckedFile(disk, path, kChunkFormatVersion);
+    if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
+      bytes = io::ReadCheckedFile(disk, path, kBackupFormatVersion);
+    }
+    TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), kManifestName));
+    return manifest.ParseFromString(*bytes) ? OkStatus()
+                                            : MakeDamageError("the manifest is malformed");
   }));
   return manifest;
 }
@@ -135,16 +187,19 @@ std::string BackupFiles::GetPath(std::string_view file_name) const {
   return fmt::format("{}/{}", path_, file_name);
 }
 
-StatusOr<std::string> BackupFiles::ReadFile(io::Disk& disk, std::string_view file_name) const {
-  if (!IsPlainFileName(file_name)) return MakeDamageError("the manifest has an invalid file name");
-  StatusOr<std::string> bytes = io::ReadCheckedFile(disk, GetPath(file_name), kFormatVersion);
-  if (HasErrorCode(bytes.status(), errors::kFileNotFound)) {
+Status BackupFiles::ExplainReadError(const Status& status, std::string_view file_name) const {
+  if (HasErrorCode(status, errors::kFileNotFound)) {
     return MakeDamageError(fmt::format("{} is missing", file_name));
   }
-  if (HasErrorCode(bytes.status(), errors::kCorruption)) {
+  if (HasErrorCode(status, errors::kCorruption)) {
     return MakeDamageError(fmt::format("{} fails its checksum", file_name));
   }
-  return bytes;
+  return status;
+}
+
+Status BackupFiles::CheckFileName(std::string_view file_name) const {
+  return IsPlainFileName(file_name) ? OkStatus()
+                                    : MakeDamageError("the manifest has an invalid file name");
 }
 
 }  // namespace twinleaf::ddl

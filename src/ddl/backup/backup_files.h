@@ -3,14 +3,19 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/status.h"
 #include "ddl/backup/manifest.pb.h"
 #include "ddl/context.h"
+#include "io/disk.h"
 
 namespace twinleaf::ddl {
+
+// The format version of the files that this release writes.
+inline constexpr uint32_t kBackupFormatVersion = 2;
 
 // The directory of one backup. Its calls suspend the fiber while a worker thread uses the disk.
 // The manifest is written last, so a backup without one is incomplete.
@@ -19,29 +24,40 @@ class BackupFiles {
   // Fails unless `name` is a plain file name, so that no path leaves the backup directory.
   static StatusOr<BackupFiles> Locate(const Resources& resources, std::string_view name);
 
+  const std::string& name() const { return name_; }
+
   // Creates the directory and reserves it with a file for the job `job_id`. Fails if it holds any
   // other file, so at most one of several concurrent backups to one name proceeds.
   Status ReserveDirectory(uint64_t job_id) const;
-  Status ReleaseDirectory(uint64_t job_id) const;
+  // Deletes the job's files that `manifest` does not list, and then its reservation.
+  Status ReleaseDirectory(uint64_t job_id, const Manifest& manifest) const;
 
-  // Stores `rows` under `chunk.file_name()`, and sets the chunk's size and checksum.
-  Status WriteChunk(std::string_view rows, Chunk& chunk) const;
-  // Fails with errors::kCorruption unless the file holds exactly what `chunk` describes.
+  // Returns the name of a file of the job `job_id`. `suffix` distinguishes it from the others.
+  static std::string MakeFileName(uint64_t job_id, std::string_view suffix);
+  // Fails unless the directory has the reservation of `job_id`. So an aggregator whose backup
+  // directory is not the storage of the job's owner creates nothing.
+  StatusOr<std::unique_ptr<io::File>> CreateFile(uint64_t job_id, std::string_view file_name) const;
+  StatusOr<std::unique_ptr<io::File>> OpenFile(std::string_view file_name) const;
+
+  // Reads a file of format version 1. Fails with errors::kCorruption unless it holds exactly what
+  // `chunk` describes.
   StatusOr<std::string> ReadChunk(const Chunk& chunk) const;
-  Status RemoveChunk(const Chunk& chunk) const;
 
+  // Fails unless this aggregator sees every file of `manifest` in full.
   Status WriteManifest(const Manifest& manifest) const;
   StatusOr<Manifest> ReadManifest() const;
 
   Status MakeDamageError(std::string_view cause) const;
+  Status RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const;
 
  private:
   BackupFiles(const io::Environment& environment, std::string_view name, std::string path)
       : environment_(environment), name_(name), path_(std::move(path)) {}
 
-  Status RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const;
   std::string GetPath(std::string_view file_name) const;
-  StatusOr<std::string> ReadFile(io::Disk& disk, std::string_view file_name) const;
+  // Turns the error of a read of `file_name` into the one for the client.
+  Status ExplainReadError(const Status& status, std::string_view file_name) const;
+  Status CheckFileName(std::string_view file_name) const;
 
   io::Environment environment_;
   std::string name_;

@@ -51,7 +51,7 @@ void OwnedJob::ReportProgress(uint64_t row_count) {
       .IgnoreError();
 }
 
-Status OwnedJob::Finish(const Status& outcome, uint64_t row_count) {
+void OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
   while (true) {
     const Status status = store_.UpdateJob(id_, [&](Job job, JobEditor& editor) {
       TL_RETURN_IF_ERROR(CheckOwnership(job));
@@ -62,6 +62,10 @@ Status OwnedJob::Finish(const Status& outcome, uint64_t row_count) {
     if (!IsTransient(status) && !HasErrorCode(status, errors::kNoMaster)) break;
     io::SleepFiber(kRetryDelay);
   }
+}
+
+Status OwnedJob::Finish(const Status& outcome, uint64_t row_count) {
+  EndFirstStep(outcome, row_count);
   return client_.WaitForJob(id_);
 }
 

@@ -9,8 +9,8 @@
 
 namespace twinleaf::ddl {
 
-// A job whose first step this aggregator carries out, because the files are on its disk. The master
-// rolls the job back if this aggregator dies. Used on fibers of one loop.
+// A job whose first step this aggregator carries out, because it has the files or the client. The
+// master rolls the job back if this aggregator dies. Used on fibers of one loop.
 class OwnedJob {
  public:
   // All arguments must outlive this object.
@@ -20,7 +20,7 @@ class OwnedJob {
   const Resources& resources() const { return resources_; }
   uint64_t id() const { return id_; }
 
-  // `plan` adds a reversible first step. After success the caller must call Finish().
+  // `plan` adds a reversible first step. After success the caller must end that step.
   Status Start(JobClient::Planner plan);
 
   Status CheckInterrupt() const { return client_.CheckInterrupt(); }
@@ -29,8 +29,10 @@ class OwnedJob {
   // Publishes `row_count` for SHOW SCHEMA JOBS, if it has not done so recently.
   void ReportProgress(uint64_t row_count);
 
-  // Ends the first step, or rolls the job back if `outcome` is an error. Waits for a master if
-  // there is none, and then for the end of the job. Returns the job's outcome.
+  // Ends the first step, or starts the rollback if `outcome` is an error. Waits for a master if
+  // there is none.
+  void EndFirstStep(const Status& outcome, uint64_t row_count);
+  // The same, and then waits for the end of the job. Returns the job's outcome.
   Status Finish(const Status& outcome, uint64_t row_count);
 
  private:

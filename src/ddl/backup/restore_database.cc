@@ -1,64 +1,70 @@
 #include <algorithm>
-#include <map>
-#include <memory>
 #include <utility>
 #include <vector>
 
 #include "ddl/backup/backup.h"
 #include "ddl/names.h"
-#include "ddl/parallel.h"
 #include "ddl/statements.h"
 #include "ddl/table_editor.h"
-#include "execution/schema_change.h"
-#include "io/fiber.h"
-#include "types/conversion.h"
-#include "types/row_encoding.h"
 
 namespace twinleaf::ddl {
 namespace {
 
 using catalog::Table;
-using catalog::TablePointer;
 
-constexpr size_t kConcurrentChunkCount = 8;
-// Of the rows of one transaction, counting each copy of a reference table's.
-constexpr size_t kBatchSize = size_t{128} << 10;
+constexpr size_t kTasksPerLeaf = 4;
 
 class Restorer {
  public:
-  Restorer(const std::string& name, const BackupFiles& files, OwnedJob& job)
-      : name_(name), files_(files), job_(job), resources_(job.resources()) {}
+  Restorer(const std::string& name, const BackupFiles& files, OwnedJob& job,
+           TaskService& task_service)
+      : name_(name), files_(files), job_(job), task_service_(task_service) {}
 
   StatusOr<uint64_t> Run() {
     TL_RETURN_IF_ERROR(ReadManifest());
-    TL_RETURN_IF_ERROR(ForEachChunk([this](const Chunk& chunk) {
-      TL_RETURN_IF_ERROR(job_.CheckInterrupt());
-      return files_.ReadChunk(chunk).status();
-    }));
+    TL_RETURN_IF_ERROR(RunTasks(BackupTask::VERIFY,
+                                [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
     TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
-    const Status status = ForEachChunk([this](const Chunk& chunk) { return LoadChunk(chunk); });
-    TL_RETURN_IF_ERROR(job_.Finish(status, row_count_));
-    return row_count_;
+    context_.set_job_id(job_.id());
+    uint64_t loaded_row_count = 0;
+    const Status status = RunTasks(BackupTask::LOAD, [&](uint64_t row_count) {
+      loaded_row_count = row_count;
+      job_.ReportProgress(row_count);
+      return job_.CheckRunning();
+    });
+    TL_RETURN_IF_ERROR(job_.Finish(status, loaded_row_count));
+    return loaded_row_count;
   }
 
  private:
   Status ReadManifest() {
-    TL_ASSIGN_OR_RETURN(manifest_, files_.ReadManifest());
+    TL_ASSIGN_OR_RETURN(const Manifest manifest, files_.ReadManifest());
     topology::CatalogState state;
-    *state.mutable_entries() = manifest_.catalog_entries();
+    *state.mutable_entries() = manifest.catalog_entries();
     TL_ASSIGN_OR_RETURN(source_, catalog::Catalog::Decode(state));
     const auto has_table = [this](const Chunk& chunk) {
       return source_->FindTable(chunk.table_id()) != nullptr;
     };
-    if (source_->databases().size() == 1 && std::ranges::all_of(manifest_.chunks(), has_table))
-      return OkStatus();
-    return files_.MakeDamageError("the manifest is inconsistent");
+    if (source_->databases().size() != 1 || !std::ranges::all_of(manifest.chunks(), has_table)) {
+      return files_.MakeDamageError("the manifest is inconsistent");
+    }
+    context_ = MakeTaskContext(files_, source_->databases().begin()->second);
+    for (const Chunk& chunk : manifest.chunks()) *AddTask().mutable_chunk() = chunk;
+    for (const PartitionContents& contents : manifest.partitions()) {
+      *AddTask().mutable_contents() = contents;
+    }
+    return OkStatus();
   }
 
-  Status ForEachChunk(absl::FunctionRef<Status(const Chunk&)> visit) const {
-    return RunInParallel(
-        resources_.environment.loop, manifest_.chunks_size(), kConcurrentChunkCount,
-        [&](size_t index) { return visit(manifest_.chunks(static_cast<int>(index))); });
+  BackupTask& AddTask() {
+    BackupTask& task = tasks_.emplace_back();
+    task.set_partition(tasks_.size() - 1);
+    return task;
+  }
+
+  Status RunTasks(BackupTask::Kind kind, TaskService::ProgressHandler on_progress) {
+    for (BackupTask& task : tasks_) task.set_kind(kind);
+    return task_service_.RunTasks(context_, tasks_, kTasksPerLeaf, on_progress).status();
   }
 
   Status Plan(ChangeBuilder& builder) {
@@ -71,9 +77,10 @@ class Restorer {
     Step& rollback = *builder.job().add_rollback_steps();
     load.set_is_reversible(true);
 
-    for (const auto& [source_id, source_table] : source_->tables()) {
-      Table table = *source_table;
+    for (TaskContext::Table& entry : *context_.mutable_tables()) {
+      Table table = *source_->FindTable(entry.table_id());
       table.id = builder.AllocateId();
+      entry.set_target_table_id(table.id);
       table.version = 1;
       table.database = name_;
       ReplaceStorage(table, builder);
@@ -87,7 +94,6 @@ class Restorer {
       AddDefinition(table, load);
       AddDrop(table, rollback);
       TL_RETURN_IF_ERROR(builder.LockTable(table));
-      tables_[source_id] = std::make_shared<const Table>(std::move(table));
     }
 
     catalog::CatalogEditor hidden_entries(builder.catalog());
@@ -106,72 +112,20 @@ class Restorer {
     return OkStatus();
   }
 
-  Status LoadChunk(const Chunk& chunk) {
-    TL_ASSIGN_OR_RETURN(const std::string bytes, files_.ReadChunk(chunk));
-    const TablePointer& table = tables_.at(chunk.table_id());
-    const std::unique_ptr<access::DataSession> session = resources_.data_client->CreateSession();
-    const size_t copy_count = table->is_reference ? resources_.data_client->GetPartitionCount() : 1;
-    ByteReader reader(bytes);
-    while (!reader.empty()) {
-      std::vector<Row> rows;
-      const size_t initial_size = reader.remaining().size();
-      while (!reader.empty() &&
-             (initial_size - reader.remaining().size()) * copy_count < kBatchSize) {
-        ReadValues(reader, rows.emplace_back(table->columns.size()));
-        if (!reader.ok() || !HasColumnTypes(rows.back(), *table)) {
-          return files_.MakeDamageError(fmt::format("{} holds a malformed row", chunk.file_name()));
-        }
-      }
-      TL_RETURN_IF_ERROR(StoreWithRetries(*session, table, rows));
-      row_count_ += rows.size();
-      job_.ReportProgress(row_count_);
-    }
-    return OkStatus();
-  }
-
-  static bool HasColumnTypes(const Row& row, const Table& table) {
-    return std::ranges::equal(row, table.columns,
-                              [](const Value& value, const catalog::Column& column) {
-                                return value.is_null() || value.kind() == GetValueKind(column.type);
-                              });
-  }
-
-  Status StoreWithRetries(access::DataSession& session, const TablePointer& table,
-                          std::span<const Row> rows) {
-    while (true) {
-      TL_RETURN_IF_ERROR(job_.CheckRunning());
-      Status status = execution::StoreRowBatch(*resources_.data_client, session, table, rows);
-      for (uint32_t position = 0; status.ok() && position < table->columns.size(); ++position) {
-        if (table->columns[position].sequence_id != 0)
-          status = AdvanceSequence(*table, position, rows);
-      }
-      if (!IsTransient(status)) return status;
-      io::SleepFiber(kRetryDelay);
-    }
-  }
-
-  Status AdvanceSequence(const Table& table, uint32_t position, std::span<const Row> rows) const {
-    Int128 maximum = 0;
-    for (const Row& row : rows) maximum = std::max(maximum, row[position].GetInt128());
-    return resources_.sequences->AdvancePast(*resources_.data_client, {table, position},
-                                             static_cast<uint64_t>(maximum));
-  }
-
   const std::string& name_;
   const BackupFiles& files_;
   OwnedJob& job_;
-  const Resources& resources_;
-  Manifest manifest_;
+  TaskService& task_service_;
   catalog::CatalogPointer source_;
-  std::map<TableId, TablePointer> tables_;  // The hidden tables, by their ids in `source_`.
-  uint64_t row_count_ = 0;
+  TaskContext context_;
+  std::vector<BackupTask> tasks_;
 };
 
 }  // namespace
 
 StatusOr<uint64_t> RestoreDatabase(const std::string& database, const BackupFiles& files,
-                                   OwnedJob& job) {
-  return Restorer(database, files, job).Run();
+                                   OwnedJob& job, TaskService& task_service) {
+  return Restorer(database, files, job, task_service).Run();
 }
 
 }  // namespace twinleaf::ddl
