@@ -39,6 +39,8 @@ class CallResult {
 
 enum class Isolation : uint8_t { kReadCommitted, kRepeatableRead };
 
+inline constexpr Duration kMinDeadlockCheckedWait = std::chrono::seconds(1);
+
 struct StatementOptions {
   // The statement makes at most one call. With one target it then takes a single round trip,
   // commit included, and a snapshot covers only the targets. Otherwise all read-only calls share
@@ -49,6 +51,8 @@ struct StatementOptions {
   // meet a concurrent write or are long. The next attempt should not set this.
   bool is_restartable = false;
   Duration timeout = Duration::max();
+  // With less than kMinDeadlockCheckedWait, a deadlock that includes the statement ends by this
+  // timeout, and never at the expense of another transaction.
   Duration lock_wait_timeout = std::chrono::seconds(50);
 };
 

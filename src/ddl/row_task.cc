@@ -1,6 +1,7 @@
 #include "ddl/row_task.h"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <utility>
 #include <vector>
@@ -16,13 +17,20 @@ namespace twinleaf::ddl {
 namespace {
 
 // A batch holds its row locks for a few milliseconds. See journal/online-schema-changes.md.
-constexpr uint32_t kBatchRowCount = 1024;
+constexpr uint32_t kMaxBatchRowCount = 1024;
+constexpr uint32_t kMaxBatchSizeShift = std::countr_zero(kMaxBatchRowCount);
 
 class Batch {
  public:
   Batch(const Resources& resources, access::DataSession& session,
-        const catalog::TablePointer& table, const RowTask& task, execution::TablePosition& position)
-      : resources_(resources), session_(session), table_(table), task_(task), position_(position) {
+        const catalog::TablePointer& table, const RowTask& task, uint32_t max_row_count,
+        execution::TablePosition& position)
+      : resources_(resources),
+        session_(session),
+        table_(table),
+        task_(task),
+        max_row_count_(max_row_count),
+        position_(position) {
     evaluation_.statement_time = resources.environment.clock->GetWallTime();
     evaluation_.random_state = (*resources.environment.random)();
     evaluation_.allow_zero_dates = true;
@@ -56,7 +64,7 @@ class Batch {
 
   Status VisitRows(absl::FunctionRef<Status(RowView)> visit) {
     return execution::ValidateRowBatch(*resources_.data_client, session_, table_, visit,
-                                       kBatchRowCount, position_)
+                                       max_row_count_, position_)
         .status();
   }
 
@@ -85,7 +93,7 @@ class Batch {
       return OkStatus();
     };
     return execution::RewriteRowBatch(*resources_.data_client, session_, table_, update,
-                                      kBatchRowCount, position_)
+                                      max_row_count_, position_)
         .status();
   }
 
@@ -93,7 +101,7 @@ class Batch {
     const auto index = std::ranges::find(table_->indexes, task_.storage_id(), &catalog::Index::id);
     if (index == table_->indexes.end()) return MakeMismatchError();
     return execution::BackfillIndexBatch(*resources_.data_client, session_, table_, *index,
-                                         kBatchRowCount, position_)
+                                         max_row_count_, position_)
         .status();
   }
 
@@ -110,7 +118,7 @@ class Batch {
     const catalog::ForeignKey* key = FindAddedConstraint(table_->foreign_keys);
     if (key == nullptr) return MakeMismatchError();
     return execution::ValidateForeignKeyBatch(*resources_.data_client, session_, catalog, table_,
-                                              *key, kBatchRowCount, position_)
+                                              *key, max_row_count_, position_)
         .status();
   }
 
@@ -145,6 +153,7 @@ class Batch {
   access::DataSession& session_;
   const catalog::TablePointer& table_;
   const RowTask& task_;
+  const uint32_t max_row_count_;
   execution::TablePosition& position_;
   expression::EvaluationContext evaluation_;
 };
@@ -164,7 +173,15 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
                     const RowTask& task, Cursor& cursor) {
   execution::TablePosition position{cursor.partition(), cursor.key(), cursor.row_count()};
-  TL_RETURN_IF_ERROR(Batch(resources, session, table, task, position).Run(catalog));
+  const uint32_t shift = std::min(cursor.batch_size_shift(), kMaxBatchSizeShift);
+  const Status status =
+      Batch(resources, session, table, task, kMaxBatchRowCount >> shift, position).Run(catalog);
+  if (HasErrorCode(status, errors::kLockWaitTimeout) ||
+      HasErrorCode(status, errors::kStatementTimeout)) {
+    cursor.set_batch_size_shift(shift + 2);
+  }
+  TL_RETURN_IF_ERROR(status);
+  if (shift > 0) cursor.set_batch_size_shift(shift - 1);
   cursor.set_partition(std::min(position.partition, cursor.end_partition()));
   cursor.set_key(position.key);
   cursor.set_row_count(position.row_count);

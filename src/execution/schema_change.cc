@@ -13,6 +13,10 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr size_t kMaxBatchSize = size_t{1} << 20;
+// Clients wait for the locks of a batch, so it gives up soon. With such a short lock wait it is
+// also the one that ends a deadlock.
+constexpr access::StatementOptions kRowBatchOptions{
+    .timeout = std::chrono::milliseconds(300), .lock_wait_timeout = std::chrono::milliseconds(30)};
 
 // Locks the next rows of a partition. It adds their entries to a local index if the code names one,
 // and otherwise outputs them. The last output record is the row count and the next key.
@@ -134,7 +138,7 @@ StatusOr<bool> RunRowBatch(const RowBatch& batch, access::DataClient& client,
   TablePosition next = position;
   // The first copy of a reference table stands for all, except that each has its own index entries.
   if (!batch.table->is_reference || batch.local_index != 0 || position.partition == 0) {
-    CallChannel channel(&session, partition_count);
+    CallChannel channel(&session, partition_count, kRowBatchOptions);
     TL_RETURN_IF_ERROR(channel.Finish(CallRowBatch(batch, channel, visit, next)));
   }
   if (next.key.empty()) ++next.partition;

@@ -16,7 +16,7 @@
 
 // The data steps of schema changes. Each call is one short transaction on `session`, which must
 // not be in a transaction, and must be made on a fiber. Repeat a call after errors::kRetryable,
-// errors::kOutcomeUnknown or errors::kLockWaitTimeout.
+// errors::kOutcomeUnknown, errors::kLockWaitTimeout or errors::kStatementTimeout.
 namespace twinleaf::execution {
 
 // Returns the keys of an index or of a sequence, for DataClient::FenceTable().

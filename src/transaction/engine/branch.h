@@ -58,6 +58,8 @@ struct Branch : LockOwner {
   bool is_prepare_pending = false;
   bool is_end_pending = false;
   bool is_running = false;
+  // Its wait for a lock ends soon by itself, so deadlock probes stop here.
+  bool has_short_lock_wait = false;
   Status interruption;
   std::vector<PendingIncrement> increments;  // In call order.
   size_t size = 0;                           // The memory that it has been charged for.

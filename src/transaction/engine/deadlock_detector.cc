@@ -41,7 +41,7 @@ void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
   const bool has_returned = probe.target == probe.initiator;
   if (has_returned) probe.initiator = probe.youngest;
   for (const BranchPointer& branch : shard.branches.ListTransaction(probe.target)) {
-    if (branch->awaited_lock == nullptr) continue;
+    if (branch->awaited_lock == nullptr || branch->has_short_lock_wait) continue;
     if (has_returned && probe.target == probe.youngest) {
       shard.branches.EndBranch(*branch, MakeDeadlockError());
     } else {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/data_session.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "transaction/engine/deadlock_detector.h"
@@ -265,10 +266,12 @@ Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access
 
 Status WriteRun::WaitForLock() {
   Branch& branch = *branch_;
-  const bool can_be_in_cycle = call_.HasFlag(Call::kHoldsLocks) || !branch.held_locks.empty();
   constexpr uint64_t kMaxMilliseconds = Duration::max() / 2ms;
   Duration remaining =
       std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
+  branch.has_short_lock_wait = remaining < access::kMinDeadlockCheckedWait;
+  const bool can_be_in_cycle = !branch.has_short_lock_wait &&
+                               (call_.HasFlag(Call::kHoldsLocks) || !branch.held_locks.empty());
   for (Duration delay = kFirstProbeDelay;; delay = std::min(2 * delay, kMaxProbeDelay)) {
     const Duration timeout = can_be_in_cycle ? std::min(delay, remaining) : remaining;
     const uint64_t grant_count = branch.awaited_lock->grant_count;

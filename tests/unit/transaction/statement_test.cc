@@ -225,6 +225,19 @@ TEST_F(StatementTest, LargeTransactionIsAtomicWhileItsBranchesTakeTurns) {
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 0);
 }
 
+TEST_F(StatementTest, ShortLockWaitEndsDeadlockInsteadOfYoungerTransaction) {
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Put(0, "a", "1")})), "");
+  second.Begin();
+  ASSERT_EQ(Describe(second.Run({Put(1, "b", "2")})), "");
+  const auto short_wait =
+      first.Start({Put(1, "b", "1")}, {.statement = {.lock_wait_timeout = 30ms}});
+  const auto long_wait = second.Start({Put(0, "a", "2")});
+  EXPECT_EQ(Describe(first.Wait(short_wait)), "error 1205");
+  first.session().Rollback();
+  EXPECT_EQ(Describe(second.Wait(long_wait)), "");
+}
+
 TEST(StatementLimitTest, OversizedTransactionIsRefused) {
   ScriptedCluster cluster(1, {.max_branch_size = 1000, .max_branch_key_count = 2});
   ScriptedClient client(&cluster);
