@@ -2,6 +2,9 @@ import os
 import re
 import urllib.request
 
+import pymysql
+import pytest
+
 from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program, wait_until
 
 
@@ -48,6 +51,25 @@ def test_metrics_count_statements(cluster, connection):
     initial_count = fetch_metrics(cluster, "aggregator-0")[name]
     query(connection, "INSERT INTO items VALUES (1)")
     assert fetch_metrics(cluster, "aggregator-0")[name] == initial_count + 1
+
+
+def test_passwords_and_literals_are_in_no_log_or_http_answer(cluster, connection):
+    query(connection, "CREATE USER private_account IDENTIFIED BY 'private password'")
+    query(connection, "CREATE TABLE private_table (a VARCHAR(20) DEFAULT 'private default')")
+    query(connection, "INSERT INTO private_table VALUES ('private value'), ('private value')")
+    for statement in ("ALTER TABLE private_table ADD UNIQUE (a)", "SELEC 'private value'"):
+        with pytest.raises(pymysql.MySQLError, match="private value"):
+            query(connection, statement)
+    with pytest.raises(pymysql.MySQLError):
+        cluster.connect(user="root", password="private guess")
+    for name, path in (
+        ("aggregator-0", "/status.json"),
+        ("aggregator-0", "/metrics"),
+        ("leaf-0", "/metrics"),
+    ):
+        assert "private" not in fetch_text(get_url(cluster, name, path))
+    for log_path in cluster.directory.glob("*.log"):
+        assert "private " not in log_path.read_text(errors="replace")
 
 
 def test_alert_rules_use_existing_metrics(cluster):

@@ -86,6 +86,22 @@ def test_rebalance_continues_after_master_and_leaf_are_killed(start_cluster):
         assert_copies_are_equal(connection)
 
 
+def test_removal_continues_after_master_and_leaf_are_killed(start_cluster):
+    cluster = start_cluster(leaves=8, partitions=128)
+    with cluster.connect(1) as connection, run_load(cluster, (1, 2), ["retryable"]):
+        with cluster.connect(2) as operator, ThreadPoolExecutor() as executor:
+            removal = executor.submit(query, operator, f"REMOVE LEAF {ADDED_LEAVES}")
+            wait_until(lambda: get_event_nodes(connection, "removal_started"), "the removal")
+            cluster.kill_node("aggregator-0")
+            cluster.kill_node("leaf-1")
+            wait_until(lambda: get_event_nodes(connection, "failover_completed"), "the failover")
+            cluster.start_node("leaf-1")
+            removal.result()
+        wait_until(lambda: list(get_primary_counts(connection).values()) == [32] * 4, "the balance")
+        cluster.wait_until_redundant()
+        assert_copies_are_equal(connection)
+
+
 def test_rolling_restart_causes_no_client_error(start_cluster):
     cluster = start_cluster(partitions=16)
     with cluster.connect(1) as connection, run_load(cluster, (1, 2)):
