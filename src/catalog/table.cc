@@ -60,6 +60,14 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_is_hidden(index.is_hidden);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
+  if (!index.shadow.has_value()) return;
+  stored::ShadowLayout& shadow = *output.mutable_shadow();
+  shadow.set_stores_rows(index.shadow->stores_rows);
+  for (const IndexColumn& column : index.shadow->primary_key)
+    shadow.add_primary_key(column.position);
+  shadow.mutable_shard_key()->Assign(index.shadow->shard_key.begin(),
+                                     index.shadow->shard_key.end());
+  shadow.set_is_global(index.shadow->is_global);
 }
 
 Index DecodeIndex(const stored::Index& input) {
@@ -73,6 +81,13 @@ Index DecodeIndex(const stored::Index& input) {
   for (const stored::IndexColumn& column : input.columns()) {
     index.columns.push_back({column.position(), column.prefix_length(), column.is_descending()});
   }
+  if (!input.has_shadow()) return index;
+  const stored::ShadowLayout& shadow = input.shadow();
+  index.shadow = {.stores_rows = shadow.stores_rows(),
+                  .shard_key = {shadow.shard_key().begin(), shadow.shard_key().end()},
+                  .is_global = shadow.is_global()};
+  for (const uint32_t position : shadow.primary_key())
+    index.shadow->primary_key.push_back({position});
   return index;
 }
 
@@ -102,6 +117,11 @@ bool HasValidPositions(const Table& table) {
   const auto is_position = [&](uint32_t position) { return position < table.columns.size(); };
   const auto is_valid_column = [](const Column& column) { return column.id <= kMaxColumnId; };
   const auto is_valid_index = [&](const Index& index) {
+    if (index.shadow.has_value() &&
+        !(std::ranges::all_of(index.shadow->primary_key, is_position, &IndexColumn::position) &&
+          std::ranges::all_of(index.shadow->shard_key, is_position))) {
+      return false;
+    }
     return !index.columns.empty() &&
            std::ranges::all_of(index.columns, is_position, &IndexColumn::position);
   };

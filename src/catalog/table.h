@@ -59,6 +59,17 @@ struct IndexColumn {
   bool is_descending = false;
 };
 
+// While a schema change replaces the primary key or the shard key, each definition has the indexes
+// of the other one as shadows: their entries are encoded and routed as that definition does it.
+struct ShadowLayout {
+  // It is the other definition's primary index, so its entries are whole rows.
+  bool stores_rows = false;
+  // Of the other definition.
+  std::vector<IndexColumn> primary_key;
+  std::vector<uint32_t> shard_key;
+  bool is_global = false;
+};
+
 struct Index {
   StorageId id = 0;
   std::string name;
@@ -72,6 +83,9 @@ struct Index {
   bool is_hidden = false;
   SchemaState state = SchemaState::kPublic;
   std::string comment;
+  // A shadow is never kPublic. In a sharded table it is global, because its entries are not stored
+  // with this definition's rows.
+  std::optional<ShadowLayout> shadow;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };

@@ -88,9 +88,14 @@ class Alteration {
     TL_RETURN_IF_ERROR(UpdateColumnNames());
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
-    if (!replacement_cause_.empty()) {
+    if (moves_rows_ && !old_.HasHiddenKey() && table_.FindIndex(kPrimaryIndexName) == nullptr) {
+      replacement_cause_ = "dropping the primary key without adding another";
+    }
+    if (!replacement_cause_.empty() || (moves_rows_ && !old_.HasHiddenKey())) {
       RemoveHiddenParts(table_);
       ChoosePrimaryIndex(table_, builder_);
+    }
+    if (!replacement_cause_.empty() || moves_rows_) {
       for (Index& index : table_.indexes) index.id = builder_.AllocateId();
     }
     TL_RETURN_IF_ERROR(FinishTable(table_));
@@ -129,9 +134,7 @@ class Alteration {
 
   Status DropIndex(const std::string& name) {
     if (table_.FindIndex(name) == nullptr) return MakeNothingToDropError(name);
-    if (table_.FindIndex(name)->id == old_.GetPrimaryIndex().id) {
-      replacement_cause_ = "dropping the primary key";
-    }
+    moves_rows_ |= table_.FindIndex(name)->id == old_.GetPrimaryIndex().id;
     std::erase_if(table_.indexes, [&](const Index& index) {
       return !index.is_hidden && AreNamesEqual(index.name, name);
     });
@@ -374,12 +377,18 @@ class Alteration {
         transition_.converted_columns[column.id] = old_column.id;
       }
     }
-    const auto is_kept = [this](uint32_t position) {
-      return table_.FindColumnById(old_.columns[position].id).has_value();
-    };
-    if (!std::ranges::all_of(old_.shard_key, is_kept) ||
-        !std::ranges::all_of(old_.GetPrimaryIndex().columns, is_kept, &IndexColumn::position)) {
-      replacement_cause_ = "dropping or converting a column of the primary key or shard key";
+    std::vector<uint32_t> key_positions = old_.shard_key;
+    for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {
+      key_positions.push_back(part.position);
+    }
+    for (const uint32_t position : key_positions) {
+      const catalog::ColumnId id = old_.columns[position].id;
+      if (table_.FindColumnById(id).has_value()) continue;
+      moves_rows_ = true;
+      if (std::ranges::none_of(transition_.converted_columns,
+                               [id](const auto& ids) { return ids.second == id; })) {
+        replacement_cause_ = "dropping a column of the primary key";
+      }
     }
     return OkStatus();
   }
@@ -418,7 +427,10 @@ class Alteration {
   // The other tables with a foreign key to this one, with the new names of its columns.
   std::map<TableId, Table> children_;
   std::string dropped_index_name_;
-  // If not empty, the change moves rows to other keys, which is supported only without rows.
+  // The rows get other keys or partitions, so all indexes are built again.
+  bool moves_rows_ = false;
+  // If not empty, the change is supported only without rows: it needs a generated key for each row,
+  // or leaves the old definition without one.
   std::string replacement_cause_;
 };
 

@@ -61,6 +61,10 @@ std::vector<Index> SubtractIndexes(const Table& table, const Table& other) {
   return indexes;
 }
 
+bool HaveSamePrimaryIndex(const Table& left, const Table& right) {
+  return left.GetPrimaryIndex().id == right.GetPrimaryIndex().id;
+}
+
 // Returns `base` with the columns and indexes that only `other` has as hidden parts.
 Table MergeHiddenParts(const Table& base, const Table& other, SchemaState index_state) {
   Table merged = base;
@@ -73,9 +77,19 @@ Table MergeHiddenParts(const Table& base, const Table& other, SchemaState index_
                               .is_hidden = true,
                               .initial_value = column.initial_value});
   }
+  const auto translate = [&](uint32_t& position) {
+    position = *merged.FindColumnById(other.columns[position].id);
+  };
+  catalog::ShadowLayout layout{.primary_key = other.GetPrimaryIndex().columns,
+                               .shard_key = other.shard_key};
+  std::ranges::for_each(layout.primary_key, translate, &catalog::IndexColumn::position);
+  std::ranges::for_each(layout.shard_key, translate);
   for (Index index : SubtractIndexes(other, base)) {
-    for (catalog::IndexColumn& part : index.columns) {
-      part.position = *merged.FindColumnById(other.columns[part.position].id);
+    std::ranges::for_each(index.columns, translate, &catalog::IndexColumn::position);
+    if (!HaveSamePrimaryIndex(base, other)) {
+      layout.stores_rows = index.id == other.GetPrimaryIndex().id;
+      layout.is_global = std::exchange(index.is_global, !base.is_reference);
+      index.shadow = layout;
     }
     index.is_hidden = true;
     index.state = index_state;
@@ -156,7 +170,10 @@ class TransitionPlanner {
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);
     AddDefinition(merged, step);
-    if (transition_.converted_columns.empty() && transition_.computed_columns.empty()) {
+    // A shadow's entry is deleted only if it equals the encoding of the row. So the old primary
+    // index must not keep rows in the encoding of an earlier definition.
+    if (transition_.converted_columns.empty() && transition_.computed_columns.empty() &&
+        HaveSamePrimaryIndex(old_, new_)) {
       return OkStatus();
     }
     RowTask& task = AddTask(RowTask::REWRITE_ROWS, "", step);

@@ -43,11 +43,12 @@ struct TableTransition {
 bool CanChangeInPlace(const std::string& name, const DataType& old_type, const DataType& new_type,
                       std::vector<RowCondition>& conditions);
 
-// Adds the steps of `transition`, which keeps the primary index, to the builder's job.
+// Adds the steps of `transition` to the builder's job. If the primary index is new, all others must
+// be too, and the new definition must have a value for each column of the old keys.
 Status PlanTransition(const TableTransition& transition, ChangeBuilder& builder);
 
-// The same for a new definition that shares no storage with the old one. The job fails with
-// `failure` if the table has a row.
+// The same for any new definition that shares no storage with the old one. It copies nothing, so
+// the job fails with `failure` if the table has a row.
 void PlanReplacement(const TableTransition& transition, const Status& failure,
                      ChangeBuilder& builder);
 

@@ -67,23 +67,25 @@ Status EntryDecoder::Decode(std::string_view entry_value, std::span<Value> slots
 
 IndexCodec::IndexCodec(const catalog::Table& table, const catalog::Index& index)
     : table_(&table), index_(&index), key_prefix_(MakeKeyPrefix(index.id)) {
-  if (index.is_global) {
+  const std::vector<uint32_t>& shard_key = index.shadow ? index.shadow->shard_key : table.shard_key;
+  if (index.shadow ? index.shadow->is_global : index.is_global) {
     routing_columns_ = index.columns;
   } else {
-    for (const uint32_t position : table.shard_key) routing_columns_.push_back({position});
+    for (const uint32_t position : shard_key) routing_columns_.push_back({position});
   }
   std::vector<plan::ColumnSlot> all_columns;
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     all_columns.push_back({position, position});
-    if (!is_primary()) continue;
+    if (!StoresRows()) continue;
+    if (!is_primary()) stored_columns_.push_back({position});
     const catalog::ColumnId id = table.columns[position].id;
     if (id >= positions_by_id_.size()) positions_by_id_.resize(id + 1, -1);
     positions_by_id_[id] = static_cast<int32_t>(position);
   }
-  if (!is_primary()) {
+  if (!StoresRows()) {
     for (const auto& column : index.columns) AddStoredColumn(column);
-    for (const auto& column : table.GetPrimaryIndex().columns) AddStoredColumn(column);
-    for (const uint32_t position : table.shard_key) AddStoredColumn({position});
+    for (const auto& column : GetPrimaryKey()) AddStoredColumn(column);
+    for (const uint32_t position : shard_key) AddStoredColumn({position});
   }
   row_decoder_ = MakeDecoder(all_columns);
 }
@@ -123,7 +125,7 @@ void IndexCodec::AppendKeyParts(std::span<const catalog::IndexColumn> columns, R
 void IndexCodec::EncodeKey(RowView row, std::string* key) const {
   key->assign(key_prefix_);
   AppendKeyParts(index_->columns, row, key);
-  if (!HasUniqueKey(row)) AppendKeyParts(table_->GetPrimaryIndex().columns, row, key);
+  if (!HasUniqueKey(row)) AppendKeyParts(GetPrimaryKey(), row, key);
 }
 
 void IndexCodec::EncodeValue(RowView row, std::string* value) const {
@@ -137,6 +139,7 @@ void IndexCodec::EncodeValue(RowView row, std::string* value) const {
       WriteValue(row[position], writer);
     }
   }
+  if (StoresRows()) return;
   for (const catalog::IndexColumn& column : stored_columns_) {
     WriteValue(TruncateValue(row[column.position], table_->columns[column.position].type,
                              column.prefix_length),
@@ -156,7 +159,7 @@ EntryDecoder IndexCodec::MakeDecoder(std::span<const plan::ColumnSlot> columns) 
   for (const plan::ColumnSlot& column : columns) {
     const catalog::Column& definition = table_->columns[column.column];
     size_t ordinal = definition.id;
-    if (!is_primary()) {
+    if (!StoresRows()) {
       ordinal = std::ranges::find(stored_columns_, column.column, &catalog::IndexColumn::position) -
                 stored_columns_.begin();
       if (ordinal == stored_columns_.size()) continue;

@@ -84,6 +84,12 @@ class IndexCodec {
   std::string FormatDuplicateMessage(RowView row) const;
 
  private:
+  bool StoresRows() const {
+    return is_primary() || (index_->shadow && index_->shadow->stores_rows);
+  }
+  const std::vector<catalog::IndexColumn>& GetPrimaryKey() const {
+    return index_->shadow ? index_->shadow->primary_key : table_->GetPrimaryIndex().columns;
+  }
   void AppendKeyParts(std::span<const catalog::IndexColumn> columns, RowView row,
                       std::string* key) const;
   void AddStoredColumn(catalog::IndexColumn column);

@@ -1,12 +1,19 @@
 """Online schema changes on real processes, under load and through failures."""
 
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
 
-from tests.cluster.harness import Marketplace, create_large_table, query, wait_until
+from tests.cluster.harness import (
+    RETRYABLE_ERROR,
+    Marketplace,
+    create_large_table,
+    query,
+    wait_until,
+)
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
 ROW_COUNT = 1 << 17
@@ -50,6 +57,9 @@ def test_changes_under_load_cause_no_error(start_cluster):
             "ALTER TABLE inventory RENAME COLUMN note TO remark",
             "ALTER TABLE inventory DROP COLUMN remark",
             "DROP INDEX by_order ON payments",
+            "CREATE TABLE archive LIKE orders",
+            "RENAME TABLE archive TO old_orders",
+            "TRUNCATE TABLE old_orders",
         ):
             query(connection, statement)
         report = marketplace.finish_run(run, interrupt=True)
@@ -88,6 +98,46 @@ def test_job_resumes_after_the_master_and_a_leaf_die(start_cluster):
     marketplace.verify()
 
 
+def test_primary_key_is_converted_under_writes_while_a_leaf_dies(start_cluster):
+    cluster = start_cluster(threads=2, partitions=16)
+    row_count = ROW_COUNT // 4
+    is_finished = threading.Event()
+
+    # Returns the number of acknowledged increments.
+    def increment_rows(first_key):
+        update_count = 0
+        with cluster.connect(first_key, database="shop") as writer:
+            while not is_finished.is_set():
+                key = (first_key + 97 * update_count) % row_count
+                try:
+                    query(writer, f"UPDATE t SET a = a + 1 WHERE id = {key}")
+                    update_count += 1
+                except pymysql.MySQLError as error:
+                    if error.args[0] != RETRYABLE_ERROR:
+                        raise
+        return update_count
+
+    with cluster.connect(1) as changer, ThreadPoolExecutor() as executor:
+        query(changer, "CREATE DATABASE shop")
+        query(changer, "USE shop")
+        create_large_table(changer, row_count)
+        query(changer, "CREATE INDEX by_a ON t (a)")
+        update_counts = executor.map(increment_rows, range(3))
+        try:
+            change = executor.submit(query, changer, "ALTER TABLE t MODIFY id DECIMAL(12)")
+            with cluster.connect(2, database="shop") as observer:
+                wait_for_task(observer, "build index")
+            cluster.kill_node("leaf-1")
+            change.result()
+        finally:
+            is_finished.set()
+        expected = [(row_count, sum(update_counts))]
+        assert query(changer, "SELECT COUNT(*), SUM(a - id) FROM t") == expected
+        assert_index_matches_rows(changer, "t", "by_a", "a")
+        for key in range(0, row_count, 997):
+            assert query(changer, f"SELECT id FROM t WHERE id = {key}") == [(key,)]
+
+
 def test_job_never_deadlocks_with_a_writer(cluster, database, connection):
     query(connection, "CREATE TABLE t (s INT, id INT, a INT, PRIMARY KEY (s, id), SHARD KEY (s))")
     query(connection, "INSERT INTO t VALUES " + ",".join(f"(0, {key}, 0)" for key in range(200)))
@@ -109,6 +159,38 @@ def test_job_never_deadlocks_with_a_writer(cluster, database, connection):
             for _ in range(10):
                 query(connection, "ALTER TABLE t ADD KEY by_a (a), ADD CHECK (a >= 0)")
                 query(connection, "DROP INDEX by_a ON t")
+        finally:
+            is_finished.set()
+        list(writes)
+
+
+def test_foreign_key_validation_causes_no_deadlock_error(cluster, database, connection):
+    query(connection, "CREATE TABLE parent (id INT PRIMARY KEY, a INT)")
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, parent_id INT, a INT)")
+    query(connection, "INSERT INTO parent VALUES (0, 0), (1, 0), (2, 0), (3, 0)")
+    rows = ",".join(f"({key}, {key % 4}, 0)" for key in range(400))
+    query(connection, f"INSERT INTO t VALUES {rows}")
+    is_finished = threading.Event()
+
+    # Each writer locks a parent and then its child, in the opposite order from the job.
+    def write_rows(parent_id):
+        with cluster.connect(1, database=database) as writer:
+            for key in itertools.cycle(range(parent_id, 400, 4)):
+                if is_finished.is_set():
+                    return
+                query(writer, "BEGIN")
+                query(writer, f"UPDATE parent SET a = a + 1 WHERE id = {parent_id}")
+                query(writer, f"UPDATE t SET a = a + 1 WHERE id = {key}")
+                query(writer, "COMMIT")
+
+    with ThreadPoolExecutor(4) as executor:
+        writes = executor.map(write_rows, range(4))
+        try:
+            for _ in range(5):
+                query(
+                    connection, "ALTER TABLE t ADD FOREIGN KEY (parent_id) REFERENCES parent (id)"
+                )
+                query(connection, "ALTER TABLE t DROP FOREIGN KEY t_ibfk_1")
         finally:
             is_finished.set()
         list(writes)

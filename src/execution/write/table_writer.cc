@@ -64,7 +64,8 @@ TableWriter::TableWriter(catalog::TablePointer table)
   for (const catalog::Index& index : table_->indexes) codecs_.emplace_back(*table_, index);
   for (size_t i = 0; i < codecs_.size(); ++i) {
     const catalog::Index& index = table_->indexes[i];
-    if ((i == 0 || index.is_unique) && index.state != SchemaState::kDeleteOnly) {
+    // The entries of a shadow do not locate a row of this definition.
+    if ((i == 0 || index.is_unique) && !index.shadow && index.state != SchemaState::kDeleteOnly) {
       unique_indexes_.push_back(i);
     }
   }

@@ -57,6 +57,12 @@ Entries DeriveEntries(const SteppedDatabase& database) {
       entries[location] = value;
       Row row;
       EXPECT_TRUE(primary.DecodeValue(value, &row).ok());
+      std::string row_key;
+      primary.EncodeKey(row, &row_key);
+      EXPECT_EQ(location.second, row_key);
+      if (!table->is_reference) {
+        EXPECT_EQ(location.first, primary.GetPartition(row, kPartitionCount));
+      }
       for (const catalog::Index& index : std::span(table->indexes).subspan(1)) {
         const execution::IndexCodec codec(*table, index);
         std::string key;
@@ -155,7 +161,7 @@ class Scenario {
     for (const auto& [id, row] : model_) {
       expected_rows.push_back(fmt::format("{},{},{}", id, row.first, row.second));
     }
-    EXPECT_EQ(Execute("SELECT id, a, b FROM t ORDER BY id"), expected_rows);
+    EXPECT_EQ(Execute("SELECT id, a, b FROM t ORDER BY id + 0"), expected_rows);
     EXPECT_GT(ListStoredEntries(database_).size(), model_.size());
     EXPECT_EQ(ListStoredEntries(database_), DeriveEntries(database_));
     const catalog::TablePointer table = database_.catalog()->FindTable("test", "t");
@@ -203,6 +209,10 @@ INSTANTIATE_TEST_SUITE_P(
         {"ALTER TABLE t MODIFY a TINYINT UNSIGNED, MODIFY b TINYINT"},
         {"ALTER TABLE t MODIFY b VARCHAR(5) FIRST"},
         {.statement = "ALTER TABLE t MODIFY b DECIMAL(5)", .table_kind = "REFERENCE TABLE"},
+        {"ALTER TABLE t MODIFY id BIGINT UNSIGNED"},
+        {"ALTER TABLE t MODIFY id VARCHAR(5), DROP COLUMN c"},
+        {.statement = "ALTER TABLE t MODIFY id DECIMAL(5)", .table_kind = "REFERENCE TABLE"},
+        {"ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (b, id), ADD UNIQUE (id)"},
         {"ALTER TABLE t ADD CHECK (a < 190)", "SELECT 1 FROM t WHERE a >= 190"},
         {"ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)",
          "SELECT 1 FROM t WHERE a >= 190"},
@@ -234,13 +244,41 @@ TEST(SchemaJobTest, AddingAndDroppingColumnsRewritesNoRow) {
   EXPECT_THAT(*database.Run("SELECT * FROM t"), ElementsAre("1,x,3"));
 }
 
-TEST(SchemaJobTest, ChangingThePrimaryKeyNeverLosesARow) {
+TEST(SchemaJobTest, ConvertedKeyColumnKeepsRowsAndSequence) {
+  for (const char* keys :
+       {"PRIMARY KEY (id)", "KEY (id), SHARD KEY (id)", "PRIMARY KEY (id), SHARD KEY (a)"}) {
+    SCOPED_TRACE(keys);
+    SteppedDatabase database(kPartitionCount);
+    for (const std::string& statement : std::vector<std::string>{
+             fmt::format("CREATE TABLE t (id INT AUTO_INCREMENT, a INT, KEY (a), {})", keys),
+             "INSERT INTO t VALUES (70, 1), (300, 2)", "ALTER TABLE t ADD b INT DEFAULT 5",
+             "ALTER TABLE t MODIFY id BIGINT UNSIGNED AUTO_INCREMENT, MODIFY a CHAR(3)",
+             "INSERT INTO t (a) VALUES ('x')"}) {
+      ASSERT_EQ(database.Run(statement).status(), OkStatus()) << statement;
+    }
+    EXPECT_THAT(*database.Run("SELECT * FROM t WHERE id = 300"), ElementsAre("300,2,5"));
+    EXPECT_THAT(*database.Run("SELECT id > 300 FROM t WHERE a = 'X'"), ElementsAre("1"));
+    EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+  }
+}
+
+TEST(SchemaJobTest, KeysThatCollideAfterTheirConversionRollTheChangeBack) {
+  SteppedDatabase database(kPartitionCount);
+  ASSERT_TRUE(database.Run("CREATE TABLE t (id VARCHAR(5) PRIMARY KEY)").ok());
+  ASSERT_TRUE(database.Run("INSERT INTO t VALUES ('1'), ('01')").ok());
+  EXPECT_TRUE(
+      HasErrorCode(database.Run("ALTER TABLE t MODIFY id INT").status(), errors::kDuplicateEntry));
+  EXPECT_THAT(*database.Run("SELECT * FROM t ORDER BY id"), ElementsAre("01", "1"));
+  EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+}
+
+TEST(SchemaJobTest, DroppingThePrimaryKeyNeverLosesARow) {
   // The row arrives after `action_count` actions of the job.
   for (int action_count = 0; action_count < 14; ++action_count) {
     SteppedDatabase database(kPartitionCount);
     ASSERT_TRUE(database.Run("CREATE TABLE t (id INT PRIMARY KEY)").ok());
     const catalog::CatalogPointer old_catalog = database.catalog();
-    ASSERT_TRUE(database.StartJob("ALTER TABLE t MODIFY id VARCHAR(5)").ok());
+    ASSERT_TRUE(database.StartJob("ALTER TABLE t DROP PRIMARY KEY").ok());
     for (int i = 0; i < action_count && database.FindRunningJob() != nullptr; ++i)
       database.AdvanceJob();
     const bool is_inserted = database.RunWith(*old_catalog, "INSERT INTO t VALUES (1)").ok();
