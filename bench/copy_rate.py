@@ -1,4 +1,4 @@
-"""Measures how fast a leaf regains its copies: from its partner's log, and from an empty disk.
+"""Measures how fast a leaf regains its copies: with a stale disk, and with an empty one.
 
 Each rate is the payload that the leaf lacks, divided by the time from its launch until every
 partition has two copies. Run `python3 -m bench.copy_rate --directory DIRECTORY` after `make build`.
@@ -40,12 +40,12 @@ def load_rows(cluster: Cluster, row_bytes: int, total_bytes: int) -> int:
     return batch_count * row_count * row_bytes
 
 
-def measure_return(cluster: Cluster, source: str, size_bytes: int) -> None:
+def measure_return(cluster: Cluster, disk_state: str, size_bytes: int) -> None:
     start = time.monotonic()
     cluster.start_node(LEAF)
     cluster.wait_until_redundant(600)
     seconds = time.monotonic() - start
-    print(f"{source}: {seconds:.2f} s, {size_bytes / seconds / 1e6:.0f} MB/s", flush=True)
+    print(f"{disk_state}: {seconds:.2f} s, {size_bytes / seconds / 1e6:.0f} MB/s", flush=True)
 
 
 def main() -> None:
@@ -63,11 +63,11 @@ def main() -> None:
         cluster.kill_node(LEAF)
         time.sleep(1)
         size_bytes = load_rows(cluster, arguments.row_bytes, arguments.megabytes * 10**6)
-        measure_return(cluster, "log", size_bytes)
+        measure_return(cluster, "stale disk", size_bytes)
         cluster.kill_node(LEAF)
         cluster.erase_node(LEAF)
         time.sleep(1)
-        measure_return(cluster, "snapshot", size_bytes)
+        measure_return(cluster, "empty disk", size_bytes)
     shutil.rmtree(arguments.directory)
 
 

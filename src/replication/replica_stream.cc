@@ -18,6 +18,8 @@ constexpr size_t kSmallBurstSize = size_t{64} << 10;
 constexpr int kMaxCatchUpCount = 4;
 // Each keeps about one worker busy on either leaf, except while it waits for its files' syncs.
 constexpr int kMaxOutgoingSnapshotCount = 6;
+// A shorter backlog is applied within the time of a snapshot's syncs.
+constexpr uint64_t kMinSnapshotBacklogSize = uint64_t{4} << 20;
 // Releases the snapshot of a copy that makes no progress.
 constexpr int kSnapshotTimeoutTickCount = 300;
 
@@ -56,6 +58,8 @@ void ReplicaStream::CloseSession() {
   closed_session_lease_expiry_ = GetLeaseExpiry();
   may_probe_ |= state_ == State::kComparing;
   state_ = State::kClosed;
+  has_sent_snapshot_ = false;
+  partition_size_.reset();
   read_offset_.reset();
   if (std::exchange(snapshot_sender_, nullptr) != nullptr) context_->schedule_advance();
 }
@@ -164,9 +168,17 @@ void ReplicaStream::HandleStoredRecord(const storage::LogRecord& record) {
 }
 
 void ReplicaStream::FinishChunk(std::optional<storage::LogOffset> next_offset) {
-  if (!next_offset) return RequireSnapshot();
+  if (!next_offset || (read_offset_ && IsSnapshotFaster())) return RequireSnapshot();
   if (read_offset_) read_offset_ = next_offset;
   SendBacklog();
+}
+
+// The copy applies records on its shard's thread, but workers write a snapshot straight into files.
+bool ReplicaStream::IsSnapshotFaster() {
+  const uint64_t backlog_size = EstimateRemainingSize();
+  if (backlog_size < kMinSnapshotBacklogSize || has_sent_snapshot_) return false;
+  if (!partition_size_) partition_size_ = context_->store->EstimateSize(log_.id(), {});
+  return *partition_size_ != 0 && backlog_size >= *partition_size_ / 2;
 }
 
 void ReplicaStream::RequireSnapshot() {
@@ -185,6 +197,7 @@ void ReplicaStream::StartSnapshot() {
   spdlog::info("partition {}: sending a snapshot at LSN {} to node {:016x}", log_.id(),
                log_.committed().lsn, node_id());
   state_ = State::kSendingSnapshot;
+  has_sent_snapshot_ = true;
   next_lsn_ = log_.committed().lsn + 1;
   stalled_tick_count_ = 0;
   snapshot_sender_ = std::make_unique<SnapshotSender>(

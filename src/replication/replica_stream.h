@@ -94,6 +94,7 @@ class ReplicaStream {
   Section TakeRecord(const storage::LogRecord& record);
   void SendCommit();
   void LocateStoredRecords();
+  bool IsSnapshotFaster();
   void RequireSnapshot();
   void StartSnapshot();
   uint64_t EstimateRemainingSize() const;
@@ -120,6 +121,9 @@ class ReplicaStream {
   // What this session has sent from the write-ahead log.
   uint64_t stored_record_count_ = 0;
   uint64_t stored_record_size_ = 0;
+  bool has_sent_snapshot_ = false;  // In this session.
+  // In the row store. Estimated once per session, because that can read an index block.
+  std::optional<uint64_t> partition_size_;
   std::optional<storage::LogOffset> read_offset_;
   std::unique_ptr<SnapshotSender> snapshot_sender_;
 };
