@@ -123,3 +123,7 @@ A second reading of these corrections found that two other checks became less st
   recovers by itself. The product was not changed, and needs an operator in that case.
 - The check that a schema change is visible everywhere now accepts error 1213 for up to 10 s. Before,
   it accepted no error. It still fails on an unknown name or a missing value.
+
+Both checks are strict again, after changes to the product that `failover-time.md` describes. The
+order that needed the operator is now `leaf-old-disk-partner-first`, which must recover by itself.
+`leaf-old-disk-forced` lets the leaf outlive its partner, and fails unless an operator is needed.

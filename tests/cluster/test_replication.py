@@ -108,3 +108,12 @@ def test_damaged_rows_are_found_and_repaired(pair):
     assert_repaired(pair, 3000)
     insert_rows(pair, 3000, 12000)
     assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(15000,)]
+
+
+@pytest.mark.parametrize(("row_count", "expects_snapshot"), [(1000, False), (40_000, True)])
+def test_large_backlog_is_replaced_by_a_snapshot(pair, row_count, expects_snapshot):
+    pair.kill_node("leaf-0")
+    insert_rows(pair, 0, row_count)
+    pair.start_node("leaf-0")
+    assert_repaired(pair, row_count)
+    assert ("sending a snapshot" in (pair.directory / "leaf-1.log").read_text()) == expects_snapshot

@@ -1,0 +1,33 @@
+# The rate of restoring a copy
+
+## Problem
+
+A leaf regained its copies at 73 to 130 MB/s. For 150 GB that is 20 to 35 minutes with one copy.
+
+## Measurements
+
+`python3 -m bench.copy_rate --megabytes 400`: rows of 200 bytes, one shard per leaf, 32 partitions,
+no other load on the pair. The time includes the leaf's launch. The cores were reserved, but the disk
+and the memory were shared with other jobs.
+
+| | Stale disk, MB/s | Empty disk, MB/s |
+|---|---|---|
+| Six snapshots at a time instead of two | 58, 61 | 71, 78 |
+| A snapshot for a large backlog, two at a time | 145, 223 | 222, 257 |
+| Both | 210, 284, 324 | 309, 354, 370 |
+
+The first guess was that too few snapshots ran at once, and more of them changed nothing. The profile
+showed why: no snapshot was sent. The primary still had its whole log, so even an empty leaf replayed
+it, and that leaf's shard thread was busy for 4 s of 5.6 s with its log, the memtable and page faults.
+
+A snapshot is read and written by workers, and skips the log, the memtable and compaction. So the
+primary now switches to one when the estimated backlog is at least 4 MiB and half of the partition's
+stored size. It does so once per session, so that writes during a snapshot cannot cause another.
+
+## Costs
+
+- A snapshot erases the stale copy of that partition first. If the primary is lost meanwhile, `FORCE`
+  has nothing to promote. The time with one copy is a quarter, which matters more.
+- Six snapshots can keep six workers of the survivor busy, and put 6 MiB ahead of other partitions'
+  records on the link. Their effect on the p99 of a busy survivor was not measured.
+- A backlog that is small for its partition is still applied at about 60 MB/s per shard.
