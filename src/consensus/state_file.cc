@@ -9,7 +9,17 @@
 namespace twinleaf::consensus {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+// Version 2 adds fields and record kinds, in the whole data directory, that a reader of version 1
+// would ignore. A file of version 1 is valid as version 2.
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kPreviousFormatVersion = 1;
+
+StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
+  StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);
+  if (!HasErrorCode(contents.status(), errors::kUnsupported)) return contents;
+  StatusOr<std::string> old_contents = io::ReadCheckedFile(disk, path, kPreviousFormatVersion);
+  return old_contents.ok() ? old_contents : contents;
+}
 
 }  // namespace
 
@@ -18,9 +28,15 @@ Status WriteStateFile(io::Disk& disk, const std::string& path,
   return io::WriteCheckedFile(disk, path, kFormatVersion, message.SerializeAsString());
 }
 
+Status UpgradeStateFile(io::Disk& disk, const std::string& path) {
+  if (io::ReadCheckedFile(disk, path, kFormatVersion).ok()) return OkStatus();
+  TL_ASSIGN_OR_RETURN(const std::string contents, ReadContents(disk, path));
+  return io::WriteCheckedFile(disk, path, kFormatVersion, contents);
+}
+
 Status ReadStateFile(io::Disk& disk, const std::string& path,
                      google::protobuf::MessageLite& message) {
-  TL_ASSIGN_OR_RETURN(const std::string contents, io::ReadCheckedFile(disk, path, kFormatVersion));
+  TL_ASSIGN_OR_RETURN(const std::string contents, ReadContents(disk, path));
   if (message.ParseFromString(contents)) return OkStatus();
   return MakeError(errors::kCorruption, "{} does not hold a {}", path, message.GetTypeName());
 }

@@ -18,6 +18,9 @@ namespace twinleaf::consensus {
 Status WriteStateFile(io::Disk& disk, const std::string& path,
                       const google::protobuf::MessageLite& message);
 
+// Gives the file at `path` the current format version, so that older releases refuse it. Blocks.
+Status UpgradeStateFile(io::Disk& disk, const std::string& path);
+
 // Reads what WriteStateFile() or a StateFileWriter stored. Blocks.
 Status ReadStateFile(io::Disk& disk, const std::string& path,
                      google::protobuf::MessageLite& message);

@@ -89,6 +89,8 @@ StatusOr<NodeIdentity> LoadOrCreateIdentity(io::Disk& disk, std::mt19937_64& ran
                      "{} holds a leaf with {} threads, which cannot change to {}",
                      options.data_directory, identity.shard_count(), options.shard_count);
   }
+  // Every release reads the identity first, so its version stands for the whole directory.
+  TL_RETURN_IF_ERROR(consensus::UpgradeStateFile(disk, files.identity_path));
   return identity;
 }
 

@@ -75,6 +75,10 @@ def test_release_data_opens(archive_path):
         with Cluster(directory, port, aggregators=1) as cluster:
             assert read_answers(cluster) == json.loads((directory / "answers.json").read_text())
             add_users(cluster, [1000])
+        # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
+        # what a later release has stored.
+        versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
+        assert versions == {(2).to_bytes(4, "little")}
 
 
 def write_archive(version):
