@@ -8,6 +8,19 @@ namespace {
 
 using access::LockMode;
 
+// After this many, a waiter gets priority, so that it cannot starve.
+constexpr uint32_t kMaxBypassCount = 8;
+
+// Returns the position of a new waiter with priority.
+auto PassWaiters(Lock& lock) {
+  auto position = std::ranges::find(lock.waiters, false, &LockOwner::has_priority);
+  if (position != lock.waiters.end() && ++lock.bypass_count > kMaxBypassCount) {
+    lock.bypass_count = 0;
+    position++->has_priority = true;
+  }
+  return position;
+}
+
 bool IsHolder(const Lock& lock, const LockOwner& owner) {
   return std::ranges::find(lock.holders, &owner) != lock.holders.end();
 }
@@ -27,7 +40,7 @@ void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
 }  // namespace
 
 bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
-                        access::LockWait wait) {
+                        access::LockWait wait, bool has_priority) {
   const auto entry = locks_.find(key);
   if (entry == locks_.end()) {
     auto lock = std::make_unique<Lock>();
@@ -43,11 +56,17 @@ bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
     Grant(lock, owner, mode);
     return true;
   }
-  if (wait == access::LockWait::kWait) {
-    owner.awaited_lock = &lock;
-    owner.awaited_mode = mode;
-    lock.waiters.insert(is_holder ? lock.waiters.begin() : lock.waiters.end(), owner);
+  if (wait == access::LockWait::kNoWait) return false;
+  auto position = is_holder ? lock.waiters.begin() : lock.waiters.end();
+  if (has_priority && !is_holder) position = PassWaiters(lock);
+  if (position == lock.waiters.begin() && IsCompatible(lock, owner, mode)) {
+    Grant(lock, owner, mode);
+    return true;
   }
+  owner.awaited_lock = &lock;
+  owner.awaited_mode = mode;
+  owner.has_priority = has_priority || is_holder;
+  lock.waiters.insert(position, owner);
   return false;
 }
 
@@ -84,6 +103,7 @@ void LockTable::AdvanceQueue(Lock& lock) {
     LockOwner& waiter = lock.waiters.front();
     if (!IsCompatible(lock, waiter, waiter.awaited_mode)) return;
     lock.waiters.pop_front();
+    if (!waiter.has_priority) lock.bypass_count = 0;
     Grant(lock, waiter, waiter.awaited_mode);
     ++lock.grant_count;
     waiter.awaited_lock = nullptr;

@@ -24,6 +24,8 @@ struct LockOwner
   absl::InlinedVector<Lock*, 2> held_locks;
   Lock* awaited_lock = nullptr;
   access::LockMode awaited_mode = access::LockMode::kShared;
+  // It waits ahead of the owners without priority.
+  bool has_priority = false;
   // Notified when `awaited_lock` has been granted.
   io::FiberEvent event;
 };
@@ -35,19 +37,24 @@ struct Lock {
   boost::intrusive::list<LockOwner, boost::intrusive::constant_time_size<false>> waiters;
   // Counts the grants to waiters. A queue that advances is not part of a deadlock.
   uint64_t grant_count = 0;
+  // How often the first waiter without priority has been passed.
+  uint32_t bypass_count = 0;
   // For increments: the key's value after all logged commits, if it is known, and the record that
   // must be committed before something that depends on it is revealed.
   std::optional<std::string> value;
   Lsn value_lsn = 0;
 };
 
-// The row locks of one partition. Waiters are served in order of arrival, except that a holder
-// that needs its lock in another mode goes first, and gets it exclusively.
+// The row locks of one partition. A holder that needs its lock in another mode is served first, and
+// gets it exclusively. Then come the waiters with priority, and then the others, each in order of
+// arrival. In one queue, the locks that a waiter holds would be blocked for that queue's whole
+// length, and throughput would collapse. See journal/lock-scheduling.md.
 class LockTable {
  public:
   // Returns whether `owner` has the lock. If not, and `wait` is kWait, it has become a waiter.
-  bool Acquire(LockOwner& owner, std::string_view key, access::LockMode mode,
-               access::LockWait wait);
+  // `has_priority` is for a transaction that may hold other locks.
+  bool Acquire(LockOwner& owner, std::string_view key, access::LockMode mode, access::LockWait wait,
+               bool has_priority = false);
 
   // Does nothing if `owner` is not waiting.
   void CancelWait(LockOwner& owner);

@@ -252,7 +252,7 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
 Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
   const size_t held_count = branch_->held_locks.size();
-  if (!partition_.locks().Acquire(*branch_, key, mode, wait)) {
+  if (!partition_.locks().Acquire(*branch_, key, mode, wait, MayHoldLocks())) {
     if (wait == access::LockWait::kNoWait) {
       return MakeError(errors::kLockNotAvailable,
                        "Statement aborted because lock(s) could not be acquired immediately and "
@@ -270,8 +270,7 @@ Status WriteRun::WaitForLock() {
   Duration remaining =
       std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
   branch.has_short_lock_wait = remaining < access::kMinDeadlockCheckedWait;
-  const bool can_be_in_cycle = !branch.has_short_lock_wait &&
-                               (call_.HasFlag(Call::kHoldsLocks) || !branch.held_locks.empty());
+  const bool can_be_in_cycle = !branch.has_short_lock_wait && MayHoldLocks();
   for (Duration delay = kFirstProbeDelay;; delay = std::min(2 * delay, kMaxProbeDelay)) {
     const Duration timeout = can_be_in_cycle ? std::min(delay, remaining) : remaining;
     const uint64_t grant_count = branch.awaited_lock->grant_count;

@@ -70,6 +70,9 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status WaitForOutcome(WriteSet& write_set);
   Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
   Status WaitForLock();
+  bool MayHoldLocks() const {
+    return call_.HasFlag(Call::kHoldsLocks) || !branch_->held_locks.empty();
+  }
   // Sets the value of `lock`, which the branch holds, unless it is known or the key does not exist.
   Status LoadValue(transaction::Lock& lock);
   Status Write(std::string_view key, std::optional<std::string_view> value);

@@ -188,6 +188,27 @@ TEST_F(StatementTest, QueueOnHotRowAbortsNobody) {
   EXPECT_EQ(Describe(first.Run({Get(0, "hot")})), "hot=100");
 }
 
+TEST_F(StatementTest, WaitersThatHoldLocksGoFirstButStarveNobody) {
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Add(0, "hot", 0)})), "hot=0");
+  const auto without_locks = second.Start({Add(0, "hot", 100)});
+  std::deque<ScriptedClient> holders;
+  std::vector<Future<ScriptedClient::Rows>> additions;
+  for (int i = 0; i < 12; ++i) {
+    ScriptedClient& holder = holders.emplace_back(&cluster);
+    holder.Begin();
+    ASSERT_EQ(Describe(holder.Run({Put(1, std::to_string(i), "")})), "");
+    additions.push_back(holder.Start({Add(0, "hot", 1)}));
+  }
+  cluster.simulator().RunFor(10ms);
+  EXPECT_EQ(Describe(first.Commit()), "ok");
+  for (size_t i = 0; i < holders.size(); ++i) {
+    ASSERT_TRUE(holders[i].Wait(additions[i]).ok());
+    EXPECT_EQ(Describe(holders[i].Commit()), "ok");
+  }
+  EXPECT_EQ(Describe(second.Wait(without_locks)), "hot=108");
+}
+
 TEST_F(StatementTest, WritersOfEveryPartitionQueueInsteadOfDeadlocking) {
   std::vector<Step> steps;
   steps.reserve(ScriptedCluster::kPartitionCount);
