@@ -124,6 +124,9 @@ struct Call {
     kAllowsIncrements = 16,
     // A write that runs no program, but locks the keys of the targets' increments exclusively.
     kLocksIncrementedKeys = 32,
+    // The only call of a transaction with several participants. It never waits for a lock. If all
+    // its targets succeed, it goes on like Prepare, and has the reply of that.
+    kPrepares = 64,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
 
@@ -143,9 +146,12 @@ struct Call {
   uint32_t chunk_window = 0;  // The chunks that may be sent before one is acknowledged.
   std::string_view shared_arguments;
   List<Target> targets;
+  // With kPrepares. See Prepare.
+  PartitionId anchor = 0;
+  List<PartitionId> participants;
   TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
                     lock_wait_milliseconds, snapshot_id, read_timestamp, chunk_window,
-                    shared_arguments, targets)
+                    shared_arguments, targets, anchor, participants)
 };
 
 // Answers Call, PinSnapshot, Prepare and Fence.

@@ -1,5 +1,6 @@
 #include "tests/support/key_value_program.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
@@ -91,11 +92,12 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
   using ProgramKind = access::Program::Kind;
   ProgramKind kind = options.is_scan ? ProgramKind::kScan : ProgramKind::kShortRead;
   using Effect = access::Program::Effect;
-  Effect effect = Effect::kIncrement;
+  Effect effect = options.is_insertion ? Effect::kInsertion : Effect::kAny;
+  if (std::ranges::count(steps, Kind::kIncrement, &Step::kind) == std::ssize(steps))
+    effect = Effect::kIncrement;
   std::map<PartitionId, std::string> scripts;
   for (const Step& step : steps) {
     if (step.kind >= Kind::kGetShared) kind = ProgramKind::kWrite;
-    if (step.kind != Kind::kIncrement) effect = Effect::kAny;
     ByteWriter writer(&scripts[step.partition]);
     writer.WriteFixed(step.kind);
     writer.WriteString(step.key);

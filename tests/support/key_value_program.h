@@ -52,6 +52,8 @@ struct Row {
 struct ScriptOptions {
   // A script that only reads runs as a kScan program instead of a kShortRead one.
   bool is_scan = false;
+  // The program has access::Program::Effect::kInsertion, so its rows may not be returned.
+  bool is_insertion = false;
   uint64_t table_version = 1;
   access::StatementOptions statement{.is_single_call = true};
 };

@@ -73,7 +73,9 @@ Status TransferWorkload::RunTransfer(access::DataSession& session, uint32_t part
     return DrawStep(Step::Kind::kAdd, suffix, amount, partition_count);
   };
   std::vector<Step> steps{draw_step(kDebitSuffix), draw_step("")};
-  if (DrawNumber(2) == 0) return RunScript(session, steps).status();
+  if (DrawNumber(2) == 0) {
+    return RunScript(session, steps, {.is_insertion = DrawNumber(2) == 0}).status();
+  }
   if (DrawNumber(2) == 0) std::swap(steps[0], steps[1]);
   session.BeginTransaction(access::Isolation::kReadCommitted);
   TL_RETURN_IF_ERROR(RunScript(session, {steps[0]}).status());

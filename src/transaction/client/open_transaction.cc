@@ -87,8 +87,14 @@ Status OpenTransaction::Commit(StatementWaiter* waiter) {
   const Timestamp clock = router_->clock().CreateTimestamp();
   RequestBatch batch(router_, waiter);
   SendPrepares(participants, clock, batch);
+  return FinishCommit(participants, clock, batch);
+}
+
+Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
+                                     RequestBatch& batch) {
   // From here on, only a participant that can never be prepared allows a rollback.
-  auto links = std::exchange(links_, {});
+  auto links = links_;
+  links_.clear();
   if (const Request* refusal = batch.Wait(
           false, [](const Request& request) { return request.is_in_flight(); },
           [](const Request& request) {

@@ -41,6 +41,11 @@ class OpenTransaction {
   // once.
   Status Commit(StatementWaiter* waiter);
 
+  // Ends the commit of the sorted `participants`, whose requests to prepare were sent with `batch`
+  // when the clock was `clock`. Returns what Commit() does, or the error of a participant.
+  Status FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
+                      RequestBatch& batch);
+
   Timestamp start_timestamp() const { return start_timestamp_; }
   bool has_branches() const { return !branch_links_.empty(); }
 

@@ -90,6 +90,9 @@ class Session final : public access::DataSession {
   // Returns whether the shard answers a ping.
   bool ConfirmLink(Link* link);
   Status RunAutocommitWrite(const Invocation& invocation, std::string* output);
+  // Runs an insertion that is a whole transaction, and commits it in the same round. Returns
+  // nothing if it has not been applied and needs the ordinary two rounds.
+  std::optional<Status> TryInsertAndCommit(const Invocation& invocation);
   Status RunWrites(const Invocation& invocation, List<uint32_t> target_indexes,
                    std::span<std::string> outputs);
   transaction::Call MakeWriteCall(Timestamp transaction, uint8_t flags);

@@ -30,9 +30,12 @@ class WriteResult final : public access::CallResult {
 StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocation& invocation) {
   const size_t target_count = invocation.targets.size();
   auto result = std::make_unique<WriteResult>(target_count);
-  if (target_count == 1 && is_single_call_ && !is_in_transaction_ && transaction_ == nullptr) {
-    TL_RETURN_IF_ERROR(RunAutocommitWrite(invocation, result->outputs().data()));
-    return result;
+  if (is_single_call_ && !is_in_transaction_ && transaction_ == nullptr) {
+    const std::optional<Status> status =
+        target_count == 1 ? RunAutocommitWrite(invocation, result->outputs().data())
+                          : TryInsertAndCommit(invocation);
+    if (status && !status->ok()) return *status;
+    if (status) return result;
   }
   if (transaction_ == nullptr) transaction_ = std::make_unique<OpenTransaction>(router_);
   ++last_call_number_;
@@ -162,6 +165,46 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     if (refused) TL_RETURN_IF_ERROR(WaitBeforeRetry(*refused, retry));
   }
   return OkStatus();
+}
+
+std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) {
+  // A large call gains nothing, and its fastest participant would block readers until the slowest
+  // is done.
+  constexpr size_t kMaxArgumentSize = 256 << 10;
+  if (invocation.program.effect != access::Program::Effect::kInsertion ||
+      invocation.targets.empty() || !invocation.shared_arguments.empty()) {
+    return std::nullopt;
+  }
+  RequestBatch batch(router_, &waiter_);
+  List<PartitionId> participants;
+  size_t argument_size = 0;
+  for (const access::Target& target : invocation.targets) {
+    Link* link = router_->FindLink(target.partition);
+    argument_size += target.arguments.size();
+    if (!IsUsable(link) || !link->has_answered || argument_size > kMaxArgumentSize) {
+      return std::nullopt;
+    }
+    batch.AddTarget(link, participants.size());
+    participants.push_back(target.partition);
+  }
+  std::ranges::sort(participants);
+
+  OpenTransaction transaction(router_);
+  for (Request& request : batch.requests()) {
+    transaction.AddCall(request.link, 0);
+    transaction::Call message = MakeWriteCall(transaction.start_timestamp(), Call::kPrepares);
+    message.anchor = participants[0];
+    if (request.link == router_->FindLink(message.anchor)) message.participants = participants;
+    SendCall(invocation, std::move(message), request);
+    // The requests of a commit have partition ids as their targets.
+    for (uint32_t& index : request.target_indexes) index = invocation.targets[index].partition;
+  }
+  Status status = transaction.FinishCommit(participants, transaction.start_timestamp(), batch);
+  const bool needs_ordinary_run = HasErrorCode(status, errors::kLockNotAvailable) ||
+                                  HasErrorCode(status, kNotServing) ||
+                                  HasErrorCode(status, errors::kRetryable);
+  if (needs_ordinary_run) return std::nullopt;
+  return status;
 }
 
 bool Session::ConfirmLink(Link* link) {

@@ -31,7 +31,11 @@ void ScheduleNextAttempt(Branch& branch) {
 
 // Appends a record that commits only if no successor has started. The lease does not show that to
 // a leaf: a successor skips the wait once the aggregators know it, and may hold the branch.
-Lsn ProvePrimacy(Partition& partition) { return partition.Append({}, {}, 0, Urgency::kImmediate); }
+// The record also raises the ceiling above `id`, so later primaries refuse a call with kPrepares
+// that is still on its way, for an epoch that the asking leaf does not know.
+Lsn ProvePrimacy(Partition& partition, TransactionId id) {
+  return partition.Append({}, {}, id.start_timestamp, Urgency::kImmediate);
+}
 
 }  // namespace
 
@@ -143,18 +147,19 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
 }
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
-  fibers_.Start([&] { PrepareBranches(peer, request); });
+  // `peer` and `request` are valid until the first wait.
+  fibers_.Start([&] {
+    PrepareBranches(Operation(shard_, peer, request.request_id),
+                    {peer.coordinator_id, request.transaction}, Prepare(request));
+  });
 }
 
-// `peer` and `borrowed_request` are valid until the first wait.
-void CommitParticipant::PrepareBranches(Peer& peer, const Prepare& borrowed_request) {
-  const Prepare request = borrowed_request;  // NOLINT(performance-unnecessary-copy-*)
-  const Operation operation(shard_, peer, request.request_id);
+void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
+                                        const Prepare& request) {
   BranchTable::BranchList branches;
   Status status;
   for (const PartitionId id : request.partitions) {
-    BranchPointer branch =
-        shard_->branches.FindBranch({peer.coordinator_id, request.transaction}, id);
+    BranchPointer branch = shard_->branches.FindBranch(transaction, id);
     if (branch == nullptr || !branch->IsIdle()) {
       status = MakeLostBranchError(id);
     } else if (branch->partition->IsStalled()) {
@@ -321,7 +326,7 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           // The sender asks again.
           if (!branch->has_ended) continue;
         } else if (peer == nullptr) {
-          ProvePrimacy(*partition);
+          ProvePrimacy(*partition, request.transaction);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
         acknowledgements_.push_back(
@@ -330,7 +335,8 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
       }
       if (partition->CanAnswer(0)) reply = AnswerQuery(*partition, request);
       if (peer == nullptr && IsAbsent(reply.state)) {
-        acknowledgements_.push_back({sender, 0, partition, ProvePrimacy(*partition), reply});
+        acknowledgements_.push_back(
+            {sender, 0, partition, ProvePrimacy(*partition, request.transaction), reply});
         continue;
       }
     }
@@ -339,7 +345,8 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
 }
 
 // "Aborted" needs no record. A prepare needs the open branch, which ends here and does not survive
-// a change of primary. An autocommit write is fenced by IsRefused() here, and by its epoch later.
+// a change of primary. A call that commits or prepares by itself is fenced by IsRefused() here, and
+// by its epoch or the ceiling later.
 ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve& request) {
   const TransactionId id = request.transaction;
   ResolveReply reply{request.operation_id, TransactionState::kUnavailable, 0,

@@ -31,6 +31,9 @@ class CommitParticipant {
   void RecoverBranches(const std::shared_ptr<Partition>& partition);
 
   void HandlePrepare(Peer& peer, const Prepare& request);
+  // Executes `request` on the current fiber, and answers it through `operation`.
+  void PrepareBranches(const Operation& operation, TransactionId transaction,
+                       const Prepare& request);
   void HandleRollback(const Peer& peer, const Rollback& request);
   void HandleForget(const Peer& peer, const Forget& request);
 
@@ -62,7 +65,6 @@ class CommitParticipant {
                    std::string metadata, Partition::Urgency urgency);
   // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
   bool LoadIncrementedValues(const Branch& branch);
-  void PrepareBranches(Peer& peer, const Prepare& request);
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
   void AbortBranch(const BranchPointer& branch);

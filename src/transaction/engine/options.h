@@ -17,6 +17,8 @@ struct Safeguards {
   bool waits_for_prepared_rows = true;
   // A new primary's timestamps start above those of every snapshot that its predecessor served.
   bool restores_timestamp_ceiling = true;
+  // A call that prepares by itself is refused after a query has found no trace of it.
+  bool fences_late_prepares = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;
 };

@@ -35,6 +35,7 @@ Partition::Partition(PartitionId id, Epoch epoch, replication::ReplicatedLog* lo
       clock_(clock),
       change_logs_(metadata()) {
   ceiling_ = FindMetadata<Timestamp>(metadata(), MetadataKey(MetadataKind::kCeiling)).value_or(0);
+  inherited_ceiling_ = ceiling_;
   committed_ceiling_ = ceiling_;
   history_start_ = ceiling_;
   max_applied_timestamp_ = ceiling_;

@@ -101,6 +101,8 @@ class Partition {
   bool is_writable() const { return is_writable_; }
   bool is_stopped() const { return is_stopped_; }
   Lsn last_lsn() const { return last_lsn_; }
+  // At or above every timestamp that an earlier term has used or refused.
+  Timestamp inherited_ceiling() const { return inherited_ceiling_; }
   Timestamp committed_ceiling() const { return committed_ceiling_; }
   const storage::Metadata& metadata() const { return store_->GetMetadata(id_); }
   const std::shared_ptr<const Fences>& fences() const { return fences_; }
@@ -158,6 +160,7 @@ class Partition {
   int deletion_tick_count_ = 0;
 
   Timestamp ceiling_ = 0;
+  Timestamp inherited_ceiling_ = 0;
   Timestamp committed_ceiling_ = 0;
   Lsn ceiling_lsn_ = 0;
   std::shared_ptr<const Fences> fences_;

@@ -60,6 +60,7 @@ class WriteExecutor::Write final : public Operation {
       if (unfinished_count_ > 1) InterruptRuns();
     }
     if (--unfinished_count_ > 0) return;
+    if (status_.ok() && call_->HasFlag(Call::kPrepares)) return PrepareBranches();
     Reply reply{.status = status_};
     size_t reply_size = 0;
     for (const Run& run : runs_) {
@@ -84,6 +85,14 @@ class WriteExecutor::Write final : public Operation {
     std::string output;
     bool has_writes = false;
   };
+
+  void PrepareBranches() {
+    Prepare request{.anchor = call_->anchor, .participants = call_->participants};
+    for (const Call::Target& target : call_->targets) {
+      request.partitions.push_back(target.partition.id);
+    }
+    participant_.PrepareBranches(*this, runs_[0].branch->id, request);
+  }
 
   void InterruptRuns() {
     const Status reason = MakeCancelledError();
@@ -139,6 +148,10 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
          (!call.HasFlag(Call::kHoldsLocks) || id.start_timestamp > partition->drain_timestamp))) {
       return MakeErrorFromText(kNotServing, "");
     }
+  }
+  if (call.HasFlag(Call::kPrepares) && shard_->options.safeguards.fences_late_prepares &&
+      (participant_->IsRefused(id) || id.start_timestamp <= partition->inherited_ceiling())) {
+    return MakeErrorFromText(kNotServing, "");
   }
   if (partition->IsStalled()) return partition->MakeUnavailableError(errors::kRetryable);
   if (branch == nullptr &&

@@ -251,6 +251,8 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
 
 Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
+  // The transaction's other branches may be prepared, and then block readers and hide deadlocks.
+  if (call_.HasFlag(Call::kPrepares)) wait = access::LockWait::kNoWait;
   const size_t held_count = branch_->held_locks.size();
   if (!partition_.locks().Acquire(*branch_, key, mode, wait, MayHoldLocks())) {
     if (wait == access::LockWait::kNoWait) {
@@ -302,7 +304,9 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
       *branch_, key.size() + value.value_or("").size() + kEntryOverhead));
-  branch_->Write(key, value, call_.HasFlag(Call::kAutocommit) ? 0 : call_.call_number);
+  branch_->Write(
+      key, value,
+      call_.HasFlag(Call::kAutocommit) || call_.HasFlag(Call::kPrepares) ? 0 : call_.call_number);
   return OkStatus();
 }
 

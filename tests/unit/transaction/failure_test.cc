@@ -42,6 +42,24 @@ class FailureTest : public testing::Test {
     return Describe(second.Run({Get(0, "a")}));
   }
 
+  // Returns the final rows after a one-round insertion whose call reaches partition 1 only after
+  // the anchor has given up. With `changes_term`, the call is routed for a later term there.
+  std::string DelayInsertion(bool changes_term) {
+    EXPECT_EQ(Describe(first.Run({Add(0, "a", 0), Add(1, "b", 0), Get(2, "c")})), "a=0 b=0");
+    if (changes_term) cluster.AnnounceFailOver(1, 2, kFirstAggregator);
+    const NodeId late_leaf = kLeaves[changes_term ? 2 : 1];
+    cluster.HoldMessages(kFirstAggregator, late_leaf, MessageType::kCall);
+    const auto insertion = first.Start({Add(0, "a", 1), Add(1, "b", 1)}, {.is_insertion = true});
+    cluster.simulator().RunFor(20ms);
+    cluster.SetPaused(kFirstAggregator, true);
+    cluster.simulator().RunFor(1300ms);
+    if (changes_term) cluster.FailOver(1, 2, PendingRecords::kKept);
+    cluster.SetPaused(kFirstAggregator, false);
+    cluster.ReleaseMessages(kFirstAggregator, late_leaf);
+    EXPECT_TRUE(first.Wait(insertion).ok());
+    return LockBothRows(1s);
+  }
+
   ScriptedCluster cluster;
   ScriptedClient first{&cluster, 0};
   ScriptedClient second{&cluster, 1};
@@ -213,6 +231,25 @@ TEST_P(LatePrepareTest, PrepareAfterResolutionIsRefused) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AnchorAndOther, LatePrepareTest, testing::Values(0, 1));
+
+class LateInsertionTest : public FailureTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LateInsertionTest, CallAfterResolutionIsRefusedAndRunsAgain) {
+  EXPECT_EQ(DelayInsertion(GetParam()), "a=1 b=1");
+}
+
+INSTANTIATE_TEST_SUITE_P(SameAndNextTerm, LateInsertionTest, testing::Bool());
+
+class UnfencedInsertionTest : public FailureTest, public testing::WithParamInterface<bool> {
+ protected:
+  UnfencedInsertionTest() : FailureTest({.safeguards = {.fences_late_prepares = false}}) {}
+};
+
+TEST_P(UnfencedInsertionTest, InsertionIsAppliedInPart) {
+  EXPECT_EQ(DelayInsertion(GetParam()), "a=0 b=1");
+}
+
+INSTANTIATE_TEST_SUITE_P(SameAndNextTerm, UnfencedInsertionTest, testing::Bool());
 
 class AbsentParticipantTest : public FailureTest, public testing::WithParamInterface<int> {};
 

@@ -259,6 +259,20 @@ void ScriptedCluster::FailOver(PartitionId partition, int leaf, PendingRecords p
   StartPrimary(partition, leaf);
 }
 
+void ScriptedCluster::AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id) {
+  topology::ClusterState state = state_;
+  topology::Partition& entry = *state.mutable_partitions(static_cast<int>(partition));
+  entry.set_epoch(entry.epoch() + 1);
+  entry.set_primary_node_id(GetLeafId(leaf));
+  entry.mutable_copies(0)->set_node_id(GetLeafId(leaf));
+  Node& node = GetNode(aggregator_id);
+  node.environment.loop->Post([&node, map = std::make_shared<topology::ClusterMap>(state)] {
+    node.control.map = map;
+    for (Task& listener : node.control.listeners) listener();
+  });
+  simulator_.RunFor(1000us);
+}
+
 void ScriptedCluster::StartMove(PartitionId partition, int leaf) {
   Node& source = GetNode(GetLeafId(GetPrimary(partition)));
   const Epoch epoch = logs_[partition].epoch;

@@ -44,6 +44,9 @@ class ScriptedCluster {
   // Promotes `leaf`. The old primary loses its lease at once, and stops when it gets the map.
   void FailOver(PartitionId partition, int leaf, PendingRecords pending_records);
 
+  // Gives `aggregator_id` alone the map of a failover to `leaf` that has not happened yet.
+  void AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id);
+
   // Drains the partition and then hands it to `leaf`.
   void StartMove(PartitionId partition, int leaf);
   int GetPrimary(PartitionId partition) const { return logs_[partition].primary; }

@@ -35,6 +35,28 @@ TEST_F(StatementTest, PointReadAndWriteAreOneMessageEachWay) {
   EXPECT_EQ(cluster.sent_count() - sent_count, 4);
 }
 
+TEST_F(StatementTest, InsertionIntoSeveralPartitionsTakesOneRound) {
+  const ScriptedClient::Steps steps{Put(0, "a", "1"), Put(1, "b", "1")};
+  ASSERT_EQ(Describe(first.Run(steps)), "");
+  const uint64_t sent_count = cluster.sent_count();
+  EXPECT_EQ(Describe(first.Run(steps, {.is_insertion = true})), "");
+  // For each leaf: the call, its reply and the decision.
+  EXPECT_EQ(cluster.sent_count() - sent_count, 6);
+}
+
+TEST_F(StatementTest, InsertionThatFailsOrWaitsLeavesNothingPrepared) {
+  ASSERT_EQ(Describe(first.Run({Add(0, "a", 1), Add(1, "b", 1)})), "a=1 b=1");
+  EXPECT_EQ(Describe(first.Run({Add(0, "a", 1), Add(1, "b", -2)}, {.is_insertion = true})),
+            "error 3819");
+  second.Begin();
+  ASSERT_EQ(Describe(second.Run({Add(1, "b", 1)})), "b=2");
+  const auto insertion = first.Start({Add(0, "a", 1), Add(1, "b", 1)}, {.is_insertion = true});
+  EXPECT_EQ(Describe(first.Wait(insertion, 20ms)), "unfinished");
+  EXPECT_EQ(Describe(second.Wait(second.Start({Get(0, "a")}), 10ms)), "a=1");
+  EXPECT_EQ(Describe(second.Commit()), "ok");
+  EXPECT_EQ(Describe(first.Wait(insertion)), "a=2 b=3");
+}
+
 TEST_F(StatementTest, IdleClusterIsSilentAndKeepsNoOutcomes) {
   ASSERT_EQ(Describe(first.Run({Put(0, "a", "1")})), "");
   ASSERT_EQ(Describe(first.Run({Put(1, "b", "1"), Put(2, "c", "1")})), "");
