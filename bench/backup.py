@@ -47,11 +47,12 @@ def time_statement(cluster: Cluster, statement: str) -> str:
 
 
 def measure_latency(cluster: Cluster, rate: int) -> None:
-    """Backs up both databases in a loop, so the marketplace's writes are logged too."""
+    """Backs up the marketplace in a loop, with the large table moved into it."""
     marketplace = Marketplace(cluster)
     marketplace.load()
     with cluster.connect() as connection:
         query(connection, "RENAME TABLE original.t TO marketplace.t")
+        marketplace.run(f"--rate={rate}", "--duration=4")  # The flushes of the load end meanwhile.
         for runs_backups in (False, True):
             run = marketplace.start_run(f"--rate={rate}", "--connections=64", "--duration=4")
             backup_count = 0

@@ -74,8 +74,10 @@ class PartitionScanner {
     range.begin = std::max(range.begin, scan_.start_key);
     if (range.begin >= range.end) return OkStatus();
     const std::unique_ptr<Cursor> cursor = partition_.Scan(range, ScanDirection::kForward);
-    while (output_size_ < scan_.max_size && cursor->Next()) {
-      TL_RETURN_IF_ERROR(AddEntry(cursor->key(), cursor->value()));
+    while (output_size_ < scan_.max_size) {
+      const std::span<const Cursor::Entry> entries = cursor->NextBatch();
+      if (entries.empty()) break;
+      for (const auto& [key, value] : entries) TL_RETURN_IF_ERROR(AddEntry(key, value));
     }
     return cursor->status();
   }

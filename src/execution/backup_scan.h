@@ -40,7 +40,7 @@ struct BackupScan {
   bool reads_changes = false;
   std::vector<Table> tables;  // In the order of their ids.
   std::string start_key;
-  // The scan of a partition ends with the block that reaches this many bytes of entries.
+  // The scan of a partition ends soon after it has reached this many bytes of entries.
   uint64_t max_size = std::numeric_limits<uint64_t>::max();
 };
 

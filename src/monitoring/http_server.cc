@@ -35,7 +35,8 @@ class ThreadedHttpServer final : public HttpServer {
       : sources_(sources), node_id_(sources.control->GetNodeId()) {
     server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
     // The library's default, SO_REUSEPORT, would let two nodes share a port unnoticed.
-    server_.set_socket_options([](int socket) {
+    server_.set_socket_options([this](int socket) {
+      socket_ = socket;
       const int is_enabled = 1;
       setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
@@ -67,6 +68,8 @@ class ThreadedHttpServer final : public HttpServer {
     if (!absl::SimpleAtoi(address.substr(colon + 1), &port) || !server_.bind_to_port(host, port)) {
       return MakeSystemError(errno, fmt::format("cannot listen for HTTP on {}", address));
     }
+    // The library's backlog of 5 would drop the health checks of several load balancers.
+    listen(socket_, SOMAXCONN);
     listener_ = std::thread([this] { server_.listen_after_bind(); });
     return OkStatus();
   }
@@ -168,6 +171,7 @@ class ThreadedHttpServer final : public HttpServer {
   MonotonicTime status_time_;
   MonotonicTime status_expiry_time_;
   httplib::Server server_;
+  int socket_ = -1;  // Owned by `server_`.
   std::thread listener_;
 };
 

@@ -155,7 +155,7 @@ class BackupWriter {
           TL_RETURN_IF_ERROR(job_.CheckRunning());
           return writer.AppendBlock(block, get_segment(block.partition));
         }));
-    return writer.Finish();
+    return writer.Flush();
   }
 
   const BackupFiles& files_;
@@ -213,7 +213,7 @@ Status CopyPartition(const TaskAttempt& attempt) {
     TL_RETURN_IF_ERROR(RunWithRetries(*attempt.resources.environment.clock,
                                       attempt.check_cancellation, scan_next_rows));
   } while (scanned_size >= kMaxScanSize);
-  TL_RETURN_IF_ERROR(writer.Finish());
+  TL_RETURN_IF_ERROR(writer.Flush());
   *attempt.report.mutable_segment() = std::move(segment);
   return OkStatus();
 }

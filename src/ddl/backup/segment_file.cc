@@ -7,9 +7,8 @@ namespace {
 
 using execution::kBackupBlockHeaderSize;
 
+// Each write is synced, because a larger sync would delay the log of a leaf on the same disk.
 constexpr size_t kBufferSize = size_t{1} << 20;
-// Bounds the dirty pages, which would delay the log syncs of a node on the same disk.
-constexpr uint64_t kMaxUnsyncedSize = uint64_t{8} << 20;
 
 uint64_t ExtendChecksum(uint64_t checksum, std::string_view block) {
   return XXH3_64bits_withSeed(block.data(), kBackupBlockHeaderSize, checksum);
@@ -38,18 +37,16 @@ Status SegmentWriter::AppendBlock(const execution::BackupBlock& block, Segment& 
   segment.set_entry_count(segment.entry_count() + block.entry_count);
   segment.set_checksum(ExtendChecksum(segment.checksum(), block.bytes));
   buffer_.append(block.bytes);
-  if (buffer_.size() < kBufferSize) return OkStatus();
-  return Flush(file_size_ - synced_size_ >= kMaxUnsyncedSize);
+  return buffer_.size() < kBufferSize ? OkStatus() : Flush();
 }
 
-Status SegmentWriter::Flush(bool needs_sync) {
-  if (file_ == nullptr) return OkStatus();
+Status SegmentWriter::Flush() {
+  if (buffer_.empty()) return OkStatus();
   TL_RETURN_IF_ERROR(files_.RunOnWorker([&](io::Disk&) -> Status {
     TL_RETURN_IF_ERROR(file_->Write(file_size_, buffer_));
-    return needs_sync ? file_->Sync() : OkStatus();
+    return file_->Sync();
   }));
   file_size_ += buffer_.size();
-  if (needs_sync) synced_size_ = file_size_;
   buffer_.clear();
   return OkStatus();
 }

@@ -23,18 +23,15 @@ class SegmentWriter {
   // Sets everything of `segment` but its checksum seed.
   Status AppendBlock(const execution::BackupBlock& block, Segment& segment);
   // Makes the blocks durable.
-  Status Finish() { return Flush(/*needs_sync=*/true); }
+  Status Flush();
 
  private:
-  Status Flush(bool needs_sync);
-
   const BackupFiles& files_;
   const uint64_t job_id_;
   const std::string file_name_;
   std::unique_ptr<io::File> file_;
   std::string buffer_;
   uint64_t file_size_ = 0;
-  uint64_t synced_size_ = 0;
 };
 
 // Reads the entries of one segment, which must outlive it.

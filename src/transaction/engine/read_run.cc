@@ -90,7 +90,8 @@ Status StreamingRun::FlushOutputIfFull() {
   --signals_->chunk_credit;
   send_chunk_(GetOutput());
   GetOutput().clear();
-  return OkStatus();
+  // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
+  return CountRows(kStepsPerTurn);
 }
 
 Status StreamingRun::CheckCancellation() const {
