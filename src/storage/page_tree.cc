@@ -1,7 +1,6 @@
 #include "storage/page_tree.h"
 
 #include <absl/base/dynamic_annotations.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstring>
@@ -24,18 +23,6 @@ constexpr size_t kMinLongBatchRowCount = 64;
 constexpr size_t kMaxClockStepCount = 32;
 constexpr int kMaxReadAttemptCount = 3;
 constexpr uint8_t kFreeLevel = UINT8_MAX;
-
-size_t GetMappingSize(size_t frame_count) {
-  return frame_count * kFrameSize + Page::kMaxReadExtent;
-}
-
-void* MapMemory(size_t size) {
-  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE,
-                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  TL_CHECK(memory != MAP_FAILED, "cannot map {} bytes for the row cache", size);
-  madvise(memory, size, MADV_HUGEPAGE);
-  return memory;
-}
 
 void Prefetch(const void* address, size_t size) {
   for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
@@ -105,15 +92,14 @@ class PageTree::WriteGuard {
   const uint32_t sequence_;
 };
 
-PageTree::PageTree(size_t capacity)
+PageTree::PageTree(size_t capacity, io::WorkerPool* workers)
     : frame_count_(std::max(capacity / kFrameSize, kMinFrameCount)),
-      frames_(static_cast<Frame*>(MapMemory(GetMappingSize(frame_count_)))),
+      memory_(frame_count_ * kFrameSize + Page::kMaxReadExtent, workers),
+      frames_(reinterpret_cast<Frame*>(memory_.data())),
       free_frame_count_(frame_count_) {
   static_assert(sizeof(Frame) == kFrameSize);
   AllocateFrame().page.Reset("", kKeyLimit, 1);
 }
-
-PageTree::~PageTree() { munmap(frames_, GetMappingSize(frame_count_)); }
 
 bool PageTree::IsFull() const {
   return free_frame_count_.load(std::memory_order_relaxed) < kMinFrameCount / 2;
@@ -472,7 +458,10 @@ bool PageTree::ReserveFrames() {
 
 PageTree::Frame& PageTree::AllocateFrame() {
   TL_CHECK(free_frame_count_.fetch_sub(1, std::memory_order_relaxed) > 0);
-  if (free_frame_ids_.empty()) return frames_[touched_frame_count_++];
+  if (free_frame_ids_.empty()) {
+    memory_.NoteUsedSize(++touched_frame_count_ * kFrameSize);
+    return frames_[touched_frame_count_ - 1];
+  }
   Frame& frame = frames_[free_frame_ids_.back()];
   free_frame_ids_.pop_back();
   frame.is_referenced.store(false, std::memory_order_relaxed);

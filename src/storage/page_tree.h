@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/key_range.h"
+#include "storage/memory_region.h"
 #include "storage/page.h"
 
 namespace twinleaf::storage {
@@ -48,11 +49,11 @@ class PageTree {
     std::unique_ptr<std::array<char, Page::kCapacity>> bytes;
   };
 
-  // Takes memory as it fills, up to `capacity` bytes or 256 KiB, whichever is more.
-  explicit PageTree(size_t capacity);
+  // Takes memory as it fills, up to `capacity` bytes or 256 KiB, whichever is more. `workers` are
+  // for the MemoryRegion.
+  explicit PageTree(size_t capacity, io::WorkerPool* workers = nullptr);
   PageTree(const PageTree&) = delete;
   PageTree& operator=(const PageTree&) = delete;
-  ~PageTree();
 
   // Returns whether a page can hold the row, and has room for the key's successor as a fence key.
   static bool IsCacheable(const Entry& row) {
@@ -114,6 +115,7 @@ class PageTree {
   void FreeFrame(Frame& frame);
 
   const size_t frame_count_;
+  MemoryRegion memory_;
   Frame* const frames_;  // The first is the root.
   size_t touched_frame_count_ = 0;
   std::vector<uint32_t> free_frame_ids_;

@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 #include <vector>
 
@@ -23,6 +24,9 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMebibyte = size_t{1} << 20;
 constexpr size_t kLoadFileSize = 64 * kMebibyte;
+// The program, its threads and its buffers, which do not shrink with the memory limit.
+constexpr size_t kFixedMemorySize = 64 * kMebibyte;
+constexpr size_t kMinBlockCacheShardSize = 16 * kMebibyte;
 constexpr size_t kMaxStagedSize = 8 << 10;
 // Beyond these, IsWriteStalled() is true. RocksDB's own limits are far higher, because its write
 // stalls would block the event loop.
@@ -34,15 +38,35 @@ size_t GetWriteBufferSize(size_t memory_limit) {
   return std::clamp(memory_limit / 16, kMebibyte, 64 * kMebibyte);
 }
 
-// The write buffers may take a quarter of `memory_limit`, and the pages get what they leave of it.
-RowCache::Capacities GetCacheCapacities(size_t memory_limit) {
-  const size_t write_buffer_size_sum =
-      (kMaxImmutableMemtableCount + 2) * GetWriteBufferSize(memory_limit);
-  const size_t spare_size = memory_limit / 4 - std::min(memory_limit / 4, write_buffer_size_sum);
-  return {.pages = memory_limit / 6 + spare_size, .points = memory_limit / 12};
+size_t GetWriteBufferSizeSum(size_t memory_limit) {
+  return (kMaxImmutableMemtableCount + 2) * GetWriteBufferSize(memory_limit);
 }
 
-rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb::Cache>& cache) {
+// The write buffers may take a quarter of `memory_limit`, and the pages get what they leave of it.
+RowCache::Capacities GetCacheCapacities(size_t memory_limit) {
+  const size_t spare_size =
+      memory_limit / 4 - std::min(memory_limit / 4, GetWriteBufferSizeSum(memory_limit));
+  return {.pages = memory_limit / 9 + spare_size, .points = memory_limit / 18};
+}
+
+// A filter or an index is one block of up to a few MiB. With RocksDB's default of 64 shards, a few
+// of them overflow a shard of a small cache, and most uncached reads then load one again.
+std::shared_ptr<rocksdb::Cache> CreateBlockCache(size_t capacity) {
+  const size_t shard_count = std::clamp(capacity / kMinBlockCacheShardSize, size_t{1}, size_t{64});
+  rocksdb::LRUCacheOptions options;
+  options.capacity = capacity;
+  options.num_shard_bits = std::countr_zero(std::bit_floor(shard_count));
+  options.high_pri_pool_ratio = 0.9;
+  return rocksdb::NewLRUCache(options);
+}
+
+// Returns the part of a leaf's `memory_limit` that its stores size themselves by.
+size_t SubtractFixedMemory(size_t memory_limit) {
+  return memory_limit - std::min(kFixedMemorySize, memory_limit / 4);
+}
+
+rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb::Cache>& cache,
+                             io::WorkerPool* workers) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = cache;
   table.checksum = rocksdb::kXXH3;
@@ -69,7 +93,8 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   options.hard_pending_compaction_bytes_limit = 0;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_factory = CreateTreeMemtableFactory();
+  options.memtable_factory =
+      CreateTreeMemtableFactory(GetWriteBufferSizeSum(memory_limit), workers);
   options.allow_concurrent_memtable_write = false;
   options.max_background_jobs = 4;
   options.bytes_per_sync = kMebibyte;
@@ -297,16 +322,16 @@ Status PrepareDirectory(io::Disk& disk, const std::string& directory,
 }  // namespace
 
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count)
-    : shard_memory_limit_(memory_limit / shard_count),
-      block_cache_(rocksdb::NewLRUCache(memory_limit / 4)) {}
+    : shard_memory_limit_(SubtractFixedMemory(memory_limit) / shard_count),
+      block_cache_(CreateBlockCache(SubtractFixedMemory(memory_limit) / 3)) {}
 
 StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
     const std::string& directory, const io::Environment& environment) const {
   const std::string load_directory = directory + "/load";
   TL_RETURN_IF_ERROR(PrepareDirectory(*environment.disk, directory, load_directory));
   rocksdb::DB* database = nullptr;
-  TL_RETURN_IF_ERROR(ConvertStatus(
-      rocksdb::DB::Open(MakeOptions(shard_memory_limit_, block_cache_), directory, &database)));
+  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
+      MakeOptions(shard_memory_limit_, block_cache_, environment.workers), directory, &database)));
   auto store =
       std::make_unique<RocksDbRowStore>(std::unique_ptr<rocksdb::DB>(database), load_directory,
                                         environment, GetCacheCapacities(shard_memory_limit_));

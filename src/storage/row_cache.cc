@@ -75,7 +75,7 @@ RowCache::RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mut
       source_(database, nullptr),
       write_mutations_(std::move(write_mutations)),
       environment_(environment),
-      pages_(capacities.pages),
+      pages_(capacities.pages, environment.workers),
       scan_admission_time_(MonotonicTime::min()),
       points_(capacities.points) {}
 

@@ -1,9 +1,15 @@
 #include "storage/tree_memtable.h"
 
+#include <atomic>
+#include <mutex>
+#include <span>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "storage/entry_tree.h"
+#include "storage/memory_region.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -62,14 +68,50 @@ class SelfFreeingIterator final : public TreeIterator {
 
 thread_local TreeIterator* lent_iterator = nullptr;
 
+// Blocks of memory that pass from flushed memtables to new ones. Thread-safe.
+class BlockPool {
+ public:
+  static constexpr size_t kBlockSize = 128 << 10;
+
+  BlockPool(size_t capacity, io::WorkerPool* workers) : memory_(capacity, workers) {}
+
+  // Returns null if all blocks are in use.
+  char* AcquireBlock() {
+    const std::lock_guard lock(mutex_);
+    if (free_blocks_.empty()) {
+      if (used_size_ + kBlockSize > memory_.size()) return nullptr;
+      memory_.NoteUsedSize(used_size_ += kBlockSize);
+      return memory_.data() + used_size_ - kBlockSize;
+    }
+    char* block = free_blocks_.back();
+    free_blocks_.pop_back();
+    return block;
+  }
+
+  void ReleaseBlocks(const std::vector<char*>& blocks) {
+    const std::lock_guard lock(mutex_);
+    free_blocks_.insert(free_blocks_.end(), blocks.rbegin(), blocks.rend());
+  }
+
+ private:
+  std::mutex mutex_;
+  MemoryRegion memory_;
+  size_t used_size_ = 0;
+  std::vector<char*> free_blocks_;
+};
+
 class TreeMemtable final : public MemTableRep {
  public:
-  explicit TreeMemtable(rocksdb::Allocator* allocator)
-      : MemTableRep(allocator), tree_([this](size_t size) {
-          char* memory = nullptr;
-          MemTableRep::Allocate(size, &memory);
-          return memory;
-        }) {}
+  TreeMemtable(rocksdb::Allocator* allocator, std::shared_ptr<BlockPool> pool)
+      : MemTableRep(allocator),
+        pool_(std::move(pool)),
+        tree_([this](size_t size) { return AllocateBytes(size); }) {}
+
+  ~TreeMemtable() override { pool_->ReleaseBlocks(blocks_); }
+
+  rocksdb::KeyHandle Allocate(size_t size, char** memory) override {
+    return *memory = AllocateBytes(size);
+  }
 
   void Insert(rocksdb::KeyHandle handle) override {
     tree_.Insert(static_cast<const char*>(handle));
@@ -96,14 +138,32 @@ class TreeMemtable final : public MemTableRep {
     return lent_iterator != nullptr ? lent_iterator : GetIterator(arena);
   }
 
-  // The nodes are in the memtable's arena, which RocksDB counts itself.
-  size_t ApproximateMemoryUsage() override { return 0; }
+  // RocksDB adds the size of its arena.
+  size_t ApproximateMemoryUsage() override { return block_size_sum_; }
 
   Iterator* GetIterator(rocksdb::Arena* arena) override {
     return arena != nullptr ? new SelfFreeingIterator(&tree_) : new TreeIterator(&tree_);
   }
 
  private:
+  char* AllocateBytes(size_t size) {
+    constexpr size_t kMaxPooledSize = BlockPool::kBlockSize / 8;
+    if (size > unused_bytes_.size()) {
+      char* block = size <= kMaxPooledSize ? pool_->AcquireBlock() : nullptr;
+      if (block == nullptr) return static_cast<char*>(MemTableRep::Allocate(size, &block));
+      blocks_.push_back(block);
+      block_size_sum_ += BlockPool::kBlockSize;
+      unused_bytes_ = {block, BlockPool::kBlockSize};
+    }
+    char* memory = unused_bytes_.data();
+    unused_bytes_ = unused_bytes_.subspan(size);
+    return memory;
+  }
+
+  const std::shared_ptr<BlockPool> pool_;
+  std::vector<char*> blocks_;
+  std::atomic<size_t> block_size_sum_ = 0;
+  std::span<char> unused_bytes_;  // Of the last block.
   EntryTree tree_;
 };
 
@@ -111,18 +171,25 @@ class TreeMemtableFactory final : public rocksdb::MemTableRepFactory {
  public:
   using MemTableRepFactory::CreateMemTableRep;
 
+  TreeMemtableFactory(size_t capacity, io::WorkerPool* workers)
+      : pool_(std::make_shared<BlockPool>(capacity, workers)) {}
+
   const char* Name() const override { return "TreeMemtableFactory"; }
 
   MemTableRep* CreateMemTableRep(const MemTableRep::KeyComparator&, rocksdb::Allocator* allocator,
                                  const rocksdb::SliceTransform*, rocksdb::Logger*) override {
-    return new TreeMemtable(allocator);
+    return new TreeMemtable(allocator, pool_);
   }
+
+ private:
+  const std::shared_ptr<BlockPool> pool_;
 };
 
 }  // namespace
 
-std::shared_ptr<rocksdb::MemTableRepFactory> CreateTreeMemtableFactory() {
-  return std::make_shared<TreeMemtableFactory>();
+std::shared_ptr<rocksdb::MemTableRepFactory> CreateTreeMemtableFactory(size_t capacity,
+                                                                       io::WorkerPool* workers) {
+  return std::make_shared<TreeMemtableFactory>(capacity, workers);
 }
 
 }  // namespace twinleaf::storage
