@@ -37,6 +37,11 @@ The last two were found by reading the engine, not by a test, and have no script
 | Leaf cut from all aggregators | 1.79 (240 nodes) | 0.93 |
 | Disk stalled | 1.50 (240 nodes) | 0.88 |
 
+With 240 nodes on 16 reserved cores, a kill gave 0.42 and 0.45 s, of which 0.22 s followed the master's
+decision: every process applies two versions of the map. On 16 cores at a load average of 90 it gave
+1.43 s twice. The former code was not run under either condition, so its 0.37-0.64 s on 32 shared
+cores is not comparable, and the gain at that size is not established.
+
 For the cut, an aggregator now also has a silent leaf probed after 250 ms instead of 500 to 700 ms.
 A frozen leaf gains nothing, since its lease ends before the master decides. That timeout stays.
 

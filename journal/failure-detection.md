@@ -43,6 +43,11 @@ the rules again found the third.
 - **Only the partner could veto.** A master that loses its links to all leaves cannot ask partners,
   and would have declared every leaf down after 3 s. Any witness can veto now, and only the partner
   can overrule it.
+- **Silence from the master's own cut.** One run of `overlapping-faults` on 6 leaves had a healthy leaf
+  declared down. The master plans no probes without a quorum, so on regaining it, it could decide on
+  the reports of nodes that had been cut off too, before any other witness had been asked. That is the
+  likely cause; the logs do not prove it. It now waits 600 ms after such a gap. A scripted
+  test of that order fails over all four leaves without the wait.
 
 Giving up one of two partners that lose each other could oscillate: the loser is up at its next
 heartbeat. Instead of a hold-down timer, the master keeps asking the same witness, so the leaf is down

@@ -159,6 +159,7 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
     return DiagnoseAggregatorLinks(state, node);
   }
   if (refusal_count >= 2) return "refuses connections";
+  if (now_ - quorum_loss_time_ < kFailureTimeout) return {};
   if (confirmation_count >= 2 && silence >= kFailureTimeout) return "answers no probes";
   return silence >= kUnconfirmedFailureTimeout ? "sends no heartbeats" : "";
 }

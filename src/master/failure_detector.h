@@ -27,6 +27,8 @@ class FailureDetector {
 
   void RecordHeartbeat(const topology::Node& node, BootId boot_id, const Heartbeat& heartbeat);
   void RecordLinkFailure(NodeId node_id);
+  // The master may be cut off. Its links recover one by one, so silence up to now proves nothing.
+  void RecordQuorumLoss() { quorum_loss_time_ = now_; }
 
   // Returns the nodes that should be down, each with the reason.
   std::map<NodeId, std::string_view> FindFailedNodes(const topology::ClusterState& state);
@@ -74,6 +76,7 @@ class FailureDetector {
   int CountAggregatorsWithoutLink(const topology::ClusterState& state, NodeId leaf_id);
 
   Duration now_{};
+  Duration quorum_loss_time_{};
   std::map<NodeId, NodeRecord> records_;
 };
 

@@ -172,7 +172,8 @@ void Master::HandleTick() {
 }
 
 void Master::DetectFailures() {
-  if (committed_version_ == 0 || leader_->GetQuorumAge() > kMaxQuorumAgeForDetection) return;
+  if (committed_version_ == 0) return;
+  if (leader_->GetQuorumAge() > kMaxQuorumAgeForDetection) return detector_.RecordQuorumLoss();
   std::map<NodeId, std::string_view> failed_nodes = detector_.FindFailedNodes(state_);
   const auto failed_ids = std::views::keys(failed_nodes);
   const auto earlier_ids = std::views::keys(failed_nodes_);

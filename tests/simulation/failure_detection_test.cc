@@ -130,6 +130,26 @@ TEST_F(FailureDetectionTest, PairRecoversFromOldDiskOfTheLeafThatWasDeclaredDown
   cluster_->RunFor(seconds(1));
 }
 
+TEST_F(FailureDetectionTest, MasterThatRegainsItsQuorumBeforeItsLeavesBlamesNobody) {
+  StartCluster({.aggregator_count = 5});
+  SetElectionManual(true);
+  const AvailabilityProbe first(cluster_.get(), cluster_->GetAggregator(0));
+  const AvailabilityProbe second(cluster_.get(), cluster_->GetAggregator(1));
+  for (const char* name : {"aggregator-0", "aggregator-1"}) {
+    cluster_->fabric().SetIsolated(name, true);
+  }
+  cluster_->RunFor(seconds(1));
+  cluster_->fabric().Heal();
+  for (const SimulatedNode* leaf : cluster_->leaves()) {
+    cluster_->fabric().SetBlocked(leaf->name(), "aggregator-0", true);
+    cluster_->fabric().SetBlocked(leaf->name(), "aggregator-1", true);
+  }
+  cluster_->RunFor(seconds(1));
+  cluster_->fabric().Heal();
+  cluster_->RunFor(seconds(3));
+  EXPECT_EQ(CountEvents("leaf_failed"), 0);
+}
+
 TEST_F(FailureDetectionTest, PausedMasterBlamesNobody) {
   for (const int pause_milliseconds : {300, 600, 900, 1500, 5000}) {
     StartCluster();
