@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "access/sorted_run.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
 #include "base/status.h"
@@ -132,6 +133,10 @@ class DataClient {
   // version of `owner` is fenced. Writes that `log` misses have committed or aborted on return.
   // Does not wait for open transactions. Idempotent; retry it after an error.
   virtual Status StartChangeLog(TableVersion owner, const ChangeLog& log) = 0;
+
+  // Fences like FenceTable(), and then replaces the runs of a load (access/sorted_run.h) by their
+  // entries.
+  virtual Status FenceTableAndIngest(TableVersion minimum, LoadId load_id) = 0;
 };
 
 }  // namespace twinleaf::access

@@ -12,8 +12,8 @@ namespace {
 
 constexpr size_t kMaxFieldCount = 4096;
 
-bool IsName(const std::optional<std::string>& field, const std::string& name) {
-  return field && absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(*field), name);
+bool IsName(const std::optional<std::string_view>& field, const std::string& name) {
+  return field && absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(std::string(*field)), name);
 }
 
 }  // namespace
@@ -30,9 +30,50 @@ DelimitedReader::DelimitedReader(const sql::LoadDataStatement* format,
        {&format->field_terminator, &format->line_terminator, &format->enclosure, &format->escape}) {
     if (!text->empty()) is_special_[static_cast<uint8_t>(text->front())] = true;
   }
+  const std::string& terminator = format->field_terminator;
+  has_plain_format_ = (format->line_terminator == "\n" || format->line_terminator == "\r\n") &&
+                      format->line_prefix.empty() && field_names_.size() <= kMaxFieldCount &&
+                      terminator.size() == 1 && terminator != "\r" && terminator != "\n" &&
+                      terminator != format->enclosure && terminator != format->escape &&
+                      format->enclosure != "\r" && format->enclosure != "\n";
+}
+
+bool DelimitedReader::ReadPlainLine(Record* record) {
+  const char* position = buffer_.data() + offset_;
+  const char* const end = buffer_.data() + buffer_.size();
+  const char terminator = format_->field_terminator.front();
+  const bool has_enclosure = !format_->enclosure.empty();
+  const char quote = has_enclosure ? format_->enclosure.front() : '"';
+  // The terminating zero of `buffer_` makes `*end` readable.
+  if (*position == '\n' || *position == '\r') return false;
+  record->resize(field_names_.size());
+  for (std::optional<std::string_view>& field : *record) {
+    if (&field != &record->front() && (position == end || *position++ != terminator)) return false;
+    const bool is_quoted = position != end && *position == quote;
+    if (is_quoted && !has_enclosure) return false;
+    const char* const begin = position += is_quoted;
+    while (position != end && (!is_special_[static_cast<uint8_t>(*position)] ||
+                               (is_quoted && *position == terminator))) {
+      ++position;
+    }
+    field.emplace(begin, position - begin);
+    if (is_quoted && (position == end || *position++ != quote)) return false;
+    if (has_enclosure && !is_quoted && *field == "NULL") field.reset();
+  }
+  const bool has_return = *position == '\r';
+  if (position[has_return] != '\n' || (!has_return && format_->line_terminator.size() > 1)) {
+    return false;
+  }
+  offset_ = position + has_return + 1 - buffer_.data();
+  record_line_number_ = current_line_number_++;
+  return true;
 }
 
 StatusOr<bool> DelimitedReader::ReadRecord(Record* record) {
+  if (has_plain_format_ && !is_first_record_ && pending_empty_line_count_ == 0 &&
+      ReadPlainLine(record)) {
+    return true;
+  }
   if (!std::exchange(is_preamble_read_, true)) TL_RETURN_IF_ERROR(ReadPreamble());
   while (ConsumeLineTerminator()) {
     if (field_names_.size() == 1 && format_->line_prefix.empty()) ++pending_empty_line_count_;
@@ -109,10 +150,10 @@ StatusOr<bool> DelimitedReader::ReadLine(bool is_ignored, Record* record) {
       return MakeFormatError(
           fmt::format("it has more than {} fields; check LINES TERMINATED BY", kMaxFieldCount));
     }
-    if (field_count == record->size()) record->emplace_back();
-    TL_ASSIGN_OR_RETURN(end, ReadField(is_ignored, &(*record)[field_count]));
+    if (field_count == fields_.size()) fields_.emplace_back();
+    TL_ASSIGN_OR_RETURN(end, ReadField(is_ignored, &fields_[field_count]));
   }
-  record->resize(field_count);
+  record->assign(fields_.begin(), fields_.begin() + static_cast<ptrdiff_t>(field_count));
   return true;
 }
 

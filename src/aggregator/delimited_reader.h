@@ -26,8 +26,8 @@ class DelimitedReader {
  public:
   // Returns the next part of the file, or an empty view at its end.
   using Source = absl::AnyInvocable<StatusOr<std::string_view>()>;
-  // A field without a value is NULL.
-  using Record = std::vector<std::optional<std::string>>;
+  // A field without a value is NULL. The views are valid until the next call of the reader.
+  using Record = std::vector<std::optional<std::string_view>>;
 
   // `format` must outlive the reader, and its terminators must not be empty. A record has one field
   // for each of `field_names`, and at most `max_record_size` bytes.
@@ -45,6 +45,9 @@ class DelimitedReader {
 
   Status ReadPreamble();
   Status CheckHeader(const Record& record, bool is_ignored) const;
+  // Reads a record that is wholly in the buffer and has no escape sequence or other special case.
+  // Consumes nothing if it returns false.
+  bool ReadPlainLine(Record* record);
   StatusOr<bool> ReadLine(bool is_ignored, Record* record);
   StatusOr<FieldEnd> ReadField(bool is_ignored, std::optional<std::string>* field);
   Status ReadEnclosedText(std::string* text);
@@ -67,6 +70,8 @@ class DelimitedReader {
   bool is_first_record_ = true;
   // By byte value: whether it can start a terminator, an enclosure or an escape sequence.
   std::array<bool, 256> is_special_{};
+  bool has_plain_format_ = false;                   // Whether ReadPlainLine() can handle it.
+  std::vector<std::optional<std::string>> fields_;  // Of ReadLine().
   std::string buffer_;
   size_t offset_ = 0;
   size_t record_size_ = 0;

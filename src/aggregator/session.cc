@@ -14,6 +14,8 @@ namespace {
 // How long a statement computes before the other connections of its thread get a turn.
 constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr int kMaxRetryCount = 100;
+constexpr Duration kLoadPollPeriod = std::chrono::milliseconds(2);
+constexpr Duration kLoadDeadlockTimeout = std::chrono::milliseconds(500);
 constexpr Duration kStaleSchemaRetryDelay = std::chrono::milliseconds(20);
 
 // An object that another aggregator has just created or changed can cause these errors.
@@ -187,8 +189,32 @@ void Session::PinMetadata() {
   if (account_ == nullptr) account_ = &Account::default_instance();
 }
 
+Status Session::WaitForLoad(const Status& reason) {
+  // The load may be waiting for this transaction.
+  const bool may_deadlock = transaction_.IsOpen();
+  const Duration timeout = may_deadlock
+                               ? kLoadDeadlockTimeout
+                               : std::chrono::seconds(settings().lock_wait_timeout_seconds);
+  const uint64_t version = metadata_->version();
+  const MonotonicTime start_time = thread_->GetTime();
+  while (thread_->GetMetadata()->version() == version) {
+    if (thread_->GetTime() - start_time >= timeout) {
+      if (may_deadlock) transaction_.Rollback();
+      return MakeError(may_deadlock ? errors::kRetryable : errors::kLockWaitTimeout,
+                       "{}; try restarting transaction", GetMessage(reason));
+    }
+    TL_RETURN_IF_ERROR(Sleep(kLoadPollPeriod));
+  }
+  PinMetadata();
+  return OkStatus();
+}
+
 bool Session::PrepareRetry(int retry_count, Status* error) {
   const ErrorCode code = GetErrorCode(*error);
+  if (code == catalog::kTableIsLoading) {
+    *error = WaitForLoad(*error);
+    return error->ok();
+  }
   if (code != errors::kStaleSchema) {
     if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
     const StatusOr<bool> has_changed = thread_->SynchronizeMetadata(metadata_->version());

@@ -134,6 +134,8 @@ class Session final : public expression::SessionAccess,
   void PinMetadata();
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(int retry_count, Status* error);
+  // Waits for the next version of the metadata, because a table is being loaded.
+  Status WaitForLoad(const Status& reason);
   // Returns NULL unless `name` reports the state of the server or of this session.
   Value FindComputedVariable(std::string_view name) const;
 

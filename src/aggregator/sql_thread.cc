@@ -12,8 +12,10 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       metadata_(std::make_shared<Metadata>(std::make_shared<catalog::Catalog>())),
       peers_(resources, std::move(peer_handler)),
       copy_checker_(resources.environment, resources.transport, resources.control_client),
+      load_stages_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
-                       &server->sequences, server->options.backup_directory, resources.transport},
+                       &server->sequences, server->options.backup_directory, resources.transport,
+                       &load_stages_},
                       /*runs_jobs=*/index == 0) {
   DecodeMetadata();
 }

@@ -11,6 +11,7 @@
 #include "aggregator/server_state.h"
 #include "aggregator/statement_cache.h"
 #include "aggregator/user_locks.h"
+#include "ddl/load_stage_client.h"
 #include "ddl/schema_service.h"
 #include "sql/normalizer.h"
 #include "topology/copy_checker.h"
@@ -80,6 +81,7 @@ class SqlThread {
   UserLockTable user_locks_;
   PeerService peers_;
   topology::CopyChecker copy_checker_;
+  ddl::LoadStageClient load_stages_;
   ddl::SchemaService schema_service_;
 };
 

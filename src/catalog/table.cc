@@ -190,6 +190,13 @@ bool Table::ContainsShardKey(const Index& index) const {
   });
 }
 
+Status Table::CheckLoadState(bool is_write) const {
+  if (load_state == LoadState::kOpen || (load_state == LoadState::kReadOnly && !is_write)) {
+    return OkStatus();
+  }
+  return MakeError(kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database, name);
+}
+
 std::string EncodeTable(const Table& table) {
   stored::Table output;
   output.set_id(table.id);
@@ -214,6 +221,7 @@ std::string EncodeTable(const Table& table) {
   output.set_auto_increment_start(table.auto_increment_start);
   output.set_collation(table.collation);
   output.set_comment(table.comment);
+  output.set_load_state(static_cast<uint32_t>(table.load_state));
   return SerializeEntry(output);
 }
 
@@ -242,6 +250,7 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->auto_increment_start = input.auto_increment_start();
   table->collation = input.collation();
   table->comment = input.comment();
+  table->load_state = static_cast<LoadState>(input.load_state());
   if (!HasValidPositions(*table)) {
     return MakeError(errors::kCorruption, "Table '{}' has an invalid key definition", table->name);
   }

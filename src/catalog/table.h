@@ -113,7 +113,15 @@ struct CheckConstraint {
   SchemaState state = SchemaState::kPublic;
 };
 
+// While a load adds its rows to a table, statements wait that the state does not permit.
+enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
+// Internal: plan the statement again when the table has a new version.
+inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
+
 struct Table {
+  // Fails with kTableIsLoading unless `load_state` permits the access.
+  Status CheckLoadState(bool is_write) const;
+
   // Ignores case, and skips hidden columns.
   std::optional<uint32_t> FindColumn(std::string_view column_name) const;
   std::optional<uint32_t> FindColumnById(ColumnId column_id) const;
@@ -155,6 +163,7 @@ struct Table {
   // The name of the default collation of new columns.
   std::string collation;
   std::string comment;
+  LoadState load_state = LoadState::kOpen;
 };
 
 using TablePointer = std::shared_ptr<const Table>;

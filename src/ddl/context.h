@@ -17,6 +17,8 @@
 
 namespace twinleaf::ddl {
 
+class LoadStageClient;
+
 // What one SQL thread lends to schema changes. None of the pointers is owned or null.
 struct Resources {
   io::Environment environment;
@@ -26,6 +28,7 @@ struct Resources {
   // Holds one subdirectory for each backup. If it is empty, BACKUP and RESTORE are refused.
   std::string backup_directory;
   rpc::Transport* transport = nullptr;
+  LoadStageClient* load_stages = nullptr;
 };
 
 // The state of the client's session that a schema change depends on.

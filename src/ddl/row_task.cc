@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "ddl/bulk_load.h"
 #include "ddl/column_definition.h"
 #include "ddl/job.h"
 #include "execution/schema_change.h"
@@ -166,12 +167,22 @@ Status FenceTable(const TableChange& change, access::DataClient& client) {
   for (const catalog::StorageId id : change.obsolete_storage_ids()) {
     ranges.push_back(execution::GetStorageRange(id));
   }
+  for (const access::LoadId id : change.obsolete_load_ids())
+    ranges.push_back(access::GetLoadRange(id));
+  for (const access::LoadId id : change.ingested_load_ids()) {
+    TL_RETURN_IF_ERROR(client.FenceTableAndIngest({change.table_id(), change.version()}, id));
+  }
   return client.FenceTable({change.table_id(), change.version()}, ranges);
 }
 
 Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
                     const RowTask& task, Cursor& cursor) {
+  if (task.kind() == RowTask::CHECK_LOADED_KEYS || task.kind() == RowTask::INGEST_RUNS) {
+    TL_RETURN_IF_ERROR(RunLoadTask(resources, *table, task, cursor));
+    cursor.set_partition(cursor.end_partition());
+    return OkStatus();
+  }
   execution::TablePosition position{cursor.partition(), cursor.key(), cursor.row_count()};
   const uint32_t shift = std::min(cursor.batch_size_shift(), kMaxBatchSizeShift);
   const Status status =

@@ -77,6 +77,12 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
   return StatementResult{row_count};
 }
 
+StatusOr<bool> SchemaService::LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,
+                                             const SessionContext& session) {
+  OwnedJob job(resources_, *store_, session);
+  return ddl::LoadSortedRuns(table, load, job);
+}
+
 StatusOr<bool> SchemaService::LoadEmptyTable(const catalog::TablePointer& table, TableLoader load,
                                              const SessionContext& session) {
   OwnedJob job(resources_, *store_, session);

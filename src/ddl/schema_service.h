@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/status.h"
+#include "ddl/bulk_load.h"
 #include "ddl/context.h"
 #include "ddl/staged_load.h"
 #include "sql/ast_ddl.h"
@@ -31,6 +32,11 @@ class SchemaService {
   StatusOr<StatementResult> Execute(const sql::BackupStatement& statement,
                                     const SessionContext& session);
 
+  const Resources& resources() const { return resources_; }
+
+  // See ddl/bulk_load.h.
+  StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,
+                                const SessionContext& session);
   // See ddl/staged_load.h.
   StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader load,
                                 const SessionContext& session);

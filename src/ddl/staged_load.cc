@@ -39,6 +39,14 @@ StatusOr<catalog::CatalogPointer> PlanLoad(const catalog::TablePointer& table,
 
 }  // namespace
 
+Status ConvertBatchError(const Status& status) {
+  const bool is_retryable =
+      HasErrorCode(status, errors::kOutcomeUnknown) || HasErrorCode(status, errors::kStaleSchema);
+  if (!is_retryable) return status;
+  return MakeError(errors::kRetryable, "No row was loaded, because a batch failed: {}",
+                   GetMessage(status));
+}
+
 StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader load, OwnedJob& job) {
   const Resources& resources = job.resources();
   const StatusOr<bool> has_rows = execution::HasRows(*resources.data_client, table);

@@ -29,6 +29,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadSequenceProgram();
     case ProgramKind::kBackupScan:
       return LoadBackupScanProgram();
+    case ProgramKind::kKeyCheck:
+      return LoadKeyCheckProgram();
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

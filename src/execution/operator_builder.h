@@ -34,6 +34,11 @@ class OperatorBuilder {
   void NoteSideEffects(const plan::Expression& expression) {
     has_side_effects_ = has_side_effects_ || (expression->HasAny(expression::kVolatile) &&
                                               expression->HasAny(expression::kNeedsSession));
+    needs_session_ = needs_session_ || expression->HasAny(expression::kNeedsSession);
+  }
+  // Returns whether the operators so far use neither the session nor a subquery nor a leaf.
+  bool IsSelfContained() const {
+    return !needs_session_ && subqueries_.empty() && call_count_ == 0;
   }
   bool has_side_effects() const { return has_side_effects_; }
 
@@ -54,6 +59,7 @@ class OperatorBuilder {
   uint32_t call_count_ = 0;
   bool has_sharded_subquery_ = false;
   bool has_side_effects_ = false;
+  bool needs_session_ = false;
 };
 
 // One for each kind of node. plan/node.h specifies what they do.

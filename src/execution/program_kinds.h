@@ -12,7 +12,14 @@
 // The programs that this library runs on leaves.
 namespace twinleaf::execution {
 
-enum class ProgramKind : uint8_t { kFragment, kMutations, kSequence, kRowBatch, kBackupScan };
+enum class ProgramKind : uint8_t {
+  kFragment,
+  kMutations,
+  kSequence,
+  kRowBatch,
+  kBackupScan,
+  kKeyCheck
+};
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
 std::string MakeProgramHeader(ProgramKind kind);
@@ -24,6 +31,7 @@ StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader);
 LoadedProgramPointer LoadMutationProgram();
 LoadedProgramPointer LoadSequenceProgram();
 LoadedProgramPointer LoadBackupScanProgram();
+LoadedProgramPointer LoadKeyCheckProgram();
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

@@ -50,6 +50,19 @@ class VirtualTableReader {
   virtual Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) = 0;
 };
 
+// Takes the rows of an INSERT without IGNORE or a duplicate clause, which then writes nothing.
+class BulkWriter {
+ public:
+  virtual ~BulkWriter() = default;
+
+  // Calls `convert`, which reads and converts the rows. With `is_self_contained` it may run on
+  // another thread, if StatementContext::check_interrupt is null. Ids are generated afterwards.
+  virtual Status ConvertRows(bool is_self_contained, absl::FunctionRef<Status()> convert) = 0;
+
+  // `values` has all columns of one row after the other.
+  virtual Status WriteRows(RowView values) = 0;
+};
+
 // What a statement runs with. It owns none of its pointers, and a session can reuse it.
 struct StatementContext {
   access::DataClient* client = nullptr;
@@ -61,8 +74,7 @@ struct StatementContext {
   // Optional. Called regularly during long computations that do not use `session`; it may yield
   // the fiber, and returns an error if the statement was killed or has timed out.
   absl::AnyInvocable<Status()> check_interrupt;
-  // Optional. An INSERT calls it when it has read its rows and generated their ids.
-  absl::AnyInvocable<void()> notify_rows_prepared;
+  BulkWriter* bulk_writer = nullptr;  // Optional.
 
   Duration timeout = Duration::max();
   Duration lock_wait_timeout = std::chrono::seconds(50);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "leaf/load_stage_service.h"
 #include "replication/open_replicated_log.h"
 #include "transaction/engine/engine.h"
 
@@ -36,6 +37,7 @@ StatusOr<std::unique_ptr<Shard>> Shard::Open(const Options& options) {
       std::unique_ptr<replication::ReplicatedLog> log,
       replication::OpenReplicatedLog(options.environment, options.transport, options.control,
                                      options.store, options.directory, options.replication));
+  ServeLoadStages(options.transport, options.control, options.store);
   return std::make_unique<ReplicatedShard>(options, std::move(log));
 }
 

@@ -82,7 +82,10 @@ Status PartitionLog::Commit(Lsn lsn) {
   for (auto record = records_.begin() + (committed_.lsn + 1 - GetFirstCachedLsn());
        committed_.lsn < lsn; ++record) {
     const LogPosition position{record->epoch, committed_.lsn + 1};
-    TL_RETURN_IF_ERROR(store_->Apply(id_, position, record->batch));
+    if (Status status = store_->Apply(id_, position, record->batch); !status.ok()) [[unlikely]] {
+      if (HasErrorCode(status, storage::kIngestionPending)) break;
+      return status;
+    }
     committed_ = position;
     cached_size_ += record->batch.size() + kRecordOverhead;
   }

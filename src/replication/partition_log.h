@@ -46,7 +46,8 @@ class PartitionLog {
   // Returns whether durable_lsn() has advanced.
   bool UpdateDurableLsn(storage::FrameNumber durable_frame);
 
-  // Applies the records up to `lsn`, as far as they are durable.
+  // Applies the records up to `lsn`, as far as they are durable. It stops at a record that waits
+  // for an ingestion; call it again when the store's ingestion listener runs.
   Status Commit(Lsn lsn);
 
   // Forgets all records. The row store holds the partition up to `applied`.

@@ -109,7 +109,10 @@ void Primary::AdvanceCommit() {
     }
   }
   log_.LimitCache(needed_lsn, context_->max_cached_size_per_copy);
-  if (lsn <= log_.committed().lsn || !context_->RequireSuccess(log_.Commit(lsn))) return;
+  const Lsn old_lsn = log_.committed().lsn;
+  if (lsn <= old_lsn || !context_->RequireSuccess(log_.Commit(lsn))) return;
+  lsn = log_.committed().lsn;
+  if (lsn == old_lsn) return;
   if (phase_ != Phase::kServing && lsn == log_.last().lsn) context_->schedule_advance();
   if (IsStarted()) context_->observer->HandleCommitted(log_.id(), lsn);
 }

@@ -63,6 +63,12 @@ Status ShardReplicator::Open(const std::string& directory) {
                          [this](const rpc::Message& message) { HandleMessage(message); });
   transport_->SetHandler(rpc::Service::kCopyCheck,
                          [this](const rpc::Message& message) { HandleChecksumRequest(message); });
+  context_.store->SetIngestionListener([this] {
+    for (auto& [id, copy] : copies_) {
+      if (copy.primary) copy.primary->AdvanceCommit();
+      if (copy.replica) copy.replica->AdvanceCommit();
+    }
+  });
   transport_->AddLinkFailureHandler([this](rpc::Endpoint peer) { HandleLinkFailure(peer); });
   context_.control->AddMapListener([this] { HandleMapChanged(); });
   context_.control->SetStatusProvider([this](topology::NodeStatus& status) { FillStatus(status); });

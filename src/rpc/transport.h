@@ -41,6 +41,7 @@ enum class Service : uint8_t {
   kMonitoring,
   kCopyCheck,
   kBackup,
+  kLoadStage,
   kCount
 };
 

@@ -25,6 +25,8 @@ void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
       if (mutation.key < mutation.value)
         metadata.erase(entry, metadata.lower_bound(mutation.value));
       break;
+    case Mutation::Kind::kIngest:
+      break;
   }
 }
 
@@ -67,15 +69,56 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     StageMutation(partition, {Mutation::Kind::kPut, kStateKey, EncodeState({}, {})});
   }
   PartitionState& state = entry->second;
+  Status status;
+  bool has_ingested = false;
+  const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
+    if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
+    if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
+    status = RequireIngestion(partition, mutation, state);
+    has_ingested = status.ok();
+    if (has_ingested) StageMutation(partition, mutation);
+  });
+  if (!is_valid) {
+    return MakeError(errors::kCorruption, "record {} of partition {} is malformed", position.lsn,
+                     partition);
+  }
+  TL_RETURN_IF_ERROR(status);
   state.position = position;
   state.has_changed = true;
-  const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
-    IsMetadataKey(mutation.key) ? ApplyToMetadata(mutation, state.metadata)
-                                : StageMutation(partition, mutation);
-  });
-  if (is_valid) return FinishRecord();
-  return MakeError(errors::kCorruption, "record {} of partition {} is malformed", position.lsn,
-                   partition);
+  // Once the runs are gone, recovery must not apply earlier records over the ingested rows.
+  if (has_ingested) {
+    StageMutation(partition,
+                  {Mutation::Kind::kPut, kStateKey, EncodeState(state.metadata, position)});
+  }
+  return FinishRecord();
+}
+
+Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Mutation& mutation,
+                                               PartitionState& state) {
+  const std::optional<access::LoadId> load_id = access::ParseLoadRangeBegin(mutation.key);
+  if (!load_id) return MakeError(errors::kCorruption, "an ingestion names no load");
+  if (IsIngested(partition, *load_id)) {
+    state.ingestion_status = nullptr;
+    return OkStatus();
+  }
+  if (state.ingestion_status == nullptr) {
+    state.ingestion_status = std::make_shared<Status>(MakeErrorFromText(kIngestionPending, ""));
+    RunLoadStage(partition, *load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
+                 [this, result = state.ingestion_status](const Status& status) {
+                   if (!status.ok()) *result = status;
+                   if (ingestion_listener_) ingestion_listener_();
+                 });
+  }
+  return *state.ingestion_status;
+}
+
+void CheckpointingRowStore::SetIngestionListener(std::function<void()> listener) {
+  ingestion_listener_ = std::move(listener);
+}
+
+void CheckpointingRowStore::AdvanceLoad(PartitionId partition, access::LoadId load_id,
+                                        access::LoadStage stage, StatusCallback callback) {
+  RunLoadStage(partition, load_id, stage, /*needs_marker=*/true, std::move(callback));
 }
 
 const Metadata& CheckpointingRowStore::GetMetadata(PartitionId partition) const {

@@ -24,6 +24,9 @@ class CheckpointingRowStore : public RowStore {
 
   std::map<PartitionId, LogPosition> GetAppliedPositions() const final;
   Status Apply(PartitionId partition, LogPosition position, std::string_view batch) final;
+  void SetIngestionListener(std::function<void()> listener) final;
+  void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                   StatusCallback callback) final;
   const Metadata& GetMetadata(PartitionId partition) const final;
   void Checkpoint(StatusCallback callback) final;
   Status DropPartition(PartitionId partition) final;
@@ -34,6 +37,7 @@ class CheckpointingRowStore : public RowStore {
   Status RestoreState(PartitionId partition, std::string_view state);
 
   // Adds `mutation` to the next atomic write. An empty range end means the end of the partition.
+  // kIngest comes once the rows are ingested, so it only deletes the range.
   virtual void StageMutation(PartitionId partition, const Mutation& mutation) = 0;
   virtual Status WriteStagedMutations() = 0;
   // Runs after the mutations of a record are staged. An engine may write them with later ones, if
@@ -44,13 +48,25 @@ class CheckpointingRowStore : public RowStore {
   // Writes the staged mutations, makes all writes durable, and runs `callback` on the loop.
   virtual void Flush(StatusCallback callback) = 0;
 
+  // As AdvanceLoad(), which sets `needs_marker`. The callback never runs inside this call.
+  virtual void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                            bool needs_marker, StatusCallback callback) = 0;
+  // Returns whether the load has reached LoadStage::kIngest since its range was last deleted.
+  virtual bool IsIngested(PartitionId partition, access::LoadId load_id) const = 0;
+
  private:
   struct PartitionState {
     LogPosition position;
     Metadata metadata;
     bool has_changed = false;
+    // Of the ingestion that the next record waits for: null, kIngestionPending, or its failure.
+    std::shared_ptr<Status> ingestion_status;
   };
 
+  // Returns OK if the load that `mutation` names has been ingested.
+  Status RequireIngestion(PartitionId partition, const Mutation& mutation, PartitionState& state);
+
+  std::function<void()> ingestion_listener_;
   absl::node_hash_map<PartitionId, PartitionState> partitions_;
 };
 

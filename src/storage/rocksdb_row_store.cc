@@ -14,6 +14,7 @@
 #include "base/errors.h"
 #include "storage/block_load_monitor.h"
 #include "storage/checkpointing_row_store.h"
+#include "storage/rocksdb_ingester.h"
 #include "storage/rocksdb_reader.h"
 #include "storage/row_cache.h"
 #include "storage/tree_memtable.h"
@@ -96,6 +97,7 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   options.memtable_factory =
       CreateTreeMemtableFactory(GetWriteBufferSizeSum(memory_limit), workers);
   options.allow_concurrent_memtable_write = false;
+  options.sst_partitioner_factory = CreateLoadPartitionerFactory();
   options.max_background_jobs = 4;
   options.bytes_per_sync = kMebibyte;
   options.avoid_unnecessary_blocking_io = true;
@@ -176,7 +178,9 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         environment_(environment),
         reader_(
             database_.get(), [this] { return WriteStagedMutations(); }, environment,
-            cache_capacities) {
+            cache_capacities),
+        ingester_(database_.get(), load_directory_ + "/run-", cache_capacities.pages / 16,
+                  environment.loop) {
     write_options_.disableWAL = true;
   }
 
@@ -240,8 +244,10 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &immutable_count);
     std::string level0_count = "0";
     database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_count);
-    is_write_stalled_ = immutable_count > kMaxImmutableMemtableCount ||
-                        std::stoull(level0_count) > kMaxLevel0FileCount;
+    const uint64_t file_count = std::stoull(level0_count);
+    is_write_stalled_ =
+        immutable_count > kMaxImmutableMemtableCount ||
+        file_count > kMaxLevel0FileCount + ingester_.EstimateIngestedFileCount(file_count);
     return is_write_stalled_;
   }
 
@@ -256,12 +262,27 @@ class RocksDbRowStore final : public CheckpointingRowStore {
       case Mutation::Kind::kDelete:
         staged_status_.Update(ConvertStatus(staged_batch_.Delete(key)));
         break;
+      case Mutation::Kind::kIngest:
+        reader_.InvalidatePartition(partition);
+        [[fallthrough]];
       case Mutation::Kind::kDeleteRange:
+        ingester_.CancelLoads(partition, {std::string(mutation.key), std::string(mutation.value)});
         if (const std::string end = EncodeRocksDbRangeEnd(partition, mutation.value); key < end) {
           staged_status_.Update(ConvertStatus(staged_batch_.DeleteRange(key, end)));
         }
         break;
     }
+  }
+
+  void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                    bool needs_marker, StatusCallback callback) override {
+    // The next write returns an error of this one.
+    WriteStagedMutations().IgnoreError();
+    ingester_.AdvanceLoad(partition, load_id, stage, needs_marker, std::move(callback));
+  }
+
+  bool IsIngested(PartitionId partition, access::LoadId load_id) const override {
+    return ingester_.IsIngested(partition, load_id);
   }
 
   Status WriteStagedMutations() override {
@@ -297,6 +318,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   const std::string load_directory_;
   const io::Environment environment_;
   RowCache reader_;
+  RocksDbIngester ingester_;
   rocksdb::WriteOptions write_options_;
   rocksdb::WriteBatch staged_batch_;
   Status staged_status_;  // The first error of a write, which all later calls return.

@@ -99,7 +99,7 @@ std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
 
 void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
                               std::string_view encoded_key) {
-  if (mutation.kind == Mutation::Kind::kDeleteRange) {
+  if (mutation.kind >= Mutation::Kind::kDeleteRange) {
     pages_.DeleteRange({std::string(encoded_key), EncodeRocksDbRangeEnd(partition, mutation.value)},
                        version_);
     ForgetRecentWrites();

@@ -3,11 +3,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
 #include <string_view>
 
+#include "access/sorted_run.h"
 #include "base/cursor.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
@@ -21,6 +23,9 @@ namespace twinleaf::storage {
 // only at checkpoints. RowReader does not see them. No range deletion covers both kinds of key.
 inline bool IsMetadataKey(std::string_view key) { return key.starts_with('\0'); }
 using Metadata = absl::btree_map<std::string, std::string, std::less<>>;
+
+// See RowStore::Apply().
+inline constexpr ErrorCode kIngestionPending{60081, "HY000"};
 
 enum class ReadMode {
   kCacheOnly,  // Fails with errors::kCacheMiss instead of reading the disk.
@@ -66,8 +71,17 @@ class RowStore : public RowReader {
   // Returns the position of the last applied record of each partition in the store.
   virtual std::map<PartitionId, LogPosition> GetAppliedPositions() const = 0;
 
-  // Applies a committed record. A partition that is absent starts empty.
+  // Applies a committed record. A partition that is absent starts empty. Returns kIngestionPending
+  // for a load that has not reached LoadStage::kIngest; it then starts that stage, and the caller
+  // applies the record again when the ingestion listener runs.
   virtual Status Apply(PartitionId partition, LogPosition position, std::string_view batch) = 0;
+  virtual void SetIngestionListener(std::function<void()> listener) = 0;
+
+  // Brings a load to `stage` in the background, and then runs `callback` on the loop. Fails with
+  // errors::kRetryable if the partition lacks the marker of `stage`, and with an
+  // access::DuplicateEntry if two entries of the runs have one key.
+  virtual void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                           StatusCallback callback) = 0;
 
   // The reference is valid until the next call that changes the store.
   virtual const Metadata& GetMetadata(PartitionId partition) const = 0;

@@ -12,11 +12,13 @@
 namespace twinleaf::storage {
 
 struct Mutation {
-  enum class Kind : uint8_t { kPut = 1, kDelete = 2, kDeleteRange = 3 };
+  // kIngest puts the entries of the runs in the range of a load (access/sorted_run.h), and then
+  // deletes that range. Only metadata mutations may precede it in a batch.
+  enum class Kind : uint8_t { kPut = 1, kDelete = 2, kDeleteRange = 3, kIngest = 4 };
 
   Kind kind = Kind::kPut;
   std::string_view key;
-  // The new value, or for kDeleteRange the exclusive end of the range, which is not empty.
+  // The new value, or for a range its exclusive end, which is not empty.
   std::string_view value;
 };
 
@@ -34,7 +36,7 @@ bool VisitMutations(std::string_view batch, Visitor visit) {
     const Mutation mutation{reader.ReadFixed<Mutation::Kind>(), reader.ReadString(),
                             reader.ReadString()};
     if (!reader.ok() || mutation.kind < Mutation::Kind::kPut ||
-        mutation.kind > Mutation::Kind::kDeleteRange) {
+        mutation.kind > Mutation::Kind::kIngest) {
       return false;
     }
     visit(mutation);

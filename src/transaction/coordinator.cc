@@ -36,6 +36,11 @@ class RoutingCoordinator final : public Coordinator {
     return FenceAllPartitions(message);
   }
 
+  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
+    Fence message{.minimum = {minimum.table_id, minimum.version}, .ingested_load_id = load_id};
+    return FenceAllPartitions(message);
+  }
+
  private:
   Status FenceAllPartitions(Fence& message) {
     List<PartitionId> partitions;

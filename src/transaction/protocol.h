@@ -311,7 +311,8 @@ struct Fence {
   List<Range> obsolete_ranges;
   List<PartitionEpoch> partitions;
   ChangeLog change_log;
-  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log)
+  uint32_t ingested_load_id = 0;  // Zero for none.
+  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log, ingested_load_id)
 };
 
 // States that `initiator` waits, directly or not, for `target`. A shard sends it to the

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -168,11 +169,42 @@ class MemoryRowStore final : public CheckpointingRowStore {
     } else if (mutation.kind == Mutation::Kind::kDelete) {
       rows->erase(mutation.key);
     } else {
+      const KeyRange range{std::string(mutation.key), std::string(mutation.value)};
+      std::erase_if(ingested_loads_, [&](const auto& load) {
+        return load.first == partition && range.Contains(access::GetLoadRange(load.second).begin);
+      });
       rows->erase(rows->lower_bound(mutation.key),
                   mutation.value.empty()
                       ? rows->end()
                       : rows->lower_bound(std::max(mutation.key, mutation.value)));
     }
+  }
+
+  void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                    bool needs_marker, StatusCallback callback) override {
+    const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
+    std::string marker;
+    Status status;
+    if (needs_marker && !*snapshot->Get(partition, access::MakeMarkerKey(load_id, stage),
+                                        ReadMode::kBlocking, &marker)) {
+      status = MakeError(errors::kRetryable, "the copy lacks the load's marker");
+    } else {
+      const bool ingests = stage == access::LoadStage::kIngest;
+      access::RunMerger entries(snapshot->Scan(partition, access::GetBlockRange(load_id),
+                                               ScanDirection::kForward, ReadMode::kBlocking));
+      while (entries.Next()) {
+        if (ingests)
+          StageMutation(partition, {Mutation::Kind::kPut, entries.key(), entries.value()});
+      }
+      status = entries.status();
+      if (ingests && status.ok()) ingested_loads_.emplace(partition, load_id);
+    }
+    environment_.loop->Post(
+        [status, callback = std::move(callback)]() mutable { callback(status); });
+  }
+
+  bool IsIngested(PartitionId partition, access::LoadId load_id) const override {
+    return ingested_loads_.contains({partition, load_id});
   }
 
   Status WriteStagedMutations() override {
@@ -203,6 +235,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
   const std::string path_;
   const io::Environment environment_;
   MemoryReader reader_;
+  std::set<std::pair<PartitionId, access::LoadId>> ingested_loads_;
 };
 
 }  // namespace

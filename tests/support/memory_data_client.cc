@@ -413,6 +413,11 @@ Status MemoryDataClient::StartChangeLog(access::TableVersion owner, const access
   return OkStatus();
 }
 
+Status MemoryDataClient::FenceTableAndIngest(access::TableVersion /*minimum*/,
+                                             access::LoadId /*load_id*/) {
+  return MakeUnsupportedError("loads through sorted runs in a MemoryDataClient");
+}
+
 void MemoryDataClient::SetPartitionAvailable(PartitionId partition, bool is_available) {
   if (is_available) {
     unavailable_partitions_.erase(partition);

@@ -33,6 +33,7 @@ class MemoryDataClient : public access::DataClient {
   uint32_t GetPartitionCount() const override { return partitions_.size(); }
   std::unique_ptr<access::DataSession> CreateSession() override;
   // Does not wait for open transactions.
+  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override;
   Status FenceTable(access::TableVersion minimum,
                     std::span<const KeyRange> obsolete_ranges) override;
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override;

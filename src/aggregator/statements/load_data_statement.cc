@@ -7,6 +7,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/record_batch.h"
+#include "aggregator/statements/run_loader.h"
 #include "aggregator/statements/staged_loader.h"
 #include "mysql/row_format.h"
 
@@ -15,7 +16,7 @@ namespace {
 
 constexpr ErrorCode kLocalFilesDisabled{3948, "42000"};
 // A file with fewer batches is loaded in one transaction.
-constexpr size_t kMinStagedBatchCount = 16;
+constexpr size_t kMinJobBatchCount = 16;
 
 // A batch is one parallel write to all partitions. It gives each of them a few hundred rows.
 size_t ChooseBatchSize(const catalog::Table& table, uint32_t partition_count) {
@@ -130,16 +131,21 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
                    RecordBatchReader& batches, const Request& request) {
   Session& session = request.session;
   std::optional<execution::StatementResult> total;
-  TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinStagedBatchCount));
-  if (is_large) {
-    TL_ASSIGN_OR_RETURN(total, LoadThroughStaging(statement, table, batches, request));
+  const auto& load = std::get<sql::LoadDataStatement>(statement.node);
+  if (!session.transaction().IsOpen() &&
+      (table->foreign_keys.empty() || !session.settings().checks_foreign_keys)) {
+    TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinJobBatchCount));
+    const auto run_job = load.is_ignore || load.is_replace ? LoadThroughStaging : LoadThroughRuns;
+    if (is_large) {
+      TL_ASSIGN_OR_RETURN(total, run_job(statement, table, batches, request));
+    }
   }
   if (!total) {
     TL_RETURN_IF_ERROR(RunAtomically(session.transaction().data(), [&] {
       return WriteBatches(statement, batches, request, total.emplace());
     }));
   }
-  const bool is_replace = std::get<sql::LoadDataStatement>(statement.node).is_replace;
+  const bool is_replace = load.is_replace;
   if (total->generated_id != 0) session.SetLastInsertId(total->generated_id);
   request.result.affected_row_count = total->affected_rows;
   request.result.last_insert_id = total->generated_id;

@@ -149,6 +149,12 @@ planner::PlanContext MakePlanContext(const Session& session, RowView parameters)
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
+  for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
+    for (const planner::TableUse& use : *uses) {
+      const catalog::TablePointer table = context.catalog->FindTable(use.database, use.name);
+      if (table != nullptr) TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
+    }
+  }
   auto plan = std::make_shared<ExecutablePlan>();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));

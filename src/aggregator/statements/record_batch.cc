@@ -1,7 +1,9 @@
 #include "aggregator/statements/record_batch.h"
 
+#include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "types/errors.h"
@@ -12,8 +14,8 @@ namespace {
 // MySQL would read 01/02/27 as 2001-02-27, which is hardly ever what the file means.
 Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t line_number) {
   constexpr size_t kYearSize = 4;
-  const size_t digit_count = text.find_first_not_of("0123456789");
-  if (digit_count == 0 || digit_count >= kYearSize) return OkStatus();
+  const size_t digit_count = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
+  if (digit_count == 0 || digit_count >= std::min(kYearSize, text.size())) return OkStatus();
   return MakeError(
       errors::kIncorrectValue,
       "Incorrect date value: '{:.64}' for column '{}' at line {}; it must start with a "
@@ -24,12 +26,23 @@ Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t li
 }  // namespace
 
 Status RecordBatch::Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) {
-  const size_t field_count = values_.size() / line_numbers_.size();
+  const size_t field_count = field_sizes_.size() / line_numbers_.size();
   if (table.columns.size() != field_count) {
     return MakeError(kTooFewFields, "The table's columns have changed during LOAD DATA");
   }
-  for (size_t offset = 0; offset < values_.size(); offset += field_count) {
-    TL_RETURN_IF_ERROR(consume(RowView(values_).subspan(offset, field_count)));
+  Row row(field_count);
+  const char* text = text_.data();
+  for (auto size = field_sizes_.begin(); size != field_sizes_.end();) {
+    for (Value& value : row) {
+      if (*size == kNullSize) {
+        value = Value::Null();
+      } else {
+        value.SetString({text, *size});
+        text += *size;
+      }
+      ++size;
+    }
+    TL_RETURN_IF_ERROR(consume(row));
   }
   return OkStatus();
 }
@@ -63,19 +76,20 @@ Status RecordBatchReader::ReadBatch(RecordBatch& batch) {
 }
 
 Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
-  batch.values_.clear();
+  batch.text_.clear();
+  batch.field_sizes_.clear();
   batch.line_numbers_.clear();
-  for (size_t size = 0; size < batch_size_;) {
+  while (batch.text_.size() + batch.field_sizes_.size() * sizeof(Value) < batch_size_) {
     TL_ASSIGN_OR_RETURN(const bool has_record, reader_->ReadRecord(&record_));
     if (!has_record) break;
     batch.line_numbers_.push_back(reader_->line_number());
     for (const DateField& field : date_fields_) {
-      const std::optional<std::string>& text = record_[field.index];
+      const std::optional<std::string_view>& text = record_[field.index];
       if (text) TL_RETURN_IF_ERROR(CheckDateOrder(field, *text, reader_->line_number()));
     }
-    for (const std::optional<std::string>& field : record_) {
-      batch.values_.push_back(field ? Value::String(*field) : Value::Null());
-      size += sizeof(Value) + batch.values_.back().GetHeapSize();
+    for (const std::optional<std::string_view>& field : record_) {
+      batch.field_sizes_.push_back(field ? field->size() : RecordBatch::kNullSize);
+      if (field) batch.text_.append(*field);
     }
     if (batch.line_numbers_.size() % 256 == 1) TL_RETURN_IF_ERROR(session_->CheckInterrupt());
   }

@@ -9,6 +9,7 @@
 
 #include "aggregator/delimited_reader.h"
 #include "aggregator/session.h"
+#include "execution/bulk_load.h"
 #include "execution/statement.h"
 
 namespace twinleaf::aggregator {
@@ -22,11 +23,15 @@ class RecordBatch final : public execution::VirtualTableReader {
   Status AddLineNumber(const Status& error) const;
 
   bool empty() const { return line_numbers_.empty(); }
+  execution::LineRange GetLines() const { return {line_numbers_.front(), line_numbers_.back()}; }
 
  private:
   friend class RecordBatchReader;
 
-  Row values_;
+  static constexpr uint32_t kNullSize = UINT32_MAX;
+
+  std::string text_;  // Of all fields, one after the other.
+  std::vector<uint32_t> field_sizes_;
   std::vector<uint64_t> line_numbers_;
 };
 
@@ -48,6 +53,9 @@ class RecordBatchReader {
 
   // Returns whether the file has `batch_count` batches or more, and keeps them for ReadBatch().
   StatusOr<bool> ReadAhead(size_t batch_count);
+
+  size_t batch_size() const { return batch_size_; }
+  void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
 
   // Replaces `batch`. It is empty at the end of the file.
   Status ReadBatch(RecordBatch& batch);

@@ -55,6 +55,7 @@ class InsertBody : public StatementBody {
         is_generated_column_(node.proposed_row.size()) {
     if (values_ != nullptr && values_->slots != node.proposed_row) values_ = nullptr;
     if (values_ == nullptr) source_ = builder.Build(node.source);
+    is_source_self_contained_ = builder.IsSelfContained();
     builder.CountCall(/*is_repeated=*/true);
     for (const catalog::Column& column : node.target.table->columns) {
       nullable_types_.push_back(column.type.WithNullable(true));
@@ -78,12 +79,15 @@ class InsertBody : public StatementBody {
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
     NewRows rows(node_.proposed_row.size(), frame.memory());
-    TL_RETURN_IF_ERROR(ReadRows(frame, writer, rows));
+    BulkWriter* bulk_writer = frame.statement()->bulk_writer;
+    const auto read_rows = [&] { return ReadRows(frame, writer, rows); };
+    TL_RETURN_IF_ERROR(bulk_writer ? bulk_writer->ConvertRows(is_source_self_contained_, read_rows)
+                                   : read_rows());
     for (uint32_t position = 0; position < rows.width; ++position) {
       if (GetColumn(position).sequence_id == 0) continue;
       TL_RETURN_IF_ERROR(AssignSequenceValues(position, frame, rows));
     }
-    if (frame.statement()->notify_rows_prepared) frame.statement()->notify_rows_prepared();
+    if (bulk_writer != nullptr) return WriteInBulk(rows, *bulk_writer);
     const Status status = leaf_call_ ? WriteOnLeaves(rows, frame, counts)
                                      : WriteFromAggregator(rows, frame, writer, entries);
     if (HasErrorCode(status, kGeneratedValueExists)) {
@@ -200,6 +204,17 @@ class InsertBody : public StatementBody {
     return OkStatus();
   }
 
+  StatusOr<StatementResult> WriteInBulk(NewRows& rows, BulkWriter& bulk_writer) const {
+    TL_RETURN_IF_ERROR(bulk_writer.WriteRows(rows.values));
+    StatementResult result{.affected_rows = rows.size(), .matched_rows = rows.source_row_count};
+    for (size_t row = 0; row < rows.size() && result.generated_id == 0; ++row) {
+      if (!rows.headers[row].has_generated_value) continue;
+      result.generated_id = static_cast<uint64_t>(
+          ConvertToInteger(rows.GetValues(row)[*table_.writer.auto_increment_column()]));
+    }
+    return result;
+  }
+
   Status WriteFromAggregator(NewRows& rows, Frame& frame, TargetWriter& writer,
                              RemoteEntryWriter& entries) const {
     // A single row locks its keys in order instead, so that upserts of one row do not deadlock.
@@ -269,6 +284,7 @@ class InsertBody : public StatementBody {
   // One of these two is set. `node_` owns the values.
   const plan::Values* values_;
   OperatorPointer source_;
+  bool is_source_self_contained_ = false;
   std::vector<bool> is_generated_column_;
   std::vector<DataType> nullable_types_;
   std::optional<FragmentCall> leaf_call_;

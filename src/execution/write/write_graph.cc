@@ -72,6 +72,10 @@ StatusOr<const WritableTable*> WriteGraph::AddTarget(const catalog::TablePointer
     LinkParents(*pending.front(), catalog);
     if (changes_rows) TL_RETURN_IF_ERROR(LinkChildren(*pending.front(), catalog, pending));
   }
+  for (const auto& [id, vertex] : vertices_) {
+    TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckLoadState(
+        /*is_write=*/&vertex == &target || vertex.table.is_cascade_target));
+  }
   return &target.table;
 }
 

@@ -30,6 +30,11 @@ bool UsesOlderVersion(const Branch& branch, access::TableVersion minimum) {
 
 StatusOr<std::string> EncodeRangeDeletions(const Fence& request) {
   std::string batch;
+  if (request.ingested_load_id != 0) {
+    const KeyRange range = access::GetLoadRange(request.ingested_load_id);
+    storage::AppendMutation({storage::Mutation::Kind::kIngest, range.begin, range.end}, &batch);
+    return batch;
+  }
   for (const Fence::Range& range : request.obsolete_ranges) {
     if (range.begin.empty() || storage::IsMetadataKey(range.begin) || range.end <= range.begin) {
       return MakeError(errors::kInvalidArgument,

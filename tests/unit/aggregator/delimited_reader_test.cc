@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace twinleaf::aggregator {
 namespace {
 
@@ -25,7 +27,7 @@ std::string ReadInParts(std::string_view file, const sql::LoadDataStatement& for
     const StatusOr<bool> has_record = reader.ReadRecord(&record);
     if (!has_record.ok()) return std::string(GetMessage(has_record.status()));
     if (!*has_record) return result;
-    for (const auto& field : record) result += field ? "[" + *field + "]" : "NULL";
+    for (const auto& field : record) result += field ? "[" + std::string(*field) + "]" : "NULL";
     result += ";";
   }
 }
@@ -55,6 +57,24 @@ TEST(DelimitedReaderTest, KeepsInnerEmptyLinesOfASingleColumn) {
 
 TEST(DelimitedReaderTest, SkipsTextBeforeTheLinePrefix) {
   EXPECT_EQ(ReadFile("x>1\ta\nnone\n>2\tb\n", {.line_prefix = ">"}), "[1][a];[2][b];");
+}
+
+// With parts of one byte no line is wholly in the buffer, so ReadFile() compares the two parsers.
+TEST(DelimitedReaderTest, ReadsPlainLinesAsTheGeneralParserDoes) {
+  const std::vector<std::string> tokens = {"a",  "NULL", "N",  ",",  ",",
+                                           "\"", "\\",   "\r", "\n", "\n"};
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 50000; ++i) {
+    const sql::LoadDataStatement format{.field_terminator = ",",
+                                        .enclosure = random() % 2 == 0 ? "\"" : "",
+                                        .escape = random() % 2 == 0 ? "\\" : "",
+                                        .line_terminator = random() % 2 == 0 ? "\n" : "\r\n"};
+    const bool has_one_field = random() % 3 == 0;
+    std::string file = (has_one_field ? "1" : "1,2") + format.line_terminator;
+    for (size_t count = random() % 9; count > 0; --count) file += tokens[random() % tokens.size()];
+    SCOPED_TRACE(file);
+    has_one_field ? ReadFile(file, format, {"name"}) : ReadFile(file, format);
+  }
 }
 
 TEST(DelimitedReaderTest, NamesTheLineAndTheCause) {

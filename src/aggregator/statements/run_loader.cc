@@ -1,0 +1,202 @@
+#include "aggregator/statements/run_loader.h"
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <utility>
+
+#include "aggregator/statements/planned_statement.h"
+#include "base/errors.h"
+#include "ddl/bulk_load.h"
+#include "ddl/parallel.h"
+#include "io/fiber.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+// Longer runs make the merges cheaper.
+constexpr size_t kBatchSizeFactor = 4;
+// Each batch in flight keeps at most one worker busy.
+constexpr size_t kMinConcurrentBatchCount = 3;
+constexpr size_t kMaxConcurrentBatchCount = 8;
+
+// Lets the fibers of one loop pass a section in the order of their indexes, from 0 on.
+class OrderedSection {
+ public:
+  void Enter(uint64_t index) {
+    if (index == next_index_) return;
+    io::FiberEvent event;
+    waiters_[index] = &event;
+    event.Wait();
+  }
+
+  void Leave() {
+    if (const auto waiter = waiters_.extract(++next_index_)) waiter.mapped()->Notify();
+  }
+
+ private:
+  uint64_t next_index_ = 0;
+  std::map<uint64_t, io::FiberEvent*> waiters_;
+};
+
+// Splits the file on the session's thread. Workers convert, encode and sort the batches.
+class RunPipeline {
+ public:
+  RunPipeline(const ExecutablePlan& plan, const catalog::Table& table, access::LoadId load_id,
+              RecordBatchReader& batches, const Request& request, ddl::ProgressReporter report)
+      : plan_(plan),
+        table_(table),
+        load_id_(load_id),
+        batches_(batches),
+        request_(request),
+        thread_(request.session.thread()),
+        report_(report) {}
+
+  StatusOr<execution::StatementResult> Run() {
+    const size_t fiber_count = std::clamp(2 * thread_.server().threads.size(),
+                                          kMinConcurrentBatchCount, kMaxConcurrentBatchCount);
+    ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [this](size_t) {
+      for (RecordBatch batch; !is_finished_;) LoadNextBatch(batch);
+      return OkStatus();
+    }).IgnoreError();
+    if (errors_.empty()) return total_;
+    return errors_.begin()->second;
+  }
+
+ private:
+  class BatchWriter final : public execution::BulkWriter {
+   public:
+    BatchWriter(RunPipeline& pipeline, uint64_t index, const RecordBatch& batch,
+                execution::StatementContext& context)
+        : pipeline_(pipeline), index_(index), batch_(batch), context_(context) {}
+
+    Status ConvertRows(bool is_self_contained, absl::FunctionRef<Status()> convert) override {
+      Status status;
+      if (!is_self_contained) {
+        EnterIdSection();
+        return convert();
+      }
+      context_.check_interrupt = nullptr;
+      pipeline_.RunOnWorker([&] { status = convert(); });
+      EnterIdSection();
+      return status;
+    }
+
+    Status WriteRows(RowView values) override {
+      LeaveIdSection();
+      const catalog::Table& table = pipeline_.table_;
+      execution::RunBuilder builder(table, pipeline_.thread_.data_client().GetPartitionCount());
+      pipeline_.RunOnWorker([&] {
+        for (size_t offset = 0; offset < values.size(); offset += table.columns.size()) {
+          builder.AddRow(values.subspan(offset, table.columns.size()));
+        }
+        builder.Finish(pipeline_.load_id_, batch_.GetLines(), index_);
+      });
+      return ddl::StoreRuns(pipeline_.thread_.schema_service().resources(), table, builder);
+    }
+
+    // Every batch must pass the section once, also after an error.
+    void LeaveIdSection() {
+      EnterIdSection();
+      if (!std::exchange(has_left_, true)) pipeline_.id_section_.Leave();
+    }
+
+   private:
+    void EnterIdSection() {
+      if (!std::exchange(has_entered_, true)) pipeline_.id_section_.Enter(index_);
+    }
+
+    RunPipeline& pipeline_;
+    const uint64_t index_;
+    const RecordBatch& batch_;
+    execution::StatementContext& context_;
+    bool has_entered_ = false;
+    bool has_left_ = false;
+  };
+
+  void RunOnWorker(Task task) { io::RunOnWorker(*thread_.environment().workers, std::move(task)); }
+
+  void LoadNextBatch(RecordBatch& batch) {
+    const uint64_t index = batch_count_++;
+    input_section_.Enter(index);
+    const bool was_finished = is_finished_;
+    Status status = was_finished ? OkStatus() : report_(total_.matched_rows);
+    if (status.ok() && !was_finished) status = batches_.ReadBatch(batch);
+    const bool has_batch = status.ok() && !was_finished && !batch.empty();
+    if (!has_batch) is_finished_ = true;
+    input_section_.Leave();
+
+    execution::StatementContext context = MakeStatementContext(plan_, request_);
+    BatchWriter writer(*this, index, batch, context);
+    context.bulk_writer = &writer;
+    if (has_batch) status = ExecuteBatch(batch, context);
+    if (!status.ok()) {
+      is_finished_ = true;
+      errors_[index] = std::move(status);
+    }
+    writer.LeaveIdSection();
+  }
+
+  Status ExecuteBatch(RecordBatch& batch, execution::StatementContext& context) {
+    const std::unique_ptr<access::DataSession> data = thread_.data_client().CreateSession();
+    expression::EvaluationContext evaluation = *context.evaluation;
+    evaluation.warnings.Clear();
+    evaluation.statement_time = statement_time_;
+    context.evaluation = &evaluation;
+    context.session = data.get();
+    context.virtual_tables = &batch;
+    const StatusOr<execution::StatementResult> outcome =
+        plan_.executable->Execute(context, nullptr);
+    if (!outcome.ok()) return batch.AddLineNumber(ddl::ConvertBatchError(outcome.status()));
+    AddBatchResult(*outcome, total_);
+    request_.session.evaluation().warnings.Append(evaluation.warnings);
+    return OkStatus();
+  }
+
+  const ExecutablePlan& plan_;
+  const catalog::Table& table_;
+  const access::LoadId load_id_;
+  RecordBatchReader& batches_;
+  const Request& request_;
+  SqlThread& thread_;
+  ddl::ProgressReporter report_;
+  const WallTime statement_time_ = thread_.environment().clock->GetWallTime();
+  OrderedSection input_section_;
+  OrderedSection id_section_;  // Ids are generated in the order of the file.
+  uint64_t batch_count_ = 0;
+  bool is_finished_ = false;
+  std::map<uint64_t, Status> errors_;  // By the index of the batch.
+  execution::StatementResult total_;
+};
+
+}  // namespace
+
+StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
+    const sql::Statement& statement, const catalog::TablePointer& table, RecordBatchReader& batches,
+    const Request& request) {
+  Session& session = request.session;
+  std::optional<execution::StatementResult> total;
+  const auto load_rows = [&](const catalog::Catalog& catalog, access::LoadId load_id,
+                             ddl::ProgressReporter report) -> StatusOr<uint64_t> {
+    planner::PlanContext context = MakePlanContext(session, request.parameters);
+    context.catalog = &catalog;
+    TL_ASSIGN_OR_RETURN(const PlanPointer plan, BuildPlan(statement, context));
+    TL_RETURN_IF_ERROR(CheckPlanPrivileges(*plan, session));
+    const catalog::TablePointer current = catalog.FindTable(table->id);
+    // A cached block can have an id that a client has used, and no batch is repeated for that.
+    if (const auto column = current->FindAutoIncrementColumn()) {
+      session.thread().server().sequences.DiscardBlock({*current, *column});
+    }
+    batches.set_batch_size(kBatchSizeFactor * batches.batch_size());
+    TL_ASSIGN_OR_RETURN(total,
+                        RunPipeline(*plan, *current, load_id, batches, request, report).Run());
+    return total->matched_rows;
+  };
+  const ddl::SessionContext context{
+      .check_interrupt = [&session] { return session.CheckInterrupt(); }};
+  TL_RETURN_IF_ERROR(
+      session.thread().schema_service().LoadSortedRuns(table, load_rows, context).status());
+  return total;
+}
+
+}  // namespace twinleaf::aggregator

@@ -1,0 +1,144 @@
+#include "ddl/bulk_load.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "ddl/backup/owned_job.h"
+#include "ddl/load_stage_client.h"
+#include "ddl/parallel.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::LoadState;
+
+constexpr int kMaxRetryCount = std::chrono::seconds(15) / kRetryDelay;
+// A batch writes to this share of the partitions at a time, so that it queues little on a shard.
+constexpr uint32_t kPartitionsPerWriter = 4;
+constexpr uint32_t kMaxFiberCount = 512;
+
+// Calls `run` for each partition, and repeats it after a transient error.
+Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
+                          absl::FunctionRef<Status(PartitionId)> run) {
+  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
+                       std::clamp(fiber_count, 1U, kMaxFiberCount), [&](size_t partition) {
+                         for (int retry_count = 0;; ++retry_count) {
+                           Status status = run(partition);
+                           if (!IsTransient(status) || retry_count == kMaxRetryCount ||
+                               HasErrorCode(status, errors::kStaleSchema)) {
+                             return ConvertBatchError(status);
+                           }
+                           io::SleepFiber(kRetryDelay);
+                         }
+                       });
+}
+
+Status AdvanceLoad(const Resources& resources, const catalog::Table& table, PartitionId partition,
+                   access::LoadId load_id, access::LoadStage stage,
+                   absl::FunctionRef<Status()> check_interrupt) {
+  TL_RETURN_IF_ERROR(
+      execution::StoreLoadMarker(*resources.data_client, table, partition, load_id, stage));
+  return execution::ExplainDuplicateEntry(
+      resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt), table);
+}
+
+// Leaves out what another load changes.
+std::string EncodeDefinition(catalog::Table table) {
+  table.version = 0;
+  table.load_state = LoadState::kOpen;
+  return catalog::EncodeTable(table);
+}
+
+// Every step is fenced in all partitions before the next is published.
+void PlanLoad(const catalog::Table& table, access::LoadId load_id, ChangeBuilder& builder) {
+  builder.DescribeJob("LOAD DATA", {table.database, table.name});
+  Job& job = builder.job();
+  job.set_table_id(table.id);
+  const auto add_step = [&](LoadState state) -> Step& {
+    catalog::Table definition = table;
+    definition.load_state = state;
+    Step& step = *job.add_steps();
+    AddDefinition(definition, step);
+    return step;
+  };
+  const auto add_task = [&](RowTask::Kind kind, Step& step) {
+    RowTask& task = *step.add_tasks();
+    task.set_kind(kind);
+    task.set_storage_id(load_id);
+  };
+  job.add_steps()->set_is_reversible(true);
+  Step& check = add_step(LoadState::kReadOnly);
+  check.set_is_reversible(true);
+  add_task(RowTask::CHECK_LOADED_KEYS, check);
+  add_task(RowTask::INGEST_RUNS, add_step(LoadState::kClosed));
+  // A copy that has missed the task ingests the runs when it applies the record of this fence.
+  add_step(LoadState::kClosed).mutable_tables(0)->add_ingested_load_ids(load_id);
+  add_step(LoadState::kOpen);
+  AddDefinition(table, *job.add_rollback_steps()).add_obsolete_load_ids(load_id);
+}
+
+}  // namespace
+
+StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job) {
+  access::LoadId load_id = 0;
+  catalog::CatalogPointer catalog;
+  Status status = job.Start([&](ChangeBuilder& builder) -> Status {
+    // This waits for another load of the table.
+    TL_RETURN_IF_ERROR(builder.LockTable(*table));
+    const catalog::TablePointer current = builder.catalog().FindTable(table->id);
+    if (current == nullptr || EncodeDefinition(*current) != EncodeDefinition(*table)) {
+      return MakeError(errors::kStaleSchema, "Table '{}' has changed", table->name);
+    }
+    load_id = builder.AllocateId();
+    PlanLoad(*current, load_id, builder);
+    TL_ASSIGN_OR_RETURN(catalog, catalog::Catalog::Decode(
+                                     job.resources().control_client->GetMap()->state().catalog()));
+    return OkStatus();
+  });
+  if (HasErrorCode(status, errors::kStaleSchema) || HasErrorCode(status, errors::kNoMaster)) {
+    return false;
+  }
+  TL_RETURN_IF_ERROR(status);
+
+  const catalog::TablePointer current = catalog->FindTable(table->id);
+  const StatusOr<uint64_t> row_count = load(*catalog, load_id, [&](uint64_t loaded_count) {
+    job.ReportProgress(loaded_count);
+    return job.CheckRunning();
+  });
+  status = row_count.status();
+  if (status.ok()) {
+    status = RunInEachPartition(job.resources(), kMaxFiberCount, [&](PartitionId partition) {
+      return AdvanceLoad(job.resources(), *current, partition, load_id, access::LoadStage::kBuild,
+                         [&] { return job.CheckRunning(); });
+    });
+  }
+  TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
+  return true;
+}
+
+Status StoreRuns(const Resources& resources, const catalog::Table& table,
+                 const execution::RunBuilder& builder) {
+  access::DataClient& client = *resources.data_client;
+  return RunInEachPartition(
+      resources, client.GetPartitionCount() / kPartitionsPerWriter, [&](PartitionId partition) {
+        const std::string_view run = builder.GetRun(partition);
+        return run.empty() ? OkStatus() : execution::StoreRun(client, table, partition, run);
+      });
+}
+
+Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
+                   const Cursor& cursor) {
+  const size_t partition_count = cursor.end_partition() - cursor.partition();
+  return RunInParallel(resources.environment.loop, partition_count, partition_count,
+                       [&](size_t index) {
+                         const PartitionId partition = cursor.partition() + index;
+                         if (task.kind() == RowTask::CHECK_LOADED_KEYS) {
+                           return execution::CheckLoadedKeys(*resources.data_client, table,
+                                                             partition, task.storage_id());
+                         }
+                         return AdvanceLoad(resources, table, partition, task.storage_id(),
+                                            access::LoadStage::kIngest, OkStatus);
+                       });
+}
+
+}  // namespace twinleaf::ddl

@@ -1,0 +1,38 @@
+#ifndef TWINLEAF_DDL_BULK_LOAD_H_
+#define TWINLEAF_DDL_BULK_LOAD_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+
+#include "access/sorted_run.h"
+#include "catalog/table.h"
+#include "ddl/context.h"
+#include "ddl/job.pb.h"
+#include "ddl/staged_load.h"
+#include "execution/bulk_load.h"
+
+// Adds any number of rows to a table atomically, through sorted runs. See journal/bulk-load.md.
+// All functions must be called on a fiber.
+namespace twinleaf::ddl {
+
+// Stores the runs of the load with StoreRuns(), and returns the number of rows. `catalog` has the
+// current version of the table.
+using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
+    const catalog::Catalog& catalog, access::LoadId load_id, ProgressReporter report)>;
+
+// Returns false, without a call of `load`, if `table` has changed or there is no master. Checks the
+// unique keys, but no foreign key. Near the end, the table's writers wait and then its readers.
+StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job);
+
+// Stores the runs of a finished `builder`. It outlasts a failover, but not the loss of a pair.
+Status StoreRuns(const Resources& resources, const catalog::Table& table,
+                 const execution::RunBuilder& builder);
+
+// Carries out a task of a load's job in all partitions of `cursor`.
+Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
+                   const Cursor& cursor);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_BULK_LOAD_H_

@@ -1,0 +1,64 @@
+#ifndef TWINLEAF_EXECUTION_BULK_LOAD_H_
+#define TWINLEAF_EXECUTION_BULK_LOAD_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "access/data_session.h"
+#include "access/sorted_run.h"
+#include "catalog/table.h"
+#include "execution/table_codec.h"
+
+// The data steps of a load through sorted runs (access/sorted_run.h). A function that takes a
+// DataClient is one short transaction, must be called on a fiber, and can be repeated.
+namespace twinleaf::execution {
+
+// Identifies a run within a load by the input lines that it has. Errors name them.
+struct LineRange {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+// Turns rows into one run for each partition. It may be used on any thread.
+class RunBuilder {
+ public:
+  // `table` must outlive the builder, and all its indexes must be public.
+  RunBuilder(const catalog::Table& table, uint32_t partition_count);
+
+  // `row` has all columns.
+  void AddRow(RowView row);
+
+  // `earlier_run_count` is the number of builders of the load that precede this one.
+  void Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count);
+
+  // Returns the argument of StoreRun() for `partition`; empty if it gets no entry.
+  std::string_view GetRun(PartitionId partition) const {
+    return runs_[runs_.size() == 1 ? 0 : partition];
+  }
+
+ private:
+  std::vector<IndexCodec> codecs_;
+  std::vector<access::RunWriter> writers_;  // Only one for a reference table.
+  std::vector<std::string> runs_;
+  std::string key_;
+  std::string value_;
+};
+
+Status StoreRun(access::DataClient& client, const catalog::Table& table, PartitionId partition,
+                std::string_view run);
+
+Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,
+                       PartitionId partition, access::LoadId load_id, access::LoadStage stage);
+
+// Fails with error 1062 if a unique key of the load's runs exists in `partition`.
+Status CheckLoadedKeys(access::DataClient& client, const catalog::Table& table,
+                       PartitionId partition, access::LoadId load_id);
+
+// Turns an access::DuplicateEntry into error 1062. Returns any other status unchanged.
+Status ExplainDuplicateEntry(const Status& status, const catalog::Table& table);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_BULK_LOAD_H_
