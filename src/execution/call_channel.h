@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_EXECUTION_CALL_CHANNEL_H_
 #define TWINLEAF_EXECUTION_CALL_CHANNEL_H_
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <map>
@@ -18,6 +19,7 @@ namespace twinleaf::execution {
 
 using ProgramPointer = std::shared_ptr<const access::Program>;
 using CallResultPointer = std::unique_ptr<access::CallResult>;
+using Targets = absl::InlinedVector<access::Target, 4>;
 
 // The arguments of a call for each of its partitions.
 using PartitionArguments = std::map<PartitionId, std::string>;

@@ -83,6 +83,7 @@ void Transfer(Archive& archive, plan::Scan& scan) {
   Transfer(archive, scan.columns);
   TransferOptional(archive, scan.filter);
   Transfer(archive, scan.lock);
+  archive.TransferBool(scan.has_routed_intervals);
   for (const plan::IndexRange& range : scan.ranges) {
     archive.Require(range.prefix.size() <= scan.table->indexes[scan.index].columns.size());
   }

@@ -89,7 +89,13 @@ class Frame final : private expression::SubqueryEvaluator {
   // Null on an aggregator.
   access::ProgramContext* program() { return program_; }
   access::PartitionAccess* partition() { return partition_; }
-  void SelectPartition(size_t index) { partition_ = &program_->GetPartition(index); }
+  std::string_view GetPartitionArguments() const {
+    return program_->GetPartitionArguments(partition_index_);
+  }
+  void SelectPartition(size_t index) {
+    partition_ = &program_->GetPartition(index);
+    partition_index_ = index;
+  }
   // EachPartition visits the partitions of the run from `begin` to `end`, exclusive.
   struct PartitionRange {
     size_t begin = 0;
@@ -154,6 +160,7 @@ class Frame final : private expression::SubqueryEvaluator {
   CallChannel* channel_ = nullptr;
   access::ProgramContext* program_ = nullptr;
   access::PartitionAccess* partition_ = nullptr;
+  size_t partition_index_ = 0;
   PartitionRange partition_range_;
   absl::InlinedVector<Value, 48> slots_;
   MemoryBudget memory_;

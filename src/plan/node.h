@@ -78,6 +78,9 @@ struct Scan {
   Expression filter;  // Optional. It repeats the predicates that `ranges` came from.
   // Locks each row that passes `filter`, then reads and filters it again.
   std::optional<RowLock> lock;
+  // The partition's arguments replace `ranges`. They list the begin and end keys of intervals in
+  // scan order; an empty end marks a single key. Only execution::IntervalRouter sets it.
+  bool has_routed_intervals = false;
 };
 
 // Reads a table whose rows the aggregator generates, such as one of information_schema.
@@ -274,6 +277,9 @@ struct Route {
     kFirst,  // Partition 0, which orders the writers of reference tables.
     kKeys,   // The distinct partitions of `keys`.
   };
+
+  // Whether a call can have several targets.
+  bool SpansPartitions() const { return kind == Kind::kAll || keys.size() > 1; }
 
   Kind kind = Kind::kAll;
   // Each key has one value for each of `key_types`, the types of the shard key's columns. A key

@@ -33,9 +33,7 @@ struct Stream {
   // Whether any partition gives the whole result.
   bool IsReplicated() const { return is_open && route.kind == plan::Route::Kind::kAny; }
   // Whether `node` runs more than once, so that no run sees all rows.
-  bool IsSplit() const {
-    return is_open && (route.kind == plan::Route::Kind::kAll || route.keys.size() > 1);
-  }
+  bool IsSplit() const { return is_open && route.SpansPartitions(); }
   // Whether rows that are equal in `keys` are always in the same run.
   bool IsPartitionedBy(const plan::Slots& keys) const;
   // Whether each row of this open stream finds all its rows of `other` in its own partition.

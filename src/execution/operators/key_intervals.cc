@@ -7,44 +7,118 @@
 namespace twinleaf::execution {
 namespace {
 
-// Builds the interval of one IndexRange.
+// A bounded integer shard key is enumerated up to this many values for each partition of the
+// cluster. Beyond that, a seek in every partition costs less than the lookups.
+constexpr size_t kMaxEnumeratedValuesPerPartition = 2;
+
+// Returns the index of the part that holds `column` among the first `part_count` of the index of
+// `codec`, or `part_count`.
+size_t FindPart(const IndexCodec& codec, size_t part_count, const catalog::IndexColumn& column) {
+  const auto parts = std::span(codec.index().columns).first(part_count);
+  const auto found = std::ranges::find(parts, column.position, &catalog::IndexColumn::position);
+  return found != parts.end() && found->prefix_length == column.prefix_length
+             ? found - parts.begin()
+             : part_count;
+}
+
+bool DeterminesPartition(const IndexCodec& codec, size_t part_count) {
+  return !codec.routing_columns().empty() &&
+         std::ranges::all_of(codec.routing_columns(), [&](const catalog::IndexColumn& column) {
+           return FindPart(codec, part_count, column) < part_count;
+         });
+}
+
+// Builds the intervals of IndexRanges, one range after another.
 class IntervalBuilder {
  public:
-  IntervalBuilder(const IndexCodec& codec, Frame& frame, KeyInterval* interval)
-      : codec_(codec), columns_(codec.index().columns), frame_(frame), interval_(*interval) {}
+  IntervalBuilder(const IndexCodec& codec, Frame& frame, KeyIntervals* intervals)
+      : codec_(codec), columns_(codec.index().columns), frame_(frame), intervals_(*intervals) {}
 
-  // Returns false if no entry can match.
-  StatusOr<bool> Build(const plan::IndexRange& range, bool should_find_partition) {
-    std::string& prefix = interval_.range.begin;
-    prefix = codec_.key_prefix();
-    part_offsets_.push_back(prefix.size());
-    bool has_null = false;
+  // Adds an interval, unless no entry can match.
+  Status AddRange(const plan::IndexRange& range, bool should_find_partition) {
+    TL_ASSIGN_OR_RETURN(const bool can_match, EvaluatePrefix(range));
+    return can_match ? AddInterval(range, should_find_partition) : OkStatus();
+  }
+
+  // Returns false as EvaluateRoutedRanges() does.
+  StatusOr<bool> AddRoutedRange(const plan::IndexRange& range) {
+    TL_ASSIGN_OR_RETURN(const bool can_match, EvaluatePrefix(range));
+    if (!can_match) return true;
+    if (GetPartCount() < range.prefix.size()) return false;
+    if (!DeterminesPartition(codec_, GetPartCount())) return EnumerateValues(range);
+    TL_RETURN_IF_ERROR(AddInterval(range, /*should_find_partition=*/true));
+    return true;
+  }
+
+ private:
+  size_t GetPartCount() const { return part_offsets_.size() - 1; }
+  const catalog::IndexColumn& GetNextColumn() const { return columns_[GetPartCount()]; }
+
+  // Stops before an operand that gives no key. Returns false if no entry can match.
+  StatusOr<bool> EvaluatePrefix(const plan::IndexRange& range) {
+    prefix_ = codec_.key_prefix();
+    part_offsets_.assign(1, prefix_.size());
+    has_null_ = false;
     for (const plan::KeyValue& operand : range.prefix) {
       TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(operand.value));
       if (match == KeyMatch::kUnusable) break;
       if (match != KeyMatch::kExact && !(match == KeyMatch::kNull && operand.matches_null)) {
         return false;
       }
-      has_null = has_null || match == KeyMatch::kNull;
-      AppendNextPart(&prefix);
-      part_offsets_.push_back(prefix.size());
+      has_null_ = has_null_ || match == KeyMatch::kNull;
+      ExtendPrefix();
     }
-    if (should_find_partition) interval_.partition = FindPartition();
-    const bool is_complete = GetPartCount() == columns_.size();
-    if (is_complete && (codec_.is_primary() || (codec_.index().is_unique && !has_null))) {
-      interval_.is_point = true;
-      return true;
-    }
-    interval_.range.end = GetPrefixSuccessor(prefix);
-    if (is_complete || GetPartCount() < range.prefix.size() || (!range.lower && !range.upper)) {
-      return true;
-    }
-    return ApplyBounds(range);
+    return true;
   }
 
- private:
-  size_t GetPartCount() const { return part_offsets_.size() - 1; }
-  const catalog::IndexColumn& GetNextColumn() const { return columns_[GetPartCount()]; }
+  void ExtendPrefix() {
+    AppendNextPart(&prefix_);
+    part_offsets_.push_back(prefix_.size());
+  }
+
+  // The bounds of `range` apply if the prefix has exactly its equalities.
+  Status AddInterval(const plan::IndexRange& range, bool should_find_partition) {
+    KeyInterval& interval = intervals_.emplace_back();
+    interval.range.begin = prefix_;
+    if (should_find_partition) interval.partition = FindPartition();
+    const bool is_complete = GetPartCount() == columns_.size();
+    interval.is_point =
+        is_complete && (codec_.is_primary() || (codec_.index().is_unique && !has_null_));
+    if (interval.is_point) return OkStatus();
+    interval.range.end = GetPrefixSuccessor(prefix_);
+    if (is_complete || GetPartCount() != range.prefix.size() || (!range.lower && !range.upper)) {
+      return OkStatus();
+    }
+    TL_ASSIGN_OR_RETURN(const bool can_match, ApplyBounds(range, interval.range));
+    if (!can_match) intervals_.pop_back();
+    return OkStatus();
+  }
+
+  // Adds an interval for each value of the next column, an integer, within the bounds.
+  StatusOr<bool> EnumerateValues(const plan::IndexRange& range) {
+    TL_ASSIGN_OR_RETURN(const KeyMatch lower_match, EvaluateNextPart(range.lower->value));
+    const Int128 lower = value_.GetInt128();
+    TL_ASSIGN_OR_RETURN(const KeyMatch upper_match, EvaluateNextPart(range.upper->value));
+    if (lower_match == KeyMatch::kNull || upper_match == KeyMatch::kNull) return true;
+    if (lower_match == KeyMatch::kUnusable || upper_match == KeyMatch::kUnusable) return false;
+    const Int128 first =
+        lower + (IncludesBoundary(*range.lower, lower_match, KeyMatch::kRoundedUp) ? 0 : 1);
+    const Int128 last =
+        value_.GetInt128() -
+        (IncludesBoundary(*range.upper, upper_match, KeyMatch::kRoundedDown) ? 0 : 1);
+    if (last - first + 1 + intervals_.size() >
+        kMaxEnumeratedValuesPerPartition * frame_.partition_count()) {
+      return false;
+    }
+    for (Int128 number = first; number <= last; ++number) {
+      value_.SetScalar(value_.kind(), static_cast<uint64_t>(number));
+      ExtendPrefix();
+      TL_RETURN_IF_ERROR(AddInterval(range, /*should_find_partition=*/true));
+      part_offsets_.pop_back();
+      prefix_.resize(part_offsets_.back());
+    }
+    return true;
+  }
 
   StatusOr<KeyMatch> EvaluateNextPart(const plan::Expression& operand) {
     return EvaluateKeyValue(operand, codec_.table().columns[GetNextColumn().position].type, frame_,
@@ -69,8 +143,7 @@ class IntervalBuilder {
     return match == KeyMatch::kExact ? bound.is_inclusive : match == inward;
   }
 
-  StatusOr<bool> ApplyBounds(const plan::IndexRange& range) {
-    KeyRange& keys = interval_.range;
+  StatusOr<bool> ApplyBounds(const plan::IndexRange& range, KeyRange& keys) {
     if (range.upper) {
       TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(range.upper->value));
       if (match == KeyMatch::kNull) return false;
@@ -92,50 +165,63 @@ class IntervalBuilder {
     return keys.begin < keys.end;
   }
 
-  std::optional<PartitionId> FindPartition() const {
+  std::optional<PartitionId> FindPartition() {
     if (codec_.routing_columns().empty()) return std::nullopt;
-    std::string shard_key;
-    const auto parts = columns_.first(GetPartCount());
+    shard_key_.clear();
     for (const catalog::IndexColumn& routing : codec_.routing_columns()) {
-      const auto found =
-          std::ranges::find(parts, routing.position, &catalog::IndexColumn::position);
-      if (found == parts.end() || found->prefix_length != routing.prefix_length)
-        return std::nullopt;
-      const size_t part = found - parts.begin();
-      shard_key.append(interval_.range.begin, part_offsets_[part],
-                       part_offsets_[part + 1] - part_offsets_[part]);
+      const size_t part = FindPart(codec_, GetPartCount(), routing);
+      if (part == GetPartCount()) return std::nullopt;
+      shard_key_.append(prefix_, part_offsets_[part],
+                        part_offsets_[part + 1] - part_offsets_[part]);
     }
-    return GetPartitionOfHash(HashShardKey(shard_key), frame_.partition_count());
+    return GetPartitionOfHash(HashShardKey(shard_key_), frame_.partition_count());
   }
 
   const IndexCodec& codec_;
   std::span<const catalog::IndexColumn> columns_;
   Frame& frame_;
-  KeyInterval& interval_;
+  KeyIntervals& intervals_;
+  std::string prefix_;
+  std::string shard_key_;
+  bool has_null_ = false;  // In `prefix_`.
   Value value_;
   // Where each part of the equality prefix starts, and where the last ends.
   absl::InlinedVector<size_t, 8> part_offsets_;
 };
 
-void MergeOverlappingIntervals(KeyIntervals& intervals) {
-  for (KeyInterval& interval : intervals) {
-    if (interval.is_point) interval.range.end = GetPrefixSuccessor(interval.range.begin);
+// Sorts by key, or by partition and key, and merges the intervals that overlap.
+void NormalizeIntervals(KeyIntervals& intervals, bool is_by_partition) {
+  if (intervals.size() < 2) return;
+  // The intervals are large, so they are moved only once.
+  struct Position {
+    PartitionId group;
+    uint32_t index;
+  };
+  absl::InlinedVector<Position, 32> order(intervals.size());
+  for (uint32_t i = 0; i < order.size(); ++i) {
+    order[i] = {is_by_partition ? intervals[i].partition.value_or(0) : 0, i};
   }
-  std::ranges::sort(
-      intervals, {}, [](const KeyInterval& interval) -> auto& { return interval.range.begin; });
-  size_t last = 0;
-  for (size_t i = 1; i < intervals.size(); ++i) {
-    KeyInterval& merged = intervals[last];
-    KeyInterval& next = intervals[i];
-    if (next.range.begin >= merged.range.end) {
-      if (++last != i) intervals[last] = std::move(next);
+  std::ranges::sort(order, [&](Position left, Position right) {
+    if (left.group != right.group) return left.group < right.group;
+    return intervals[left.index].range.begin < intervals[right.index].range.begin;
+  });
+  KeyIntervals result;
+  result.reserve(intervals.size());
+  for (size_t i = 0; i < order.size(); ++i) {
+    KeyInterval& next = intervals[order[i].index];
+    if (i == 0 || order[i].group != order[i - 1].group ||
+        (result.back().is_point ? next.range.begin != result.back().range.begin
+                                : next.range.begin >= result.back().range.end)) {
+      result.push_back(std::move(next));
       continue;
     }
+    // The end of a point is empty, and the merged interval has its key already.
+    KeyInterval& merged = result.back();
     merged.is_point = merged.is_point && next.is_point;
     if (merged.partition != next.partition) merged.partition.reset();
     if (next.range.end > merged.range.end) merged.range.end = std::move(next.range.end);
   }
-  intervals.resize(last + 1);
+  intervals = std::move(result);
 }
 
 }  // namespace
@@ -152,21 +238,36 @@ StatusOr<KeyMatch> EvaluateKeyValue(const plan::Expression& operand, const DataT
 Status EvaluateRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges,
                       Frame& frame, KeyIntervals* intervals) {
   if (ranges.empty()) intervals->push_back({MakePrefixRange(codec.key_prefix())});
-  // Every shard receives all keys of an IN list, and keeps those of its own partitions.
-  absl::InlinedVector<PartitionId, 32> own_partitions;
-  for (size_t i = 0; ranges.size() > 1 && i < frame.program()->GetPartitionCount(); ++i) {
-    own_partitions.push_back(frame.program()->GetPartition(i).GetPartitionId());
-  }
+  IntervalBuilder builder(codec, frame, intervals);
   for (const plan::IndexRange& range : ranges) {
-    IntervalBuilder builder(codec, frame, &intervals->emplace_back());
-    TL_ASSIGN_OR_RETURN(const bool can_match, builder.Build(range, ranges.size() > 1));
-    const std::optional<PartitionId> partition = intervals->back().partition;
-    if (!can_match || (partition && std::ranges::count(own_partitions, *partition) == 0)) {
-      intervals->pop_back();
-    }
+    TL_RETURN_IF_ERROR(builder.AddRange(range, /*should_find_partition=*/ranges.size() > 1));
   }
-  if (intervals->size() > 1) MergeOverlappingIntervals(*intervals);
+  NormalizeIntervals(*intervals, /*is_by_partition=*/false);
   return OkStatus();
+}
+
+bool CanRouteRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges) {
+  const std::vector<catalog::IndexColumn>& parts = codec.index().columns;
+  return !ranges.empty() && std::ranges::all_of(ranges, [&](const plan::IndexRange& range) {
+    const size_t part_count = range.prefix.size();
+    return DeterminesPartition(codec, part_count) ||
+           (range.lower && range.upper && part_count < parts.size() &&
+            codec.table().columns[parts[part_count].position].type.IsInteger() &&
+            DeterminesPartition(codec, part_count + 1));
+  });
+}
+
+StatusOr<bool> EvaluateRoutedRanges(const IndexCodec& codec,
+                                    std::span<const plan::IndexRange> ranges, Frame& frame,
+                                    KeyIntervals* intervals) {
+  intervals->reserve(ranges.size());
+  IntervalBuilder builder(codec, frame, intervals);
+  for (const plan::IndexRange& range : ranges) {
+    TL_ASSIGN_OR_RETURN(const bool is_routed, builder.AddRoutedRange(range));
+    if (!is_routed) return false;
+  }
+  NormalizeIntervals(*intervals, /*is_by_partition=*/true);
+  return true;
 }
 
 bool AreRangesConstant(std::span<const plan::IndexRange> ranges) {

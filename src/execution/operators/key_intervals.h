@@ -16,7 +16,7 @@ namespace twinleaf::execution {
 
 struct KeyInterval {
   KeyRange range;
-  // `range.begin` is the only key that can exist in it, and `range.end` may be unset.
+  // `range.begin` is the only key that can exist in it, and `range.end` is empty.
   bool is_point = false;
   // If set, no other partition has entries in it.
   std::optional<PartitionId> partition;
@@ -28,6 +28,17 @@ using KeyIntervals = absl::InlinedVector<KeyInterval, 1>;
 // the matching entries.
 Status EvaluateRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges,
                       Frame& frame, KeyIntervals* intervals);
+
+// Returns whether the equalities of each of `ranges` include the routing columns of the index,
+// apart from an integer column that has both bounds.
+bool CanRouteRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges);
+
+// Evaluates ranges for which CanRouteRanges() holds into disjoint intervals, sorted by partition
+// and key. Their entries satisfy the equalities of the ranges. A bounded routing column gives one
+// interval for each value. Returns false if those are too many, or if an operand gives no key.
+StatusOr<bool> EvaluateRoutedRanges(const IndexCodec& codec,
+                                    std::span<const plan::IndexRange> ranges, Frame& frame,
+                                    KeyIntervals* intervals);
 
 // Returns whether the intervals are the same for all starts of a scan in one run of a fragment.
 bool AreRangesConstant(std::span<const plan::IndexRange> ranges);

@@ -12,15 +12,12 @@ namespace {
 class RemoteOperator : public Operator {
  public:
   RemoteOperator(const plan::Remote& node, OperatorBuilder& builder)
-      : node_(node), call_(MakeSelectFragment(node), builder) {
+      : node_(node), call_(node_, MakeSelectFragment(node), builder) {
     builder.CountCall(/*is_repeated=*/false);
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
-    Targets targets;
-    TL_RETURN_IF_ERROR(RouteRemote(node_, frame, &targets));
-    TL_ASSIGN_OR_RETURN(const CallResultPointer result,
-                        call_.Start(frame, targets, frame.is_single_call()));
+    TL_ASSIGN_OR_RETURN(const CallResultPointer result, call_.Start(frame, frame.is_single_call()));
     if (!node_.merge_keys.empty() && result->GetStreamCount() > 1) {
       return MergeStreams(*result, frame, consume);
     }
@@ -95,7 +92,7 @@ class RemoteOperator : public Operator {
   }
 
   plan::Remote node_;
-  FragmentCall call_;
+  RoutedCall call_;
 };
 
 }  // namespace

@@ -66,8 +66,7 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
           .outputs = remote.outputs,
           .is_short = remote.is_short,
           .reads_latest = remote.reads_latest,
-          .spans_partitions =
-              remote.route.kind == plan::Route::Kind::kAll || remote.route.keys.size() > 1};
+          .spans_partitions = remote.route.SpansPartitions()};
 }
 
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
@@ -96,6 +95,28 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
   }
   frame.WriteSlots(shared_inputs_, &arguments);
   return frame.channel()->Call(encoded_.program, arguments, targets, is_last);
+}
+
+RoutedCall::RoutedCall(const plan::Remote& remote, Fragment fragment,
+                       const OperatorBuilder& builder)
+    : remote_(remote), call_(fragment, builder), interval_router_(IntervalRouter::Create(remote)) {
+  if (interval_router_ == nullptr) return;
+  fragment.root = interval_router_->fragment();
+  interval_call_.emplace(std::move(fragment), builder);
+}
+
+StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const {
+  Targets targets;
+  if (interval_call_) {
+    std::string arguments;
+    TL_ASSIGN_OR_RETURN(const bool is_routed, interval_router_->Route(frame, &targets, &arguments));
+    if (is_routed) {
+      TL_RETURN_IF_ERROR(frame.Compute(remote_.bindings));
+      return interval_call_->Start(frame, targets, is_last);
+    }
+  }
+  TL_RETURN_IF_ERROR(RouteRemote(remote_, frame, &targets));
+  return call_.Start(frame, targets, is_last);
 }
 
 }  // namespace twinleaf::execution

@@ -1,21 +1,20 @@
 #ifndef TWINLEAF_EXECUTION_OPERATORS_REMOTE_CALL_H_
 #define TWINLEAF_EXECUTION_OPERATORS_REMOTE_CALL_H_
 
-#include <absl/container/inlined_vector.h>
-
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
+#include <string>
 
 #include "execution/call_channel.h"
 #include "execution/fragment.h"
 #include "execution/frame.h"
 #include "execution/operator_builder.h"
+#include "execution/operators/interval_routing.h"
 #include "plan/node.h"
 
 namespace twinleaf::execution {
-
-using Targets = absl::InlinedVector<access::Target, 4>;
 
 // Evaluates the bindings of `remote`, then returns its distinct targets, at least one.
 Status RouteRemote(const plan::Remote& remote, Frame& frame, Targets* targets);
@@ -40,6 +39,23 @@ class FragmentCall {
  private:
   EncodedFragment encoded_;
   plan::Slots shared_inputs_;
+};
+
+// The call of a Remote that is not batched.
+class RoutedCall {
+ public:
+  // `fragment` has the root of `remote`, which must outlive this object.
+  RoutedCall(const plan::Remote& remote, Fragment fragment, const OperatorBuilder& builder);
+
+  // Finds the targets and calls them. See CallChannel::Call() for `is_last`.
+  StatusOr<CallResultPointer> Start(Frame& frame, bool is_last) const;
+
+ private:
+  const plan::Remote& remote_;
+  FragmentCall call_;
+  // Both are set, or neither.
+  std::unique_ptr<IntervalRouter> interval_router_;
+  std::optional<FragmentCall> interval_call_;
 };
 
 }  // namespace twinleaf::execution

@@ -34,12 +34,18 @@ class ScanOperator : public Operator {
     blocks_moves_ = node.lock && node.lock->wait != plan::RowLock::Wait::kSkipLocked &&
                     builder.spans_partitions() && HasMovableRows(*node.table) &&
                     !codec_.index().is_global;
-    if (node.ranges.size() > 1 && AreRangesConstant(node.ranges)) {
+    if ((node.ranges.size() > 1 || builder.spans_partitions()) && AreRangesConstant(node.ranges)) {
       state_index_ = builder.AllocateState();
     }
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
+    if (blocks_moves_) {
+      TL_RETURN_IF_ERROR(frame.partition()->Lock(
+          MakeMoveKey(*node_.table), access::LockMode::kShared, GetLockWait(*node_.lock)));
+    }
+    Reader reader(*this, frame, consume);
+    if (node_.has_routed_intervals) return reader.ReadIntervals(frame.GetPartitionArguments());
     KeyIntervals local_intervals;
     const KeyIntervals* intervals = &local_intervals;
     if (state_index_) {
@@ -47,11 +53,6 @@ class ScanOperator : public Operator {
     } else {
       TL_RETURN_IF_ERROR(EvaluateRanges(codec_, node_.ranges, frame, &local_intervals));
     }
-    if (blocks_moves_) {
-      TL_RETURN_IF_ERROR(frame.partition()->Lock(
-          MakeMoveKey(*node_.table), access::LockMode::kShared, GetLockWait(*node_.lock)));
-    }
-    Reader reader(*this, frame, consume);
     const bool is_forward = node_.direction == ScanDirection::kForward;
     const PartitionId partition = frame.partition()->GetPartitionId();
     for (size_t i = 0; i < intervals->size(); ++i) {
@@ -79,7 +80,21 @@ class ScanOperator : public Operator {
           consume_(consume),
           charge_(frame.memory()) {}
 
-    Status ReadPoint(const std::string& key) {
+    // See plan::Scan::has_routed_intervals.
+    Status ReadIntervals(std::string_view arguments) {
+      for (ByteReader reader(arguments); !reader.empty();) {
+        const std::string_view begin = reader.ReadString();
+        const std::string_view end = reader.ReadString();
+        if (!reader.ok() || !begin.starts_with(scan_.codec_.key_prefix())) {
+          return MakeMalformedError("list of key intervals");
+        }
+        TL_RETURN_IF_ERROR(end.empty() ? ReadPoint(begin)
+                                       : ReadRange({std::string(begin), std::string(end)}));
+      }
+      return OkStatus();
+    }
+
+    Status ReadPoint(std::string_view key) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
       // Locking first saves a read, and waits for an uncommitted insertion of the key.
       if (node_.lock && !scan_.fetches_rows_) return LockAndEmit(key);
@@ -148,7 +163,7 @@ class ScanOperator : public Operator {
     MemoryCharge charge_;
   };
 
-  // An IN list is evaluated once for all partitions of a run.
+  // Constant ranges are evaluated once for all partitions of a run.
   StatusOr<const KeyIntervals*> GetCachedIntervals(Frame& frame) const {
     std::unique_ptr<OperatorState>& state = frame.GetState(*state_index_);
     if (state == nullptr) {
