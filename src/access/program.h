@@ -128,9 +128,12 @@ class ProgramContext {
   virtual std::string& GetOutput() = 0;
 
   // Marks a point at which the output may be cut into a chunk, such as the end of a row. Suspends
-  // the fiber while the receiver is behind. Long computations call it regularly, with or without
-  // new output, so that they can yield and be cancelled.
+  // the fiber while the receiver is behind.
   virtual Status FlushOutputIfFull() = 0;
+
+  // Long computations call it regularly, at points at which the output may be cut, so that they can
+  // yield and be cancelled. `row_count` leaves out the rows of cursors.
+  virtual Status CountComputedRows(size_t /*row_count*/) { return FlushOutputIfFull(); }
 };
 
 // Immutable, so several threads and fibers can run it at once.

@@ -82,7 +82,7 @@ void Frame::ReadSlots(std::span<const plan::Slot> slots, ByteReader& reader) {
 }
 
 Status Frame::CheckInterrupt() {
-  if (program_ != nullptr) return program_->FlushOutputIfFull();
+  if (program_ != nullptr) return program_->CountComputedRows(kRowsPerInterruptCheck);
   return statement_->check_interrupt ? statement_->check_interrupt() : OkStatus();
 }
 

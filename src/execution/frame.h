@@ -131,8 +131,10 @@ class Frame final : private expression::SubqueryEvaluator {
     }
     return CheckInterrupt();
   }
+  // For the rows of a cursor, which yields by itself.
+  void NoteScannedRows(size_t count) { scanned_row_count_ += count; }
 
-  uint64_t row_count() const { return row_count_; }
+  uint64_t row_count() const { return row_count_ + scanned_row_count_; }
 
   // Returns the state that OperatorBuilder::AllocateState() reserved, which starts as null.
   std::unique_ptr<OperatorState>& GetState(uint32_t index) {
@@ -154,6 +156,7 @@ class Frame final : private expression::SubqueryEvaluator {
   uint32_t partition_count_;
   uint32_t max_recursion_depth_;
   uint64_t row_count_ = 0;
+  uint64_t scanned_row_count_ = 0;
   uint32_t subquery_depth_ = 0;
   bool is_single_call_ = false;
   StatementContext* statement_ = nullptr;

@@ -53,7 +53,7 @@ void AppendIndexKeyPart(const Value& value, const catalog::Column& column, uint3
   }
 }
 
-Status EntryDecoder::Decode(std::string_view entry_value, std::span<Value> slots) const {
+Status EntryDecoder::DecodeColumns(std::string_view entry_value, std::span<Value> slots) const {
   ByteReader reader(entry_value);
   if (const auto version = reader.ReadFixed<uint8_t>(); version != kEntryFormatVersion) {
     return MakeError(errors::kCorruption, "A stored row has format version {}, expected {}",

@@ -38,10 +38,14 @@ void AppendIndexKeyPart(const Value& value, const catalog::Column& column, uint3
 // Decodes some columns of the entries of one index.
 class EntryDecoder {
  public:
-  Status Decode(std::string_view entry_value, std::span<Value> slots) const;
+  Status Decode(std::string_view entry_value, std::span<Value> slots) const {
+    return slots_.empty() ? OkStatus() : DecodeColumns(entry_value, slots);
+  }
 
  private:
   friend class IndexCodec;
+
+  Status DecodeColumns(std::string_view entry_value, std::span<Value> slots) const;
 
   // The slot of each stored value, or -1, and the value that it has if the entry ends before it.
   std::vector<int32_t> slots_;

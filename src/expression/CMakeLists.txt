@@ -1,2 +1,2 @@
 find_package(ZLIB REQUIRED)
-twinleaf_add_library(expression twinleaf_types OpenSSL::Crypto ZLIB::ZLIB)
+twinleaf_add_library(expression twinleaf_types absl::flat_hash_map OpenSSL::Crypto ZLIB::ZLIB)

@@ -20,7 +20,10 @@ DataType MakeDoubleType(const DataType& argument, int added_digits) {
 
 class Count final : public Accumulator {
  public:
-  Count() { result_type = DataType::BigInt().WithNullable(false); }
+  Count() {
+    result_type = DataType::BigInt().WithNullable(false);
+    column_step = InlineStep::kCountColumn;
+  }
 
   void Accumulate(const Value& /*value*/, AggregateState& state) const override { ++state.count; }
   StatusOr<Value> Finish(const AggregateState& state) const override {
@@ -39,6 +42,7 @@ class ExactSum final : public Accumulator {
                                                  argument.scale + kDivisionScaleIncrement)
                              : DataType::Numeric(precision + kSumDigits, argument.scale);
     conversion = Conversion::kNumber;
+    column_step = InlineStep::kSumColumn;
   }
 
   void Accumulate(const Value& value, AggregateState& state) const override {

@@ -26,7 +26,8 @@ class Accumulator {
   virtual StatusOr<Value> Finish(const AggregateState& state) const { return state.value; }
 
   DataType result_type;
-  Conversion conversion = Conversion::kNone;  // Of the argument.
+  Conversion conversion = Conversion::kNone;   // Of the argument.
+  InlineStep column_step = InlineStep::kNone;  // If the argument is a column.
 };
 
 // Returns null if `name`, in lower case, is no such function.

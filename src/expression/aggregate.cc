@@ -6,6 +6,7 @@
 
 #include "expression/accumulator.h"
 #include "expression/function.h"
+#include "expression/key_index.h"
 #include "types/errors.h"
 #include "types/json.h"
 #include "types/row_encoding.h"
@@ -25,15 +26,18 @@ class StreamingAggregate final : public Aggregate {
       : Aggregate(std::move(aggregate_call), accumulator->result_type),
         accumulator_(std::move(accumulator)),
         accepts_null_(call().name == "any_value") {
-    if (!call().arguments.empty())
-      operand_ = MakeOperand(call().arguments[0], accumulator_->conversion);
+    if (call().arguments.empty()) {
+      inline_step_ = InlineStep::kCountRow;
+      return;
+    }
+    operand_ = MakeOperand(call().arguments[0], accumulator_->conversion);
+    if (operand_->kind() != ExpressionKind::kColumn) return;
+    inline_step_ = accumulator_->column_step;
+    inline_slot_ = operand_->index();
   }
 
   Status Add(RowView row, EvaluationContext& context, AggregateState& state) const override {
-    if (operand_ == nullptr) {
-      ++state.count;
-      return OkStatus();
-    }
+    if (TryAddInline(row, state)) return OkStatus();
     Value scratch;
     const Value& value = operand_->Compute(row, context, scratch);
     if (!context.error.ok()) [[unlikely]] {
@@ -110,6 +114,7 @@ class CollectingAggregate : public Aggregate {
         columns_(call().arguments),
         skips_nulls_(skips_nulls) {
     for (const AggregateCall::OrderKey& key : call().order_by) columns_.push_back(key.expression);
+    for (const ExpressionPtr& argument : call().arguments) key_layout_.AddPart(argument->type());
   }
 
   // Calls `visit` with each collected row, which it may change, until it fails.
@@ -127,8 +132,10 @@ class CollectingAggregate : public Aggregate {
 
  private:
   struct Rows : AggregateState::Collection {
+    explicit Rows(const KeyLayout& layout) : distinct_keys(layout) {}
+
     std::string encoded;
-    absl::flat_hash_set<std::string> distinct_keys;
+    KeyIndex distinct_keys;
     Row candidate;
   };
 
@@ -139,7 +146,7 @@ class CollectingAggregate : public Aggregate {
 
   Rows& GetRows(AggregateState& state) const {
     if (state.collection == nullptr) {
-      auto rows = std::make_unique<Rows>();
+      auto rows = std::make_unique<Rows>(key_layout_);
       rows->candidate.resize(columns_.size());
       rows->heap_size = sizeof(Rows) + columns_.size() * sizeof(Value);
       state.collection = std::move(rows);
@@ -149,12 +156,12 @@ class CollectingAggregate : public Aggregate {
 
   void AddCandidate(Rows& rows) const {
     if (call().distinct) {
-      std::string key;
-      for (size_t i = 0; i < call().arguments.size(); ++i)
-        AppendKeyPart(rows.candidate[i], GetColumnType(i), SortOrder::kAscending, &key);
-      const size_t entry_size = key.size() + 2 * sizeof(std::string);
-      if (!rows.distinct_keys.insert(std::move(key)).second) return;
-      rows.heap_size += entry_size;
+      KeyIndex& keys = rows.distinct_keys;
+      const size_t key_count = keys.size();
+      rows.heap_size -= keys.GetHeapSize();
+      const bool is_new = keys.FindOrInsert(rows.candidate) == key_count;
+      rows.heap_size += keys.GetHeapSize();
+      if (!is_new) return;
     }
     const size_t old_capacity = rows.encoded.capacity();
     ByteWriter writer(&rows.encoded);
@@ -163,6 +170,7 @@ class CollectingAggregate : public Aggregate {
   }
 
   ExpressionList columns_;
+  KeyLayout key_layout_;  // Of the arguments.
   bool skips_nulls_;
 };
 

@@ -49,6 +49,9 @@ struct AggregateState {
   std::unique_ptr<Collection> collection;
 };
 
+// See Aggregate::TryAddInline().
+enum class InlineStep : uint8_t { kNone, kCountRow, kCountColumn, kSumColumn };
+
 // A bound aggregate function. Immutable, so threads can share it. Every function, with or without
 // DISTINCT, can be split: leaves call Add() and ExportPartial(), and the aggregator calls
 // MergePartial() and Finalize().
@@ -61,6 +64,20 @@ class Aggregate {
 
   // Evaluates the arguments for `row` and accumulates them.
   virtual Status Add(RowView row, EvaluationContext& context, AggregateState& state) const = 0;
+  // Does what Add() does, without a call, in the most frequent cases: COUNT(*), and the count or
+  // exact sum of a column. The heap size of `state` stays the same. Returns false, and changes
+  // nothing, in other cases.
+  bool TryAddInline(RowView row, AggregateState& state) const {
+    if (inline_step_ != InlineStep::kCountRow) {
+      if (inline_step_ == InlineStep::kNone || inline_slot_ >= row.size()) return false;
+      const Value& value = row[inline_slot_];
+      if (value.is_null()) return true;
+      if (inline_step_ == InlineStep::kSumColumn && !state.value.TryAddToDecimal(value))
+        return false;
+    }
+    ++state.count;
+    return true;
+  }
   virtual Value ExportPartial(const AggregateState& state) const = 0;
   // Does not evaluate the arguments.
   virtual Status MergePartial(const Value& partial, EvaluationContext& context,
@@ -71,6 +88,9 @@ class Aggregate {
 
  protected:
   Aggregate(AggregateCall call, DataType type) : call_(std::move(call)), type_(std::move(type)) {}
+
+  InlineStep inline_step_ = InlineStep::kNone;
+  uint32_t inline_slot_ = 0;
 
  private:
   AggregateCall call_;

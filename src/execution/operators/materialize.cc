@@ -2,11 +2,13 @@
 #include <vector>
 
 #include "execution/operator_builder.h"
-#include "execution/operators/key_index.h"
 #include "execution/row_buffer.h"
+#include "expression/key_index.h"
 
 namespace twinleaf::execution {
 namespace {
+
+using expression::KeyIndex;
 
 class MaterializeOperator : public Operator {
  public:
@@ -15,10 +17,7 @@ class MaterializeOperator : public Operator {
         node_(node),
         state_index_(builder.AllocateState()),
         depends_on_partition_(builder.DependsOnPartition(node.input)) {
-    for (const plan::HashKey& key : node.keys) {
-      key_slots_.push_back(key_types_.size());
-      key_types_.push_back(key.type);
-    }
+    for (const plan::HashKey& key : node.keys) key_layout_.AddPart(key.type);
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
@@ -47,8 +46,8 @@ class MaterializeOperator : public Operator {
     Table(const MaterializeOperator& owner, Frame& frame)
         : rows(frame, owner.node_.slots),
           charge(frame.memory()),
-          key(owner.key_slots_.size()),
-          keys(owner.key_types_, owner.key_slots_, frame.memory()) {}
+          key(owner.node_.keys.size()),
+          keys(owner.key_layout_) {}
 
     RowBuffer rows;
     MemoryCharge charge;
@@ -100,10 +99,10 @@ class MaterializeOperator : public Operator {
         table.next_rows[std::exchange(table.chains[chain].last, row)] = row;
       } else {
         table.chains.push_back({row, row});
-        TL_RETURN_IF_ERROR(table.keys.ChargeLastKey());
       }
       table.next_rows.push_back(kNoRow);
-      TL_RETURN_IF_ERROR(table.charge.Resize(table.next_rows.capacity() * sizeof(size_t) +
+      TL_RETURN_IF_ERROR(table.charge.Resize(table.keys.GetHeapSize() +
+                                             table.next_rows.capacity() * sizeof(size_t) +
                                              table.chains.capacity() * sizeof(Chain)));
       return table.rows.SaveRow();
     });
@@ -111,9 +110,7 @@ class MaterializeOperator : public Operator {
 
   OperatorPointer input_;
   plan::Materialize node_;
-  // Of Table::key.
-  plan::Slots key_slots_;
-  std::vector<DataType> key_types_;
+  expression::KeyLayout key_layout_;  // Of Table::key.
   uint32_t state_index_;
   bool depends_on_partition_;
 };

@@ -1,9 +1,7 @@
-#include <vector>
-
 #include "execution/errors.h"
 #include "execution/operator_builder.h"
-#include "execution/operators/key_index.h"
 #include "execution/row_buffer.h"
+#include "expression/key_index.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -14,15 +12,16 @@ class RecursionOperator : public Operator {
       : anchor_(builder.Build(node.anchor)),
         step_(builder.BuildRepeated(node.step)),
         node_(node),
-        types_(SelectTypes(builder.slot_types(), node.slots)) {}
+        key_layout_(builder.slot_types(), node.slots) {}
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     RowBuffer queue(frame, node_.slots);
-    KeyIndex keys(types_, node_.slots, frame.memory());
+    expression::KeyIndex keys(key_layout_);
+    MemoryCharge charge(frame.memory());
     const auto add_row = [&]() -> Status {
       if (node_.is_distinct) {
         if (keys.FindOrInsert(frame.slots()) < queue.size()) return OkStatus();
-        TL_RETURN_IF_ERROR(keys.ChargeLastKey());
+        TL_RETURN_IF_ERROR(charge.Resize(keys.GetHeapSize()));
       }
       TL_RETURN_IF_ERROR(queue.SaveRow());
       return consume();
@@ -53,7 +52,7 @@ class RecursionOperator : public Operator {
   OperatorPointer anchor_;
   OperatorPointer step_;
   plan::Recursion node_;
-  std::vector<DataType> types_;
+  expression::KeyLayout key_layout_;
 };
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "execution/errors.h"
 #include "execution/operator_builder.h"
@@ -19,6 +21,16 @@ access::LockWait GetLockWait(const plan::RowLock& lock) {
                                                  : access::LockWait::kNoWait;
 }
 
+// The arguments of a subquery expression are the outer slots that it reads.
+absl::flat_hash_set<plan::Slot> CollectSlots(const plan::Expression& root) {
+  absl::flat_hash_set<plan::Slot> slots;
+  if (root == nullptr) return slots;
+  VisitNodes(*root, [&](const expression::Expression& node) {
+    if (node.kind() == expression::ExpressionKind::kColumn) slots.insert(node.index());
+  });
+  return slots;
+}
+
 class ScanOperator : public Operator {
  public:
   ScanOperator(const plan::Scan& node, OperatorBuilder& builder)
@@ -30,7 +42,14 @@ class ScanOperator : public Operator {
         node.columns, [&](const plan::ColumnSlot& column) { return codec_.Covers(column.column); });
     fetches_rows_ =
         !codec_.is_primary() && !codec_.index().is_global && (node.lock || !is_covering);
-    decoder_ = (fetches_rows_ ? primary_codec_ : codec_).MakeDecoder(node.columns);
+    const absl::flat_hash_set<plan::Slot> filter_slots = CollectSlots(node.filter);
+    std::vector<plan::ColumnSlot> columns = node.columns;
+    const auto output_columns = std::ranges::partition(
+        columns,
+        [&](const plan::ColumnSlot& column) { return filter_slots.contains(column.slot); });
+    const IndexCodec& row_codec = fetches_rows_ ? primary_codec_ : codec_;
+    filter_decoder_ = row_codec.MakeDecoder({columns.begin(), output_columns.begin()});
+    output_decoder_ = row_codec.MakeDecoder(output_columns);
     blocks_moves_ = node.lock && node.lock->wait != plan::RowLock::Wait::kSkipLocked &&
                     builder.spans_partitions() && HasMovableRows(*node.table) &&
                     !codec_.index().is_global;
@@ -104,14 +123,30 @@ class ScanOperator : public Operator {
 
     Status ReadRange(const KeyRange& range) {
       const std::unique_ptr<Cursor> cursor = partition_.Scan(range, node_.direction);
-      while (cursor->Next()) {
-        TL_RETURN_IF_ERROR(VisitEntry(cursor->key(), cursor->value()));
-        TL_RETURN_IF_ERROR(frame_.CountRow());
+      for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
+        frame_.NoteScannedRows(batch.size());
+        if (!node_.lock && !scan_.fetches_rows_) {
+          TL_RETURN_IF_ERROR(EmitBatch(batch));
+          continue;
+        }
+        for (const Cursor::Entry& entry : batch) {
+          TL_RETURN_IF_ERROR(VisitEntry(entry.key, entry.value));
+        }
       }
       return cursor->status();
     }
 
    private:
+    // The inner loop of long scans: VisitEntry() without locks and lookups.
+    Status EmitBatch(std::span<const Cursor::Entry> batch) {
+      const plan::Expression& filter = scan_.filter_.Get(frame_);
+      for (const Cursor::Entry& entry : batch) {
+        TL_ASSIGN_OR_RETURN(const bool is_selected, DecodeAndFilter(entry.value, filter));
+        if (is_selected) TL_RETURN_IF_ERROR(consume_());
+      }
+      return OkStatus();
+    }
+
     Status VisitEntry(std::string_view key, std::string_view value) {
       if (scan_.fetches_rows_) {
         TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(value, &entry_row_));
@@ -147,8 +182,18 @@ class ScanOperator : public Operator {
     }
 
     StatusOr<bool> DecodeAndFilter(std::string_view value) {
-      TL_RETURN_IF_ERROR(scan_.decoder_.Decode(value, frame_.slots()));
-      return frame_.TestCondition(scan_.filter_.Get(frame_));
+      return DecodeAndFilter(value, scan_.filter_.Get(frame_));
+    }
+
+    [[gnu::always_inline]] StatusOr<bool> DecodeAndFilter(std::string_view value,
+                                                          const plan::Expression& filter) {
+      if (filter != nullptr) {
+        TL_RETURN_IF_ERROR(scan_.filter_decoder_.Decode(value, frame_.slots()));
+        TL_ASSIGN_OR_RETURN(const bool is_selected, frame_.TestCondition(filter));
+        if (!is_selected) return false;
+      }
+      TL_RETURN_IF_ERROR(scan_.output_decoder_.Decode(value, frame_.slots()));
+      return true;
     }
 
     const ScanOperator& scan_;
@@ -181,7 +226,8 @@ class ScanOperator : public Operator {
   // Whether each entry only locates a row of the primary index.
   bool fetches_rows_ = false;
   bool blocks_moves_ = false;  // See HasMovableRows().
-  EntryDecoder decoder_;
+  EntryDecoder filter_decoder_;
+  EntryDecoder output_decoder_;  // The other columns, which only selected rows need.
   std::optional<uint32_t> state_index_;
 };
 
