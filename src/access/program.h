@@ -3,6 +3,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -28,10 +29,9 @@ struct TableVersion {
 // What an aggregator asks leaves to run. `code` crosses each link once; later calls send `id`.
 struct Program {
   enum class Kind : uint8_t {
-    // Reads only. Runs on the shard's loop, and again on a scan loop if it needs the disk or
-    // reads many rows.
+    // Reads only, and is expected to read few rows.
     kShortRead,
-    // Reads only, on a scan loop. Shed first under overload.
+    // Reads only, and runs on a scan loop unless it proves short. Shed first under overload.
     kScan,
     // Locks or writes. Runs on a fiber of the shard's loop, on one partition at a time.
     kWrite,
@@ -55,6 +55,9 @@ struct Program {
   std::string code;
   Effect effect;  // Only the aggregator uses it.
   Id id;          // XXH3-128 of `kind`, `tables` and `code`.
+  // For the coordinator: the next wide reads that pin a snapshot without trying one round first.
+  // A program starts with some, because a failed attempt repays itself only by later successes.
+  mutable std::atomic<uint32_t> pinned_read_count = 4;
 };
 
 // Two locks are compatible if both are kShared, or both kIncrement, which only TryIncrement()

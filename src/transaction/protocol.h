@@ -143,7 +143,7 @@ struct Call {
   // fail with errors::kRestartStatement unless they would have seen the same at that time.
   uint64_t snapshot_id = 0;
   Timestamp read_timestamp = 0;
-  uint32_t chunk_window = 0;  // The chunks that may be sent before one is acknowledged.
+  uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
   std::string_view shared_arguments;
   List<Target> targets;
   // With kPrepares. See Prepare.

@@ -61,7 +61,11 @@ bool CanDeleteOnLeaf(const WritableTable& table) {
 Status CallWriteFragment(const FragmentCall& call, std::span<const access::Target> targets,
                          bool is_last, Frame& frame, WriteCounts& counts) {
   TL_ASSIGN_OR_RETURN(const CallResultPointer result, call.Start(frame, targets, is_last));
-  return ReadRecords(*result, [&](ByteReader& reader) {
+  return ReadWriteCounts(*result, frame, counts);
+}
+
+Status ReadWriteCounts(access::CallResult& result, Frame& frame, WriteCounts& counts) {
+  return ReadRecords(result, [&](ByteReader& reader) {
     if (ReadRecordHeader(reader, frame)) counts.ReadAndAdd(reader);
     return OkStatus();
   });

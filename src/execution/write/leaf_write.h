@@ -21,6 +21,8 @@ bool CanDeleteOnLeaf(const WritableTable& table);
 // Runs a fragment that writes, and adds what it did to `counts`.
 Status CallWriteFragment(const FragmentCall& call, std::span<const access::Target> targets,
                          bool is_last, Frame& frame, WriteCounts& counts);
+// The part of CallWriteFragment() that follows the call.
+Status ReadWriteCounts(access::CallResult& result, Frame& frame, WriteCounts& counts);
 
 }  // namespace twinleaf::execution
 

@@ -24,16 +24,17 @@ StatementResult MakeResult(const WriteCounts& counts, const StatementContext& co
 class LeafModifyBody : public StatementBody {
  public:
   LeafModifyBody(const plan::Modify& node, const plan::Remote& remote, OperatorBuilder& builder)
-      : remote_(remote), call_(MakeFragment(node, remote), builder), is_ignore_(node.is_ignore) {
+      : remote_(remote),
+        call_(remote_, MakeFragment(node, remote), builder),
+        is_ignore_(node.is_ignore) {
     builder.CountCall(/*is_repeated=*/false);
   }
 
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* /*sink*/) const override {
     if (is_ignore_) frame.evaluation().strict = false;
-    Targets targets;
-    TL_RETURN_IF_ERROR(RouteRemote(remote_, frame, &targets));
+    TL_ASSIGN_OR_RETURN(const CallResultPointer result, call_.Start(frame, /*is_last=*/true));
     WriteCounts counts;
-    TL_RETURN_IF_ERROR(CallWriteFragment(call_, targets, /*is_last=*/true, frame, counts));
+    TL_RETURN_IF_ERROR(ReadWriteCounts(*result, frame, counts));
     return MakeResult(counts, *frame.statement());
   }
 
@@ -48,7 +49,7 @@ class LeafModifyBody : public StatementBody {
   }
 
   plan::Remote remote_;
-  FragmentCall call_;
+  RoutedCall call_;
   bool is_ignore_;
 };
 

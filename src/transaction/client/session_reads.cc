@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 #include <numeric>
 #include <utility>
 #include <vector>
@@ -13,8 +14,14 @@ namespace {
 constexpr size_t kTotalChunkWindow = 64;
 constexpr size_t kMinChunkWindow = 2;
 constexpr size_t kMaxChunkWindow = 16;
-// A read of more partitions is likely to meet a concurrent write.
-constexpr size_t kMaxUnpinnedTargetCount = 256;
+constexpr size_t kMaxNarrowTargetCount = 256;
+// After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
+constexpr uint32_t kPinnedReadCountAfterConflict = 16;
+
+// Returns whether a read is likely to meet a concurrent write, if there are any.
+bool IsWide(const access::Program& program, size_t target_count) {
+  return program.kind == access::Program::Kind::kScan || target_count > kMaxNarrowTargetCount;
+}
 
 }  // namespace
 
@@ -64,9 +71,11 @@ bool Session::NeedsSnapshot(std::span<const access::Target> targets) const {
 }
 
 bool Session::CanReadAtTimestamp(const Invocation& invocation) const {
-  return (is_single_call_ || is_restartable_) && !HasTransactionSnapshot() &&
-         invocation.program.kind == access::Program::Kind::kShortRead &&
-         invocation.targets.size() <= kMaxUnpinnedTargetCount;
+  if (HasTransactionSnapshot()) return false;
+  if (!IsWide(invocation.program, invocation.targets.size())) {
+    return is_single_call_ || is_restartable_;
+  }
+  return is_single_call_ && invocation.program.pinned_read_count == 0;
 }
 
 Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
@@ -151,6 +160,10 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallRead(const Invocation
       if (!has_met_write && CanReadAtTimestamp(invocation)) {
         read_timestamp_ = router_->clock().CreateTimestamp();
       } else {
+        // Threads that race here lose a decrement at worst.
+        std::atomic<uint32_t>& pinned_count = invocation.program.pinned_read_count;
+        pinned_count =
+            has_met_write ? kPinnedReadCountAfterConflict : std::max<uint32_t>(pinned_count, 1) - 1;
         TL_RETURN_IF_ERROR(AcquireSnapshot(invocation.targets));
       }
     }

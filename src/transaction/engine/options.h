@@ -38,6 +38,8 @@ struct EngineOptions {
   // Bounds the fibers of waiting writes (a half), waiting reads and scans (a quarter each). Each
   // takes two of the process's 65,530 memory mappings.
   size_t max_fiber_count = 16384;
+  // The steps of a read on the shard's loop, about 0.4 ms. See ReadRun::step_count().
+  size_t max_inline_step_count = 8192;
   // An outcome that no coordinator has released is deleted after one to three of these periods.
   Duration outcome_retention = std::chrono::seconds(60);
   Safeguards safeguards;

@@ -16,6 +16,8 @@ struct CachedProgram {
   std::vector<access::TableVersion> tables;
   // An error of the loader is the result of every call.
   StatusOr<std::shared_ptr<const access::LoadedProgram>> code;
+  // The latest reads in a row that were too long for the shard's loop. Only that loop uses it.
+  mutable uint32_t long_run_count = 0;
 };
 
 using CachedProgramPointer = std::shared_ptr<const CachedProgram>;

@@ -14,9 +14,10 @@ namespace {
 using access::Program;
 using storage::ReadMode;
 
-// In lookups, cursor steps and output rows.
-constexpr size_t kInlineRowBudget = 1024;
-constexpr size_t kWorkerRowBudget = 8192;
+constexpr size_t kMaxWorkerStepCount = 65536;
+// A program that the planner expects to be short skips the shard's loop after this many long runs
+// in a row. One would let a rare large argument put the next short read behind the scans.
+constexpr uint32_t kMaxLongRunCount = 3;
 constexpr size_t kMaxScansPerLoop = 512;
 // Several times the duration of a commit. A later outcome restarts only the reads that it affects.
 constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
@@ -41,6 +42,14 @@ StatusOr<std::shared_ptr<const WriteBuffer>> FindOwnWrites(const ShardState& sha
       shard.branches.FindBranch({peer.coordinator_id, call.transaction}, target.partition.id);
   if (branch == nullptr) return MakeLostBranchError(target.partition.id);
   return branch->writes;
+}
+
+void NoteRunLength(const CachedProgram& program, bool is_long) {
+  program.long_run_count = is_long ? std::min(program.long_run_count + 1, kMaxLongRunCount) : 0;
+}
+
+bool IsExpectedToBeLong(const CachedProgram& program) {
+  return program.long_run_count >= (program.kind == Program::Kind::kScan ? 1 : kMaxLongRunCount);
 }
 
 // A snapshot that is older than a table's schema may lack the entries of a new index.
@@ -73,16 +82,22 @@ class ReadExecutor::Read final : public Operation {
         call_(call),
         program_(std::move(program)) {}
 
-  void Execute(bool has_missed_cache) {
+  void Execute(Thread thread) {
     const Status status = [&] {
       TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : OpenSnapshot());
       for (const Call::Target& target : call_->targets) {
         ++snapshot_->partitions().at(target.partition.id).partition->request_count;
       }
-      if (program_->kind == Program::Kind::kShortRead) {
-        if (std::optional<Status> result = RunBounded(has_missed_cache)) return *std::move(result);
+      if (thread == Thread::kShardLoop) {
+        if (std::optional<Status> result = RunBounded(&thread)) return *std::move(result);
       }
-      if (call_->read_timestamp == 0) return RunOnScanLoop();
+      // A stream cannot start again after its first chunk, and a long run should not be wasted.
+      const bool can_stream = !snapshot_->can_conflict();
+      if (thread == Thread::kWorker || (!can_stream && program_->kind != Program::Kind::kScan)) {
+        thread = Thread::kWorker;
+        if (std::optional<Status> result = RunBounded(&thread)) return *std::move(result);
+      }
+      if (can_stream) return RunOnScanLoop();
       return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
     }();
     if (HasErrorCode(status, kNotServing)) {
@@ -187,20 +202,25 @@ class ReadExecutor::Read final : public Operation {
           snapshot_->CreateView(call_->targets[i].partition.id, mode, own_writes_[i].get(), &run));
     }
     Status status = (*program_->code)->Run(run);
+    step_count_ = run.step_count();
     damaged_target_ = run.FindDamagedTarget();
     return status;
   }
 
-  Status ReportDamage(Status status) {
+  Status FinishRun(Status status) {
+    if (status.ok()) NoteRunLength(*program_, step_count_ > shard_.options.max_inline_step_count);
     if (!damaged_target_) return status;
     const PartitionId id = call_->targets[*damaged_target_].partition.id;
     return snapshot_->partitions().at(id).partition->ReportReadError(std::move(status));
   }
 
-  // Returns nothing if the read is too long.
-  std::optional<Status> RunBounded(bool uses_worker) {
+  // Runs on `*thread`, the shard's loop or a worker. Returns nothing if another thread must take
+  // over, and sets `*thread`.
+  std::optional<Status> RunBounded(Thread* thread) {
+    const bool uses_worker = *thread == Thread::kWorker;
     while (!is_cancelled()) {
-      BoundedRun run(&*call_, &output_, uses_worker ? kWorkerRowBudget : kInlineRowBudget);
+      BoundedRun run(&*call_, &output_,
+                     uses_worker ? kMaxWorkerStepCount : shard_.options.max_inline_step_count);
       Status status;
       if (uses_worker) {
         io::RunOnWorker(*shard_.environment.workers,
@@ -209,8 +229,8 @@ class ReadExecutor::Read final : public Operation {
         status = RunProgram(run, ReadMode::kCacheOnly);
       }
       if (run.has_exceeded_budget()) {
-        if (uses_worker || call_->read_timestamp == 0) return std::nullopt;
-        uses_worker = true;
+        *thread = Thread::kScanLoop;
+        return std::nullopt;
       } else if (WriteSet* blocker = run.blocker()) {
         blocker->AddWaiter([event = event_] { event->Notify(); });
         if (!WaitUntil(shard_.environment.loop, *event_, kOutcomeTimeout,
@@ -218,9 +238,10 @@ class ReadExecutor::Read final : public Operation {
           return MakeUndecidedRowError();
         }
       } else if (!uses_worker && HasErrorCode(status, errors::kCacheMiss)) {
-        uses_worker = true;
+        *thread = ChooseBlockingThread(*program_);
+        return std::nullopt;
       } else {
-        return ReportDamage(std::move(status));
+        return FinishRun(std::move(status));
       }
     }
     return MakeCancelledError();
@@ -236,11 +257,11 @@ class ReadExecutor::Read final : public Operation {
     ++scans.scan_count;
     signals_ = std::make_shared<ScanSignals>();
     signals_->scan_loop = scans.loop;
-    signals_->chunk_credit = std::max<uint32_t>(call_->chunk_window, 1);
+    signals_->chunk_credit = StreamingRun::GetChunkCredit(*call_);
     scans.loop->Post([this, &scans] { scans.fibers->Start([this] { Stream(); }); });
     while (!scan_result_) event_->Wait();
     --scans.scan_count;
-    return ReportDamage(*std::move(scan_result_));
+    return FinishRun(*std::move(scan_result_));
   }
 
   // On the scan loop. Its tasks reach the shard's loop in order, and the last one ends the read.
@@ -268,6 +289,7 @@ class ReadExecutor::Read final : public Operation {
   List<std::shared_ptr<const WriteBuffer>> own_writes_;  // By target.
   std::string output_;
   PartitionId refused_id_ = 0;
+  size_t step_count_ = 0;  // Of the latest run.
   std::optional<size_t> damaged_target_;
   std::shared_ptr<ScanSignals> signals_;
   std::optional<Status> scan_result_;
@@ -284,36 +306,42 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     shard_->clock.ObserveTimestamp(call.read_timestamp);
     shard_->clock.CreateTimestamp();
   }
-  bool has_missed_cache = false;
-  if (program->kind == Program::Kind::kShortRead && call.snapshot_id == 0 &&
-      TryInlineRead(peer, call, *program, &has_missed_cache)) {
-    return;
+  std::optional<Thread> thread =
+      IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
+  if (thread == Thread::kShardLoop && call.snapshot_id == 0) {
+    thread = TryInlineRead(peer, call, *program);
   }
+  if (!thread) return;
   if (fibers_.size() >= shard_->options.max_fiber_count / 4) {
     shard_->SendStatus(peer, call.request_id,
                        MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
                                  call.targets[0].partition.id));
     return;
   }
-  fibers_.Start([&] { Read(this, peer, call, program).Execute(has_missed_cache); });
+  fibers_.Start([&] { Read(this, peer, call, program).Execute(*thread); });
 }
 
-bool ReadExecutor::TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program,
-                                 bool* has_missed_cache) {
-  BoundedRun run(&call, &inline_output_, kInlineRowBudget);
-  List<Partition*> partitions;
+ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& program) {
+  return program.kind == Program::Kind::kScan ? Thread::kScanLoop : Thread::kWorker;
+}
+
+std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, const Call& call,
+                                                                const CachedProgram& program) {
+  BoundedRun run(&call, &inline_output_, shard_->options.max_inline_step_count);
+  absl::InlinedVector<Partition*, 16> partitions;
   for (const Call::Target& target : call.targets) {
     Partition* partition = shard_->FindServingPartition(target.partition).get();
-    if (partition == nullptr || !partition->CheckFences(program.tables).ok()) return false;
+    if (partition == nullptr || !partition->CheckFences(program.tables).ok())
+      return Thread::kShardLoop;
     if (call.read_timestamp != 0) {
       partition->RaiseCeiling(call.read_timestamp);
       if (call.read_timestamp < partition->max_applied_timestamp() ||
           call.read_timestamp > partition->committed_ceiling()) {
-        return false;
+        return Thread::kShardLoop;
       }
     }
     const auto own_writes = FindOwnWrites(*shard_, peer, call, target);
-    if (!own_writes.ok()) return false;
+    if (!own_writes.ok()) return Thread::kShardLoop;
     run.AddView({{partition->id(), shard_->store, ReadMode::kCacheOnly, &partition->overlay(),
                   own_writes->get()},
                  MakeLiveVisibility(*shard_, call),
@@ -322,17 +350,19 @@ bool ReadExecutor::TryInlineRead(Peer& peer, const Call& call, const CachedProgr
   }
   Reply reply{call.request_id, (*program.code)->Run(run)};
   if (!reply.status.ok()) {
-    *has_missed_cache = HasErrorCode(reply.status, errors::kCacheMiss);
-    if (*has_missed_cache || run.FindDamagedTarget()) return false;
+    if (HasErrorCode(reply.status, errors::kCacheMiss)) return ChooseBlockingThread(program);
+    if (run.FindDamagedTarget()) return Thread::kShardLoop;
   }
-  if (run.has_exceeded_budget() || run.blocker() != nullptr) return false;
+  if (run.has_exceeded_budget()) return Thread::kScanLoop;
+  if (run.blocker() != nullptr) return Thread::kShardLoop;
   for (Partition* partition : partitions) {
-    if (!partition->CanAnswer(0)) return false;
+    if (!partition->CanAnswer(0)) return Thread::kShardLoop;
   }
   for (Partition* partition : partitions) ++partition->request_count;
   if (reply.status.ok()) reply.chunk = inline_output_;
+  NoteRunLength(program, /*is_long=*/false);
   shard_->SendReply(peer, reply);
-  return true;
+  return std::nullopt;
 }
 
 void ReadExecutor::HandlePinSnapshot(Peer& peer, const PinSnapshot& request) {

@@ -2,6 +2,7 @@
 #define TWINLEAF_TRANSACTION_ENGINE_READ_EXECUTOR_H_
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,8 +11,9 @@
 
 namespace twinleaf::transaction {
 
-// Runs read-only programs and keeps their snapshots. A short read runs inside its message
-// handler. If it misses the cache it runs again on a worker, and if it is long, on a scan loop.
+// Runs read-only programs and keeps their snapshots. A read runs inside its message handler,
+// unless the program's latest runs were long. If a short read misses the cache it runs again on a
+// worker; every other read that does not finish there runs again on a scan loop.
 class ReadExecutor {
  public:
   explicit ReadExecutor(ShardState* shard);
@@ -29,9 +31,12 @@ class ReadExecutor {
     size_t scan_count = 0;
   };
 
-  // Returns whether it has answered. Otherwise `*has_missed_cache` says whether a worker is next.
-  bool TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program,
-                     bool* has_missed_cache);
+  enum class Thread : uint8_t { kShardLoop, kWorker, kScanLoop };
+
+  // Returns where a run that has missed the cache continues.
+  static Thread ChooseBlockingThread(const CachedProgram& program);
+  // Returns nothing if it has answered, and otherwise where the read continues.
+  std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program);
   void PinPartitions(Peer& peer, const PinSnapshot& request);
   void WaitForPreparedTransactions(const Snapshot& snapshot);
 

@@ -9,10 +9,10 @@
 namespace twinleaf::transaction {
 namespace {
 
-constexpr size_t kChunkSize = 32 << 10;
 constexpr size_t kMaxBoundedOutputSize = 256 << 10;
-// About 0.5 ms of work.
-constexpr uint32_t kStepsPerTurn = 2048;
+constexpr size_t kStepsPerTurn = 8192;
+// Of a row of output.
+constexpr size_t kOutputStepCount = 2;
 
 // Ends a BoundedRun that must be repeated. It never leaves the shard.
 constexpr ErrorCode kRunDeferred{60022, "HY000"};
@@ -41,9 +41,8 @@ std::optional<size_t> ReadRun::FindDamagedTarget() const {
 }
 
 Status BoundedRun::CountRows(size_t row_count) {
-  if (remaining_row_count_ < row_count) return ExceedBudget();
-  remaining_row_count_ -= row_count;
-  return OkStatus();
+  step_count_ += row_count;
+  return step_count_ > max_step_count_ ? ExceedBudget() : OkStatus();
 }
 
 Status BoundedRun::WaitForOutcome(WriteSet& write_set) {
@@ -52,7 +51,7 @@ Status BoundedRun::WaitForOutcome(WriteSet& write_set) {
 }
 
 Status BoundedRun::FlushOutputIfFull() {
-  return GetOutput().size() > kMaxBoundedOutputSize ? ExceedBudget() : CountRows(1);
+  return GetOutput().size() > kMaxBoundedOutputSize ? ExceedBudget() : CountRows(kOutputStepCount);
 }
 
 Status BoundedRun::ExceedBudget() {
@@ -66,8 +65,8 @@ void ScanSignals::WakeRun() {
 
 Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
-  if (step_count_ < kStepsPerTurn) return OkStatus();
-  step_count_ = 0;
+  if (step_count_ - turn_start_step_count_ < kStepsPerTurn) return OkStatus();
+  turn_start_step_count_ = step_count_;
   io::YieldFiber();
   return CheckCancellation();
 }
@@ -84,12 +83,12 @@ Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
 }
 
 Status StreamingRun::FlushOutputIfFull() {
-  if (GetOutput().size() < kChunkSize) return CountRows(1);
+  if (GetOutput().size() < chunk_size_) return CountRows(kOutputStepCount);
   while (signals_->chunk_credit == 0 && !signals_->is_cancelled) signals_->event.Wait();
   TL_RETURN_IF_ERROR(CheckCancellation());
   --signals_->chunk_credit;
-  send_chunk_(GetOutput());
-  GetOutput().clear();
+  send_chunk_(std::exchange(GetOutput(), {}));
+  GetOutput().reserve(chunk_size_ + chunk_size_ / 8);
   // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
   return CountRows(kStepsPerTurn);
 }

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_READ_RUN_H_
 #define TWINLEAF_TRANSACTION_ENGINE_READ_RUN_H_
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <optional>
@@ -18,13 +19,19 @@ namespace twinleaf::transaction {
 class ReadRun : public access::ProgramContext, public ReadController {
  public:
   // `output` is cleared. Both arguments must outlive the run.
-  ReadRun(const Call* call, std::string* output) : call_(call), output_(output) { output->clear(); }
+  ReadRun(const Call* call, std::string* output) : call_(call), output_(output) {
+    output->clear();
+    partitions_.reserve(call->targets.size());
+  }
 
   // Adds the view of the next target. Its controller is this run.
-  void AddView(const RowView& view) { partitions_.emplace_back(view); }
+  void AddView(const RowView& view) { partitions_.emplace_back(view, this); }
 
   // Returns the index of a target whose row store has reported damage.
   std::optional<size_t> FindDamagedTarget() const;
+
+  // The work so far. A step is about 50 ns: one row of a cursor or of a computation.
+  size_t step_count() const { return step_count_; }
 
   size_t GetPartitionCount() const override { return partitions_.size(); }
   access::PartitionAccess& GetPartition(size_t index) override { return partitions_[index]; }
@@ -33,17 +40,29 @@ class ReadRun : public access::ProgramContext, public ReadController {
     return call_->targets[index].arguments;
   }
   std::string& GetOutput() override { return *output_; }
+  Status CountComputedRows(size_t row_count) final {
+    step_count_ += row_count;
+    return FlushOutputIfFull();
+  }
+
+ protected:
+  size_t step_count_ = 0;
 
  private:
+  // The steps of a lookup or a seek, beside its first row.
+  static constexpr size_t kSearchStepCount = 9;
+
   class ReadOnlyAccess final : public access::PartitionAccess {
    public:
-    explicit ReadOnlyAccess(const RowView& row_view) : view(row_view) {}
+    ReadOnlyAccess(const RowView& row_view, ReadRun* run) : view(row_view), run_(run) {}
 
     PartitionId GetPartitionId() const override { return view.partition(); }
     StatusOr<bool> Get(std::string_view key, std::string* value) override {
+      run_->step_count_ += kSearchStepCount;
       return view.Get(key, value);
     }
     std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction) override {
+      run_->step_count_ += kSearchStepCount;
       return view.Scan(range, direction);
     }
     Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
@@ -51,6 +70,9 @@ class ReadRun : public access::ProgramContext, public ReadController {
     Status Delete(std::string_view key) override;
 
     RowView view;
+
+   private:
+    ReadRun* run_;
   };
 
   const Call* call_;
@@ -61,8 +83,8 @@ class ReadRun : public access::ProgramContext, public ReadController {
 // A run that never waits, for the shard's loop and for workers. It fails instead, and says why.
 class BoundedRun final : public ReadRun {
  public:
-  BoundedRun(const Call* call, std::string* output, size_t row_budget)
-      : ReadRun(call, output), remaining_row_count_(row_budget) {}
+  BoundedRun(const Call* call, std::string* output, size_t max_step_count)
+      : ReadRun(call, output), max_step_count_(max_step_count) {}
 
   Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
@@ -75,7 +97,7 @@ class BoundedRun final : public ReadRun {
  private:
   Status ExceedBudget();
 
-  size_t remaining_row_count_;
+  size_t max_step_count_;
   bool has_exceeded_budget_ = false;
   WriteSet* blocker_ = nullptr;
 };
@@ -97,10 +119,17 @@ class StreamingRun final : public ReadRun {
  public:
   using ChunkSender = absl::AnyInvocable<void(std::string)>;
 
+  // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
+  // is divided into few large chunks.
+  static uint32_t GetChunkCredit(const Call& call) {
+    return std::clamp<uint32_t>(call.chunk_window, 1, 4);
+  }
+
   // `send_chunk` runs on the scan loop.
   StreamingRun(const Call* call, std::string* output, io::EventLoop* shard_loop,
                std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
       : ReadRun(call, output),
+        chunk_size_(std::max<uint32_t>(call->chunk_window, 1) / GetChunkCredit(*call) * kChunkUnit),
         shard_loop_(shard_loop),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
@@ -110,12 +139,15 @@ class StreamingRun final : public ReadRun {
   Status FlushOutputIfFull() override;
 
  private:
+  static constexpr size_t kChunkUnit = 32 << 10;
+
   Status CheckCancellation() const;
 
+  size_t chunk_size_;
   io::EventLoop* shard_loop_;
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
-  size_t step_count_ = 0;
+  size_t turn_start_step_count_ = 0;
 };
 
 }  // namespace twinleaf::transaction

@@ -25,6 +25,12 @@ bool CanBecomeVisible(const WriteSet& write_set, Visibility visibility) {
   return true;
 }
 
+bool CanCommitAbove(const WriteSet& write_set, Timestamp timestamp) {
+  const WriteSet::State state = write_set.state();
+  return state == WriteSet::State::kPreparing || state == WriteSet::State::kPrepared ||
+         (state != WriteSet::State::kAborted && write_set.timestamp() > timestamp);
+}
+
 }  // namespace
 
 void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp history_start) {
@@ -61,6 +67,8 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
       const bool may_precede_reader = is_partial && was_prepared;
       if (may_precede_reader || CanBecomeVisible(*write_set, visibility)) {
         pinned.overlay.Add(write_set.get(), may_precede_reader);
+        can_conflict_ |= visibility.kind == Visibility::Kind::kTimestamp &&
+                         CanCommitAbove(*write_set, visibility.timestamp);
       }
     }
   }

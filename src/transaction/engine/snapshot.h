@@ -44,6 +44,10 @@ class Snapshot {
   RowView CreateView(PartitionId partition, storage::ReadMode mode, const WriteBuffer* own_writes,
                      ReadController* controller) const;
 
+  // Returns whether a read of the sealed snapshot with Visibility::Kind::kTimestamp could meet a
+  // version above its timestamp, and fail.
+  bool can_conflict() const { return can_conflict_; }
+
   storage::RowReader& rows() const { return *rows_; }
   bool is_sealed() const { return is_sealed_; }
   Timestamp timestamp() const { return visibility_.timestamp; }
@@ -56,6 +60,7 @@ class Snapshot {
   std::map<PartitionId, PinnedPartition> partitions_;
   Visibility visibility_;
   bool is_sealed_ = false;
+  bool can_conflict_ = false;
 };
 
 }  // namespace twinleaf::transaction
