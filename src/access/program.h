@@ -58,6 +58,8 @@ struct Program {
   // For the coordinator: the next wide reads that pin a snapshot without trying one round first.
   // A program starts with some, because a failed attempt repays itself only by later successes.
   mutable std::atomic<uint32_t> pinned_read_count = 4;
+  // For the coordinator: a stream of the latest call had several chunks.
+  mutable std::atomic<bool> has_long_output = false;
 };
 
 // Two locks are compatible if both are kShared, or both kIncrement, which only TryIncrement()

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
@@ -52,6 +53,17 @@ using Priority = io::Runtime::Priority;
 constexpr size_t kMinHugePageMemoryLimit = size_t{1} << 30;
 constexpr size_t kMinSecretSize = 16;
 constexpr uint32_t kMaxDefaultThreadCount = 8;
+
+// Returns the scan loops for each shard: enough to use the cores that the process may run on, as
+// far as `memory_limit` allows for their buffers.
+uint32_t ChooseScanParallelism(uint32_t shard_count, size_t memory_limit) {
+  constexpr size_t kMemoryPerScanLoop = size_t{512} << 20;
+  constexpr size_t kMaxScanParallelism = 4;
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 1;
+  const size_t loop_count = std::min<size_t>(CPU_COUNT(&cores), memory_limit / kMemoryPerScanLoop);
+  return std::clamp<size_t>(loop_count / shard_count, 1, kMaxScanParallelism);
+}
 
 // Returns the file's text without surrounding white space, or "" if `path` is empty.
 StatusOr<std::string> ReadCredentialFile(const std::string& path, size_t min_size) {
@@ -198,7 +210,9 @@ class Node {
     shard_options.engine.max_total_branch_size =
         std::max(options_.memory_limit / 4 / shard_count, kMinTransactionMemory);
     shard_options.replication.FitToMemory(options_.memory_limit / shard_count);
-    for (uint32_t i = 0; i < shard_count; ++i) {
+    const uint32_t scan_parallelism = ChooseScanParallelism(shard_count, options_.memory_limit);
+    shard_options.engine.scan_parallelism = scan_parallelism;
+    for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
       shard_options.scan_environments.push_back(
           runtime_.CreateLoop(fmt::format("scan-{}", i), Priority::kBackground));
     }
@@ -213,7 +227,7 @@ class Node {
       TL_RETURN_IF_ERROR(status);
       // A shard counts only its own scans and prefers its first loop, so each gets another order.
       auto& scan_environments = shard_options.scan_environments;
-      std::ranges::rotate(scan_environments, scan_environments.begin() + 1);
+      std::ranges::rotate(scan_environments, scan_environments.begin() + scan_parallelism);
     }
     return OkStatus();
   }

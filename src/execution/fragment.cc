@@ -91,11 +91,13 @@ class FragmentWriter {
     return {parameter_indexes_.begin(), parameter_indexes_.end()};
   }
 
+  bool is_volatile() const { return is_volatile_; }
   bool is_write() const { return is_write_; }
   const std::vector<access::TableVersion>& tables() const { return tables_; }
 
  private:
   void CollectReferences(const expression::Expression& root) {
+    is_volatile_ |= root.HasAny(expression::kVolatile);
     VisitNodes(root, [this](const expression::Expression& node) {
       if (node.kind() == expression::ExpressionKind::kParameter) {
         parameter_indexes_.insert(node.index());
@@ -111,6 +113,7 @@ class FragmentWriter {
   std::vector<uint32_t> subquery_indexes_;
   std::set<uint32_t> parameter_indexes_;
   bool is_write_ = false;
+  bool is_volatile_ = false;
 };
 
 // After an error every read gives zero, so the traversal ends by itself.
@@ -234,7 +237,8 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
   return {std::make_shared<access::Program>(
               writer.is_write() || fragment.reads_latest ? Kind::kWrite : read_kind,
               writer.tables(), std::move(code), effect),
-          std::move(parameter_indexes)};
+          std::move(parameter_indexes),
+          !writer.is_write() && !fragment.reads_latest && !writer.is_volatile()};
 }
 
 StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader) {

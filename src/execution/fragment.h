@@ -48,6 +48,8 @@ struct EncodedFragment {
   ProgramPointer program;
   // The parameters of the statement that a call must send.
   std::vector<uint32_t> parameter_indexes;
+  // It reads the statement's snapshot, and has no volatile expression.
+  bool is_repeatable = false;
 };
 
 struct DecodedFragment {

@@ -175,6 +175,8 @@ void Transfer(Archive& archive, plan::Sort& sort) {
   Transfer(archive, sort.keys);
   TransferSlots(archive, sort.slots);
   Transfer(archive, sort.top);
+  archive.TransferBool(sort.has_sorted_partitions);
+  archive.Require(!sort.keys.empty() && std::ranges::count(sort.slots, sort.keys[0].slot) > 0);
 }
 
 template <typename Archive>

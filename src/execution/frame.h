@@ -29,6 +29,8 @@ using RowConsumer = absl::FunctionRef<Status()>;
 
 // What a consumer returns once it needs no more rows. Whoever passed that consumer clears it.
 inline Status StopRows() { return absl::CancelledError(); }
+// What the consumer of an EachPartition returns to go on with the next partition.
+inline Status SkipPartition() { return {absl::StatusCode::kOutOfRange, ""}; }
 
 class Operator {
  public:

@@ -14,6 +14,11 @@ std::atomic<size_t> process_reserved = 0;
 
 void SetExecutionMemoryLimit(size_t bytes) { process_limit = bytes; }
 
+size_t GetCacheSizeLimit() {
+  const size_t limit = process_limit;
+  return process_reserved > limit / 2 ? 0 : limit / 32;
+}
+
 MemoryBudget::~MemoryBudget() {
   if (reserved_ != 0) process_reserved -= reserved_;
 }

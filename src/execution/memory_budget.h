@@ -13,6 +13,10 @@ inline constexpr size_t kDefaultExecutionMemoryLimit = size_t{1} << 30;
 // One statement gets at most half of it. Beyond that it fails with errors::kOutOfMemory.
 void SetExecutionMemoryLimit(size_t bytes);
 
+// Returns the bytes that one operator should keep at most of rows that it could read again. It is
+// zero while the buffered rows of all statements take more than half of the limit.
+size_t GetCacheSizeLimit();
+
 // The buffered bytes of one run of a statement or fragment. Not thread-safe.
 class MemoryBudget {
  public:

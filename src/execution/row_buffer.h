@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_EXECUTION_ROW_BUFFER_H_
 #define TWINLEAF_EXECUTION_ROW_BUFFER_H_
 
+#include <limits>
 #include <span>
 #include <string>
 #include <vector>
@@ -19,6 +20,8 @@ class RowBuffer {
       : frame_(frame), slots_(slots), charge_(frame.memory()) {}
 
   size_t size() const { return offsets_.size(); }
+  size_t GetUsedSize() const { return bytes_.size() + offsets_.size() * sizeof(size_t); }
+  Frame& frame() const { return frame_; }
 
   Status SaveRow() {
     offsets_.push_back(bytes_.size());
@@ -42,6 +45,56 @@ class RowBuffer {
   MemoryCharge charge_;
   std::string bytes_;
   std::vector<size_t> offsets_;
+};
+
+// Groups the rows of a RowBuffer into chains, each in the order of the buffer.
+class RowChains {
+ public:
+  size_t size() const { return chains_.size(); }
+  // The vectors can have twice the capacity that they use.
+  size_t GetHeapSize() const {
+    return 2 * (chains_.size() * sizeof(Chain) + next_rows_.size() * sizeof(size_t));
+  }
+
+  // Returns the index of a new, empty chain.
+  size_t AddChain() {
+    chains_.emplace_back();
+    return chains_.size() - 1;
+  }
+
+  // Appends the next row of the buffer to `chain_index`.
+  void AddRow(size_t chain_index) {
+    Chain& chain = chains_[chain_index];
+    (chain.first == kNoRow ? chain.first : next_rows_[chain.last]) = next_rows_.size();
+    chain.last = next_rows_.size();
+    next_rows_.push_back(kNoRow);
+  }
+
+  // Restores each row of `chain_index` from `rows`, and calls `visit`.
+  Status VisitRows(size_t chain_index, RowBuffer& rows, RowConsumer visit) const {
+    for (size_t row = chains_[chain_index].first; row != kNoRow; row = next_rows_[row]) {
+      TL_RETURN_IF_ERROR(rows.frame().CountRow());
+      rows.RestoreRow(row);
+      TL_RETURN_IF_ERROR(visit());
+    }
+    return OkStatus();
+  }
+
+  void Clear() {
+    chains_.clear();
+    next_rows_.clear();
+  }
+
+ private:
+  static constexpr size_t kNoRow = std::numeric_limits<size_t>::max();
+
+  struct Chain {
+    size_t first = kNoRow;
+    size_t last = kNoRow;
+  };
+
+  std::vector<Chain> chains_;
+  std::vector<size_t> next_rows_;
 };
 
 // Returns the memory that a copy of `row` takes.

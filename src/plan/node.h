@@ -191,6 +191,8 @@ struct Sort {
   std::vector<SortKey> keys;
   Slots slots;
   std::optional<RowLimit> top;  // Returns only the first offset + count rows.
+  // `input` is an EachPartition that gives the rows of each partition in the order of `keys`.
+  bool has_sorted_partitions = false;
 };
 
 struct Limit {

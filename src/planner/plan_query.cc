@@ -47,12 +47,16 @@ void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
                         const std::optional<plan::RowLimit>& limit, Stream& stream) {
   if (keys.empty() && !limit) return;
   const bool is_split = stream.IsSplit();
+  const bool has_sorted_partitions = is_split && stream.is_ordered;
   if (is_split) {
     if (limit && stream.is_ordered) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
     stream.EndPartition();
     if (keys.empty()) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
   }
-  if (!keys.empty() && !stream.is_ordered) stream.Push(plan::Sort{.keys = keys, .top = limit});
+  if (!keys.empty() && !stream.is_ordered) {
+    stream.Push(
+        plan::Sort{.keys = keys, .top = limit, .has_sorted_partitions = has_sorted_partitions});
+  }
   if (is_split) stream.Gather(keys);
   if (!limit) return;
   stream.Push(plan::Limit{.limit = *limit});

@@ -172,13 +172,14 @@ struct Reply {
   Timestamp timestamp = 0;
   // The requests that the coordinator may have in flight to this shard; zero means no limit.
   uint32_t request_limit = 0;
+  uint32_t scan_parallelism = 1;  // See EngineOptions.
   bool has_more_chunks = false;
   bool has_writes = false;
   std::string_view chunk;
   // For a write, its targets if it was started, so that they have branches, even if it failed.
   List<Partition> partitions;
-  TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, has_more_chunks, has_writes,
-                    chunk, partitions)
+  TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
+                    has_writes, chunk, partitions)
 };
 
 struct AcknowledgeChunk {

@@ -94,6 +94,7 @@ Status TransferWorkload::RunAudit(access::DataSession& session, uint32_t partiti
   const auto method = static_cast<Method>(DrawNumber(kMethodCount));
   const test_support::ScriptOptions options{
       .is_scan = DrawNumber(2) == 0,
+      .tries_single_round = is_restartable,
       .statement = {.is_single_call = method != kTwoCalls, .is_restartable = is_restartable}};
   std::vector<Step> parts[2];
   for (PartitionId id = 0; id < partition_count; ++id) {

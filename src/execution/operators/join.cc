@@ -1,3 +1,5 @@
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <string>
 #include <utility>
@@ -43,6 +45,8 @@ class NestedLoopJoinOperator : public Operator {
   plan::Join node_;
 };
 
+// Looks up each distinct value of the right side's inputs once, as long as the results fit in
+// memory, unless the fragment locks or is volatile.
 class BatchedJoinOperator : public Operator {
  public:
   BatchedJoinOperator(const plan::Join& node, OperatorBuilder& builder)
@@ -55,88 +59,129 @@ class BatchedJoinOperator : public Operator {
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     TL_RETURN_IF_ERROR(CheckStackSpace());
-    Batch batch{RowBuffer(frame, *node_.batched_left_slots)};
-    size_t batch_size = kFirstBatchSize;
-    TL_RETURN_IF_ERROR(left_->Run(frame, [&]() -> Status {
-      TL_RETURN_IF_ERROR(AddLeftRow(batch, frame));
-      if (batch.left_rows.size() < batch_size && batch.argument_size < kMaxArgumentSize) {
-        return OkStatus();
-      }
-      batch_size = std::min(batch_size * 4, kMaxBatchSize);
-      // This ends with the current left row in the slots again, as the left side expects.
-      return JoinBatch(batch, frame, consume);
-    }));
-    return batch.left_rows.size() == 0 ? OkStatus() : JoinBatch(batch, frame, consume);
+    Joiner joiner(*this, frame, consume);
+    TL_RETURN_IF_ERROR(left_->Run(frame, [&] { return joiner.AddLeftRow(); }));
+    return joiner.JoinBatch();
   }
 
  private:
   // Batches start small, so that a LIMIT above the join does not pay for unused lookups.
   static constexpr size_t kFirstBatchSize = 64;
-  static constexpr size_t kMaxBatchSize = 4096;
+  static constexpr size_t kMaxBatchSize = 8192;
   static constexpr size_t kMaxArgumentSize = size_t{1} << 20;
 
-  struct Batch {
-    RowBuffer left_rows;
-    PartitionArguments arguments;
-    size_t argument_size = 0;
+  // The state of one start of the join.
+  class Joiner {
+   public:
+    Joiner(const BatchedJoinOperator& join, Frame& frame, RowConsumer consume)
+        : join_(join),
+          frame_(frame),
+          consume_(consume),
+          left_rows_(frame, *join.node_.batched_left_slots),
+          right_rows_(frame, join.remote_.outputs),
+          charge_(frame.memory()) {}
+
+    // Ends with the same left row in the slots, as the left side expects.
+    Status AddLeftRow() {
+      TL_ASSIGN_OR_RETURN(const size_t lookup, FindOrAddLookup());
+      if (arguments_.empty()) return JoinLeftRow(lookup);
+      left_lookups_.push_back(lookup);
+      TL_RETURN_IF_ERROR(left_rows_.SaveRow());
+      if (left_rows_.size() < batch_size_ && argument_size_ < kMaxArgumentSize) return OkStatus();
+      batch_size_ = std::min(batch_size_ * 4, kMaxBatchSize);
+      return JoinBatch();
+    }
+
+    Status JoinBatch() {
+      if (arguments_.empty()) return OkStatus();
+      TL_RETURN_IF_ERROR(FetchRightRows());
+      for (size_t row = 0; row < left_rows_.size(); ++row) {
+        left_rows_.RestoreRow(row);
+        TL_RETURN_IF_ERROR(JoinLeftRow(left_lookups_[row]));
+      }
+      left_rows_.Clear();
+      left_lookups_.clear();
+      arguments_.clear();
+      argument_size_ = 0;
+      if (!join_.call_.is_repeatable() ||
+          GetIndexSize() + right_rows_.GetUsedSize() > GetCacheSizeLimit()) {
+        lookups_.clear();
+        input_size_ = 0;
+        chains_.Clear();
+        right_rows_.Clear();
+      }
+      return OkStatus();
+    }
+
+   private:
+    // Returns the chain that has, or will have, the right rows for the left row in the slots.
+    StatusOr<size_t> FindOrAddLookup() {
+      TL_RETURN_IF_ERROR(frame_.Compute(join_.remote_.bindings));
+      inputs_.clear();
+      frame_.WriteSlots(join_.remote_.inputs, &inputs_);
+      if (join_.call_.is_repeatable()) {
+        const auto [entry, is_new] = lookups_.try_emplace(inputs_, chains_.size());
+        if (!is_new) return entry->second;
+        input_size_ += inputs_.size() + kHashEntrySize;
+      }
+      const size_t lookup = chains_.AddChain();
+      Targets targets;
+      TL_RETURN_IF_ERROR(FindTargets(join_.remote_.route, frame_, &targets));
+      for (const access::Target& target : targets) {
+        ByteWriter writer(&arguments_[target.partition]);
+        writer.WriteVarint(lookup);
+        writer.WriteRaw(inputs_);
+      }
+      argument_size_ += (1 + inputs_.size()) * targets.size();
+      return lookup;
+    }
+
+    Status FetchRightRows() {
+      TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
+      TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                          join_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));
+      return ReadRecords(*result, [&](ByteReader& reader) -> Status {
+        const std::optional<uint64_t> lookup = ReadRecordHeader(reader, frame_);
+        if (!lookup) return OkStatus();
+        if (*lookup >= chains_.size()) return MakeMalformedError("row from a leaf");
+        frame_.ReadSlots(join_.remote_.outputs, reader);
+        chains_.AddRow(*lookup);
+        TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
+        return right_rows_.SaveRow();
+      });
+    }
+
+    Status JoinLeftRow(size_t lookup) {
+      const auto run_right = [&](RowConsumer visit) {
+        return chains_.VisitRows(lookup, right_rows_, visit);
+      };
+      return JoinRow(join_.node_, frame_, run_right, consume_);
+    }
+
+    size_t GetIndexSize() const { return input_size_ + chains_.GetHeapSize(); }
+
+    const BatchedJoinOperator& join_;
+    Frame& frame_;
+    RowConsumer consume_;
+    // The batch. It starts with the first row that needs a call.
+    size_t batch_size_ = kFirstBatchSize;
+    RowBuffer left_rows_;
+    std::vector<size_t> left_lookups_;
+    PartitionArguments arguments_;
+    size_t argument_size_ = 0;
+    // The results, by the encoded inputs.
+    absl::flat_hash_map<std::string, size_t> lookups_;
+    size_t input_size_ = 0;
+    RowChains chains_;
+    RowBuffer right_rows_;
+    MemoryCharge charge_;
+    std::string inputs_;
   };
 
   static Fragment MakeBatchFragment(const plan::Remote& remote) {
     Fragment fragment = MakeSelectFragment(remote);
     fragment.action = Fragment::Action::kSelectBatch;
     return fragment;
-  }
-
-  Status AddLeftRow(Batch& batch, Frame& frame) const {
-    Targets targets;
-    TL_RETURN_IF_ERROR(RouteRemote(remote_, frame, &targets));
-    std::string record;
-    ByteWriter(&record).WriteVarint(batch.left_rows.size());
-    frame.WriteSlots(remote_.inputs, &record);
-    for (const access::Target& target : targets) batch.arguments[target.partition] += record;
-    batch.argument_size += record.size() * targets.size();
-    return batch.left_rows.SaveRow();
-  }
-
-  // The index of a left row, and that of one of its right rows.
-  using Match = std::pair<uint64_t, size_t>;
-
-  Status FetchRightRows(const Batch& batch, Frame& frame, RowBuffer& right_rows,
-                        std::vector<Match>& matches, MemoryCharge& charge) const {
-    TL_ASSIGN_OR_RETURN(const CallResultPointer result,
-                        call_.Start(frame, MakeTargets(batch.arguments), /*is_last=*/false));
-    return ReadRecords(*result, [&](ByteReader& reader) -> Status {
-      const std::optional<uint64_t> left_row = ReadRecordHeader(reader, frame);
-      if (!left_row) return OkStatus();
-      frame.ReadSlots(remote_.outputs, reader);
-      matches.emplace_back(*left_row, right_rows.size());
-      TL_RETURN_IF_ERROR(charge.Resize(matches.capacity() * sizeof(Match)));
-      return right_rows.SaveRow();
-    });
-  }
-
-  Status JoinBatch(Batch& batch, Frame& frame, RowConsumer consume) const {
-    RowBuffer right_rows(frame, remote_.outputs);
-    std::vector<Match> matches;
-    MemoryCharge charge(frame.memory());
-    TL_RETURN_IF_ERROR(FetchRightRows(batch, frame, right_rows, matches, charge));
-    std::ranges::sort(matches);
-    for (uint64_t left_row = 0; left_row < batch.left_rows.size(); ++left_row) {
-      batch.left_rows.RestoreRow(left_row);
-      const auto run_right = [&](RowConsumer visit) -> Status {
-        for (const Match& match : std::ranges::equal_range(matches, left_row, {}, &Match::first)) {
-          TL_RETURN_IF_ERROR(frame.CountRow());
-          right_rows.RestoreRow(match.second);
-          TL_RETURN_IF_ERROR(visit());
-        }
-        return OkStatus();
-      };
-      TL_RETURN_IF_ERROR(JoinRow(node_, frame, run_right, consume));
-    }
-    batch.left_rows.Clear();
-    batch.arguments.clear();
-    batch.argument_size = 0;
-    return OkStatus();
   }
 
   OperatorPointer left_;

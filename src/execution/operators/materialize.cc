@@ -1,6 +1,3 @@
-#include <limits>
-#include <vector>
-
 #include "execution/operator_builder.h"
 #include "execution/row_buffer.h"
 #include "expression/key_index.h"
@@ -25,23 +22,10 @@ class MaterializeOperator : public Operator {
     TL_ASSIGN_OR_RETURN(const bool has_key, EvaluateKey(&plan::HashKey::probe, frame, table->key));
     const size_t chain = has_key ? table->keys.Find(table->key) : KeyIndex::kNotFound;
     if (chain == KeyIndex::kNotFound) return OkStatus();
-    for (size_t row = table->chains[chain].first; row != kNoRow; row = table->next_rows[row]) {
-      TL_RETURN_IF_ERROR(frame.CountRow());
-      table->rows.RestoreRow(row);
-      TL_RETURN_IF_ERROR(consume());
-    }
-    return OkStatus();
+    return table->chains.VisitRows(chain, table->rows, consume);
   }
 
  private:
-  static constexpr size_t kNoRow = std::numeric_limits<size_t>::max();
-
-  // The rows with one key, linked in input order.
-  struct Chain {
-    size_t first;
-    size_t last;
-  };
-
   struct Table : OperatorState {
     Table(const MaterializeOperator& owner, Frame& frame)
         : rows(frame, owner.node_.slots),
@@ -53,8 +37,7 @@ class MaterializeOperator : public Operator {
     MemoryCharge charge;
     Row key;  // The last one that was evaluated.
     KeyIndex keys;
-    std::vector<Chain> chains;  // By the index of their key.
-    std::vector<size_t> next_rows;
+    RowChains chains;  // By the index of their key.
     // What the rows were read for.
     Row dependencies;
     const access::PartitionAccess* partition = nullptr;
@@ -94,16 +77,11 @@ class MaterializeOperator : public Operator {
     return input_->Run(frame, [&]() -> Status {
       TL_ASSIGN_OR_RETURN(const bool has_key, EvaluateKey(&plan::HashKey::build, frame, table.key));
       if (!has_key) return OkStatus();
-      const size_t row = table.rows.size();
-      if (const size_t chain = table.keys.FindOrInsert(table.key); chain < table.chains.size()) {
-        table.next_rows[std::exchange(table.chains[chain].last, row)] = row;
-      } else {
-        table.chains.push_back({row, row});
-      }
-      table.next_rows.push_back(kNoRow);
-      TL_RETURN_IF_ERROR(table.charge.Resize(table.keys.GetHeapSize() +
-                                             table.next_rows.capacity() * sizeof(size_t) +
-                                             table.chains.capacity() * sizeof(Chain)));
+      const size_t chain = table.keys.FindOrInsert(table.key);
+      if (chain == table.chains.size()) table.chains.AddChain();
+      table.chains.AddRow(chain);
+      TL_RETURN_IF_ERROR(
+          table.charge.Resize(table.keys.GetHeapSize() + table.chains.GetHeapSize()));
       return table.rows.SaveRow();
     });
   }

@@ -44,13 +44,12 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
 
 }  // namespace
 
-Status RouteRemote(const plan::Remote& remote, Frame& frame, Targets* targets) {
+Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
   using Kind = plan::Route::Kind;
-  TL_RETURN_IF_ERROR(frame.Compute(remote.bindings));
-  bool is_restricted = remote.route.kind != Kind::kAll;
-  if (remote.route.kind == Kind::kFirst) targets->push_back({0});
-  if (remote.route.kind == Kind::kKeys) {
-    TL_ASSIGN_OR_RETURN(is_restricted, RouteKeys(remote.route, frame, targets));
+  bool is_restricted = route.kind != Kind::kAll;
+  if (route.kind == Kind::kFirst) targets->push_back({0});
+  if (route.kind == Kind::kKeys) {
+    TL_ASSIGN_OR_RETURN(is_restricted, RouteKeys(route, frame, targets));
   }
   if (!is_restricted) {
     targets->resize(frame.partition_count());
@@ -106,16 +105,14 @@ RoutedCall::RoutedCall(const plan::Remote& remote, Fragment fragment,
 }
 
 StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const {
+  TL_RETURN_IF_ERROR(frame.Compute(remote_.bindings));
   Targets targets;
   if (interval_call_) {
     std::string arguments;
     TL_ASSIGN_OR_RETURN(const bool is_routed, interval_router_->Route(frame, &targets, &arguments));
-    if (is_routed) {
-      TL_RETURN_IF_ERROR(frame.Compute(remote_.bindings));
-      return interval_call_->Start(frame, targets, is_last);
-    }
+    if (is_routed) return interval_call_->Start(frame, targets, is_last);
   }
-  TL_RETURN_IF_ERROR(RouteRemote(remote_, frame, &targets));
+  TL_RETURN_IF_ERROR(FindTargets(remote_.route, frame, &targets));
   return call_.Start(frame, targets, is_last);
 }
 

@@ -16,8 +16,8 @@
 
 namespace twinleaf::execution {
 
-// Evaluates the bindings of `remote`, then returns its distinct targets, at least one.
-Status RouteRemote(const plan::Remote& remote, Frame& frame, Targets* targets);
+// Returns the distinct targets of `route`, at least one. The bindings must have been computed.
+Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets);
 
 // Returns a Fragment that returns the rows of `remote`.
 Fragment MakeSelectFragment(const plan::Remote& remote);
@@ -35,6 +35,9 @@ class FragmentCall {
   // inputs.
   StatusOr<CallResultPointer> Start(Frame& frame, std::span<const access::Target> targets,
                                     bool is_last) const;
+
+  // Whether equal arguments give equal rows throughout a statement.
+  bool is_repeatable() const { return encoded_.is_repeatable; }
 
  private:
   EncodedFragment encoded_;

@@ -1,12 +1,15 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "execution/operator_builder.h"
+#include "types/comparison.h"
+#include "types/row_encoding.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -20,20 +23,22 @@ class SortBuffer {
       : node_(node), frame_(frame), limit_(limit), charge_(frame.memory()) {}
 
   Status AddRow() {
+    if (is_truncated_ && IsFirstKeyBeyondLimit()) return RejectRow();
     Entry entry{.offset = bytes_.size()};
     frame_.AppendKey(node_.keys, &bytes_);
     entry.key_size = bytes_.size() - entry.offset;
     if (is_truncated_ && GetKey(entry) >= GetKey(entries_[limit_ - 1])) {
       bytes_.resize(entry.offset);
-      return OkStatus();
+      return RejectRow();
     }
+    std::memcpy(&entry.key_prefix, GetKey(entry).data(),
+                std::min(entry.key_size, sizeof(uint64_t)));
+    entry.key_prefix = __builtin_bswap64(entry.key_prefix);
     frame_.WriteSlots(node_.slots, &bytes_);
     entry.size = bytes_.size() - entry.offset;
     entries_.push_back(entry);
     if (entries_.size() - run_starts_.back() == kRunSize) EndRun();
-    if (entries_.size() / 2 >= std::max(limit_, kMinimumTruncationCount)) {
-      TL_RETURN_IF_ERROR(Truncate());
-    }
+    if (entries_.size() / 2 >= limit_) TL_RETURN_IF_ERROR(Truncate());
     return charge_.Resize(bytes_.capacity() + entries_.capacity() * sizeof(Entry));
   }
 
@@ -50,6 +55,7 @@ class SortBuffer {
     size_t offset = 0;
     size_t key_size = 0;
     size_t size = 0;
+    uint64_t key_prefix = 0;  // The first bytes of the key, which decide most comparisons.
   };
 
   // The unread entries of a run.
@@ -59,14 +65,23 @@ class SortBuffer {
   };
 
   static constexpr size_t kRunSize = 8192;
-  static constexpr uint64_t kMinimumTruncationCount = 32;
 
   std::string_view GetKey(const Entry& entry) const {
     return {bytes_.data() + entry.offset, entry.key_size};
   }
 
+  // Saves most rows of a top-N the encoding of their key.
+  bool IsFirstKeyBeyondLimit() const {
+    const plan::SortKey& key = node_.keys.front();
+    const int order = CompareValues(frame_[key.slot], last_first_key_, frame_.GetType(key.slot));
+    return key.is_descending ? order < 0 : order > 0;
+  }
+
+  Status RejectRow() const { return node_.has_sorted_partitions ? SkipPartition() : OkStatus(); }
+
   // Offsets break ties, which makes the sort stable.
   bool Precedes(const Entry& left, const Entry& right) const {
+    if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
     const int order = GetKey(left).compare(GetKey(right));
     return order != 0 ? order < 0 : left.offset < right.offset;
   }
@@ -106,7 +121,7 @@ class SortBuffer {
     std::string kept_bytes;
     std::vector<Entry> kept_entries;
     TL_RETURN_IF_ERROR(MergeRuns([&](const Entry& entry) {
-      kept_entries.push_back({kept_bytes.size(), entry.key_size, entry.size});
+      kept_entries.push_back({kept_bytes.size(), entry.key_size, entry.size, entry.key_prefix});
       kept_bytes.append(bytes_, entry.offset, entry.size);
       return OkStatus();
     }));
@@ -114,6 +129,12 @@ class SortBuffer {
     entries_.assign(kept_entries.begin(), kept_entries.end());
     run_starts_ = {0, entries_.size()};
     is_truncated_ = true;
+    ByteReader last_row(
+        std::string_view(bytes_).substr(entries_.back().offset + entries_.back().key_size));
+    for (const plan::Slot slot : node_.slots) {
+      ReadValue(last_row, &last_first_key_);
+      if (slot == node_.keys.front().slot) break;
+    }
     return OkStatus();
   }
 
@@ -126,6 +147,7 @@ class SortBuffer {
   // The last is that of the run that is not sorted yet.
   absl::InlinedVector<size_t, 2> run_starts_ = {0};
   bool is_truncated_ = false;
+  Value last_first_key_;  // Of row `limit_`, after a truncation.
 };
 
 class SortOperator : public Operator {

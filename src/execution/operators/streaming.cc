@@ -137,7 +137,8 @@ class EachPartitionOperator : public Operator {
     const auto [begin, end] = frame.partition_range();
     for (size_t index = begin; index < end; ++index) {
       frame.SelectPartition(index);
-      TL_RETURN_IF_ERROR(input_->Run(frame, consume));
+      Status status = input_->Run(frame, consume);
+      if (!status.ok() && status != SkipPartition()) return status;
     }
     return OkStatus();
   }

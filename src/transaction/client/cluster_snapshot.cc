@@ -4,11 +4,17 @@
 
 namespace twinleaf::transaction {
 
+void PaceFanOut(size_t index) {
+  constexpr size_t kRequestsPerTurn = 24;
+  if (index > 0 && index % kRequestsPerTurn == 0) io::YieldFiber();
+}
+
 ClusterSnapshot::~ClusterSnapshot() {
   for (Link* link : links_) router_->Defer(*link, ReleaseSnapshot{id_});
 }
 
-Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, StatementWaiter* waiter) {
+Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
+                                StatementWaiter* waiter) {
   catalog_version_ = router_->catalog_version();
   RequestBatch batch(router_, waiter);
   size_t available_count = 0;
@@ -19,6 +25,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, Stateme
     ++available_count;
   }
   for (Request& request : batch.requests()) {
+    PaceFanOut(links_.size());
     router_->StartRequest(request);
     PinSnapshot message{request.id, id_, available_count < router_->partition_count()};
     message.partitions.reserve(request.target_indexes.size());
@@ -42,7 +49,8 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, Stateme
   const bool is_partial = links_by_partition_.size() < router_->partition_count();
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
-    request.link->channel.Send(SealSnapshot{id_, timestamp, is_partial});
+    const SealSnapshot seal{id_, timestamp, is_partial};
+    is_read_next ? router_->Defer(*request.link, seal) : request.link->channel.Send(seal);
   }
   return OkStatus();
 }

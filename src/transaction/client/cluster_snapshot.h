@@ -11,6 +11,10 @@
 
 namespace twinleaf::transaction {
 
+// Called before request `index` of a round. A send takes about 20 microseconds, so a round to
+// hundreds of shards lets the other statements of the thread run in between.
+void PaceFanOut(size_t index);
+
 // One consistent state of several partitions, which their shards keep until it is destroyed.
 class ClusterSnapshot {
  public:
@@ -21,8 +25,10 @@ class ClusterSnapshot {
   ~ClusterSnapshot();
 
   // Pins those of `partitions` that are available, and fixes the timestamp. Fails only if it is
-  // interrupted. Call it once.
-  Status Acquire(std::span<const PartitionId> partitions, StatementWaiter* waiter);
+  // interrupted. Call it once. `is_read_next` promises a read of all of them at once, which
+  // then carries the second round.
+  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next,
+                 StatementWaiter* waiter);
 
   // Returns the link on which `partition` is pinned, or null.
   Link* FindLink(PartitionId partition) const;

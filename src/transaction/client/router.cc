@@ -227,6 +227,7 @@ void Router::RecordPosition(const Reply::Partition& partition) {
 void Router::Handle(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   link.request_limit = reply.request_limit;
+  link.scan_parallelism = reply.scan_parallelism;
   const uint64_t index = reply.request_id % kRequestSlotCount;
   Request* request = index < request_slots_.size() ? request_slots_[index].request : nullptr;
   if (request == nullptr || request->id != reply.request_id || request->link != &link) return;

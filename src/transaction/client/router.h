@@ -24,8 +24,9 @@ struct Link {
   Channel channel;
   // Counts the failures. The shard's open branches and snapshots belong to one generation.
   uint64_t generation = 0;
-  uint32_t request_count = 0;  // In flight.
-  uint32_t request_limit = 0;  // See Reply::request_limit.
+  uint32_t request_count = 0;     // In flight.
+  uint32_t request_limit = 0;     // See Reply::request_limit.
+  uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
   uint32_t primary_count = 0;
   int silent_tick_count = 0;
   // The link has failed or is silent. New statements are refused until the shard answers.

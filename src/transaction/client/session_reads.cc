@@ -14,6 +14,7 @@ namespace {
 constexpr size_t kTotalChunkWindow = 64;
 constexpr size_t kMinChunkWindow = 2;
 constexpr size_t kMaxChunkWindow = 16;
+constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
@@ -21,6 +22,25 @@ constexpr uint32_t kPinnedReadCountAfterConflict = 16;
 // Returns whether a read is likely to meet a concurrent write, if there are any.
 bool IsWide(const access::Program& program, size_t target_count) {
   return program.kind == access::Program::Kind::kScan || target_count > kMaxNarrowTargetCount;
+}
+
+// Divides the targets of each request of a scan among the scan loops of its shard. The requests of
+// one link stay adjacent and in order, so the concatenation of their streams keeps its order.
+void SplitRequests(List<Request>& requests) {
+  const size_t max_part_count = std::max<size_t>(kMaxSplitStreamCount / requests.size(), 1);
+  List<Request> parts;
+  for (const Request& request : requests) {
+    const std::span<const uint32_t> indexes(request.target_indexes);
+    const size_t part_count = std::clamp<size_t>(request.link->scan_parallelism, 1,
+                                                 std::min(max_part_count, indexes.size()));
+    for (size_t i = 0; i < part_count; ++i) {
+      parts.push_back({.link = request.link,
+                       .target_indexes = {indexes.begin() + i * indexes.size() / part_count,
+                                          indexes.begin() + (i + 1) * indexes.size() / part_count},
+                       .event = request.event});
+    }
+  }
+  requests = std::move(parts);
 }
 
 }  // namespace
@@ -80,7 +100,8 @@ bool Session::CanReadAtTimestamp(const Invocation& invocation) const {
 
 Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
   std::vector<PartitionId> partitions;
-  if (is_single_call_ && !HasTransactionSnapshot()) {
+  const bool is_single_call = is_single_call_ && !HasTransactionSnapshot();
+  if (is_single_call) {
     partitions.reserve(targets.size());
     for (const access::Target& target : targets) partitions.push_back(target.partition);
   } else {
@@ -89,7 +110,7 @@ Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
   }
   for (RetryState retry;;) {
     auto snapshot = std::make_unique<ClusterSnapshot>(router_);
-    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, &waiter_));
+    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call, &waiter_));
     // It does without the partitions that have failed, but waits for one that is moving.
     const auto moving = std::ranges::find_if(partitions, [&](PartitionId id) {
       return snapshot->FindLink(id) == nullptr && router_->IsAvailable(id);
@@ -113,13 +134,17 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
     if (!IsUsable(link)) return MakeErrorFromText(kNotServing, "");
     batch.AddTarget(link, i);
   }
+  // More streams would only add to the work of merging a long output.
+  const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
+  if (is_scan && !invocation.targets.empty() && !invocation.program.has_long_output) {
+    SplitRequests(batch.requests());
+  }
   transaction::Call message{.read_timestamp = read_timestamp_};
   if (transaction_ != nullptr) message.transaction = transaction_->start_timestamp();
   const bool releases_snapshot =
       snapshot_ != nullptr && is_single_call_ && !HasTransactionSnapshot();
   if (snapshot_ != nullptr) {
     message.snapshot_id = snapshot_->id();
-    if (releases_snapshot) message.flags |= Call::kReleasesSnapshot;
     if (HasTransactionSnapshot() && snapshot_->catalog_version() != router_->catalog_version()) {
       message.flags |= Call::kHasNewerCatalog;
     }
@@ -127,11 +152,25 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
   message.chunk_window =
       std::clamp(kTotalChunkWindow / std::max<size_t>(batch.requests().size(), 1), kMinChunkWindow,
                  kMaxChunkWindow);
-  for (Request& request : batch.requests()) SendCall(invocation, message, request);
+  const uint8_t flags = message.flags;
+  for (size_t i = 0; i < batch.requests().size(); ++i) {
+    Request& request = batch.requests()[i];
+    const bool is_last_on_link =
+        i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
+    message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
+    if (is_single_call_ && !HasTransactionSnapshot()) PaceFanOut(i);
+    SendCall(invocation, message, request);
+  }
   const Request* failed = batch.Wait(
       true, [](const Request& request) { return !request.has_reply; },
       [](const Request& request) { return !request.status.ok() || NeedsRerouting(request); });
   if (failed == nullptr) {
+    if (is_scan) {
+      invocation.program.has_long_output =
+          std::ranges::any_of(batch.requests(), [](const Request& request) {
+            return request.is_in_flight() || request.outputs.size() > 1;
+          });
+    }
     if (releases_snapshot && waiter_.interruption.ok()) snapshot_->MarkReleased();
     return waiter_.interruption;
   }

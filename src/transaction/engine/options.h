@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstddef>
+#include <cstdint>
 
 #include "base/time.h"
 
@@ -40,6 +41,8 @@ struct EngineOptions {
   size_t max_fiber_count = 16384;
   // The steps of a read on the shard's loop, about 0.4 ms. See ReadRun::step_count().
   size_t max_inline_step_count = 8192;
+  // The scan loops for each shard of the leaf. Coordinators split a scan into this many calls.
+  uint32_t scan_parallelism = 1;
   // An outcome that no coordinator has released is deleted after one to three of these periods.
   Duration outcome_retention = std::chrono::seconds(60);
   Safeguards safeguards;

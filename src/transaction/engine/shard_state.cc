@@ -55,6 +55,7 @@ const std::shared_ptr<Partition>& ShardState::FindServingPartition(PartitionEpoc
 void ShardState::SendReply(Peer& peer, Reply& reply) const {
   if (reply.timestamp == 0) reply.timestamp = clock.latest();
   reply.request_limit = load_monitor.request_limit();
+  reply.scan_parallelism = options.scan_parallelism;
   peer.channel.Send(reply);
 }
 

@@ -14,8 +14,9 @@ const NodeId kWriter = ScriptedCluster::GetAggregatorId(1);
 const NodeId kLeaves[] = {ScriptedCluster::GetLeafId(0), ScriptedCluster::GetLeafId(1),
                           ScriptedCluster::GetLeafId(2)};
 
-// A scan always pins a snapshot.
+// The first scans of a program pin a snapshot.
 const test_support::ScriptOptions kScan{.is_scan = true};
+const test_support::ScriptOptions kSingleRoundScan{.is_scan = true, .tries_single_round = true};
 
 class SnapshotTest : public testing::Test {
  protected:
@@ -200,6 +201,56 @@ TEST_F(SnapshotTest, RestartableStatementRestartsOnlyIfItsRowsHaveChanged) {
             "a=1 b=1");
   EXPECT_EQ(ReadAroundWrite({Put(0, "a", "2"), Put(1, "b", "2")}, {.is_restartable = true}),
             "error 60003");
+}
+
+// Every read runs on a scan loop, and a scan makes one call for each partition.
+class ScanLoopSnapshotTest : public SnapshotTest {
+ protected:
+  ScanLoopSnapshotTest() : SnapshotTest({.max_inline_step_count = 0, .scan_parallelism = 2}) {}
+};
+
+TEST_F(ScanLoopSnapshotTest, ScanWithoutConcurrentWritesTakesOneRound) {
+  ASSERT_EQ(Describe(reader.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
+  cluster.simulator().RunFor(1s);
+  const uint64_t sent_count = cluster.sent_count();
+  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1)}, kSingleRoundScan)), "a=1 b=1");
+  EXPECT_EQ(cluster.sent_count() - sent_count, 4);
+}
+
+TEST_F(ScanLoopSnapshotTest, ScanPinsBeforeItsFirstChunkIfAWriteIsAboveItsTimestamp) {
+  const std::string value(200 << 10, 'x');
+  ASSERT_EQ(Describe(writer.Run({Put(1, "a", value), Put(1, "b", value)})), "");
+  cluster.simulator().RunFor(1s);
+  cluster.GetHost(kLeaves[1]).ShiftWallClock(1h);
+  ASSERT_EQ(Describe(writer.Run({Put(1, "z", "1")})), "");
+  const ScriptedClient::Rows rows = reader.Run({Scan(0), Scan(1)}, kSingleRoundScan);
+  ASSERT_TRUE(rows.ok()) << rows.status();
+  EXPECT_EQ(rows->size(), 3);
+}
+
+TEST_F(ScanLoopSnapshotTest, ScanOfOneRoundSeesAllOrNothingOfAConcurrentCommit) {
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kCall);
+  const auto read = reader.Start({Scan(0), Scan(1)}, kSingleRoundScan);
+  cluster.simulator().RunFor(20ms);
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(reader.Wait(read)), "a=1 b=1");
+}
+
+TEST_F(ScanLoopSnapshotTest, CallsOfASplitScanShareOneSnapshot) {
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(3, "b", "1"), Put(4, "c", "1")})), "");
+  const auto stream_count = reader.StartTask([](access::DataSession& session) -> StatusOr<size_t> {
+    session.BeginStatement({.is_single_call = true});
+    const auto program = std::make_shared<access::Program>(access::Program::Kind::kScan,
+                                                           std::vector<access::TableVersion>(), "");
+    const std::vector<access::Target> targets{{0}, {1}, {3}, {4}};
+    TL_ASSIGN_OR_RETURN(auto result, session.Call(program, "", targets));
+    const size_t count = std::exchange(result, nullptr)->GetStreamCount();
+    TL_RETURN_IF_ERROR(session.EndStatement(OkStatus()));
+    return count;
+  });
+  EXPECT_EQ(reader.Wait(stream_count).value_or(0), 4);
+  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(1), Scan(3), Scan(4)}, kScan)), "a=1 b=1 c=1");
 }
 
 TEST_F(SnapshotTest, CallsOfOneStatementShareSnapshot) {
