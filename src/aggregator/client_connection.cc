@@ -5,8 +5,8 @@
 #include "aggregator/login.h"
 #include "aggregator/statements/dispatch.h"
 #include "base/errors.h"
-#include "mysql/latin1.h"
 #include "mysql/password.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf::aggregator {
@@ -272,14 +272,14 @@ Status ClientConnection::DecodeText(std::string_view* text, std::string* storage
   if (text->find("_binary") != std::string_view::npos) {
     return MakeUnsupportedError("_binary strings with character_set_client latin1; use utf8mb4");
   }
-  *storage = mysql::DecodeLatin1(*text);
+  *storage = DecodeLatin1(*text);
   *text = *storage;
   return OkStatus();
 }
 
 Status ClientConnection::EncodeError(const Status& error) const {
-  if (!mysql::IsLatin1(session_->settings().result_collation)) return error;
-  return MakeErrorFromText(GetErrorCode(error), mysql::EncodeLatin1(GetMessage(error)));
+  if (!IsLatin1(session_->settings().result_collation)) return error;
+  return MakeErrorFromText(GetErrorCode(error), EncodeLatin1(GetMessage(error)));
 }
 
 Status ClientConnection::PrepareStatement(std::string_view text) {

@@ -49,6 +49,11 @@ uint16_t Session::GetStatusFlags() const {
   return flags;
 }
 
+WallTime Session::GetStatementTime() const {
+  return settings().timestamp != WallTime() ? settings().timestamp
+                                            : thread_->environment().clock->GetWallTime();
+}
+
 void Session::BeginStatement() {
   PinMetadata();
   set_shape(nullptr, StatementClass::kOther);
@@ -140,14 +145,19 @@ void Session::SetLastInsertId(uint64_t id) {
 
 Value Session::GetUserVariable(std::string_view name) const {
   const auto found = user_variables_.find(name);
-  return found == user_variables_.end() ? Value::Null() : found->second;
+  return found == user_variables_.end() ? Value::Null() : found->second.value;
 }
 
-void Session::SetUserVariable(std::string_view name, const Value& value) {
+bool Session::IsUserVariableBinary(std::string_view name) const {
+  const auto found = user_variables_.find(name);
+  return found != user_variables_.end() && found->second.is_binary;
+}
+
+void Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
   if (value.is_null()) {
     user_variables_.erase(std::string(name));
   } else {
-    user_variables_[std::string(name)] = value;
+    user_variables_[std::string(name)] = {value, type.IsBinaryString()};
   }
 }
 
@@ -253,6 +263,10 @@ Value Session::FindComputedVariable(std::string_view name) const {
   if (name == "max_connections") return Value::Uint(options.max_connections);
   if (name == "max_prepared_stmt_count") return Value::Uint(options.max_prepared_statement_count);
   if (name == "require_secure_transport") return Value::Bool(options.require_tls);
+  if (name == "timestamp") {
+    return Value::FromDecimal({GetStatementTime().time_since_epoch() / std::chrono::microseconds(1),
+                               kMaxFractionalDigits});
+  }
   if (name == "port") {
     const std::string& address = options.listen_address;
     return Value::Uint(std::strtoul(address.c_str() + address.rfind(':') + 1, nullptr, 10));

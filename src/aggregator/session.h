@@ -53,6 +53,8 @@ class Session final : public expression::SessionAccess,
   // The error of the last statement that cleared the diagnostics.
   const Status& last_error() const { return last_error_; }
   uint16_t GetStatusFlags() const;
+  // Returns the value of NOW() for a statement that starts.
+  WallTime GetStatementTime() const;
 
   void BeginStatement();
   void EndStatement(const Status& status, const ResultWriter& result);
@@ -117,7 +119,8 @@ class Session final : public expression::SessionAccess,
   int64_t GetRowCount() const override { return row_count_; }
   uint64_t GetFoundRows() const override { return found_row_count_; }
   Value GetUserVariable(std::string_view name) const override;
-  void SetUserVariable(std::string_view name, const Value& value) override;
+  bool IsUserVariableBinary(std::string_view name) const override;
+  void SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
   Status Sleep(Duration duration) override;
   expression::UserLockAccess& GetUserLocks() override { return user_locks_; }
   StatusOr<Value> GetSystemVariable(sql::VariableScope scope, std::string_view name) const override;
@@ -131,6 +134,11 @@ class Session final : public expression::SessionAccess,
   bool has_assigned_insert_id() const { return has_assigned_insert_id_; }
 
  private:
+  struct UserVariable {
+    Value value;
+    bool is_binary = false;
+  };
+
   void PinMetadata();
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(int retry_count, Status* error);
@@ -146,7 +154,7 @@ class Session final : public expression::SessionAccess,
   std::string database_;
   SystemVariables variables_;
   TransactionControl transaction_;
-  std::map<std::string, Value, std::less<>> user_variables_;
+  std::map<std::string, UserVariable, std::less<>> user_variables_;
   UserLocks user_locks_{this};
   NamedStatements named_statements_;
   expression::EvaluationContext evaluation_;

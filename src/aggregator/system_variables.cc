@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 #include <string>
 #include <vector>
@@ -47,6 +48,8 @@ Status SetSqlMode(Value* value, SessionSettings* settings) {
   settings->plan.is_strict =
       modes.contains("STRICT_TRANS_TABLES") || modes.contains("STRICT_ALL_TABLES");
   settings->allows_zero_dates = !modes.contains("NO_ZERO_DATE");
+  settings->allows_zero_date_parts = !modes.contains("NO_ZERO_IN_DATE");
+  settings->allows_division_by_zero = !modes.contains("ERROR_FOR_DIVISION_BY_ZERO");
   settings->generates_id_for_zero = !modes.contains("NO_AUTO_VALUE_ON_ZERO");
   std::vector<std::string_view> ordered_modes;
   for (const std::string_view mode : kSupportedModes) {
@@ -72,6 +75,16 @@ Status SetIsolation(Value* value, SessionSettings* settings) {
 
 Status SetTimeZone(Value* value, SessionSettings* settings) {
   TL_ASSIGN_OR_RETURN(settings->time_zone, TimeZone::Find(value->GetString()));
+  return OkStatus();
+}
+
+Status SetTimestamp(Value* value, SessionSettings* settings) {
+  const double seconds = value->GetDouble();
+  if (seconds != 0 && (seconds < 1 || seconds > INT32_MAX)) {
+    return MakeError(kWrongVariableValue, "Variable 'timestamp' can't be set to the value of '{}'",
+                     seconds);
+  }
+  settings->timestamp = WallTime(std::chrono::microseconds(std::llround(seconds * 1e6)));
   return OkStatus();
 }
 
@@ -127,6 +140,8 @@ constexpr VariableDefinition kVariables[] = {
     {"auto_master_election", kBoolean, "1"},
     {"autocommit", kBoolean, "1", SetNumber<&SessionSettings::autocommit>},
     {"big_tables", kBoolean, "0", AcceptValue},
+    {"block_encryption_mode", kString, "aes-128-ecb", AcceptValue, kOnlyDefault},
+    {"bulk_insert_buffer_size", kInteger, "8388608", AcceptValue},
     {"character_set_client", kString, "utf8mb4", SetClientCharacterSet},
     {"character_set_connection", kString, "utf8mb4", SetConnectionCharacterSet},
     {"character_set_database", kString, "utf8mb4"},
@@ -139,7 +154,10 @@ constexpr VariableDefinition kVariables[] = {
     {"collation_server", kString, "utf8mb4_0900_ai_ci", AcceptValue, kOnlyDefault},
     {"connect_timeout", kInteger, "0"},
     {"cte_max_recursion_depth", kInteger, "1000", SetNumber<&SessionSettings::max_recursion_depth>},
+    {"default_collation_for_utf8mb4", kString, "utf8mb4_0900_ai_ci", AcceptValue, kOnlyDefault},
     {"default_storage_engine", kString, "InnoDB", AcceptValue, kOnlyDefault},
+    {"default_tmp_storage_engine", kString, "InnoDB", AcceptValue, kOnlyDefault},
+    {"default_week_format", kInteger, "0", AcceptValue, kOnlyDefault},
     {"div_precision_increment", kInteger, "4", AcceptValue, kOnlyDefault},
     {"error_count", kInteger, "0"},
     {"explicit_defaults_for_timestamp", kBoolean, "1", AcceptValue, kOnlyDefault},
@@ -153,10 +171,13 @@ constexpr VariableDefinition kVariables[] = {
     {"identity", kInteger, "0"},
     {"information_schema_stats_expiry", kInteger, "0", AcceptValue},
     {"init_connect", kString, ""},
+    {"innodb_default_row_format", kString, "dynamic"},
+    {"innodb_file_per_table", kBoolean, "1"},
     {"innodb_lock_wait_timeout", kInteger, "50",
      SetTimeout<&SessionSettings::lock_wait_timeout_seconds>},
     {"innodb_read_only", kBoolean, "0"},
     {"innodb_strict_mode", kBoolean, "1", AcceptValue},
+    {"insert_id", kInteger, "0", AcceptValue, kOnlyDefault},
     {"interactive_timeout", kInteger, "28800", AcceptValue},
     {"join_buffer_size", kInteger, "262144", AcceptValue},
     {"last_insert_id", kInteger, "0"},
@@ -166,29 +187,43 @@ constexpr VariableDefinition kVariables[] = {
     {"local_infile", kBoolean, "1"},
     {"lock_wait_timeout", kInteger, "31536000", AcceptValue},
     {"log_bin", kBoolean, "0"},
+    {"long_query_time", kDouble, "10", AcceptValue},
     {"lower_case_file_system", kBoolean, "0"},
     {"lower_case_table_names", kInteger, "0"},
     {"max_allowed_packet", kInteger, "0"},
     {"max_connections", kInteger, "0"},
+    {"max_error_count", kInteger, "64", AcceptValue, kOnlyDefault},
     {"max_execution_time", kInteger, "0", SetNumber<&SessionSettings::max_execution_time_ms>},
     {"max_heap_table_size", kInteger, "16777216", AcceptValue},
+    {"max_join_size", kInteger, "18446744073709551615", AcceptValue, kOnlyDefault},
     {"max_prepared_stmt_count", kInteger, "0"},
+    {"max_sort_length", kInteger, "1024", AcceptValue},
     {"net_buffer_length", kInteger, "16384"},
     {"net_read_timeout", kInteger, "30", AcceptValue},
     {"net_write_timeout", kInteger, "60", SetTimeout<&SessionSettings::write_timeout_seconds>},
+    {"optimizer_search_depth", kInteger, "62", AcceptValue},
     {"optimizer_switch", kString, "", AcceptValue},
     {"performance_schema", kBoolean, "0"},
     {"port", kInteger, "0"},
+    {"profiling", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"protocol_version", kInteger, "10"},
+    {"range_optimizer_max_mem_size", kInteger, "8388608", AcceptValue},
+    {"read_buffer_size", kInteger, "131072", AcceptValue},
     {"read_only", kBoolean, "0"},
+    {"read_rnd_buffer_size", kInteger, "262144", AcceptValue},
     {"require_secure_transport", kBoolean, "0"},
     {"server_id", kInteger, "0"},
+    {"session_track_schema", kBoolean, "0", AcceptValue, kOnlyDefault},
+    {"session_track_state_change", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"socket", kString, ""},
     {"sort_buffer_size", kInteger, "262144", AcceptValue},
     {"spare_delay_seconds", kInteger, "0"},
     {"sql_auto_is_null", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"sql_big_selects", kBoolean, "1", AcceptValue, kOnlyDefault},
+    {"sql_buffer_result", kBoolean, "0", AcceptValue},
+    {"sql_generate_invisible_primary_key", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"sql_log_bin", kBoolean, "1", AcceptValue},
+    {"sql_log_off", kBoolean, "0", AcceptValue},
     {"sql_mode", kString,
      "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
      "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
@@ -203,6 +238,7 @@ constexpr VariableDefinition kVariables[] = {
     {"super_read_only", kBoolean, "0"},
     {"system_time_zone", kString, "UTC"},
     {"time_zone", kString, "SYSTEM", SetTimeZone},
+    {"timestamp", kDouble, "0", SetTimestamp},
     {"tmp_table_size", kInteger, "16777216", AcceptValue},
     {"transaction_isolation", kString, "READ-COMMITTED", SetIsolation},
     {"transaction_read_only", kBoolean, "0", SetNumber<&SessionSettings::is_read_only>},
@@ -219,6 +255,7 @@ Value GetDefaultValue(const VariableDefinition& variable) {
   if (variable.type == kString) return Value::String(variable.default_text);
   uint64_t number = 0;
   TL_CHECK(absl::SimpleAtoi(std::string(variable.default_text), &number));
+  if (variable.type == kDouble) return Value::Double(static_cast<double>(number));
   return variable.type == kBoolean ? Value::Bool(number != 0) : Value::Uint(number);
 }
 
@@ -258,6 +295,8 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
     *value = Value::Bool(is_on);
   } else if (variable.type == kInteger && is_integer) {
     value->SetUint(std::max<Int128>(value->GetInt128(), 0));
+  } else if (variable.type == kDouble && value->kind() <= ValueKind::kDecimal) {
+    value->SetDouble(ConvertToDouble(*value));
   } else if (variable.type != kString || !is_string) {
     return MakeError(kWrongVariableType, "Incorrect argument type to variable '{}'", variable.name);
   }

@@ -32,9 +32,12 @@ struct SessionSettings {
   bool is_read_only = false;
   bool is_client_latin1 = false;
   bool allows_zero_dates = false;
+  bool allows_zero_date_parts = false;
+  bool allows_division_by_zero = false;
   bool generates_id_for_zero = true;
   bool checks_foreign_keys = true;
   bool checks_uniqueness = true;  // Uniqueness is checked regardless.
+  WallTime timestamp;             // Replaces the time of each statement unless it is zero.
   uint64_t select_limit = UINT64_MAX;
   uint64_t group_concat_max_length = 1024;
   uint64_t max_execution_time_ms = 0;
@@ -45,7 +48,7 @@ struct SessionSettings {
 };
 
 struct VariableDefinition {
-  enum class Type : uint8_t { kBoolean, kInteger, kString };
+  enum class Type : uint8_t { kBoolean, kInteger, kDouble, kString };
   // Validates `*value`, which has the variable's type, makes it canonical and applies it.
   using Setter = Status (*)(Value* value, SessionSettings* settings);
 

@@ -11,7 +11,7 @@ std::optional<Value> GetTimestampDefault(const Column& column) {
   const std::string_view text = *column.default_expression;
   if (!text.starts_with('\'') || text.find('\'', 1) != text.size() - 1) return std::nullopt;
   Value value = Value::String(text.substr(1, text.size() - 2));
-  ConversionContext utc{.allow_zero_dates = true};
+  ConversionContext utc{.allow_zero_dates = true, .allow_zero_date_parts = true};
   if (!AssignToColumn(GetLiteralType(value), column.type, {column.name}, utc, &value).ok()) {
     return std::nullopt;
   }

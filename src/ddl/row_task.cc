@@ -34,7 +34,7 @@ class Batch {
         position_(position) {
     evaluation_.statement_time = resources.environment.clock->GetWallTime();
     evaluation_.random_state = (*resources.environment.random)();
-    evaluation_.allow_zero_dates = true;
+    evaluation_.allow_zero_dates = evaluation_.allow_zero_date_parts = true;
   }
 
   Status Run(const catalog::Catalog& catalog) {

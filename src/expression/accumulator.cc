@@ -38,9 +38,11 @@ class ExactSum final : public Accumulator {
     // The digits that MySQL reserves for the sum of any number of rows.
     constexpr int kSumDigits = 22;
     const int precision = GetNumericPrecision(argument);
-    result_type = is_average ? DataType::Numeric(precision + kDivisionScaleIncrement,
-                                                 argument.scale + kDivisionScaleIncrement)
-                             : DataType::Numeric(precision + kSumDigits, argument.scale);
+    // An average has enough digits for a DOUBLE. The binder gives it the type of AVG.
+    constexpr int kAverageDigits = 18;
+    result_type =
+        is_average ? DataType::Numeric(precision + kAverageDigits, argument.scale + kAverageDigits)
+                   : DataType::Numeric(precision + kSumDigits, argument.scale);
     conversion = Conversion::kNumber;
     column_step = InlineStep::kSumColumn;
   }
@@ -54,8 +56,8 @@ class ExactSum final : public Accumulator {
   StatusOr<Value> Finish(const AggregateState& state) const override {
     if (state.count == 0) return Value::Null();
     const Decimal sum = state.value.GetDecimal();
-    return Value::FromDecimal((is_average_ ? DivideDecimals(sum, Decimal(state.count, 0)) : sum)
-                                  .Rescale(result_type.scale));
+    return Value::FromDecimal(is_average_ ? sum.Divide(Decimal(state.count, 0), result_type.scale)
+                                          : sum.Rescale(result_type.scale));
   }
 
  private:

@@ -23,7 +23,14 @@ using enum Operator;
 }
 
 [[gnu::cold, gnu::noinline]] const Value& ReportDivisionByZero(EvaluationContext& context) {
+  if (context.allow_division_by_zero) return context.Fail(OkStatus());
   return context.Fail(context.Report(MakeError(errors::kDivisionByZero, "Division by 0")));
+}
+
+// MySQL has nine words of nine digits for a product, and drops digits of the factors to fit.
+bool IsTruncatedByMysql(const Decimal& product) {
+  return product.scale() > 0 &&
+         RoundToWords(product.GetIntegerDigits()) + RoundToWords(product.scale()) > 72;
 }
 
 // `Number` is the domain of the computation: Int128, Decimal or double.
@@ -96,6 +103,11 @@ class ArithmeticNode final : public Expression {
     } else {
       if (number.is_wide() && number.GetIntegerDigits() > Decimal::kMaxIntegerDigits)
         return FailOnOverflow(*this, context);
+      if (Operation == kSubtract && number.is_negative() && type().is_unsigned)
+        return FailOnOverflow(*this, context);
+      if (Operation == kMultiply && number.is_wide() && IsTruncatedByMysql(number))
+        return context.Fail(
+            MakeUnsupportedError("a product of more than 72 digits with a fraction"));
       scratch.SetDecimal(number);
     }
     return scratch;
@@ -146,8 +158,12 @@ StatusOr<ExpressionPtr> BindArithmetic(Definition definition) {
     return make_node(DataType::BigInt(std::ranges::any_of(definition.arguments, is_unsigned)),
                      Decimal());
   } else {
-    if (!left.IsFloatingPoint() && !right.IsFloatingPoint())
-      return make_node(InferDecimalResult(Operation, definition), Decimal());
+    if (!left.IsFloatingPoint() && !right.IsFloatingPoint()) {
+      DataType type = InferDecimalResult(Operation, definition);
+      type.is_unsigned = definition.arguments[0]->type().is_unsigned &&
+                         definition.arguments[1]->type().is_unsigned;
+      return make_node(type, Decimal());
+    }
     DataType type = DataType::Double();
     type.scale = std::min<int>(
         std::max(left.scale, right.scale) + (Operation == kDivide ? kDivisionScaleIncrement : 0),
@@ -241,11 +257,9 @@ const Value& StoreInteger(Int128 number, const Expression& node, EvaluationConte
 }
 
 Decimal DivideDecimals(const Decimal& dividend, const Decimal& divisor) {
-  // MySQL computes in words of nine digits.
-  const auto round_to_words = [](int digit_count) { return (digit_count + 8) / 9 * 9; };
   const int scale =
-      std::max(round_to_words(dividend.scale()) + round_to_words(divisor.scale()),
-               round_to_words(dividend.scale() + divisor.scale() + kDivisionScaleIncrement));
+      std::max(RoundToWords(dividend.scale()) + RoundToWords(divisor.scale()),
+               RoundToWords(dividend.scale() + divisor.scale() + kDivisionScaleIncrement));
   return dividend.Divide(divisor, std::min(scale, Decimal::kMaxScale));
 }
 

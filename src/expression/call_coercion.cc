@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "expression/operand.h"
+#include "types/latin1.h"
 #include "types/temporal.h"
 #include "types/utf8.h"
 
@@ -22,6 +24,22 @@ bool IsJson(const ExpressionPtr& operand) { return operand->type().id == TypeId:
 bool IsTime(const ExpressionPtr& operand) { return operand->type().id == TypeId::kTime; }
 bool HasDate(const ExpressionPtr& operand) { return operand->type().HasDate(); }
 
+bool IsPlainText(const ExpressionPtr& operand) {
+  return IsText(operand) && !operand->type().HasMembers() && !operand->type().IsHexLiteral();
+}
+bool IsTemporal(const ExpressionPtr& operand) { return operand->type().IsTemporal(); }
+bool HasLatin1(const ExpressionPtr& operand) { return IsLatin1(operand->type().collation); }
+bool IsBinary(const ExpressionPtr& operand) { return operand->type().IsBinaryString(); }
+
+bool IsTextChoice(const ExpressionPtr& operand) {
+  return IsText(operand) &&
+         (operand->IsCall("if") || operand->IsCall("case") || operand->IsCall("simple_case"));
+}
+
+bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
 void CastToDouble(ExpressionPtr& operand) {
   if (!IsDouble(operand)) operand = MakeCast(operand, DataType::Double());
 }
@@ -29,6 +47,29 @@ void CastToDouble(ExpressionPtr& operand) {
 void CastToText(ExpressionPtr& operand) {
   const Collation collation = IsJson(operand) ? Collation::kUtf8mb4Bin : kDefaultCollation;
   operand = MakeCast(operand, DataType::Varchar(kLongTextLength, collation));
+}
+
+// latin1 is held as UTF-8, so it needs a conversion wherever it meets bytes.
+void CoerceLatin1(std::string_view name, Operands operands) {
+  if (std::ranges::none_of(operands, HasLatin1)) return;
+  Collation collation = Collation::kBinary;
+  if (!IsOneOf(name, {"aes_decrypt", "aes_encrypt", "ascii", "crc32", "hex", "md5", "ord", "sha",
+                      "sha1", "sha2", "to_base64"})) {
+    if (std::ranges::none_of(operands, IsBinary) || name.starts_with("json_")) return;
+    collation = DeriveCollation(operands, name).collation;
+    if (collation != Collation::kBinary && !IsLatin1(collation)) return;
+  }
+  for (ExpressionPtr& operand : operands) {
+    if (collation == Collation::kBinary ? HasLatin1(operand) : IsBinary(operand)) {
+      operand = MakeCast(operand, DataType::Varchar(kLongTextLength, collation));
+    }
+  }
+}
+
+// A number and text compare as DOUBLE. A column stays exact, as in a lookup through its index.
+void CoerceNumberForText(ExpressionPtr& number) {
+  if (IsNumber(number) && !IsColumn(number) && number->kind() != ExpressionKind::kOuterReference)
+    CastToDouble(number);
 }
 
 // If `column` is a YEAR column, reads each constant of `others` as that column would store it.
@@ -50,11 +91,15 @@ bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
   // The cast converts the chosen branch, which can be a date or an ENUM.
-  const bool has_branches =
-      operand->IsCall("if") || operand->IsCall("case") || operand->IsCall("simple_case");
-  if (has_branches && IsText(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
+  if (IsTextChoice(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
   if (IsTime(operand) && IsColumn(operand) && HasDate(other) && IsConstant(other)) {
     other = MakeCast(other, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
+  }
+  if (IsPlainText(other) && name != "nullif") CoerceNumberForText(operand);
+  // MySQL converts a constant to the type of a BIGINT column.
+  if (IsColumn(operand) && operand->type().id == TypeId::kBigInt && IsJson(other) &&
+      IsConstant(other)) {
+    other = MakeCast(other, DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale));
   }
   if (IsJson(operand) && other->type().IsTemporal()) {
     return MakeUnsupportedError("comparison of JSON with a date or time");
@@ -73,14 +118,13 @@ Status CoerceBetween(Operands operands) {
   }
   if (has_number) {
     if (IsNumber(value)) {
+      if (std::ranges::any_of(bounds, IsPlainText)) CoerceNumberForText(value);
       if (std::ranges::any_of(bounds, IsDouble)) std::ranges::for_each(bounds, CastToDouble);
     } else if (!IsColumn(value) || !value->type().IsTemporal() ||
                std::ranges::none_of(bounds, IsConstant)) {
       CastToDouble(value);
-    } else if (std::ranges::any_of(bounds, [](const auto& bound) {
-                 return IsNumber(bound) && !IsConstant(bound);
-               })) {
-      return MakeUnsupportedError("a date or time BETWEEN a constant and a numeric column");
+    } else if (!std::ranges::all_of(bounds, IsConstant)) {
+      return MakeUnsupportedError("a date or time BETWEEN a constant and a column with a number");
     }
   } else if (std::ranges::any_of(operands, HasDate)) {
     if (!HasDate(value)) {
@@ -101,8 +145,19 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
       std::ranges::all_of(items, [](const auto& item) { return IsText(item) || HasDate(item); })) {
     TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));
   }
+  for (ExpressionPtr& item : items) {
+    if (IsPlainText(value)) CoerceNumberForText(item);
+    if (IsText(value) && IsTime(item)) CastToText(item);
+  }
   if (!std::ranges::all_of(items, IsText)) return OkStatus();
-  if (IsTime(value) && !IsColumn(value)) CastToText(value);
+  if (std::ranges::all_of(items, IsPlainText)) CoerceNumberForText(value);
+  if (IsTime(value) && (!IsColumn(value) || !std::ranges::all_of(items, IsConstant)))
+    CastToText(value);
+  if (IsTime(value)) {
+    for (ExpressionPtr& item : items) {
+      TL_ASSIGN_OR_RETURN(item, MakeCall("time_item", {item}));
+    }
+  }
   return std::ranges::all_of(items, IsConstant) ? ExpandYears(value, items) : OkStatus();
 }
 
@@ -113,6 +168,7 @@ Status CoerceCase(Operands arguments) {
   bool has_other_type = false;
   for (size_t i = 1; i + 1 < arguments.size(); i += 2) {
     ExpressionPtr& item = arguments[i];
+    if (IsPlainText(value) && IsNumber(item)) CastToDouble(item);
     if (IsJson(item)) IsNumber(value) ? CastToDouble(item) : CastToText(item);
     has_number |= IsNumber(item);
     has_other_type |= !IsNumber(item) && item->type().id != TypeId::kNull;
@@ -125,13 +181,56 @@ Status CoerceCase(Operands arguments) {
   return OkStatus();
 }
 
+// MySQL compares the type of a date in JSON before its value, but Twinleaf holds it as a string.
+bool PutsDateIntoJson(const ExpressionPtr& operand) {
+  return IsJson(operand) && std::ranges::any_of(operand->arguments(), [](const auto& argument) {
+           return IsTemporal(argument) || PutsDateIntoJson(argument);
+         });
+}
+
+Status CheckArguments(std::string_view name, Operands arguments) {
+  if (IsOneOf(name, {"bin", "conv", "oct"}) && IsTemporal(arguments[0])) {
+    return MakeUnsupportedError(fmt::format("a date or time in {}()", name));
+  }
+  for (const ExpressionPtr& argument : arguments) {
+    if (!IsTextChoice(argument)) continue;
+    const ExpressionList& branches = argument->arguments();
+    if ((IsOneOf(name, {"date_add", "date_sub"}) && std::ranges::any_of(branches, IsTime)) ||
+        (IsOneOf(name, {"addtime", "subtime", "timediff"}) &&
+         std::ranges::any_of(branches, IsTemporal))) {
+      return MakeUnsupportedError(
+          fmt::format("IF or CASE of a date or time and another type in {}()", name));
+    }
+  }
+  if (name == "nullif" && IsNumber(arguments.front()) && IsTemporal(arguments.back())) {
+    return MakeUnsupportedError("NULLIF() of a number and a date or time");
+  }
+  if (name == "json_type" && PutsDateIntoJson(arguments[0])) {
+    return MakeUnsupportedError("JSON_TYPE() of a document with a date or time");
+  }
+  if (name == "strcmp" && std::ranges::any_of(arguments, IsConstant) &&
+      std::ranges::any_of(arguments, [](const auto& argument) {
+        return IsColumn(argument) &&
+               (IsTemporal(argument) || argument->type().id == TypeId::kBigInt ||
+                argument->type().id == TypeId::kYear);
+      })) {
+    return MakeUnsupportedError("STRCMP() of a constant and a BIGINT, date or time column");
+  }
+  return OkStatus();
+}
+
 Status CoerceArguments(std::string_view name, Operands arguments) {
-  static constexpr std::string_view kRelations[] = {"=", "<>", "<", "<=", ">", ">=", "<=>"};
-  static constexpr std::string_view kDoubleFunctions[] = {"abs", "ceil",  "ceiling", "floor",
-                                                          "neg", "round", "truncate"};
-  if (!arguments.empty() && arguments[0]->type().IsTemporal() &&
-      std::ranges::find(kDoubleFunctions, name) != std::end(kDoubleFunctions)) {
-    CastToDouble(arguments[0]);
+  if (arguments.empty()) return OkStatus();
+  TL_RETURN_IF_ERROR(CheckArguments(name, arguments));
+  CoerceLatin1(name, arguments);
+  if (IsOneOf(name, {"and", "or", "xor", "not", "is_true", "is_false"})) {
+    for (ExpressionPtr& argument : arguments) argument = MakeCondition(argument);
+  }
+  if (IsTemporal(arguments[0]) &&
+      IsOneOf(name, {"abs", "ceil", "ceiling", "floor", "format", "neg", "round", "truncate"})) {
+    DataType type = DataType::Double();
+    type.scale = arguments[0]->type().scale;
+    arguments[0] = MakeCast(arguments[0], std::move(type));
   }
   if (arguments.size() < 2) return OkStatus();
   if (name == "between" && arguments.size() == 3) return CoerceBetween(arguments);
@@ -140,9 +239,7 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   }
   if (name == "in") return CoerceIn(arguments[0], arguments.subspan(1));
   if (name == "simple_case") return CoerceCase(arguments);
-  if (name != "nullif" && std::ranges::find(kRelations, name) == std::end(kRelations)) {
-    return OkStatus();
-  }
+  if (!IsOneOf(name, {"nullif", "=", "<>", "<", "<=", ">", ">=", "<=>"})) return OkStatus();
   TL_RETURN_IF_ERROR(CoerceOperand(name, arguments[0], arguments[1]));
   // NULLIF returns its first argument, so that must keep its value.
   return name == "nullif" ? OkStatus() : CoerceOperand(name, arguments[1], arguments[0]);
@@ -151,8 +248,17 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
 }  // namespace
 
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments) {
-  TL_RETURN_IF_ERROR(CoerceArguments(ToLowerAscii(name), arguments));
-  return MakeCall(name, std::move(arguments));
+  const std::string lower_name = ToLowerAscii(name);
+  TL_RETURN_IF_ERROR(CoerceArguments(lower_name, arguments));
+  TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
+  if (lower_name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear))
+    CastToText(call);
+  return call;
+}
+
+ExpressionPtr MakeCondition(ExpressionPtr value) {
+  if (!IsJson(value)) return value;
+  return MakeCall("<>", {value, MakeConstant(Value::Int(0))}).value_or(value);
 }
 
 }  // namespace twinleaf::expression

@@ -13,6 +13,9 @@ namespace twinleaf::expression {
 // arguments, so key lookups see them and rewrites keep them.
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments);
 
+// Returns `value` as a condition. A JSON value is true unless it is the number 0.
+ExpressionPtr MakeCondition(ExpressionPtr value);
+
 }  // namespace twinleaf::expression
 
 #endif  // TWINLEAF_EXPRESSION_CALL_COERCION_H_

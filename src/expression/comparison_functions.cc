@@ -7,6 +7,7 @@
 #include "expression/function.h"
 #include "types/comparison.h"
 #include "types/errors.h"
+#include "types/format.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
@@ -54,7 +55,7 @@ class NullSafeEqualNode final : public ComparingNode {
     const Value& value = left().Compute(row, context, scratch);
     const Comparand& comparand = comparands()[0];
     return SetResult(true,
-                     value.is_null() ? comparand.right().Compute(row, context, scratch).is_null()
+                     value.is_null() ? arguments()[1]->Compute(row, context, scratch).is_null()
                                      : comparand.Compare(value, row, context) == 0,
                      scratch);
   }
@@ -175,6 +176,16 @@ Value ConvertYearOperand(const Invocation& call) {
   return is_zero_year ? Value::Double(0) : number;
 }
 
+DataType InferFirstType(const TypeInput& input) { return input.GetType(0); }
+
+// One invalid item makes MySQL compare a TIME column with all items of IN as text.
+Value CheckTimeItem(const Invocation& call) {
+  const std::optional<ParsedTime> time = ConvertToTime(call.arguments[0], call.context);
+  if (time && !time->has_trailing_text && std::abs(time->value) <= kMaxTime)
+    return call.arguments[0];
+  return call.Fail(MakeUnsupportedError("a TIME column IN a list with text that is no time"));
+}
+
 DataType InferDateTime(const TypeInput& /*input*/) {
   return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits);
 }
@@ -195,6 +206,7 @@ class ExtremeNode final : public Expression {
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     Value extreme;
     Value extreme_date;
+    int fractional_digits = 0;
     for (size_t i = 0; i < operands_.size(); ++i) {
       const Value& value = operands_[i]->Compute(row, context, scratch);
       if (value.is_null()) return value;
@@ -206,14 +218,21 @@ class ExtremeNode final : public Expression {
       Value date = value;
       ApplyConversion(source, Conversion::kComparableDateTime, context, &date);
       UpdateExtreme(date, date_type_, &extreme_date);
+      // A parameter stands for a literal, which has the digits of its text.
+      const bool is_parameter = operands_[i]->kind() == ExpressionKind::kParameter;
+      fractional_digits =
+          std::max(fractional_digits,
+                   GetFractionalDigits(is_parameter ? *MakeConstant(value) : *operands_[i]));
       Value text = value;
       ApplyConversion(source, Conversion::kText, context, &text);
       UpdateExtreme(text, type(), &extreme);
     }
     // If the extreme is no valid date, the comparison of the texts decides.
     if (!extreme_date.is_null() && extreme_date.GetDateTime() != DateTime()) {
-      ApplyConversion(date_type_, Conversion::kText, context, &extreme_date);
-      extreme = std::move(extreme_date);
+      const DateTime date = extreme_date.GetDateTime();
+      extreme.SetString(FormatValue(
+          date_type_.id == TypeId::kDate ? Value::FromDate(date) : Value::FromDateTime(date),
+          DataType::Temporal(date_type_.id, fractional_digits)));
     }
     scratch = std::move(extreme);
     return scratch;
@@ -270,6 +289,7 @@ constexpr Function kFunctions[] = {
     // The conversions that MakeCoercedCall() adds.
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
+    {"time_item", "v", InferFirstType, CheckTimeItem},
     {"like", "ss|x", InferBoolean, Like, Function::kNeverNull},
     {"strcmp", "ss", InferInteger, CompareTexts, Function::kNeverNull},
     {"interval", "nn|n*", InferInteger, FindInterval,

@@ -82,25 +82,13 @@ Value ExclusiveOr(const Invocation& call) {
 // Sets the type of `definition` to one that holds all of `results`, and converts them to it.
 void MergeResults(Definition& definition, ExpressionList& results) {
   DataType type = DataType::Null().WithNullable(false);
-  const bool has_float = std::ranges::any_of(
-      results, [](const ExpressionPtr& result) { return result->type().id == TypeId::kFloat; });
-  for (const ExpressionPtr& result : results) {
-    // IFNULL(float_column, 0) stays a FLOAT, which holds integers below 2^24 exactly.
-    const bool fits_float = has_float && result->type().IsInteger() &&
-                            std::abs(GetConstantInteger(*result).value_or(1 << 24)) < 1 << 24;
-    if (!fits_float) type = MergeTypes(type, result->type());
-  }
+  for (const ExpressionPtr& result : results) type = MergeTypes(type, result->type());
   if (type.IsString()) {
     const DerivedCollation derived = DeriveCollation(results, definition.function->GetName());
     type.collation = derived.collation;
     definition.coercibility = derived.coercibility;
   }
-  for (ExpressionPtr& result : results) {
-    // A decimal keeps the scale of its branch until it is output, as in MySQL.
-    DataType target = type;
-    if (type.id == TypeId::kDecimal) target.scale = result->type().scale;
-    result = MakeWidenedOperand(result, target);
-  }
+  for (ExpressionPtr& result : results) result = MakeWidenedOperand(result, type);
   definition.type = std::move(type);
 }
 
@@ -285,14 +273,8 @@ constexpr Function kFunctions[] = {
 }  // namespace
 
 ExpressionPtr ConvertBranches(const Expression& operand, Conversion conversion) {
-  using enum Conversion;
   const auto* node = dynamic_cast<const CaseNode*>(&operand);
-  if (node == nullptr) return nullptr;
-  if (operand.type().IsNumeric() && (conversion == kText || conversion == kCollatedText)) {
-    return node->ConvertResults(kText);
-  }
-  const bool is_to_number = conversion == kNumber || conversion == kDouble;
-  return operand.type().IsString() && is_to_number ? node->ConvertResults(kDouble) : nullptr;
+  return node == nullptr ? nullptr : node->ConvertResults(conversion);
 }
 
 std::span<const Function> GetControlFunctions() { return kFunctions; }

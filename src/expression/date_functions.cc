@@ -24,9 +24,11 @@ DataType InferClock(const TypeInput& input) {
 
 template <bool InUtc>
 Value ReadClock(const Invocation& call) {
-  ConversionContext utc_context;
-  utc_context.statement_time = call.context.statement_time;
-  DateTime now = GetLocalStatementTime(InUtc ? utc_context : call.context);
+  const bool is_sysdate = call.node.HasAny(kVolatile);
+  DateTime now =
+      GetLocalStatementTime({.time_zone = InUtc ? TimeZone() : call.context.time_zone,
+                             .statement_time = is_sysdate ? std::chrono::system_clock::now()
+                                                          : call.context.statement_time});
   const DataType& type = call.node.type();
   now.microsecond =
       static_cast<int>(Decimal(now.microsecond, 0)
@@ -202,8 +204,8 @@ StatusOr<Value> SubtractPeriods(const Invocation& call) {
 constexpr unsigned kClock = kUsesStatementTime | Function::kNeverNull;
 
 constexpr Function kFunctions[] = {
-    {"now current_timestamp localtime localtimestamp sysdate", "|v", BindClock<TypeId::kDateTime>,
-     kClock},
+    {"now current_timestamp localtime localtimestamp", "|v", BindClock<TypeId::kDateTime>, kClock},
+    {"sysdate", "|v", BindClock<TypeId::kDateTime>, kClock | kVolatile},
     {"curdate current_date", "", BindClock<TypeId::kDate>, kClock},
     {"curtime current_time", "|v", BindClock<TypeId::kTime>, kClock},
     {"utc_timestamp", "|v", BindClock<TypeId::kDateTime, true>, kClock},

@@ -3,7 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
+#include <openssl/err.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <zlib.h>
 
 #include <algorithm>
@@ -12,6 +14,7 @@
 #include <limits>
 #include <ranges>
 
+#include "base/check.h"
 #include "expression/function.h"
 #include "types/errors.h"
 #include "types/format.h"
@@ -130,6 +133,44 @@ Value ComputeSha2(const Invocation& call) {
     return ComputeDigest(call.GetString(0), EVP_get_digestbyname(name.c_str()));
   return call.Report(MakeError(errors::kIncorrectParameters,
                                "Incorrect parameters in the call to native function 'sha2'"));
+}
+
+// AES-128 in ECB mode, MySQL's default. The bytes of the key are folded into 16 with XOR.
+template <bool Encrypts>
+Value ApplyAes(const Invocation& call) {
+  constexpr size_t kBlockSize = 16;
+  std::array<unsigned char, kBlockSize> key{};
+  for (size_t i = 0; i < call.GetString(1).size(); ++i) key[i % kBlockSize] ^= call.GetString(1)[i];
+  const std::string_view input = call.GetString(0);
+  if (input.size() > kMaxStringSize - kBlockSize) return call.ReportTooLarge();
+  std::string output(input.size() + kBlockSize, '\0');
+  auto* const bytes = reinterpret_cast<unsigned char*>(output.data());
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher(EVP_CIPHER_CTX_new(),
+                                                                               EVP_CIPHER_CTX_free);
+  int size = 0;
+  int final_size = 0;
+  if (EVP_CipherInit(cipher.get(), EVP_aes_128_ecb(), key.data(), nullptr, Encrypts ? 1 : 0) != 1 ||
+      EVP_CipherUpdate(cipher.get(), bytes, &size,
+                       reinterpret_cast<const unsigned char*>(input.data()),
+                       static_cast<int>(input.size())) != 1 ||
+      EVP_CipherFinal(cipher.get(), bytes + size, &final_size) != 1) {
+    ERR_clear_error();  // TLS connections of this thread read the same queue.
+    return Value::Null();
+  }
+  output.resize(size + final_size);
+  return Value::String(output);
+}
+
+Value GenerateRandomBytes(const Invocation& call) {
+  constexpr int64_t kMaxCount = 1024;
+  if (call.GetInt(0) < 1 || call.GetInt(0) > kMaxCount) {
+    return call.Fail(
+        MakeError(errors::kResultOutOfRange, "length value is out of range in 'random_bytes'"));
+  }
+  std::string bytes(call.GetInt(0), '\0');
+  TL_CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()),
+                      static_cast<int>(bytes.size())) == 1);
+  return Value::String(bytes);
 }
 
 Value ComputeCrc32(const Invocation& call) {
@@ -255,6 +296,9 @@ constexpr Function kFunctions[] = {
     {"sha1 sha", "x", InferVarchar<40>,
      [](const Invocation& call) { return ComputeDigest(call.GetString(0), EVP_sha1()); }},
     {"sha2", "xi", InferVarchar<128>, ComputeSha2},
+    {"aes_encrypt", "xx", InferExpandedString<2, Collation::kBinary>, ApplyAes<true>},
+    {"aes_decrypt", "xx", InferExpandedString<1, Collation::kBinary>, ApplyAes<false>},
+    {"random_bytes", "i", InferVarchar<1024, Collation::kBinary>, GenerateRandomBytes, kVolatile},
     {"crc32", "x", InferUnsigned, ComputeCrc32, Function::kNeverNull},
     {"inet_aton", "x", InferUnsigned, ParseIpv4Number},
     {"inet_ntoa", "u", InferVarchar<15>, FormatIpv4Number},

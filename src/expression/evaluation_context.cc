@@ -3,7 +3,13 @@
 namespace twinleaf::expression {
 namespace {
 
-enum SettingFlag : uint8_t { kStrict = 1, kAllowZeroDates = 2, kHasTimeZone = 4 };
+enum SettingFlag : uint8_t {
+  kStrict = 1,
+  kAllowZeroDates = 2,
+  kHasTimeZone = 4,
+  kAllowZeroDateParts = 8,
+  kAllowDivisionByZero = 16
+};
 
 constinit const Value kNull;
 
@@ -11,6 +17,8 @@ constinit const Value kNull;
 
 void EvaluationContext::WriteSettings(ByteWriter& writer) const {
   writer.WriteFixed<uint8_t>((strict ? kStrict : 0) | (allow_zero_dates ? kAllowZeroDates : 0) |
+                             (allow_zero_date_parts ? kAllowZeroDateParts : 0) |
+                             (allow_division_by_zero ? kAllowDivisionByZero : 0) |
                              (time_zone.is_utc() ? 0 : kHasTimeZone));
   writer.WriteFixed<int64_t>(statement_time.time_since_epoch().count());
   writer.WriteFixed(random_state);
@@ -22,6 +30,8 @@ void EvaluationContext::ReadSettings(ByteReader& reader) {
   const auto flags = reader.ReadFixed<uint8_t>();
   strict = (flags & kStrict) != 0;
   allow_zero_dates = (flags & kAllowZeroDates) != 0;
+  allow_zero_date_parts = (flags & kAllowZeroDateParts) != 0;
+  allow_division_by_zero = (flags & kAllowDivisionByZero) != 0;
   statement_time = WallTime(Duration(reader.ReadFixed<int64_t>()));
   random_state = reader.ReadFixed<uint64_t>();
   group_concat_max_length = reader.ReadVarint();

@@ -42,7 +42,7 @@ class SessionAccess {
   virtual int64_t GetRowCount() const = 0;
   virtual uint64_t GetFoundRows() const = 0;
   virtual Value GetUserVariable(std::string_view name) const = 0;
-  virtual void SetUserVariable(std::string_view name, const Value& value) = 0;
+  virtual void SetUserVariable(std::string_view name, const Value& value, const DataType& type) = 0;
   // Suspends the statement. Fails if it is killed or times out.
   virtual Status Sleep(Duration duration) = 0;
   virtual UserLockAccess& GetUserLocks() = 0;
@@ -51,7 +51,7 @@ class SessionAccess {
 // The state of one run of a statement on one node. Not thread-safe. It owns none of its pointers.
 struct EvaluationContext : ConversionContext {
   // The wire format of the settings that a leaf needs: statement_time, time_zone, strict,
-  // allow_zero_dates, random_state and group_concat_max_length. With default settings it takes
+  // the allow_* flags, random_state and group_concat_max_length. With default settings it takes
   // about 20 bytes. Parameters travel separately (WriteValues).
   void WriteSettings(ByteWriter& writer) const;
   void ReadSettings(ByteReader& reader);

@@ -58,24 +58,32 @@ class SubqueryNode final : public Expression {
   }
 };
 
+// Returns the implicit conversion that a cast to `target` starts with.
+Conversion GetConversionForCast(const DataType& target) {
+  if (target.IsString()) return Conversion::kText;
+  if (target.IsFloatingPoint()) return Conversion::kDouble;
+  if (target.id == TypeId::kDecimal) return Conversion::kComparableDecimal;
+  if (target.id == TypeId::kBigInt) return Conversion::kBits;
+  if (target.HasDate()) return Conversion::kDateFields;
+  return target.id == TypeId::kTime ? Conversion::kTime : Conversion::kNone;
+}
+
 class CastNode final : public Expression {
  public:
   explicit CastNode(Definition definition)
       : Expression(std::move(definition)),
-        converted_branches_(ConvertBranches(*arguments()[0], type().IsString() ? Conversion::kText
-                                                             : type().IsFloatingPoint()
-                                                                 ? Conversion::kDouble
-                                                                 : Conversion::kNone)) {}
+        special_operand_(MakeSpecialOperand(arguments()[0], GetConversionForCast(type()))) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Expression& operand = *arguments()[0];
-    scratch = (converted_branches_ ? *converted_branches_ : operand).Compute(row, context, scratch);
-    Status status = CastValue(operand.type(), type(), context, &scratch);
+    scratch = (special_operand_ ? *special_operand_ : operand).Compute(row, context, scratch);
+    Status status = special_operand_ ? CastValue(GetLiteralType(scratch), type(), context, &scratch)
+                                     : CastValue(operand.type(), type(), context, &scratch);
     return status.ok() ? scratch : context.Fail(std::move(status));
   }
 
  private:
-  ExpressionPtr converted_branches_;
+  ExpressionPtr special_operand_;
 };
 
 uint8_t GetOwnProperties(const Expression::Definition& definition) {

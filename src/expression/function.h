@@ -109,6 +109,9 @@ DataType InferVarchar(const TypeInput& /*input*/) {
   return DataType::Varchar(Length, ResultCollation);
 }
 
+// MySQL computes decimals in words of nine digits.
+inline int RoundToWords(int digit_count) { return (digit_count + 8) / 9 * 9; }
+
 // Returns the quotient with the digits that MySQL keeps, which are more than its result type shows.
 Decimal DivideDecimals(const Decimal& dividend, const Decimal& divisor);
 // The digits that `/` and AVG add to the scale: MySQL's default div_precision_increment.

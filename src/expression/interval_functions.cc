@@ -201,12 +201,12 @@ Value Extract(const Invocation& call) {
   const Unit& unit = *FindUnit(*call.node.arguments()[0]);
   Value value = unit.last > kDay ? ReadDateOrTime(call, 1) : call.arguments[1];
   if (unit.last <= kDay)
-    ApplyConversion(call.GetType(1),
-                    unit.name == "week" ? Conversion::kDateTime : Conversion::kDateFields,
-                    call.context, &value);
+    ApplyConversion(call.GetType(1), Conversion::kDateFields, call.context, &value);
   if (value.is_null()) return value;
   const bool is_time = value.kind() == ValueKind::kTime;
   const DateTime date = is_time ? DateTime() : value.GetDateTime();
+  if (unit.name == "week" && date.HasZeroPart())
+    return call.Fail(MakeUnsupportedError("the week of a date with a zero part"));
   if (unit.name == "week") return Value::Int(GetWeek(date, 0).number);
   if (unit.name == "quarter") return Value::Int((date.month + 2) / 3);
   const int64_t time = is_time ? std::abs(value.GetInt()) : date.GetTimeOfDay();

@@ -68,8 +68,22 @@ Value GetAbsolute(const Invocation& call) {
 // Formats a decimal without padding it to the scale of its type.
 Value FormatUnpadded(const Invocation& call) {
   const Decimal number = ConvertToDecimal(call.arguments[0]);
-  return Value::String(
-      number.Rescale(std::min<int>(number.scale(), call.GetType(0).scale)).ToString());
+  // MySQL keeps as many digits of a quotient as fit the lengths that it infers.
+  if (number.scale() > call.GetType(0).scale) {
+    return call.Fail(MakeUnsupportedError("a quotient or AVG in a UNION with text; apply ROUND()"));
+  }
+  return Value::String(number.ToString());
+}
+
+// quotient(value, sample) has the type of `sample`, and the digits of `value` that `/` would keep.
+Value TruncateQuotient(const Invocation& call) {
+  const int scale = RoundToWords(call.node.type().scale);
+  return Value::FromDecimal(
+      ConvertToDecimal(call.arguments[0]).Rescale(scale, Rounding::kTruncate));
+}
+
+DataType InferQuotient(const TypeInput& input) {
+  return DataType::Numeric(GetNumericPrecision(input.GetType(1)), input.GetType(1).scale);
 }
 
 DataType InferWholeNumber(const TypeInput& input) {
@@ -169,6 +183,7 @@ constexpr Function kFunctions[] = {
     {"ceiling ceil", "n", InferWholeNumber, Round<Rounding::kCeiling>, kNeverNull},
     {"round", "n|i", InferRounded, Round<Rounding::kHalfUp>, kNeverNull},
     {"truncate", "ni", InferRounded, Round<Rounding::kTruncate>, kNeverNull},
+    {"quotient", "nv", InferQuotient, TruncateQuotient, kNeverNull},
     {"unpadded_text", "n", InferVarchar<kMaxDecimalPrecision * 2>, FormatUnpadded, kNeverNull},
     {"format", "ni|x", InferVarchar<448>, FormatNumber},
     {"sqrt", "f", InferDouble, ApplyReal<std::sqrt>},

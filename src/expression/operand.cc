@@ -118,12 +118,18 @@ Status Convert(const DataType& source, Conversion conversion, EvaluationContext&
         return MakeError(errors::kInvalidJsonCharacterSet,
                          "Cannot create a JSON value from a string with CHARACTER SET 'binary'.");
       }
-      if (source.IsString()) return CastValue(source, DataType::Json(), context, value);
+      if (source.IsString() && !source.HasMembers())
+        return CastValue(source, DataType::Json(), context, value);
       return MakeError(
           errors::kInvalidJsonType,
           "Invalid data type {} for JSON data; a JSON string or JSON type is required.",
           GetTypeName(source));
     case Conversion::kToJson: {
+      // MySQL keeps five bits of the hours.
+      if (value->kind() == ValueKind::kTime &&
+          std::abs(value->GetInt()) >= 32 * kMicrosecondsPerHour) {
+        return MakeUnsupportedError("a TIME of 32 hours or more in JSON");
+      }
       // A decimal has the digits of its value, which can differ from the scale of its type.
       const DataType type = value->kind() == ValueKind::kDecimal ? GetLiteralType(*value) : source;
       TL_ASSIGN_OR_RETURN(*value, MakeJsonValue(ConvertToJson(*value, type, context.time_zone)));
@@ -210,18 +216,21 @@ void ApplyConversion(const DataType& source, Conversion conversion, EvaluationCo
 
 ExpressionPtr MakeOperand(const ExpressionPtr& operand, Conversion conversion) {
   if (!NeedsConversion(operand->type(), conversion)) return operand;
-  if (ExpressionPtr converted = ConvertBranches(*operand, conversion)) return converted;
+  if (ExpressionPtr converted = MakeSpecialOperand(operand, conversion)) return converted;
   return FoldConversion(std::make_shared<ConversionNode>(
       Expression::Definition{.kind = ExpressionKind::kCast, .arguments = {operand}}, conversion));
 }
 
-ExpressionPtr MakeWidenedOperand(const ExpressionPtr& operand, const DataType& target) {
+ExpressionPtr MakeWidenedOperand(const ExpressionPtr& operand, const DataType& merged) {
   const DataType& source = operand->type();
-  if (target.IsString()) return MakeOperand(operand, Conversion::kText);
+  if (merged.IsString()) return MakeOperand(operand, Conversion::kText);
+  // A value keeps its digits until it is output: a decimal those of its own scale, and an integer
+  // those of a DOUBLE.
+  DataType target = merged;
+  if (target.id == TypeId::kDecimal) target.scale = source.scale;
+  if (target.id == TypeId::kFloat) target.id = TypeId::kDouble;
   const bool has_same_kind = GetValueKind(source) == GetValueKind(target);
-  if (source.id == TypeId::kNull ||
-      (has_same_kind && (target.id != TypeId::kDecimal || source.scale == target.scale)))
-    return operand;
+  if (source.id == TypeId::kNull || has_same_kind) return operand;
   return FoldConversion(MakeCast(operand, target));
 }
 
@@ -240,6 +249,12 @@ DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right
     return left.coercibility < right.coercibility ? left : right;
   if (left.collation == right.collation || left.collation == Collation::kBinary) return left;
   if (right.collation == Collation::kBinary) return right;
+  if (left.collation == Collation::kLatin1LegacyCi &&
+      right.collation == Collation::kLatin1SwedishCi)
+    return right;
+  if (right.collation == Collation::kLatin1LegacyCi &&
+      left.collation == Collation::kLatin1SwedishCi)
+    return left;
   const CollationInfo& left_info = GetCollationInfo(left.collation);
   const CollationInfo& right_info = GetCollationInfo(right.collation);
   if (left_info.character_set != right_info.character_set)

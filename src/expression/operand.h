@@ -45,13 +45,18 @@ void ApplyConversion(const DataType& source, Conversion conversion, EvaluationCo
 // its constant() if its kind is kConstant.
 ExpressionPtr MakeOperand(const ExpressionPtr& operand, Conversion conversion);
 
-// If `operand` is an IF or CASE and `conversion` is between text and number, returns a node that
-// converts the chosen branch itself: IF(TRUE, 3, 0.5) gives '3', not '3.0'. Otherwise returns null.
+// Returns a node like that of MakeOperand() if MySQL does not convert the value of `operand` by its
+// type alone, and otherwise null. For example, DATE_ADD('2020-01-01', ...) is text, but its number
+// is 20200102 and not 2020.
+ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conversion);
+
+// If `operand` is an IF or CASE, returns a node that converts the chosen branch itself:
+// IF(TRUE, 3, 0.5) gives '3', not '3.0'. Otherwise returns null.
 ExpressionPtr ConvertBranches(const Expression& operand, Conversion conversion);
 
-// Returns a node that computes `operand` as a value of `target`, which MergeTypes() derived from
+// Returns a node that computes `operand` as a value of `merged`, which MergeTypes() derived from
 // it.
-ExpressionPtr MakeWidenedOperand(const ExpressionPtr& operand, const DataType& target);
+ExpressionPtr MakeWidenedOperand(const ExpressionPtr& operand, const DataType& merged);
 
 struct DerivedCollation {
   Collation collation = kDefaultCollation;

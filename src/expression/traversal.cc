@@ -26,6 +26,7 @@ std::string FormatCall(const Expression& call) {
   const std::string_view name = call.GetFunctionName();
   const std::span<const ExpressionPtr> arguments = call.arguments();
   const auto format_first = [&] { return FormatExpression(*arguments[0]); };
+  if (name == "quotient") return format_first();
   if (name == "neg") return "-" + format_first();
   if (name == "is_null") return fmt::format("({} is null)", format_first());
   if (name == "is_not_null") return fmt::format("({} is not null)", format_first());

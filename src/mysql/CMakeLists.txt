@@ -1,1 +1,1 @@
-twinleaf_add_library(mysql twinleaf_types OpenSSL::Crypto ICU::uc)
+twinleaf_add_library(mysql twinleaf_types OpenSSL::Crypto)

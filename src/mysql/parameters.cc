@@ -3,9 +3,9 @@
 #include <cmath>
 
 #include "base/errors.h"
-#include "mysql/latin1.h"
 #include "mysql/packet.h"
 #include "types/data_type.h"
+#include "types/latin1.h"
 
 namespace twinleaf::mysql {
 namespace {

@@ -1,6 +1,6 @@
 #include "mysql/response.h"
 
-#include "mysql/latin1.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf::mysql {

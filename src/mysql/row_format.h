@@ -3,10 +3,10 @@
 
 #include <optional>
 
-#include "mysql/latin1.h"
 #include "mysql/packet.h"
 #include "mysql/response.h"
 #include "types/data_type.h"
+#include "types/latin1.h"
 #include "types/time_zone.h"
 #include "types/value.h"
 

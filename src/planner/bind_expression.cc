@@ -4,12 +4,14 @@
 
 #include "catalog/timestamp_default.h"
 #include "expression/call_coercion.h"
+#include "expression/function.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/type_name.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
 #include "types/errors.h"
+#include "types/latin1.h"
 #include "types/row_encoding.h"
 
 namespace twinleaf::planner {
@@ -115,6 +117,14 @@ StatusOr<Expression> MakeTemporal(const std::string& text, TypeId id, std::strin
   return MakeError(errors::kIncorrectLiteral, "Incorrect {} value: '{}'", type_name, text);
 }
 
+constexpr int kQuotientDigits = 18;
+
+bool HasQuotient(const expression::Expression& value) {
+  return value.IsCall("/") || value.IsCall("quotient") ||
+         std::ranges::any_of(value.arguments(),
+                             [](const Expression& argument) { return HasQuotient(*argument); });
+}
+
 ExpressionList GetOutputReferences(const BoundQuery& query) {
   ExpressionList references;
   for (const Output& output : query.outputs) {
@@ -175,6 +185,30 @@ StatusOr<Expression> Binder::BindNode(const sql::Expression& node, Scope& scope)
   return MakeError(errors::kSyntax, "'*' is valid only as a select item");
 }
 
+StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& scope) {
+  if (node.kind == Kind::kOperator && (node.op == Operator::kAnd || node.op == Operator::kOr)) {
+    ExpressionList terms;
+    for (const sql::ExpressionPointer& term : node.arguments) {
+      TL_ASSIGN_OR_RETURN(terms.emplace_back(),
+                          Nest(1, [&] { return BindCondition(*term, scope); }));
+    }
+    return MakeCall(GetOperatorName(node.op), std::move(terms));
+  }
+  TL_ASSIGN_OR_RETURN(const Expression condition, BindExpression(node, scope));
+  if (!condition->IsCall("is_null") || node.arguments.size() != 1 ||
+      node.arguments[0]->kind != Kind::kColumn) {
+    return expression::MakeCondition(condition);
+  }
+  // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
+  TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*node.arguments[0], scope));
+  if (column.table == nullptr) return condition;
+  const DataType& type = column.table->columns[column.position].type;
+  if (type.nullable || !type.HasDate() || type.id == TypeId::kTimestamp) return condition;
+  TL_ASSIGN_OR_RETURN(Expression is_zero,
+                      MakeCall("=", {column.value, MakeConstant(GetZeroValue(type), type)}));
+  return column.value->type().nullable ? MakeCall("or", {condition, std::move(is_zero)}) : is_zero;
+}
+
 StatusOr<Expression> Binder::BindStoredExpression(std::string_view text, Scope& scope) {
   TL_ASSIGN_OR_RETURN(const sql::ExpressionPointer node, sql::ParseExpression(text));
   return BindExpression(*node, scope);
@@ -228,7 +262,11 @@ StatusOr<Expression> Binder::BindLiteral(const sql::Expression& node) {
   }
   if (!node.name.empty()) {
     TL_ASSIGN_OR_RETURN(const Collation collation, FindDefaultCollation(node.name));
-    return MakeString(node.text, collation);
+    // The text of a latin1 client has been decoded already.
+    const bool is_bytes =
+        node.literal_kind == kHexadecimal || !IsLatin1(context_.settings.connection_collation);
+    return MakeString(IsLatin1(collation) && is_bytes ? DecodeLatin1(node.text) : node.text,
+                      collation);
   }
   if (node.literal_kind == kHexadecimal) return expression::MakeHexLiteral(node.text);
   return MakeString(node.text, context_.settings.connection_collation);
@@ -272,11 +310,15 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
   const Expression name = MakeConstant(Value::String(node.name));
   if (node.kind == Kind::kUserVariable) {
     // A variable that this statement assigns takes the type of the assigned value from there on.
-    const auto assigned = assigned_variables_.find(node.name);
-    return MakeCall("get_user_variable",
-                    {name, assigned != assigned_variables_.end()
-                               ? MakeConstant(GetZeroValue(assigned->second), assigned->second)
-                               : MakeConstant(context_.variables->GetUserVariable(node.name))});
+    if (const auto assigned = assigned_variables_.find(node.name);
+        assigned != assigned_variables_.end()) {
+      return MakeCall("get_user_variable",
+                      {name, MakeConstant(GetZeroValue(assigned->second), assigned->second)});
+    }
+    Value value = context_.variables->GetUserVariable(node.name);
+    DataType type = GetLiteralType(value);
+    if (context_.variables->IsUserVariableBinary(node.name)) type.collation = Collation::kBinary;
+    return MakeCall("get_user_variable", {name, MakeConstant(std::move(value), std::move(type))});
   }
   state_.assigns_variables = true;
   ++state_.volatile_call_count;
@@ -318,8 +360,13 @@ StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& sc
 }
 
 StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
-  TL_ASSIGN_OR_RETURN(const ExpressionList left, BindRow(*node.arguments[0], scope));
+  TL_ASSIGN_OR_RETURN(ExpressionList left, BindRow(*node.arguments[0], scope));
   const bool is_list = left.size() == 1 && node.arguments.size() > 2;
+  for (Expression& field : left) {
+    // In a list of rows, 24 does not stand for the year 2024.
+    if (field->type().id != TypeId::kYear || is_list || node.arguments.size() == 2) continue;
+    field = expression::MakeCast(field, DataType::BigInt());
+  }
   ExpressionList terms;
   if (is_list) terms.push_back(left[0]);
   for (size_t i = 1; i < node.arguments.size(); ++i) {
@@ -374,11 +421,36 @@ StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& sco
     return fields;
   }
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
-  for (const Expression& field : GetOutputReferences(*subquery.query)) {
+  BoundQuery& query = *subquery.query;
+  const std::vector<DataType> declared_types = KeepQuotientDigits(query, /*is_stored=*/false);
+  for (const Expression& field : GetOutputReferences(query)) {
     subquery.value = field;
-    fields.push_back(AddSubquery(subquery, field->type().WithNullable(true)));
+    const DataType& type = declared_types[fields.size()];
+    Expression value = AddSubquery(subquery, field->type().WithNullable(true));
+    if (type != field->type()) {
+      TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), type));
+    }
+    fields.push_back(std::move(value));
   }
   return fields;
+}
+
+std::vector<DataType> Binder::KeepQuotientDigits(BoundQuery& query, bool is_stored) {
+  std::vector<DataType> declared_types;
+  for (Output& output : query.outputs) {
+    const DataType& type = declared_types.emplace_back(output.column.type);
+    if (type.id != TypeId::kDecimal || !HasQuotient(*output.value) || query.is_distinct ||
+        !query.windows.empty())
+      continue;
+    if (!is_stored && output.value->IsCall("quotient")) output.value = output.value->arguments()[0];
+    const int scale =
+        is_stored ? expression::RoundToWords(type.scale) : type.scale + kQuotientDigits;
+    output.value =
+        expression::MakeCast(output.value, DataType::Numeric(kMaxDecimalPrecision, scale));
+    output.column.type = output.value->type();
+    output.slot = state_.slots.Add(output.column.type, output.column.name);
+  }
+  return declared_types;
 }
 
 StatusOr<BoundSubquery> Binder::BindSubquery(const sql::Query& query, Scope& scope) {

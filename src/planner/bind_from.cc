@@ -233,6 +233,7 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
   const size_t visible_count =
       std::exchange(tables.visible_count_, index + (tables.with_.is_recursive ? 1 : 0));
   Scope boundary{.parent = tables.outer_};
+  const size_t volatile_call_count = state_.volatile_call_count;
   ++derived_depth_;
   ++expansion_depth_;
   TL_ASSIGN_OR_RETURN(BoundQueryPointer query, tables.with_.is_recursive
@@ -240,6 +241,12 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
                                                    : BindQuery(*table.query, &boundary));
   --expansion_depth_;
   --derived_depth_;
+  // Each reference evaluates the table again.
+  if (state_.volatile_call_count != volatile_call_count &&
+      !tables.used_volatile_tables_.insert(index).second) {
+    return MakeUnsupportedError(
+        "several references to a common table with RAND(), UUID() or another volatile function");
+  }
   tables.visible_count_ = visible_count;
   common_tables_ = current_tables;
   for (Scope* inner = outer; inner != nullptr && inner != tables.outer_; inner = inner->parent) {
@@ -299,8 +306,11 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
         })) {
       return MakeError(kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
+    // A stored predicate is an integer, also in JSON.
+    DataType type = output.column.type;
+    if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
     Expression value = is_merged ? output.value
-                                 : expression::MakeColumn(output.slot, output.column.type,
+                                 : expression::MakeColumn(output.slot, std::move(type),
                                                           state_.slots.GetName(output.slot));
     from.columns.Add(
         {"", alias, name, std::move(value), output.column.table, output.column.position});
@@ -337,7 +347,7 @@ StatusOr<BoundFrom> Binder::BindJoin(const sql::TableReference& join, Scope* out
   scope.columns = std::move(merges_columns ? preserved.columns : left.columns);
   scope.columns.Append(std::move(merges_columns ? other.columns : right.columns));
   if (join.condition != nullptr) {
-    TL_ASSIGN_OR_RETURN(const Expression condition, BindExpression(*join.condition, scope));
+    TL_ASSIGN_OR_RETURN(const Expression condition, BindCondition(*join.condition, scope));
     conditions = expression::SplitConjunction(condition);
   }
   if (join.is_straight) {

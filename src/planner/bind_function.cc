@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "expression/call_coercion.h"
+#include "expression/function.h"
+#include "expression/operand.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "types/errors.h"
@@ -72,6 +74,32 @@ bool HaveSameKeys(const BoundWindow& left, const BoundWindow& right) {
                             });
 }
 
+// Completes `result`, whose value is the amount of the INTERVAL in `bound`.
+StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool is_range,
+                                             const BoundWindow& window, plan::FrameBound result) {
+  if (!is_range || window.order_keys.size() != 1 || !window.order_keys[0].value->type().HasDate()) {
+    return MakeError(
+        kInvalidRangeFrame,
+        "A frame with an INTERVAL requires RANGE and one ORDER BY expression with a date");
+  }
+  if (expression::GetConstantInteger(*result.value).value_or(-1) < 0) {
+    return MakeError(kInvalidFrame, "The INTERVAL of a frame must be a non-negative constant");
+  }
+  const OrderKey& key = window.order_keys[0];
+  const bool is_lower = (bound.kind == sql::FrameBound::Kind::kPreceding) != key.is_descending;
+  TL_ASSIGN_OR_RETURN(result.value,
+                      MakeCall(is_lower ? "date_sub" : "date_add",
+                               {key.value, result.value, MakeConstant(Value::String(bound.unit))}));
+  return result;
+}
+
+// Returns the type of AVG of exact numbers. `average` itself has more digits.
+DataType GetAverageType(const expression::Aggregate& average) {
+  const DataType& argument = average.call().arguments[0]->type();
+  return DataType::Numeric(GetNumericPrecision(argument) + expression::kDivisionScaleIncrement,
+                           argument.scale + expression::kDivisionScaleIncrement);
+}
+
 // An aggregate belongs to the innermost query that has one of its columns, if it is allowed there.
 Scope& FindAggregateOwner(const expression::Aggregate& aggregate, Scope& scope) {
   SlotSet slots;
@@ -84,6 +112,11 @@ Scope& FindAggregateOwner(const expression::Aggregate& aggregate, Scope& scope) 
 }
 
 }  // namespace
+
+StatusOr<Expression> Binder::MakeQuotient(Expression value, const DataType& type) {
+  return MakeCall("quotient",
+                  {std::move(value), MakeConstant(GetZeroValue(type), type.WithNullable(false))});
+}
 
 StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& scope) {
   if (node.window != nullptr) return BindWindowFunction(node, scope);
@@ -116,6 +149,11 @@ StatusOr<expression::AggregatePtr> Binder::BindAggregateCall(const sql::Expressi
                                                              Scope& scope) {
   expression::AggregateCall call{.name = node.name, .distinct = node.is_distinct};
   TL_ASSIGN_OR_RETURN(call.arguments, BindList(node.arguments, scope));
+  // A member keeps the digits of a quotient.
+  if (node.name.starts_with("json_") && !call.arguments.empty() &&
+      call.arguments.back()->type().id == TypeId::kDecimal) {
+    call.arguments.back() = expression::MakeCast(call.arguments.back(), DataType::Json());
+  }
   if (node.name == "group_concat") call.separator = node.text;
   for (const sql::OrderItem& item : node.order_by) {
     TL_ASSIGN_OR_RETURN(Expression key, BindExpression(*item.expression, scope));
@@ -177,6 +215,9 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   Expression result = state_.slots.MakeReference(found->slot);
   // An aggregate is no column, and columns of these types have their own rules of comparison.
   const TypeId id = result->type().id;
+  if (node.name == "avg" && id == TypeId::kDecimal) {
+    return MakeQuotient(std::move(result), GetAverageType(*found->function));
+  }
   if (id == TypeId::kYear || id == TypeId::kTime) return MakeCall("coalesce", {std::move(result)});
   return result;
 }
@@ -220,7 +261,10 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
   auto found = std::ranges::find_if(
       windows, [&](const BoundWindow& other) { return HaveSameKeys(window, other); });
   if (found == windows.end()) found = windows.insert(windows.end(), std::move(window));
-  return state_.slots.MakeReference(found->functions.emplace_back(std::move(function)).slot);
+  const plan::WindowFunction& added = found->functions.emplace_back(std::move(function));
+  Expression result = state_.slots.MakeReference(added.slot);
+  if (node.name != "avg" || type.id != TypeId::kDecimal) return result;
+  return expression::MakeCast(std::move(result), GetAverageType(*added.aggregate));
 }
 
 StatusOr<DataType> Binder::BindWindowCall(const sql::Expression& node, Scope& scope,
@@ -272,6 +316,7 @@ StatusOr<plan::FrameBound> Binder::BindFrameBound(const sql::FrameBound& bound, 
   if (bound.offset == nullptr) return result;
   Scope empty_scope;
   TL_ASSIGN_OR_RETURN(result.value, BindExpression(*bound.offset, empty_scope));
+  if (!bound.unit.empty()) return BindIntervalBound(bound, is_range, window, std::move(result));
   const DataType& type = result.value->type();
   if (type.id != TypeId::kNull && !(is_range ? type.IsNumeric() : type.IsInteger())) {
     return MakeError(kInvalidFrame, "A frame offset must be a non-negative number");

@@ -146,7 +146,7 @@ Status Binder::BindSelect(const sql::Select& select, Scope& scope) {
   TL_RETURN_IF_ERROR(BindGroupBy(select, scope));
   if (select.having != nullptr) {
     scope.clause = {"having clause", AliasRule::kHaving, true};
-    TL_ASSIGN_OR_RETURN(query.having, BindExpression(*select.having, scope));
+    TL_ASSIGN_OR_RETURN(query.having, BindCondition(*select.having, scope));
     SlotSet window_slots = GetComputedSlots(query);
     for (const plan::AggregateOutput& output : query.aggregates) window_slots.erase(output.slot);
     if (ReadsAny(query.having, window_slots)) {
@@ -164,7 +164,11 @@ Status Binder::BindSelectItem(const sql::SelectItem& item, const SlotSet& own_sl
   if (node.kind == Kind::kColumn) {
     TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(node, scope));
     TL_RETURN_IF_ERROR(state_.ChargeCopy(column.value));
-    AddOutput(column.value, DescribeColumn(column, item.name), own_slots, query);
+    // The tables of information_schema are views in MySQL, whose columns keep their own case.
+    const bool is_virtual =
+        column.source != nullptr && column.source->kind == Source::Kind::kVirtual;
+    const std::string& name = is_virtual && !item.has_alias ? column.name : item.name;
+    AddOutput(column.value, DescribeColumn(column, name), own_slots, query);
     return OkStatus();
   }
   if (node.kind != Kind::kStar) {
@@ -189,7 +193,7 @@ Status Binder::BindSelectItem(const sql::SelectItem& item, const SlotSet& own_sl
 Status Binder::BindWhere(const sql::ExpressionPointer& condition, Scope& scope) {
   if (condition == nullptr) return OkStatus();
   scope.clause = {"where clause"};
-  TL_ASSIGN_OR_RETURN(const Expression bound, BindExpression(*condition, scope));
+  TL_ASSIGN_OR_RETURN(const Expression bound, BindCondition(*condition, scope));
   JoinGroup& group = scope.query->from;
   for (Expression& conjunct : expression::SplitConjunction(bound)) {
     if (!ConvertToJoin(conjunct, group)) group.conditions.push_back(std::move(conjunct));

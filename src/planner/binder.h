@@ -2,6 +2,7 @@
 #define TWINLEAF_PLANNER_BINDER_H_
 
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -40,6 +41,7 @@ class Binder {
     const sql::WithClause& with_;
     Scope* outer_;
     size_t visible_count_;
+    std::set<size_t> used_volatile_tables_;  // Indexes into `with_`.
   };
 
   // Records table uses and the other properties of the statement in `result`.
@@ -67,6 +69,12 @@ class Binder {
 
   // bind_expression.cc
   StatusOr<Expression> BindExpression(const sql::Expression& node, Scope& scope);
+  // Gives the outputs of `query` the extra digits of their quotients, which slots of their types
+  // would round: those that a column would get if `is_stored`, else enough for a DOUBLE. Returns
+  // the previous types.
+  std::vector<DataType> KeepQuotientDigits(BoundQuery& query, bool is_stored);
+  // Binds the condition of WHERE, ON or HAVING.
+  StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope);
   // Binds SQL text from the catalog.
   StatusOr<Expression> BindStoredExpression(std::string_view text, Scope& scope);
   // Binds the value of a column that a statement does not give. `row` has the table's columns.
@@ -149,6 +157,8 @@ class Binder {
   Expression AddSubquery(BoundSubquery subquery, const DataType& type);
 
   // bind_function.cc
+  // Gives `value`, which has all digits of a quotient, the DECIMAL type that it has in SQL.
+  static StatusOr<Expression> MakeQuotient(Expression value, const DataType& type);
   StatusOr<Expression> BindFunction(const sql::Expression& node, Scope& scope);
   StatusOr<expression::AggregatePtr> BindAggregateCall(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindAggregate(const sql::Expression& node, Scope& scope);

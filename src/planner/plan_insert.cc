@@ -185,6 +185,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
                                          InsertTarget& target) {
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
+  binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];

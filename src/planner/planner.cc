@@ -23,13 +23,13 @@ Status PlanWith(const sql::Statement& statement, StatementPlanner& planner) {
   return std::visit(
       [&]<typename Node>(const Node& node) -> Status {
         if constexpr (std::is_same_v<Node, sql::SelectStatement>) {
-          return planner.Plan(*node.query);
+          return planner.Plan(*node.query, /*is_for_variables=*/!node.into_variables.empty());
         } else if constexpr (std::is_same_v<Node, sql::DoStatement>) {
-          return planner.Plan(MakeSelect(node.expressions));
+          return planner.Plan(MakeSelect(node.expressions), /*is_for_variables=*/true);
         } else if constexpr (std::is_same_v<Node, sql::SetStatement>) {
           sql::ExpressionList values;
           for (const auto& assignment : node.assignments) values.push_back(assignment.value);
-          return planner.Plan(MakeSelect(values));
+          return planner.Plan(MakeSelect(values), /*is_for_variables=*/true);
         } else if constexpr (requires { planner.Plan(node); }) {
           return planner.Plan(node);
         } else {

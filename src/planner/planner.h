@@ -27,6 +27,7 @@ class VariableSource {
   virtual StatusOr<Value> GetSystemVariable(sql::VariableScope scope,
                                             std::string_view name) const = 0;
   virtual Value GetUserVariable(std::string_view name) const = 0;
+  virtual bool IsUserVariableBinary(std::string_view name) const = 0;
 };
 
 // Keeps binding errors from revealing the tables and columns that a user may not know of.
@@ -64,7 +65,7 @@ struct PlanContext {
 
 struct ResultColumn {
   std::string name;
-  DataType type;
+  DataType type;  // The values of a DECIMAL can be text, if they have fewer digits than its scale.
   // The rest is set only for a plain column reference.
   std::string table_alias;
   catalog::TablePointer table;  // Null for a column of a derived table.

@@ -14,8 +14,33 @@ Scope StatementPlanner::MakeRowScope(const Source& source, const SlotTable& slot
   return scope;
 }
 
-Status StatementPlanner::Plan(const sql::Query& query) {
+namespace {
+
+// MySQL sends a DECIMAL IF or CASE with the digits of the chosen branch: IF(FALSE, 1.50, 0) is 0.
+// Rows that pass through a temporary table, for DISTINCT, a window or a group key, are padded.
+void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
+  if (query.is_distinct || !query.windows.empty()) return;
+  for (Output& output : query.outputs) {
+    const Expression& value = output.value;
+    if (value->type().id != TypeId::kDecimal || value->HasAny(expression::kVolatile) ||
+        !(value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case")) ||
+        (!query.group_keys.empty() && !ReadsAny(value, GetComputedSlots(query)))) {
+      continue;
+    }
+    output.value = expression::MakeCast(value, DataType::Text());
+    output.slot = slots.Add(output.value->type(), output.column.name);
+  }
+}
+
+}  // namespace
+
+Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.BindQuery(query, nullptr));
+  if (is_for_variables) {
+    binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);
+  } else {
+    KeepBranchDigits(*bound, state_.slots);
+  }
   auto& body = result_.statement.body.emplace<plan::Query>();
   body.root = optimizer_.PlanRoot(*bound);
   for (const Output& output : bound->outputs) {

@@ -17,7 +17,7 @@ class StatementPlanner {
       : context_(context), binder_(context, state_, result_), optimizer_(state_) {}
 
   // One of these is called once.
-  Status Plan(const sql::Query& query);
+  Status Plan(const sql::Query& query, bool is_for_variables = false);
   Status Plan(const sql::InsertStatement& insert);
   Status Plan(const sql::LoadDataStatement& load);
   Status Plan(const sql::UpdateStatement& update);

@@ -131,6 +131,7 @@ struct FrameBound {
 
   Kind kind = Kind::kCurrentRow;
   ExpressionPointer offset;  // For kPreceding and kFollowing.
+  std::string unit;          // Set if `offset` is an INTERVAL.
 };
 
 struct WindowFrame {

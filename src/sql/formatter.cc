@@ -244,7 +244,11 @@ class Formatter {
   void WritePart(const FrameBound& bound) {
     constexpr std::array kNames = {"unbounded preceding", " preceding", "current row", " following",
                                    "unbounded following"};
-    if (bound.offset != nullptr) Write(bound.offset);
+    if (!bound.unit.empty()) {
+      Write("interval ", bound.offset, " ", bound.unit);
+    } else if (bound.offset != nullptr) {
+      Write(bound.offset);
+    }
     Write(kNames[static_cast<size_t>(bound.kind)]);
   }
 

@@ -181,7 +181,7 @@ class Assignment {
       parsed->value = RoundDateTime(parsed->value, 0).value_or(DateTime());
     }
     std::optional<Value> stored;
-    if (parsed && (!parsed->value.HasZeroPart() || context_.allow_zero_dates)) {
+    if (parsed && context_.Allows(parsed->value)) {
       stored = MakeDateValue(parsed->value, column_, stays_utc ? TimeZone() : context_.time_zone);
     }
     if (!stored || parsed->has_trailing_text) {
@@ -223,6 +223,8 @@ class Assignment {
 
   Status AssignString() {
     ConvertToText();
+    if (source_.collation != column_.collation)
+      ConvertLatin1Bytes(source_, column_.collation, &value_);
     const std::string_view text = value_.GetString();
     const bool is_binary = column_.collation == Collation::kBinary;
     const size_t valid_size = GetRepresentablePrefixSize(text, column_.collation);

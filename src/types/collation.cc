@@ -12,6 +12,7 @@
 
 #include "base/check.h"
 #include "types/errors.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf {
@@ -41,12 +42,21 @@ constexpr CollationInfo kCollations[] = {
     {Collation::kUtf8mb3UnicodeCi, "utf8mb3_unicode_ci", "utf8mb3", CharacterSet::kUtf8mb3, 3,
      false, true, kUnicode},
     {Collation::kLatin1SwedishCi, "latin1_swedish_ci", "latin1", CharacterSet::kLatin1, 1, true,
-     true, kGeneral},
+     true, kSwedish},
     {Collation::kLatin1Bin, "latin1_bin", "latin1", CharacterSet::kLatin1, 1, false, true, kBytes},
     {Collation::kAsciiGeneralCi, "ascii_general_ci", "ascii", CharacterSet::kAscii, 1, true, true,
      kGeneral},
     {Collation::kAsciiBin, "ascii_bin", "ascii", CharacterSet::kAscii, 1, false, true, kBytes},
 };
+
+constexpr CollationInfo kLegacyLatin1 = {Collation::kLatin1LegacyCi,
+                                         "latin1_swedish_ci",
+                                         "latin1",
+                                         CharacterSet::kLatin1,
+                                         1,
+                                         false,
+                                         true,
+                                         kGeneral};
 
 // Bound the backtracking of LIKE, which nothing can interrupt, to linear time.
 constexpr size_t kLikeBaseSteps = 10'000'000;
@@ -85,6 +95,23 @@ char32_t FoldGeneral(char32_t character) {
   return u_toupper(character);
 }
 
+// latin1_swedish_ci compares one byte for each character. Swedish letters follow Z.
+char32_t FoldSwedish(char32_t character) {
+  // The weights of the characters from U+00C0 and from U+00E0, in which '.' is the character
+  // itself.
+  constexpr std::string_view kLetterWeights = R"(AAAA\[\CEEEEIIIIDNOOOO]..UUUYY..)";
+  if (character < 0x80) return u_toupper(character);
+  if (character < 0xc0 || character > 0xff) {
+    std::string text;
+    AppendCharacter(character, &text);
+    const auto byte = static_cast<uint8_t>(EncodeLatin1(text)[0]);
+    return byte == '?' ? character : byte;
+  }
+  if (character == U'ø' || character == U'þ') return character - 0x20;
+  const char weight = kLetterWeights[character % 0x20];
+  return weight == '.' ? character : weight;
+}
+
 // Returns the bytes of the primary weights in ICU's root collation.
 std::string GetUnicodeWeight(char32_t character) {
   if (character >= kInvalidCharacterBase) return {'\xff', '\xff', static_cast<char>(character)};
@@ -110,8 +137,8 @@ std::string GetUnicodeWeight(char32_t character) {
 class WeightTable {
  public:
   static const WeightTable& Get(Weighting weighting) {
-    static const auto* const tables = new std::array<WeightTable, 3>{
-        WeightTable(kBytes), WeightTable(kGeneral), WeightTable(kUnicode)};
+    static const auto* const tables = new std::array<WeightTable, 4>{
+        WeightTable(kBytes), WeightTable(kGeneral), WeightTable(kUnicode), WeightTable(kSwedish)};
     return (*tables)[static_cast<int>(weighting)];
   }
 
@@ -148,6 +175,8 @@ class WeightTable {
       std::string weight;
       if (weighting_ == kUnicode) {
         weight = GetUnicodeWeight(character);
+      } else if (weighting_ == kSwedish) {
+        AppendCharacter(FoldSwedish(character), &weight);
       } else {
         AppendCharacter(weighting_ == kGeneral ? FoldGeneral(character) : character, &weight);
       }
@@ -191,6 +220,7 @@ const CollationInfo& GetCollationInfo(Collation collation) {
   for (const CollationInfo& info : kCollations) {
     if (info.id == collation) return info;
   }
+  if (collation == kLegacyLatin1.id) return kLegacyLatin1;
   FailCheck(__FILE__, __LINE__, "collation is known");
 }
 
@@ -271,11 +301,17 @@ void AppendSortKey(std::string_view text, Collation collation, std::string* outp
 
 size_t FindSubstring(std::string_view text, std::string_view needle, Collation collation) {
   const WeightTable& table = WeightTable::Get(GetCollationInfo(collation).weighting);
-  // A zero byte surrounds each weight, so a match covers whole characters.
+  // A zero byte surrounds each weight, so a match covers whole characters. MySQL finds only text
+  // with as many bytes as `needle`, so the size of a UTF-8 character is part of its weight.
+  const bool is_utf8 = GetCollationInfo(collation).max_bytes_per_character > 1;
   const auto join_weights = [&](std::string_view source) {
     std::string weights(1, '\0');
-    for (size_t offset = 0; offset < source.size();)
-      weights.append(table.ReadWeight(source, &offset)).push_back('\0');
+    for (size_t offset = 0; offset < source.size();) {
+      const size_t start = offset;
+      weights.append(table.ReadWeight(source, &offset));
+      if (is_utf8) weights.push_back(static_cast<char>(offset - start));
+      weights.push_back('\0');
+    }
     return weights;
   };
   if (collation == Collation::kBinary) return FindBytes(text, needle);

@@ -16,6 +16,9 @@ namespace twinleaf {
 enum class Collation : uint16_t {
   kLatin1SwedishCi = 8,
   kAsciiGeneralCi = 11,
+  // latin1_swedish_ci in a column of release 0.1.0, whose stored keys have the general weights. It
+  // has the id of another latin1 collation, and no lookup returns it.
+  kLatin1LegacyCi = 31,
   kUtf8mb3GeneralCi = 33,
   kUtf8mb4GeneralCi = 45,
   kUtf8mb4Bin = 46,
@@ -35,7 +38,7 @@ inline constexpr Collation kDefaultCollation = Collation::kUtf8mb4AiCi;
 enum class CharacterSet : uint8_t { kBinary, kAscii, kLatin1, kUtf8mb3, kUtf8mb4 };
 
 // How a collation maps characters to weights.
-enum class Weighting : uint8_t { kBytes, kGeneral, kUnicode };
+enum class Weighting : uint8_t { kBytes, kGeneral, kUnicode, kSwedish };
 
 struct CollationInfo {
   Collation id;

@@ -9,6 +9,7 @@
 #include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf {
@@ -106,7 +107,7 @@ Status CastToDate(const DataType& source, const DataType& target, ConversionCont
                   Value* value) {
   const std::optional<ParsedDateTime> parsed = ConvertToDateTime(*value, context);
   std::optional<Value> result;
-  if (parsed && (!parsed->value.HasZeroPart() || source.IsTemporal() || context.allow_zero_dates)) {
+  if (parsed && (source.IsTemporal() || context.Allows(parsed->value))) {
     result = MakeDateValue(parsed->value, target, context.time_zone);
   }
   Status problem;
@@ -128,7 +129,14 @@ Status CastToTime(const DataType& source, const DataType& target, ConversionCont
   const Status problem = !parsed || parsed->has_trailing_text || overflows
                              ? MakeTruncationError("time", FormatValue(*value, source))
                              : OkStatus();
-  if (!parsed || (overflows && source.IsNumeric())) {
+  if (parsed && parsed->value < 0 && RoundTime(parsed->value, target.scale) == 0) {
+    return MakeUnsupportedError("a negative TIME that is rounded to zero");
+  }
+  if (value->kind() == ValueKind::kUint && value->GetInt() < 0) {
+    return MakeUnsupportedError("an integer of 2^63 or more as a TIME");
+  }
+  if (!parsed ||
+      (overflows && (source.IsNumeric() || std::abs(ConvertToDouble(*value)) > UINT32_MAX))) {
     value->SetNull();
   } else {
     *value = Value::Time(std::clamp(RoundTime(parsed->value, target.scale), -kMaxTime, kMaxTime));
@@ -141,6 +149,7 @@ Status CastToString(const DataType& source, const DataType& target, ConversionCo
   if (value->kind() != ValueKind::kString)
     value->SetString(FormatValue(*value, source, context.time_zone));
   const bool is_binary = target.collation == Collation::kBinary;
+  ConvertLatin1Bytes(source, target.collation, value);
   std::string_view text = value->GetString();
   if (source.collation != target.collation &&
       GetRepresentablePrefixSize(text, target.collation) < text.size()) {
@@ -179,10 +188,12 @@ Status CastToString(const DataType& source, const DataType& target, ConversionCo
 
 Status CastToJson(const DataType& source, const ConversionContext& context, Value* value) {
   if (value->kind() == ValueKind::kJson) return OkStatus();
+  // A decimal has the digits of its value, which can differ from the scale of its type.
+  const DataType type = value->kind() == ValueKind::kDecimal ? GetLiteralType(*value) : source;
   TL_ASSIGN_OR_RETURN(const JsonDocument document,
                       source.IsString() && !source.IsBinaryString()
                           ? ParseJson(value->GetString())
-                          : ConvertToJson(*value, source, context.time_zone));
+                          : ConvertToJson(*value, type, context.time_zone));
   TL_ASSIGN_OR_RETURN(*value, MakeJsonValue(document));
   return OkStatus();
 }
@@ -294,6 +305,14 @@ StatusOr<Value> ParseNumericLiteral(std::string_view text) {
   if (syntax == NumberSyntax::kComplete) return Value::Double(number);
   return MakeError(errors::kIllegalValue, "Illegal double '{:.192}' value found during parsing",
                    text);
+}
+
+void ConvertLatin1Bytes(const DataType& source, Collation target, Value* value) {
+  if (target == Collation::kBinary && IsLatin1(source.collation)) {
+    value->SetString(EncodeLatin1(value->GetString()));
+  } else if (IsLatin1(target) && source.IsBinaryString()) {
+    value->SetString(DecodeLatin1(value->GetString()));
+  }
 }
 
 Value GetZeroValue(const DataType& type) {

@@ -21,6 +21,12 @@ struct ConversionContext {
   // Returns `problem` if `strict` is set. Otherwise adds it to `warnings` and returns OK.
   Status Report(const Status& problem);
 
+  // Returns whether sql_mode permits the zero month or day that `date` may have.
+  bool Allows(const DateTime& date) const {
+    if (!date.HasZeroPart()) return true;
+    return date.GetDate() == DateTime() ? allow_zero_dates : allow_zero_date_parts;
+  }
+
   TimeZone time_zone;
   // The start of the statement: NOW(), and the date that a TIME gets when it needs one.
   WallTime statement_time;
@@ -29,6 +35,10 @@ struct ConversionContext {
   bool strict = false;
   // Set if sql_mode lacks NO_ZERO_DATE.
   bool allow_zero_dates = false;
+  // Set if sql_mode lacks NO_ZERO_IN_DATE.
+  bool allow_zero_date_parts = false;
+  // Set if sql_mode lacks ERROR_FOR_DIVISION_BY_ZERO.
+  bool allow_division_by_zero = false;
   WarningList warnings;
 };
 
@@ -60,6 +70,10 @@ struct AssignmentTarget {
 // (1048) go to context.Report(), and become the nearest valid value if that returns OK.
 Status AssignToColumn(const DataType& source, const DataType& column,
                       const AssignmentTarget& target, ConversionContext& context, Value* value);
+
+// Converts a string between latin1, which is held as UTF-8, and the bytes of a binary string. Does
+// nothing unless `source` and `target` are such a pair.
+void ConvertLatin1Bytes(const DataType& source, Collation target, Value* value);
 
 // Returns the implicit default of a NOT NULL column: 0, '', a zero date or the first ENUM member.
 Value GetZeroValue(const DataType& type);

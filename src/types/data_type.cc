@@ -70,10 +70,11 @@ DataType MergeNumericTypes(const DataType& left, const DataType& right) {
   if (left.IsFloatingPoint() || right.IsFloatingPoint()) {
     const auto fits_float = [](const DataType& type) {
       return type.id != TypeId::kDouble && type.id != TypeId::kDecimal && type.id != TypeId::kInt &&
-             type.id != TypeId::kBigInt && type.id != TypeId::kBit;
+             type.id != TypeId::kBit;
     };
-    DataType merged =
-        fits_float(left) && fits_float(right) ? DataType::Float() : DataType::Double();
+    // In MySQL, a BIGINT fits only after the FLOAT, as in IFNULL(float_column, 0).
+    const bool is_float = fits_float(left) && fits_float(right) && left.id != TypeId::kBigInt;
+    DataType merged = is_float ? DataType::Float() : DataType::Double();
     merged.scale = std::max(left.scale, right.scale);
     return merged;
   }
@@ -394,12 +395,18 @@ void ConvertToProto(const DataType& type, DataTypeProto* proto) {
   proto->set_nullable(type.nullable);
   proto->set_length(type.length);
   proto->set_scale(type.scale);
-  proto->set_collation(static_cast<uint32_t>(type.collation));
+  const bool is_legacy = type.collation == Collation::kLatin1LegacyCi;
+  proto->set_collation(
+      static_cast<uint32_t>(is_legacy ? Collation::kLatin1SwedishCi : type.collation));
+  proto->set_has_swedish_weights(type.collation == Collation::kLatin1SwedishCi);
   if (type.members) proto->mutable_members()->Add(type.members->begin(), type.members->end());
 }
 
 StatusOr<DataType> ConvertFromProto(const DataTypeProto& proto) {
-  const std::optional<Collation> collation = FindCollationById(proto.collation());
+  std::optional<Collation> collation = FindCollationById(proto.collation());
+  if (collation == Collation::kLatin1SwedishCi && !proto.has_swedish_weights()) {
+    collation = Collation::kLatin1LegacyCi;
+  }
   DataType type{static_cast<TypeId>(proto.id()),
                 proto.is_unsigned(),
                 proto.nullable(),

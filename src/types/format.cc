@@ -12,8 +12,9 @@
 namespace twinleaf {
 namespace {
 
-// Rewrites "[-]d.ddde±xx" as MySQL prints it: positional for exponents from -15 to 14.
-std::string FormatScientific(std::string_view scientific) {
+// Rewrites "[-]d.ddde±xx" as MySQL prints it: positional for exponents from -15 to 14, unless
+// `needs_exponent`.
+std::string FormatScientific(std::string_view scientific, bool needs_exponent = false) {
   const bool negative = scientific.starts_with('-');
   const size_t exponent_offset = scientific.find('e');
   if (exponent_offset == std::string_view::npos) return "0";  // Infinity and NaN are no SQL values.
@@ -23,7 +24,8 @@ std::string FormatScientific(std::string_view scientific) {
   while (digits.size() > 1 && digits.back() == '0') digits.pop_back();
   const auto digit_count = static_cast<int>(digits.size());
   const int integer_digits = exponent + 1;
-  if (integer_digits < -14 || (integer_digits > 15 && digit_count <= integer_digits)) {
+  if (needs_exponent || integer_digits < -14 ||
+      (integer_digits > 15 && digit_count <= integer_digits)) {
     if (digit_count > 1) digits.insert(1, ".");
     digits += fmt::format("e{}", exponent);
   } else if (integer_digits <= 0) {
@@ -115,6 +117,19 @@ std::string FormatDouble(double number) {
   char text[32];
   const auto result = std::to_chars(text, std::end(text), number, std::chars_format::scientific);
   return FormatScientific({text, result.ptr});
+}
+
+std::string FormatDouble(double number, size_t width) {
+  std::string text = FormatDouble(number);
+  if (text.size() <= width) return text;
+  char shortest[32];
+  const auto result =
+      std::to_chars(shortest, std::end(shortest), number, std::chars_format::scientific);
+  text = FormatScientific({shortest, result.ptr}, /*needs_exponent=*/true);
+  for (int digit_count = 15; text.size() > width; --digit_count) {
+    text = FormatScientific(fmt::format("{:.{}e}", number, digit_count), /*needs_exponent=*/true);
+  }
+  return text;
 }
 
 std::string FormatHex(std::string_view bytes) {

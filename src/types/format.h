@@ -20,6 +20,10 @@ std::string FormatValue(const Value& value, const DataType& type, TimeZone time_
 // Returns the shortest text that identifies `number`, in MySQL's notation.
 std::string FormatDouble(double number);
 
+// The same in at most `width` characters, which must be 22 or more. It prefers an exponent to
+// dropping digits.
+std::string FormatDouble(double number, size_t width);
+
 // Returns two upper-case hexadecimal digits for each byte.
 std::string FormatHex(std::string_view bytes);
 

@@ -41,6 +41,13 @@ class NormalizedTextParser : public nlohmann::detail::json_sax_dom_parser<JsonDo
   }
 };
 
+// Returns the number that MySQL's protocol has for a binary string type.
+int GetBinaryFieldType(const DataType& type) {
+  if (type.id != TypeId::kText) return 15;
+  if (type.length == kTextLength) return 252;
+  return type.length == kTinyTextLength ? 249 : type.length == kMediumTextLength ? 250 : 251;
+}
+
 std::string GetDecimalText(const JsonDocument& document) {
   return {document.get_binary().begin(), document.get_binary().end()};
 }
@@ -143,6 +150,8 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       if (type.WithNullable(true) == DataType::Boolean()) return value.GetInt() != 0;
       return value.GetInt();
     case ValueKind::kUint:
+      if (type.id == TypeId::kBit)
+        return "base64:type16:" + absl::Base64Escape(FormatValue(value, type));
       return value.GetUint();
     case ValueKind::kDecimal:
       return GetJsonDocument(Value::Json(FormatValue(value, type)));
@@ -151,8 +160,10 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
     case ValueKind::kJson:
       return GetJsonDocument(value);
     case ValueKind::kString:
-      if (type.IsBinaryString())
-        return "base64:type15:" + absl::Base64Escape(std::string(value.GetString()));
+      if (type.IsBinaryString()) {
+        return fmt::format("base64:type{}:{}", GetBinaryFieldType(type),
+                           absl::Base64Escape(std::string(value.GetString())));
+      }
       return value.GetString();
     default:
       return FormatValue(value, DataType::Temporal(type.id, kMaxFractionalDigits), time_zone);

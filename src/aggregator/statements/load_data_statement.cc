@@ -33,7 +33,7 @@ class LocalFile {
   StatusOr<std::string_view> ReadPart() {
     TL_RETURN_IF_ERROR(channel_->ReadMessage(&part_));
     is_finished_ = part_.empty();
-    if (is_latin1_) part_ = mysql::DecodeLatin1(part_);
+    if (is_latin1_) part_ = DecodeLatin1(part_);
     return std::string_view(part_);
   }
 

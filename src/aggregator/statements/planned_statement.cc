@@ -57,7 +57,7 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   }
   TL_ASSIGN_OR_RETURN(const Row row, FetchSingleRow(plan, request));
   for (size_t i = 0; i < row.size(); ++i) {
-    request.session.SetUserVariable(plan.into_variables[i], row[i]);
+    request.session.SetUserVariable(plan.into_variables[i], row[i], plan.columns.types()[i]);
   }
   request.result.affected_row_count = row.empty() ? 0 : 1;
   if (row.empty()) {
@@ -108,9 +108,11 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   expression::EvaluationContext& evaluation = request.session.evaluation();
   evaluation.parameters = request.parameters;
   evaluation.time_zone = settings.time_zone;
-  evaluation.statement_time = environment.clock->GetWallTime();
+  evaluation.statement_time = request.session.GetStatementTime();
   evaluation.strict = settings.plan.is_strict && !plan.is_query && !plan.is_ignore;
   evaluation.allow_zero_dates = settings.allows_zero_dates;
+  evaluation.allow_zero_date_parts = settings.allows_zero_date_parts;
+  evaluation.allow_division_by_zero = settings.allows_division_by_zero;
   evaluation.random_state = (*environment.random)();
   evaluation.group_concat_max_length = settings.group_concat_max_length;
 }
@@ -271,7 +273,8 @@ Status ExecuteUncached(const sql::Statement& statement, const Request& request) 
   });
 }
 
-StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request) {
+StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request,
+                                  std::vector<DataType>* types) {
   const sql::Statement statement{sql::DoStatement{std::move(expressions)},
                                  static_cast<uint32_t>(request.parameters.size())};
   Row values;
@@ -279,6 +282,7 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                         BuildPlan(statement, MakePlanContext(request.session, request.parameters)));
     TL_ASSIGN_OR_RETURN(values, FetchSingleRow(*plan, request));
+    if (types != nullptr) *types = plan->columns.types();
     return OkStatus();
   }));
   return values;

@@ -35,7 +35,8 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request);
 Status ExecuteUncached(const sql::Statement& statement, const Request& request);
 
 // Returns the values of `expressions` as user variables hold them: numbers, strings and NULL.
-StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request);
+StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request& request,
+                                  std::vector<DataType>* types = nullptr);
 
 }  // namespace twinleaf::aggregator
 

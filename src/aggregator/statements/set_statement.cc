@@ -86,7 +86,9 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
     expressions.push_back(IsDefault(assignment) ? std::make_shared<sql::Expression>()
                                                 : assignment.value);
   }
-  TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions(std::move(expressions), request));
+  std::vector<DataType> types;
+  TL_ASSIGN_OR_RETURN(const Row values,
+                      EvaluateExpressions(std::move(expressions), request, &types));
   VariableUpdate update(&request.session);
   for (size_t i = 0; i < values.size(); ++i) {
     const sql::VariableAssignment& assignment = statement.assignments[i];
@@ -97,7 +99,8 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
   TL_RETURN_IF_ERROR(update.Apply());
   for (size_t i = 0; i < values.size(); ++i) {
     const sql::VariableAssignment& assignment = statement.assignments[i];
-    if (assignment.is_user_variable) request.session.SetUserVariable(assignment.name, values[i]);
+    if (assignment.is_user_variable)
+      request.session.SetUserVariable(assignment.name, values[i], types[i]);
   }
   return OkStatus();
 }

@@ -145,7 +145,8 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   for (size_t i = 0; i < new_key.size(); ++i) {
     if (!sets_null) new_key[i] = new_row[link.parent_columns[i]];
     const catalog::Column& column = child.writer.table().columns[link.key->columns[i]];
-    ConversionContext conversion{.strict = true, .allow_zero_dates = true};
+    ConversionContext conversion{
+        .strict = true, .allow_zero_dates = true, .allow_zero_date_parts = true};
     if (!AssignToColumn(parent.columns[link.parent_columns[i]].type, column.type, {column.name},
                         conversion, &new_key[i])
              .ok()) {

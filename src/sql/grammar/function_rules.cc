@@ -128,11 +128,13 @@ FrameBound ReadFrameBound(TokenStream& tokens) {
   if (tokens.Accept("UNBOUNDED PRECEDING")) return {FrameBound::Kind::kUnboundedPreceding};
   if (tokens.Accept("UNBOUNDED FOLLOWING")) return {FrameBound::Kind::kUnboundedFollowing};
   if (tokens.Accept("CURRENT ROW")) return {FrameBound::Kind::kCurrentRow};
-  tokens.RefuseAny({"INTERVAL"}, "a window frame with ");
-  ExpressionPointer offset = ReadOperand(tokens, Precedence::kUnary);
-  if (tokens.Accept("PRECEDING")) return {FrameBound::Kind::kPreceding, std::move(offset)};
+  const bool is_interval = tokens.Accept("INTERVAL");
+  FrameBound bound{FrameBound::Kind::kPreceding, ReadOperand(tokens, Precedence::kUnary)};
+  if (is_interval) bound.unit = ReadIntervalUnit(tokens);
+  if (tokens.Accept("PRECEDING")) return bound;
   tokens.Expect("FOLLOWING");
-  return {FrameBound::Kind::kFollowing, std::move(offset)};
+  bound.kind = FrameBound::Kind::kFollowing;
+  return bound;
 }
 
 void ReadOver(TokenStream& tokens, Expression& node) {
@@ -169,6 +171,10 @@ ExpressionPointer AcceptFunctionCall(TokenStream& tokens) {
 }
 
 std::string ReadIntervalUnit(TokenStream& tokens) {
+  if (tokens.IsAny({"SQL_TSI_SECOND", "SQL_TSI_MINUTE", "SQL_TSI_HOUR", "SQL_TSI_DAY",
+                    "SQL_TSI_WEEK", "SQL_TSI_MONTH", "SQL_TSI_QUARTER", "SQL_TSI_YEAR"})) {
+    return tokens.ReadLowerCaseName().substr(std::string_view("sql_tsi_").size());
+  }
   if (!tokens.IsAny({"MICROSECOND",
                      "SECOND",
                      "MINUTE",

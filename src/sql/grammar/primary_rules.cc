@@ -39,6 +39,22 @@ ExpressionPointer AcceptPrefixedString(TokenStream& tokens) {
   return FinishNode(tokens, std::move(literal));
 }
 
+// Starts after the brace of {d '2024-01-01'} or {fn NOW()}.
+ExpressionPointer ReadOdbcEscape(TokenStream& tokens) {
+  const std::string name = tokens.ReadLowerCaseName();
+  ExpressionPointer value;
+  if ((name == "d" || name == "t" || name == "ts") && tokens.Peek().kind == TokenKind::kString) {
+    value = MakeLiteral(name == "d"   ? LiteralKind::kDate
+                        : name == "t" ? LiteralKind::kTime
+                                      : LiteralKind::kTimestamp,
+                        tokens.ReadString());
+  } else {
+    value = ReadExpression(tokens);
+  }
+  tokens.Expect("}");
+  return value;
+}
+
 // Starts after CASE.
 ExpressionPointer ReadCase(TokenStream& tokens) {
   Expression node{.kind = Kind::kCase, .has_operand = !tokens.Is("WHEN")};
@@ -147,7 +163,7 @@ ExpressionPointer ReadPrimary(TokenStream& tokens) {
                                 : ReadRowOrParenthesized(tokens);
   }
   if (tokens.IsAny({"@", "@@"})) return ReadVariable(tokens);
-  if (tokens.Is("{")) tokens.FailUnsupported("ODBC escape syntax");
+  if (tokens.Accept("{")) return ReadOdbcEscape(tokens);
   return ReadColumnWithPath(tokens);
 }
 

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
 #include <algorithm>
@@ -119,7 +120,9 @@ class JoinReader {
 
 std::string GetDefaultColumnName(const Expression& expression, std::string_view source_text) {
   if (expression.kind == Expression::Kind::kColumn) return expression.name;
-  if (expression.kind == Expression::Kind::kLiteral) {
+  // After an introducer, the bytes need not be UTF-8.
+  if (expression.kind == Expression::Kind::kLiteral &&
+      (expression.name.empty() || std::ranges::all_of(expression.text, absl::ascii_isascii))) {
     switch (expression.literal_kind) {
       case LiteralKind::kNull:
         return "NULL";
@@ -256,10 +259,35 @@ class QueryReader {
 
   MutableQuery ReadOperand() {
     if (tokens_.Is("(")) return std::make_shared<Query>(*ReadParenthesized(tokens_, ReadQuery));
-    tokens_.RefuseAny({"VALUES ROW", "TABLE"}, "a query that starts with ");
+    if (tokens_.Accept("VALUES")) return ReadValueRows();
     auto query = std::make_shared<Query>();
+    if (tokens_.Accept("TABLE")) {
+      query->body = Select{
+          .items = {{std::make_shared<Expression>(Expression{.kind = Expression::Kind::kStar}),
+                     "*"}},
+          .from =
+              std::make_shared<TableReference>(TableReference{.table = ReadTableName(tokens_)})};
+      return query;
+    }
     ReadSelect(query->body.emplace<Select>());
     return query;
+  }
+
+  // VALUES ROW(...), ROW(...) is a UNION ALL of its rows.
+  MutableQuery ReadValueRows() {
+    std::vector<QueryPointer> rows = ReadList(tokens_, [](TokenStream& inner) -> QueryPointer {
+      inner.Expect("ROW");
+      Select row;
+      for (ExpressionPointer& value : ReadParenthesizedList(inner, ReadExpression)) {
+        row.items.push_back(
+            {std::move(value), fmt::format("column_{}", row.items.size()), /*has_alias=*/true});
+      }
+      return std::make_shared<Query>(Query{.body = std::move(row)});
+    });
+    if (rows.size() == 1) return std::make_shared<Query>(*rows[0]);
+    tokens_.set_max_height(tokens_.max_height() + kQueryHeight);
+    return std::make_shared<Query>(
+        Query{.body = SetOperation{.is_all = true, .operands = std::move(rows)}});
   }
 
   void ReadSelect(Select& select) {

@@ -42,6 +42,7 @@ class FixedVariables : public VariableSource {
     return Value::Int(1);
   }
   Value GetUserVariable(std::string_view) const override { return Value::Int(1); }
+  bool IsUserVariableBinary(std::string_view) const override { return false; }
 };
 
 class PlannerTest : public ::testing::Test {

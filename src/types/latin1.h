@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_MYSQL_LATIN1_H_
-#define TWINLEAF_MYSQL_LATIN1_H_
+#ifndef TWINLEAF_TYPES_LATIN1_H_
+#define TWINLEAF_TYPES_LATIN1_H_
 
 #include <optional>
 #include <string>
@@ -8,10 +8,11 @@
 #include "types/collation.h"
 
 // Conversions between UTF-8 and MySQL's latin1, which is Windows-1252.
-namespace twinleaf::mysql {
+namespace twinleaf {
 
 inline bool IsLatin1(std::optional<Collation> collation) {
-  return collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin;
+  return collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin ||
+ collation == Collation::kLatin1LegacyCi;
 }
 
 std::string DecodeLatin1(std::string_view text);
@@ -19,6 +20,6 @@ std::string DecodeLatin1(std::string_view text);
 // A character that latin1 lacks becomes '?'.
 std::string EncodeLatin1(std::string_view text);
 
-}  // namespace twinleaf::mysql
+}  // namespace twinleaf
 
-#endif  // TWINLEAF_MYSQL_LATIN1_H_
+#endif  // TWINLEAF_TYPES_LATIN1_H_

@@ -1,10 +1,10 @@
-#include "mysql/latin1.h"
+#include "types/latin1.h"
 
 #include <unicode/ucnv.h>
 
 #include <algorithm>
 
-namespace twinleaf::mysql {
+namespace twinleaf {
 namespace {
 
 constexpr const char* kLatin1Converter = "windows-1252";
@@ -33,4 +33,4 @@ std::string EncodeLatin1(std::string_view text) {
   return result;
 }
 
-}  // namespace twinleaf::mysql
+}  // namespace twinleaf

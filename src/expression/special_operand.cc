@@ -1,0 +1,136 @@
+// Implements MakeSpecialOperand() of operand.h.
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "expression/operand.h"
+#include "types/errors.h"
+#include "types/format.h"
+
+namespace twinleaf::expression {
+namespace {
+
+using enum Conversion;
+
+// The longest text of a DOUBLE in a string function.
+constexpr size_t kComputedDoubleWidth = 22;
+constexpr size_t kDoubleColumnWidth = 24;
+
+// Applies a function to the non-NULL values of its operand.
+class TransformNode final : public Expression {
+ public:
+  using Transform = std::function<void(EvaluationContext&, Value*)>;
+
+  TransformNode(const ExpressionPtr& operand, Transform transform)
+      : Expression({.kind = ExpressionKind::kCast, .arguments = {operand}}),
+        transform_(std::move(transform)) {}
+
+  const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
+    scratch = arguments()[0]->Compute(row, context, scratch);
+    if (!scratch.is_null()) transform_(context, &scratch);
+    return scratch;
+  }
+
+ private:
+  Transform transform_;
+};
+
+ExpressionPtr MakeRefusal(const ExpressionPtr& operand, std::string_view feature) {
+  return std::make_shared<TransformNode>(
+      operand, [error = MakeUnsupportedError(feature)](EvaluationContext& context, Value* value) {
+        *value = context.Fail(error);
+      });
+}
+
+ExpressionPtr MakeDoubleText(const ExpressionPtr& operand) {
+  const size_t width =
+      operand->kind() == ExpressionKind::kColumn ? kDoubleColumnWidth : kComputedDoubleWidth;
+  return std::make_shared<TransformNode>(operand, [width](EvaluationContext&, Value* value) {
+    value->SetString(FormatDouble(value->GetDouble(), width));
+  });
+}
+
+// `operand` gives a date or a time in canonical text.
+ExpressionPtr ConvertTemporalText(const ExpressionPtr& operand, Conversion conversion) {
+  return std::make_shared<TransformNode>(
+      operand, [conversion](EvaluationContext& context, Value* value) {
+        const bool has_date = value->GetString().find('-', 1) != std::string_view::npos;
+        ApplyConversion(DataType::Text(), has_date ? kDateFields : kTime, context, value);
+        if (!value->is_null()) ApplyConversion(GetLiteralType(*value), conversion, context, value);
+      });
+}
+
+bool IsChoice(const Expression& operand) {
+  static constexpr std::string_view kNames[] = {"if",     "case",   "simple_case", "coalesce",
+                                                "ifnull", "nullif", "greatest",    "least"};
+  return std::ranges::find(kNames, operand.GetFunctionName()) != std::end(kNames);
+}
+
+bool HasArgumentOfType(const Expression& call, TypeId id) {
+  return std::ranges::any_of(call.arguments(),
+                             [id](const ExpressionPtr& item) { return item->type().id == id; });
+}
+
+ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
+  const std::string_view name = operand->GetFunctionName();
+  const ExpressionList& arguments = operand->arguments();
+  if (name == "quotient" && conversion == kDouble) return MakeOperand(arguments[0], kDouble);
+  if (name == "dayname") return MakeOperand(*MakeCall("weekday", arguments), conversion);
+  if (name == "nullif" && arguments[0]->type().HasMembers()) {
+    return std::make_shared<TransformNode>(operand, [type = arguments[0]->type(), conversion](
+                                                        EvaluationContext& context, Value* value) {
+      ApplyConversion(type, conversion, context, value);
+    });
+  }
+  if ((name == "greatest" || name == "least") && operand->type().IsString() &&
+      std::ranges::any_of(arguments, [](const auto& item) { return item->type().HasDate(); })) {
+    return MakeRefusal(operand, "GREATEST or LEAST of a date and another type as a number");
+  }
+  if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&
+      HasArgumentOfType(*operand, TypeId::kDate)) {
+    return MakeRefusal(operand, "COALESCE of a DATE and a DATETIME as a number");
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conversion) {
+  const DataType& type = operand->type();
+  if (conversion == kNumber && type.IsString()) conversion = kDouble;
+  if (conversion == kCollatedText) conversion = kText;
+  if (conversion == kText) {
+    if (type.IsNumeric()) {
+      if (ExpressionPtr branches = ConvertBranches(*operand, kText)) return branches;
+    }
+    const bool is_double = type.id == TypeId::kDouble && type.scale == kFloatingScale;
+    return is_double ? MakeDoubleText(operand) : nullptr;
+  }
+  // Only a predicate itself gives true or false in JSON.
+  if (conversion == kToJson && type.WithNullable(true) == DataType::Boolean() &&
+      IsChoice(*operand)) {
+    return MakeOperand(MakeCast(operand, DataType::BigInt()), kToJson);
+  }
+  const bool is_to_number = conversion == kDouble || conversion == kInteger ||
+                            conversion == kBits || conversion == kComparableDecimal;
+  const bool is_to_temporal = conversion == kDateTime || conversion == kDateFields ||
+                              conversion == kTime || conversion == kComparableDateTime;
+  // MakeCoercedCall() makes NULLIF of a date or time a text, but it keeps its value.
+  if (operand->kind() == ExpressionKind::kCast && type.IsString() && is_to_number &&
+      operand->arguments()[0]->IsCall("nullif") && operand->arguments()[0]->type().IsTemporal()) {
+    return MakeOperand(operand->arguments()[0], conversion);
+  }
+  if (operand->kind() != ExpressionKind::kCall || (!is_to_number && !is_to_temporal))
+    return nullptr;
+  if (type.IsString() || (type.IsTemporal() && is_to_number)) {
+    if (ExpressionPtr branches = ConvertBranches(*operand, conversion)) return branches;
+  }
+  if (type.IsString() && (operand->IsCall("date_add") || operand->IsCall("date_sub") ||
+                          operand->IsCall("addtime") || operand->IsCall("subtime"))) {
+    return ConvertTemporalText(operand, conversion);
+  }
+  return is_to_number ? MakeNumericOperand(operand, conversion) : nullptr;
+}
+
+}  // namespace twinleaf::expression
