@@ -50,6 +50,13 @@ class VirtualTableReader {
   virtual Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) = 0;
 };
 
+// A row of an INSERT that has the expressions of the plan's row `row_index`, with each parameter
+// index increased by `parameter_offset`.
+struct RowInstance {
+  uint32_t row_index = 0;
+  uint32_t parameter_offset = 0;
+};
+
 // Takes the rows of an INSERT without IGNORE or a duplicate clause, which then writes nothing.
 class BulkWriter {
  public:
@@ -75,6 +82,8 @@ struct StatementContext {
   // the fiber, and returns an error if the statement was killed or has timed out.
   absl::AnyInvocable<Status()> check_interrupt;
   BulkWriter* bulk_writer = nullptr;  // Optional.
+  // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
+  std::span<const RowInstance> row_instances;
 
   Duration timeout = Duration::max();
   Duration lock_wait_timeout = std::chrono::seconds(50);

@@ -3,6 +3,7 @@
 #include <utility>
 #include <variant>
 
+#include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
 #include "sql/normalizer.h"
 #include "sql/parser.h"
@@ -84,15 +85,14 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
   TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan, BuildPlan(statement, context));
   StatementCache& cache = session.thread().statements();
   plan->shape = cache.FindShape(context.database, text, dialect);
-  if (plan->is_cacheable && statement.parameter_count == context.parameters.size()) {
-    cache.plans().Insert(key, context, plan);
-  }
+  plan->is_cacheable &= statement.parameter_count == context.parameters.size();
+  if (plan->is_cacheable) cache.plans().Insert(key, context, plan);
   return plan;
 }
 
-// The thread's normalizer holds `text`.
-StatusOr<PlanPointer> FindTextPlan(std::string_view text, RowView literals, Session& session) {
-  const sql::NormalizedStatement& normalized = session.thread().normalized();
+StatusOr<PlanPointer> FindTextPlan(std::string_view text,
+                                   const sql::NormalizedStatement& normalized, RowView literals,
+                                   Session& session) {
   const planner::PlanContext context = MakePlanContext(session, literals);
   if (PlanPointer plan = session.thread().statements().plans().Find(normalized.key, context)) {
     return plan;
@@ -101,6 +101,18 @@ StatusOr<PlanPointer> FindTextPlan(std::string_view text, RowView literals, Sess
                       sql::ParseNormalized(text, session.settings().dialect, normalized));
   return BuildAndCachePlan(statement, text, session.settings().dialect, normalized.key, context,
                            session);
+}
+
+// Returns null after an error, whose text would refer to the reduced statement.
+PlanPointer FindReducedPlan(const ReducedInsert& reduced, Session& session) {
+  sql::NormalizedStatement normalized;
+  if (!sql::Normalize(reduced.text, session.settings().dialect, &normalized) ||
+      normalized.literals.size() != reduced.literals.size()) {
+    return nullptr;
+  }
+  const StatusOr<PlanPointer> plan =
+      FindTextPlan(reduced.text, normalized, reduced.literals, session);
+  return plan.ok() && (*plan)->is_insert && (*plan)->is_cacheable ? *plan : nullptr;
 }
 
 StatusOr<PlanPointer> FindPreparedPlan(const PreparedText& prepared, std::string_view database,
@@ -125,10 +137,16 @@ Status ExecuteNormalized(std::string_view text, Session& session, ResultWriter& 
     if (!std::exchange(is_first_attempt, false)) {
       sql::Normalize(text, session.settings().dialect, &normalized);
     }
-    const StatusOr<PlanPointer> plan = FindTextPlan(text, literals, session);
+    const std::optional<ReducedInsert> reduced =
+        ReduceInsert(text, session.settings().dialect, normalized, literals);
+    const PlanPointer reduced_plan = reduced ? FindReducedPlan(*reduced, session) : nullptr;
+    const StatusOr<PlanPointer> plan =
+        reduced_plan ? reduced_plan : FindTextPlan(text, normalized, literals, session);
     if (text.size() > kMaxRetainedTextSize) normalized = {};
     if (!plan.ok()) return plan.status();
-    return ExecutePlanForClient(**plan, {session, result, literals});
+    Request request{session, result, literals};
+    if (reduced_plan) request.row_instances = reduced->rows;
+    return ExecutePlanForClient(**plan, request);
   });
 }
 

@@ -4,6 +4,7 @@
 #include "aggregator/result_writer.h"
 #include "aggregator/session.h"
 #include "base/status.h"
+#include "execution/statement.h"
 #include "sql/ast.h"
 #include "types/value.h"
 
@@ -15,6 +16,7 @@ struct Request {
   Session& session;
   ResultWriter& result;
   RowView parameters;
+  std::span<const execution::RowInstance> row_instances = {};
 };
 
 Status ExecuteStatement(const sql::SetStatement& statement, const Request& request);

@@ -208,6 +208,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.session = &session.transaction().data();
   context.sequences = &session.thread().server().sequences;
   context.evaluation = &session.evaluation();
+  context.row_instances = request.row_instances;
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
   context.lock_wait_timeout = std::chrono::seconds(settings.lock_wait_timeout_seconds);
   context.foreign_key_checks = settings.checks_foreign_keys;

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 #include <utility>
@@ -124,6 +126,7 @@ class InsertBody : public StatementBody {
   }
 
   Status ReadRows(Frame& frame, TargetWriter& writer, NewRows& rows) const {
+    if (!frame.statement()->row_instances.empty()) return ReadRowInstances(frame, writer, rows);
     if (values_ == nullptr) {
       return source_->Run(frame, [&] { return AddRow(nullptr, frame, writer, rows); });
     }
@@ -131,6 +134,21 @@ class InsertBody : public StatementBody {
     for (const std::vector<plan::Expression>& expressions : values_->rows) {
       TL_RETURN_IF_ERROR(frame.CountRow());
       TL_RETURN_IF_ERROR(AddRow(&expressions, frame, writer, rows));
+    }
+    return OkStatus();
+  }
+
+  Status ReadRowInstances(Frame& frame, TargetWriter& writer, NewRows& rows) const {
+    if (values_ == nullptr) return MakeError(errors::kInternal, "row instances need VALUES");
+    const std::span<const RowInstance> instances = frame.statement()->row_instances;
+    RowView& parameters = frame.evaluation().parameters;
+    const RowView all_parameters = parameters;
+    const absl::Cleanup restore_parameters = [&] { parameters = all_parameters; };
+    rows.values.reserve(instances.size() * rows.width);
+    for (const RowInstance& instance : instances) {
+      TL_RETURN_IF_ERROR(frame.CountRow());
+      parameters = all_parameters.subspan(instance.parameter_offset);
+      TL_RETURN_IF_ERROR(AddRow(&values_->rows.at(instance.row_index), frame, writer, rows));
     }
     return OkStatus();
   }
