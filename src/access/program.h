@@ -36,12 +36,14 @@ struct Program {
     // Locks or writes. Runs on a fiber of the shard's loop, on one partition at a time.
     kWrite,
   };
-  // What a kWrite program does, as far as concurrent increments are concerned.
+  // What a kWrite program does, as far as sharing a row with other transactions is concerned.
   enum class Effect : uint8_t {
     kAny,
     // It locks each key before it reads it, scans nothing, and has no output that is read.
     kInsertion,
-    // The same, and it may call PartitionAccess::TryIncrement().
+    // It locks one row before it reads it, and changes or deletes only that row.
+    kRowChange,
+    // Like kRowChange, and it may call PartitionAccess::TryIncrement().
     kIncrement,
   };
   using Id = std::pair<uint64_t, uint64_t>;

@@ -230,13 +230,11 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
   writer.WriteSubqueries(subqueries);
   std::vector<uint32_t> parameter_indexes = writer.WriteParameterIndexes();
 
-  using Effect = access::Program::Effect;
-  const Effect effect = IncrementUpdate::Match(fragment) ? Effect::kIncrement : Effect::kAny;
   using Kind = access::Program::Kind;
   const Kind read_kind = fragment.is_short ? Kind::kShortRead : Kind::kScan;
   return {std::make_shared<access::Program>(
               writer.is_write() || fragment.reads_latest ? Kind::kWrite : read_kind,
-              writer.tables(), std::move(code), effect),
+              writer.tables(), std::move(code), GetFragmentEffect(fragment)),
           std::move(parameter_indexes),
           !writer.is_write() && !fragment.reads_latest && !writer.is_volatile()};
 }

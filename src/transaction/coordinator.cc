@@ -10,14 +10,13 @@ namespace {
 class RoutingCoordinator final : public Coordinator {
  public:
   RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
-                     topology::ControlClient* control, const CoordinatorOptions& options)
-      : router_(environment, transport, control),
-        increment_predictor_(options.increment_training_count) {}
+                     topology::ControlClient* control)
+      : router_(environment, transport, control) {}
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
 
   std::unique_ptr<access::DataSession> CreateSession() override {
-    return std::make_unique<Session>(&router_, &increment_predictor_);
+    return std::make_unique<Session>(&router_);
   }
 
   Status FenceTable(access::TableVersion minimum,
@@ -83,16 +82,14 @@ class RoutingCoordinator final : public Coordinator {
   }
 
   Router router_;
-  IncrementPredictor increment_predictor_;
 };
 
 }  // namespace
 
 std::unique_ptr<Coordinator> Coordinator::Create(const io::Environment& environment,
                                                  rpc::Transport* transport,
-                                                 topology::ControlClient* control,
-                                                 const CoordinatorOptions& options) {
-  return std::make_unique<RoutingCoordinator>(environment, transport, control, options);
+                                                 topology::ControlClient* control) {
+  return std::make_unique<RoutingCoordinator>(environment, transport, control);
 }
 
 }  // namespace twinleaf::transaction

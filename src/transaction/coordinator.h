@@ -10,11 +10,6 @@
 
 namespace twinleaf::transaction {
 
-struct CoordinatorOptions {
-  // The transactions that IncrementPredictor observes before a statement shares its rows.
-  uint64_t increment_training_count = 64;
-};
-
 // The aggregator side of transactions: routes calls to leaf shards, commits, and resolves writes
 // that a failure has left in flight. One instance per aggregator thread, used only on its loop.
 // It handles the services kReply and kCatchUp, holds no durable state, and must outlive its
@@ -24,8 +19,7 @@ class Coordinator : public access::DataClient {
   // The arguments must outlive the result.
   static std::unique_ptr<Coordinator> Create(const io::Environment& environment,
                                              rpc::Transport* transport,
-                                             topology::ControlClient* control,
-                                             const CoordinatorOptions& options = {});
+                                             topology::ControlClient* control);
 };
 
 }  // namespace twinleaf::transaction

@@ -8,7 +8,6 @@
 #include <string_view>
 
 #include "access/program.h"
-#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "transaction/codec.h"
@@ -119,14 +118,21 @@ struct Call {
     kReleasesSnapshot = 4,
     // The catalog has changed since the snapshot was pinned.
     kHasNewerCatalog = 8,
-    // The program may use PartitionAccess::TryIncrement(). The coordinator then sends
-    // kLocksIncrementedKeys before any call with Program::Effect::kAny.
+    // The program may use PartitionAccess::TryIncrement(), if its history allows that. After
+    // Reply::has_increments, the coordinator sends kSettlesLocks before any call other than an
+    // insertion or an increment.
     kAllowsIncrements = 16,
-    // A write that runs no program, but locks the keys of the targets' increments exclusively.
-    kLocksIncrementedKeys = 32,
+    // A write that runs no program. It waits for the targets' previous writers, and locks the keys
+    // of their increments exclusively.
+    kSettlesLocks = 32,
     // The only call of a transaction with several participants. It never waits for a lock. If all
     // its targets succeed, it goes on like Prepare, and has the reply of that.
     kPrepares = 64,
+    // The program changes one row, and may get its lock from a transaction that is still
+    // committing.
+    // After Reply::has_previous_writer, the coordinator sends kSettlesLocks before any call that
+    // could read without a lock.
+    kAllowsHandover = 128,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
 
@@ -175,11 +181,13 @@ struct Reply {
   uint32_t scan_parallelism = 1;  // See EngineOptions.
   bool has_more_chunks = false;
   bool has_writes = false;
+  bool has_increments = false;
+  bool has_previous_writer = false;  // See Branch::previous_writer.
   std::string_view chunk;
   // For a write, its targets if it was started, so that they have branches, even if it failed.
   List<Partition> partitions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
-                    has_writes, chunk, partitions)
+                    has_writes, has_increments, has_previous_writer, chunk, partitions)
 };
 
 struct AcknowledgeChunk {
@@ -242,7 +250,10 @@ struct Prepare {
   PartitionId anchor = 0;
   // Sent only to the anchor's shard.
   List<PartitionId> participants;
-  TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants)
+  // The calls up to this one were followed by another than an insertion or an increment.
+  uint64_t last_dependent_call_number = 0;
+  TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
+                    last_dependent_call_number)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.
@@ -326,11 +337,6 @@ struct DeadlockProbe {
   uint32_t hop_count = 0;
   TL_ENCODED_FIELDS(initiator, target, youngest, hop_count)
 };
-
-inline Status MakeDeadlockError() {
-  return MakeError(errors::kRetryable,
-                   "Deadlock found when trying to get lock; try restarting transaction");
-}
 
 // For the shard's statistics.
 struct ReportShedding {

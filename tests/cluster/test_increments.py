@@ -8,7 +8,7 @@ import pytest
 
 from tests.cluster.harness import query
 
-TRAINING_COUNT = 64
+TRAINING_COUNT = 8
 LOCK_WAIT_TIMEOUT = 1205
 COLUMNS = (
     "id INT PRIMARY KEY, stock TINYINT NOT NULL, sold TINYINT UNSIGNED, state VARCHAR(8), "
@@ -82,6 +82,7 @@ def test_increments_answer_like_ordinary_updates(sessions):
 def test_checkouts_share_an_item_until_the_result_is_uncertain(sessions):
     first, second = sessions
     query(first, "CREATE TABLE line (item_id INT, FOREIGN KEY (item_id) REFERENCES item (id))")
+    query(first, "UPDATE item SET stock = 44 WHERE id = 1")
     update = "UPDATE item SET stock = stock - {0}, balance = balance + 0.01 WHERE id = 1"
     update += " AND stock >= {0} AND state = 'open'"
     insert = "INSERT INTO line VALUES (1)"
@@ -92,5 +93,5 @@ def test_checkouts_share_an_item_until_the_result_is_uncertain(sessions):
     assert run_transaction(second, update.format(4), insert) == [(1, 0), (1, 0)]
     assert query(second, "SELECT stock FROM item WHERE id = 1") == [(32,)]
     assert run_transaction(second, update.format(3)) == [LOCK_WAIT_TIMEOUT]
-    assert query(first, "SELECT stock, balance FROM item WHERE id = 1") == [(2, Decimal("11.16"))]
+    assert query(first, "SELECT stock, balance FROM item WHERE id = 1") == [(2, Decimal("10.60"))]
     first.commit()

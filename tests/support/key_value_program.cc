@@ -95,6 +95,7 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
   Effect effect = options.is_insertion ? Effect::kInsertion : Effect::kAny;
   if (std::ranges::count(steps, Kind::kIncrement, &Step::kind) == std::ssize(steps))
     effect = Effect::kIncrement;
+  if (options.is_row_change) effect = Effect::kRowChange;
   std::map<PartitionId, std::string> scripts;
   for (const Step& step : steps) {
     if (step.kind >= Kind::kGetShared) kind = ProgramKind::kWrite;

@@ -54,6 +54,8 @@ struct ScriptOptions {
   bool is_scan = false;
   // The program has access::Program::Effect::kInsertion, so its rows may not be returned.
   bool is_insertion = false;
+  // The program has one step and access::Program::Effect::kRowChange.
+  bool is_row_change = false;
   // A scan first tries a single round, as those of a program that has run several times do.
   bool tries_single_round = false;
   uint64_t table_version = 1;

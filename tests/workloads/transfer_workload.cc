@@ -77,14 +77,17 @@ Status TransferWorkload::RunTransfer(access::DataSession& session, uint32_t part
     return RunScript(session, steps, {.is_insertion = DrawNumber(2) == 0}).status();
   }
   if (DrawNumber(2) == 0) std::swap(steps[0], steps[1]);
+  // Such steps return no value, so they can be answered before the previous writer has committed.
+  const test_support::ScriptOptions options{.is_row_change = DrawNumber(2) == 0};
+  if (options.is_row_change) steps[0].kind = steps[1].kind = Step::Kind::kIncrement;
   session.BeginTransaction(access::Isolation::kReadCommitted);
-  TL_RETURN_IF_ERROR(RunScript(session, {steps[0]}).status());
+  TL_RETURN_IF_ERROR(RunScript(session, {steps[0]}, options).status());
   if (DrawNumber(4) == 0) {
     const uint64_t savepoint = session.CreateSavepoint();
     TL_RETURN_IF_ERROR(RunScript(session, {steps[0], draw_step("")}).status());
     TL_RETURN_IF_ERROR(session.RollbackToSavepoint(savepoint));
   }
-  TL_RETURN_IF_ERROR(RunScript(session, {steps[1]}).status());
+  TL_RETURN_IF_ERROR(RunScript(session, {steps[1]}, options).status());
   return session.Commit();
 }
 

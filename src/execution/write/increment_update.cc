@@ -100,7 +100,31 @@ void AddToField(uint32_t field, int64_t amount, std::string* row) {
   row->replace(old_bytes.data() - row->data(), old_bytes.size(), new_bytes);
 }
 
+// Returns the source of an UPDATE or DELETE if it reads nothing but one row, by its primary key.
+const plan::Scan* FindRowLookup(const Fragment& fragment) {
+  if (fragment.action != Fragment::Action::kUpdate &&
+      fragment.action != Fragment::Action::kDelete) {
+    return nullptr;
+  }
+  const auto* partitions = std::get_if<plan::EachPartition>(&fragment.root->operation);
+  const auto* scan =
+      partitions == nullptr ? nullptr : std::get_if<plan::Scan>(&partitions->input->operation);
+  const bool is_lookup =
+      scan != nullptr && scan->table->id == fragment.target.table->id && scan->index == 0 &&
+      !HasMovableRows(*scan->table) && scan->ranges.size() == 1 &&
+      AreRangesConstant(scan->ranges) &&
+      scan->ranges[0].prefix.size() == scan->table->GetPrimaryIndex().columns.size() &&
+      (scan->filter == nullptr || !scan->filter->HasAny(kUnrepeatable));
+  return is_lookup ? scan : nullptr;
+}
+
 }  // namespace
+
+access::Program::Effect GetFragmentEffect(const Fragment& fragment) {
+  using Effect = access::Program::Effect;
+  if (FindRowLookup(fragment) == nullptr) return Effect::kAny;
+  return IncrementUpdate::Match(fragment) ? Effect::kIncrement : Effect::kRowChange;
+}
 
 access::FieldCodec GetRowFieldCodec() { return {&GetField, &AddToField}; }
 
@@ -116,15 +140,8 @@ std::optional<IncrementUpdate> IncrementUpdate::Match(const Fragment& fragment) 
       !target.generated_columns.empty()) {
     return std::nullopt;
   }
-  const auto* partitions = std::get_if<plan::EachPartition>(&fragment.root->operation);
-  const auto* scan =
-      partitions == nullptr ? nullptr : std::get_if<plan::Scan>(&partitions->input->operation);
-  if (scan == nullptr || scan->table->id != target.table->id || scan->index != 0 ||
-      HasMovableRows(*scan->table) || scan->ranges.size() != 1 ||
-      !AreRangesConstant(scan->ranges) ||
-      scan->ranges[0].prefix.size() != scan->table->GetPrimaryIndex().columns.size()) {
-    return std::nullopt;
-  }
+  const plan::Scan* scan = FindRowLookup(fragment);
+  if (scan == nullptr) return std::nullopt;
   IncrementUpdate update(*scan, target);
   for (const plan::Assignment& assignment : target.assignments) {
     if (!update.AddAssignment(assignment)) return std::nullopt;

@@ -62,6 +62,8 @@ class IncrementUpdate {
   std::vector<plan::Expression> stable_conditions_;  // No increment can change their result.
 };
 
+access::Program::Effect GetFragmentEffect(const Fragment& fragment);
+
 // For the rows of tables. A field is a column id.
 access::FieldCodec GetRowFieldCodec();
 

@@ -35,7 +35,13 @@ void OpenTransaction::AddCall(Link* link, uint64_t call_number) {
 
 void OpenTransaction::AddBranches(const Request& request) {
   has_writes_ |= request.has_writes;
-  for (const PartitionId partition : request.partitions) branch_links_[partition] = request.link;
+  for (const PartitionId partition : request.partitions) {
+    branch_links_[partition] = request.link;
+    if (request.has_previous_writer) handover_partitions.push_back(partition);
+    if (request.has_increments && std::ranges::count(increment_partitions, partition) == 0) {
+      increment_partitions.push_back(partition);
+    }
+  }
 }
 
 Link* OpenTransaction::FindBranchLink(PartitionId partition) const {
@@ -71,6 +77,7 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
   for (Request& request : batch.requests()) {
     router_->StartRequest(request);
     Prepare message{request.id, start_timestamp_, clock, request.target_indexes, GetAnchor()};
+    message.last_dependent_call_number = last_dependent_call_number;
     if (message.partitions[0] == message.anchor) {
       message.participants.assign(participants.begin(), participants.end());
     }

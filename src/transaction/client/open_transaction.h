@@ -49,10 +49,11 @@ class OpenTransaction {
   Timestamp start_timestamp() const { return start_timestamp_; }
   bool has_branches() const { return !branch_links_.empty(); }
 
-  // The increment programs after which nothing but insertions and increments has run, and the
-  // partitions that may have their increments.
-  absl::InlinedVector<access::Program::Id, 2> increment_programs;
+  uint64_t last_dependent_call_number = 0;  // See Prepare.
+  // The partitions in which it has increments.
   absl::InlinedVector<PartitionId, 4> increment_partitions;
+  // The partitions in which it has got a lock from a transaction that was still committing.
+  absl::InlinedVector<PartitionId, 4> handover_partitions;
 
  private:
   struct UsedLink {

@@ -235,6 +235,8 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->status = reply.status;
   request->timestamp = reply.timestamp;
   request->has_writes = reply.has_writes;
+  request->has_increments = reply.has_increments;
+  request->has_previous_writer = reply.has_previous_writer;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
   for (const Reply::Partition& partition : reply.partitions) {
     if (partition.id >= routes_.size()) continue;

@@ -58,6 +58,8 @@ struct Request {
   Status status;  // kInDoubt after a link failure.
   Timestamp timestamp = 0;
   bool has_writes = false;
+  bool has_increments = false;
+  bool has_previous_writer = false;
   List<PartitionId> partitions;
   // The unread chunks of a read, or the outputs of a write by index in `partitions`.
   List<std::string> outputs;

@@ -21,11 +21,7 @@ void Session::BeginTransaction(access::Isolation isolation) {
 Status Session::Commit() {
   const std::unique_ptr<OpenTransaction> transaction = std::move(transaction_);
   Rollback();
-  if (transaction == nullptr) return OkStatus();
-  for (const access::Program::Id& id : transaction->increment_programs) {
-    increment_predictor_->RecordIndependentCommit(id);
-  }
-  return transaction->Commit(&waiter_);
+  return transaction == nullptr ? OkStatus() : transaction->Commit(&waiter_);
 }
 
 void Session::Rollback() {
@@ -88,9 +84,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   }
   const Invocation invocation{*program, shared_arguments, targets};
   if (!std::exchange(is_admitted_, true)) TL_RETURN_IF_ERROR(NoteFailure(AdmitCall(invocation)));
-  if (transaction_ != nullptr && program->effect == access::Program::Effect::kAny) {
-    TL_RETURN_IF_ERROR(NoteFailure(LockIncrementedRows(*program)));
-  }
+  if (transaction_ != nullptr) TL_RETURN_IF_ERROR(NoteFailure(SettleLocks(invocation)));
   auto result =
       program->kind == access::Program::Kind::kWrite ? CallWrite(invocation) : CallRead(invocation);
   if (!result.ok()) return NoteFailure(result.status());
@@ -129,7 +123,7 @@ Link* Session::FindPrimaryLink(PartitionId partition) const {
 
 void Session::SendCall(const Invocation& invocation, transaction::Call message, Request& request) {
   const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite ||
-                                  message.HasFlag(Call::kLocksIncrementedKeys);
+                                  message.HasFlag(Call::kSettlesLocks);
   router_->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
   message.program_slot = router_->DefineProgramOnLink(*request.link, invocation.program);
@@ -162,12 +156,6 @@ Status Session::AdmitCall(const Invocation& invocation) {
 
 Status Session::NoteFailure(Status status) {
   if (HasErrorCode(status, errors::kRetryable) || HasErrorCode(status, errors::kOutcomeUnknown)) {
-    // The cause may be a second write to an incremented row, which only the leaf has seen.
-    if (transaction_ != nullptr && status == MakeDeadlockError()) {
-      for (const access::Program::Id& id : transaction_->increment_programs) {
-        increment_predictor_->RecordDependency(id);
-      }
-    }
     failure_.Update(status);
     transaction_ = nullptr;
   }

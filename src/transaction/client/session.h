@@ -8,7 +8,6 @@
 
 #include "access/data_session.h"
 #include "transaction/client/cluster_snapshot.h"
-#include "transaction/client/increment_predictor.h"
 #include "transaction/client/open_transaction.h"
 #include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
@@ -19,9 +18,9 @@ namespace twinleaf::transaction {
 // session_reads.cc and session_writes.cc have the calls.
 class Session final : public access::DataSession {
  public:
-  Session(Router* router, IncrementPredictor* increment_predictor)
+  explicit Session(Router* router)
       : router_(router),
-        increment_predictor_(increment_predictor),
+
         timeout_timer_(router->environment().loop) {}
 
   void BeginTransaction(access::Isolation isolation) override;
@@ -82,11 +81,13 @@ class Session final : public access::DataSession {
   Status SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
-  // Notes the call of an increment program. Returns whether it may share its rows.
-  bool NoteIncrementCall(const Invocation& invocation);
-  // Gives the transaction the rows that it has incremented exclusively, as an ordinary UPDATE would
-  // have, before `program` reads something that they may protect.
-  Status LockIncrementedRows(const access::Program& program);
+  // Returns the flags that let `invocation` share its row with other transactions.
+  uint8_t ChooseSharingFlags(const Invocation& invocation) const;
+  // Makes the transaction the only user of the rows that it has changed, as in MySQL, if
+  // `invocation` could read something that their locks protect.
+  Status SettleLocks(const Invocation& invocation);
+  Status SettlePartitions(const access::Program& program,
+                          absl::InlinedVector<PartitionId, 4>& partitions);
   // Returns whether the shard answers a ping.
   bool ConfirmLink(Link* link);
   Status RunAutocommitWrite(const Invocation& invocation, std::string* output);
@@ -99,7 +100,6 @@ class Session final : public access::DataSession {
   Status WaitForWrites(RequestBatch& batch);
 
   Router* router_;
-  IncrementPredictor* increment_predictor_;
   StatementWaiter waiter_;
   io::Timer timeout_timer_;
   bool is_in_transaction_ = false;

@@ -7,6 +7,8 @@
 namespace twinleaf::transaction {
 namespace {
 
+using Effect = access::Program::Effect;
+
 class WriteResult final : public access::CallResult {
  public:
   explicit WriteResult(size_t stream_count) : outputs_(stream_count), is_read_(stream_count) {}
@@ -42,7 +44,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
   Invocation write = invocation;
-  if (NoteIncrementCall(invocation)) write.write_flags = Call::kAllowsIncrements;
+  write.write_flags = ChooseSharingFlags(invocation);
   Status status;
   if (target_count > 1 && target_count == router_->partition_count()) {
     // Two writers of one row of a reference table would each lock some copies and deadlock. This
@@ -56,34 +58,33 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   return status;
 }
 
-bool Session::NoteIncrementCall(const Invocation& invocation) {
-  constexpr size_t kMaxCallCount = 64;
-  const access::Program& program = invocation.program;
-  if (program.effect != access::Program::Effect::kIncrement || !is_in_transaction_ ||
-      invocation.targets.size() != 1 ||
-      transaction_->increment_partitions.size() >= kMaxCallCount) {
-    return false;
-  }
-  if (std::ranges::count(transaction_->increment_programs, program.id) == 0) {
-    transaction_->increment_programs.push_back(program.id);
-  }
-  if (!increment_predictor_->AllowsSharing(program.id)) return false;
-  transaction_->increment_partitions.push_back(invocation.targets[0].partition);
-  return true;
+uint8_t Session::ChooseSharingFlags(const Invocation& invocation) const {
+  const Effect effect = invocation.program.effect;
+  if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1)
+    return 0;
+  return Call::kAllowsHandover | (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
 }
 
-Status Session::LockIncrementedRows(const access::Program& program) {
-  for (const access::Program::Id& id : std::exchange(transaction_->increment_programs, {})) {
-    increment_predictor_->RecordDependency(id);
-  }
-  // One at a time and in the order of the increments, which is the application's lock order.
-  for (auto& partitions = transaction_->increment_partitions; !partitions.empty();
-       partitions.erase(partitions.begin())) {
+Status Session::SettleLocks(const Invocation& invocation) {
+  Effect effect = invocation.program.effect;
+  // A key of another type can turn the lookup of a row into a scan of all partitions.
+  if (effect != Effect::kInsertion && invocation.targets.size() != 1) effect = Effect::kAny;
+  if (effect == Effect::kInsertion || effect == Effect::kIncrement) return OkStatus();
+  transaction_->last_dependent_call_number = last_call_number_;
+  TL_RETURN_IF_ERROR(SettlePartitions(invocation.program, transaction_->increment_partitions));
+  // A previous writer still has its other locks.
+  if (effect == Effect::kRowChange) return OkStatus();
+  return SettlePartitions(invocation.program, transaction_->handover_partitions);
+}
+
+// One at a time and in the order of the statements, which is the application's lock order.
+Status Session::SettlePartitions(const access::Program& program,
+                                 absl::InlinedVector<PartitionId, 4>& partitions) {
+  for (; !partitions.empty(); partitions.erase(partitions.begin())) {
     const access::Target target{partitions.front()};
-    if (FindBranchLink(target.partition) == nullptr) continue;
     std::string output;
     TL_RETURN_IF_ERROR(
-        RunWrites({program, {}, {&target, 1}, Call::kLocksIncrementedKeys}, {0}, {&output, 1}));
+        RunWrites({program, {}, {&target, 1}, Call::kSettlesLocks}, {0}, {&output, 1}));
   }
   return OkStatus();
 }
@@ -171,8 +172,8 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
   // A large call gains nothing, and its fastest participant would block readers until the slowest
   // is done.
   constexpr size_t kMaxArgumentSize = 256 << 10;
-  if (invocation.program.effect != access::Program::Effect::kInsertion ||
-      invocation.targets.empty() || !invocation.shared_arguments.empty()) {
+  if (invocation.program.effect != Effect::kInsertion || invocation.targets.empty() ||
+      !invocation.shared_arguments.empty()) {
     return std::nullopt;
   }
   RequestBatch batch(router_, &waiter_);

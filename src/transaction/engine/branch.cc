@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "storage/write_batch.h"
+#include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
 
@@ -11,6 +12,15 @@ void Branch::Interrupt(const Status& reason) {
   if (!is_running) return;
   interruption.Update(reason);
   event.Notify();
+}
+
+bool Branch::WaitForPreviousWriter(io::EventLoop* loop, Duration timeout) {
+  previous_writer->AddWaiter([branch = weak_from_this()] {
+    if (const BranchPointer present = branch.lock()) present->event.Notify();
+  });
+  WaitUntil(loop, event, timeout,
+            [&] { return previous_writer->IsFinal() || (is_running && !interruption.ok()); });
+  return previous_writer->IsFinal();
 }
 
 WriteBuffer& Branch::GetMutableWrites() {
@@ -31,10 +41,30 @@ void Branch::Write(std::string_view key, std::optional<std::string_view> value,
   entry->second = value;
 }
 
-void Branch::UndoCalls(uint64_t first_call_number) {
-  while (!increments.empty() && increments.back().call_number >= first_call_number) {
-    increments.pop_back();
+void Branch::AddIncrement(const PendingIncrement& increment) {
+  increments.push_back(increment);
+  increment.lock->GetFieldRange(increment.field).Add(increment);
+}
+
+void Branch::ReportIncrementCalls(uint64_t last_dependent_call_number) {
+  for (const IncrementCall& call : increment_calls) {
+    IncrementHistory& history = call.program->increment_history;
+    call.call_number <= last_dependent_call_number ? history.RecordDependency()
+                                                   : history.RecordIndependentCommit();
   }
+  increment_calls.clear();
+}
+
+void Branch::UndoIncrements(uint64_t first_call_number) {
+  for (; !increments.empty() && increments.back().call_number >= first_call_number;
+       increments.pop_back()) {
+    const PendingIncrement& increment = increments.back();
+    increment.lock->GetFieldRange(increment.field).Remove(increment);
+  }
+}
+
+void Branch::UndoCalls(uint64_t first_call_number) {
+  UndoIncrements(first_call_number);
   for (; !undo_log.empty() && undo_log.back().call_number >= first_call_number;
        undo_log.pop_back()) {
     UndoEntry& entry = undo_log.back();
@@ -87,7 +117,7 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
     branch.Interrupt(reason.ok() ? MakeError(errors::kRetryable, "the transaction was rolled back")
                                  : reason);
   }
-  branch.increments.clear();
+  branch.UndoIncrements(0);
   branch.partition->locks().ReleaseAll(branch);
   total_size_ -= branch.size;
   branches_.erase(std::pair(branch.id, branch.partition->id()));

@@ -12,6 +12,7 @@
 
 #include "transaction/engine/options.h"
 #include "transaction/engine/partition.h"
+#include "transaction/engine/program_cache.h"
 
 namespace twinleaf::transaction {
 
@@ -19,7 +20,7 @@ namespace twinleaf::transaction {
 using PeerId = uint64_t;
 
 // The part of a transaction in one partition: open while it buffers writes, then prepared.
-struct Branch : LockOwner {
+struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   struct UndoEntry {
     uint64_t call_number = 0;
     std::string key;
@@ -32,6 +33,15 @@ struct Branch : LockOwner {
     uint64_t call_number = 0;
   };
 
+  struct IncrementCall {
+    CachedProgramPointer program;
+    uint64_t call_number = 0;
+  };
+
+  void AddIncrement(const PendingIncrement& increment);
+  // Tells the programs of `increment_calls` whether the transaction has depended on them, which it
+  // has up to `last_dependent_call_number`.
+  void ReportIncrementCalls(uint64_t last_dependent_call_number);
   bool HasWrites() const { return (writes != nullptr && !writes->empty()) || !increments.empty(); }
   bool is_prepared() const { return write_set != nullptr; }
 
@@ -40,12 +50,16 @@ struct Branch : LockOwner {
     return !is_running && !is_prepared() && !is_prepare_pending && !is_end_pending;
   }
 
+  // Waits for the outcome of `previous_writer`. Returns false after `timeout` or an interruption.
+  bool WaitForPreviousWriter(io::EventLoop* loop, Duration timeout);
+
   // Makes the running program fail with `reason`.
   void Interrupt(const Status& reason);
 
   // Buffers a write, or a deletion if `value` is empty. With a `call_number` it can be undone.
   void Write(std::string_view key, std::optional<std::string_view> value, uint64_t call_number);
   void UndoCalls(uint64_t first_call_number);
+  void UndoIncrements(uint64_t first_call_number);
 
   // Returns the buffered writes as a batch.
   std::string EncodeWrites() const;
@@ -62,6 +76,7 @@ struct Branch : LockOwner {
   bool has_short_lock_wait = false;
   Status interruption;
   std::vector<PendingIncrement> increments;  // In call order.
+  List<IncrementCall> increment_calls;       // Whether or not they have made increments.
   size_t size = 0;                           // The memory that it has been charged for.
   // The lowest version of each table that it has used.
   absl::InlinedVector<access::TableVersion, 2> tables;
@@ -69,6 +84,12 @@ struct Branch : LockOwner {
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;
   std::vector<UndoEntry> undo_log;
+
+  // The writes of the prepared transaction that has handed over a lock, until their outcome is
+  // known. The branch runs nothing else and is not prepared before that.
+  std::shared_ptr<WriteSet> previous_writer;
+  // It has buffered writes that are based on those.
+  bool needs_previous_writer = false;
 
   // While it is prepared.
   std::shared_ptr<WriteSet> write_set;

@@ -150,12 +150,13 @@ void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   // `peer` and `request` are valid until the first wait.
   fibers_.Start([&] {
     PrepareBranches(Operation(shard_, peer, request.request_id),
-                    {peer.coordinator_id, request.transaction}, Prepare(request));
+                    {peer.coordinator_id, request.transaction}, Prepare(request),
+                    /*allows_handover=*/true);
   });
 }
 
 void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
-                                        const Prepare& request) {
+                                        const Prepare& request, bool allows_handover) {
   BranchTable::BranchList branches;
   Status status;
   for (const PartitionId id : request.partitions) {
@@ -168,6 +169,12 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       branch->is_prepare_pending = true;
       branches.push_back(std::move(branch));
     }
+  }
+  for (const BranchPointer& branch : branches) {
+    if (!status.ok() || branch->previous_writer == nullptr) continue;
+    status = branch->WaitForPreviousWriter(shard_->environment.loop, kOutcomeTimeout)
+                 ? shard_->SettlePreviousWriter(*branch)
+                 : MakeUndecidedRowError();
   }
   shard_->clock.ObserveTimestamp(request.clock);
   Reply reply;
@@ -184,6 +191,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       status.Update(MakeLostBranchError(branch->partition->id()));
     }
     if (!status.ok()) continue;
+    branch->ReportIncrementCalls(request.last_dependent_call_number);
     if (request.participants.size() == 1) {
       lsns.push_back(CommitAlone(*branch, {}));
     } else {
@@ -194,7 +202,12 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   }
   if (!status.ok()) return operation.SendStatus(status);
   for (const BranchPointer& branch : branches) {
-    if (branch->is_prepared()) branch->write_set->has_unprepared_sibling = false;
+    if (!branch->is_prepared()) continue;
+    branch->write_set->has_unprepared_sibling = false;
+    // A large branch keeps its locks after its outcome is known.
+    if (allows_handover && branch->size <= shard_->options.max_small_branch_size) {
+      branch->partition->locks().OfferHandover(*branch);
+    }
   }
   for (size_t i = 0; i < branches.size(); ++i) {
     Partition& partition = *branches[i]->partition;
@@ -417,6 +430,8 @@ bool CommitParticipant::Tick() {
   SendAcknowledgements();
   const BranchTable::BranchList branches = shard_->branches.ListPrepared();
   for (const BranchPointer& branch : branches) {
+    // It may be waiting for a failover, and then abort.
+    branch->offers_handover = false;
     if (branch->is_resolving || branch->is_end_pending || --branch->ticks_until_resolution > 0)
       continue;
     branch->is_resolving = true;

@@ -31,9 +31,10 @@ class CommitParticipant {
   void RecoverBranches(const std::shared_ptr<Partition>& partition);
 
   void HandlePrepare(Peer& peer, const Prepare& request);
-  // Executes `request` on the current fiber, and answers it through `operation`.
+  // Executes `request` on the current fiber, and answers it through `operation`. `allows_handover`
+  // is for a transaction that only a failure can still abort.
   void PrepareBranches(const Operation& operation, TransactionId transaction,
-                       const Prepare& request);
+                       const Prepare& request, bool allows_handover);
   void HandleRollback(const Peer& peer, const Rollback& request);
   void HandleForget(const Peer& peer, const Forget& request);
 

@@ -10,6 +10,14 @@ namespace {
 
 // Ends a probe that circles in a cycle without its initiator.
 constexpr uint32_t kMaxHopCount = 512;
+// A row can have thousands of holders. The members of a cycle never leave, so they become the
+// oldest ones.
+constexpr int kMaxProbedHolderCount = 8;
+
+Status MakeDeadlockError() {
+  return MakeError(errors::kRetryable,
+                   "Deadlock found when trying to get lock; try restarting transaction");
+}
 
 TransactionId GetYounger(TransactionId left, TransactionId right) {
   return std::tie(left.start_timestamp, left.coordinator_id) >
@@ -20,9 +28,11 @@ TransactionId GetYounger(TransactionId left, TransactionId right) {
 
 // Earlier waiters in the queue need no probe: they wait for the same holders.
 void SendProbeToHolders(ShardState& shard, const Branch& waiter, const DeadlockProbe& probe) {
+  int probe_count = 0;
   for (const LockOwner* owner : waiter.awaited_lock->holders) {
     const auto& holder = static_cast<const Branch&>(*owner);
     if (&holder == &waiter || holder.is_prepared()) continue;
+    if (++probe_count > kMaxProbedHolderCount) return;
     if (Peer* peer = shard.FindPeer(holder.peer_id)) {
       peer->channel.Send(DeadlockProbe{probe.initiator, holder.id,
                                        GetYounger(probe.youngest, holder.id), probe.hop_count + 1});
@@ -34,6 +44,16 @@ void SendProbeToHolders(ShardState& shard, const Branch& waiter, const DeadlockP
 
 void StartDeadlockProbe(ShardState& shard, const Branch& waiter) {
   SendProbeToHolders(shard, waiter, {waiter.id, waiter.id, waiter.id});
+}
+
+// Holders wait at the head of the queue.
+void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter) {
+  Lock& lock = *waiter.awaited_lock;
+  if (lock.waiter_count < 2 || !lock.HasHolder(waiter)) return;
+  auto& other = static_cast<Branch&>(*std::next(lock.waiters.begin()));
+  if (!lock.HasHolder(other) || other.has_short_lock_wait) return;
+  shard.branches.EndBranch(GetYounger(waiter.id, other.id) == waiter.id ? waiter : other,
+                           MakeDeadlockError());
 }
 
 void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {

@@ -11,6 +11,9 @@ namespace twinleaf::transaction {
 // Sends probes for `waiter`, which is waiting for a lock.
 void StartDeadlockProbe(ShardState& shard, const Branch& waiter);
 
+// Ends the younger one if `waiter` and another holder of its lock both wait for that lock.
+void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter);
+
 // Forwards `probe`, or ends the waiting branches of its victim.
 void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe);
 

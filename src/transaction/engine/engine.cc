@@ -21,7 +21,7 @@ constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
 
 Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
     : shard_(std::move(dependencies), options),
-      programs_(shard_.program_loader),
+      programs_(shard_.program_loader, options.increment_training_count),
       tick_timer_(shard_.environment.loop),
       participant_(&shard_),
       reads_(&shard_),
@@ -144,7 +144,7 @@ void Engine::Handle(Peer& peer, const Call& message) {
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
   } else if (program->kind == access::Program::Kind::kWrite ||
-             message.HasFlag(Call::kLocksIncrementedKeys)) {
+             message.HasFlag(Call::kSettlesLocks)) {
     writes_.HandleCall(peer, message, program);
   } else {
     reads_.HandleCall(peer, message, program);

@@ -1,7 +1,5 @@
 #include "transaction/engine/increments.h"
 
-#include <absl/numeric/int128.h>
-
 #include <algorithm>
 
 #include "storage/write_batch.h"
@@ -29,45 +27,16 @@ Increment DecodeOperand(std::string_view operand) {
           reader.ReadFixed<int64_t>(), reader.ReadFixed<int64_t>()};
 }
 
-// The values that one field can have, and those that the increments of it allow.
-class FieldRange {
- public:
-  explicit FieldRange(int64_t value) : lowest_(value), highest_(value) {}
-
-  // An increment has its lowest result after all decreases, and its highest after all increases.
-  void Add(const Increment& increment) {
-    const int64_t decrease = std::min<int64_t>(increment.amount, 0);
-    const int64_t increase = std::max<int64_t>(increment.amount, 0);
-    lowest_ += decrease;
-    highest_ += increase;
-    lowest_allowed_ = std::max(lowest_allowed_, absl::int128(increment.min_result) - increase);
-    highest_allowed_ = std::min(highest_allowed_, absl::int128(increment.max_result) - decrease);
-  }
-
-  bool IsAllowed() const { return lowest_ >= lowest_allowed_ && highest_ <= highest_allowed_; }
-
- private:
-  absl::int128 lowest_;
-  absl::int128 highest_;
-  absl::int128 lowest_allowed_ = absl::Int128Min();
-  absl::int128 highest_allowed_ = absl::Int128Max();
-};
-
 }  // namespace
 
-bool CanAdmitIncrements(const Lock& lock, std::span<LockOwner* const> holders,
-                        std::span<const Increment> increments, const access::FieldCodec& codec) {
+bool CanAdmitIncrements(Lock& lock, std::span<const Increment> increments,
+                        const access::FieldCodec& codec, bool counts_others) {
   return std::ranges::all_of(increments, [&](const Increment& increment) {
     const std::optional<int64_t> value = codec.get_field(*lock.value, increment.field);
-    if (!value) return false;
-    FieldRange range(*value);
+    FieldRange range =
+        counts_others ? lock.GetFieldRange(increment.field) : FieldRange(increment.field);
     range.Add(increment);
-    for (const LockOwner* holder : holders) {
-      for (const Branch::PendingIncrement& other : static_cast<const Branch*>(holder)->increments) {
-        if (other.lock == &lock && other.field == increment.field) range.Add(other);
-      }
-    }
-    return range.IsAllowed();
+    return value && range.AllowsValue(*value);
   });
 }
 
@@ -80,6 +49,7 @@ void ConvertIncrements(Branch& branch, std::string_view key, const access::Field
   std::erase_if(branch.increments, [&](const Branch::PendingIncrement& increment) {
     Lock& lock = *increment.lock;
     if (lock.key != key || lock.mode != access::LockMode::kExclusive) return false;
+    lock.GetFieldRange(increment.field).Remove(increment);
     codec.add_to_field(increment.field, increment.amount, &*lock.value);
     branch.Write(key, *lock.value, increment.call_number);
     // A rollback to a savepoint after the increment must keep the write.
@@ -105,7 +75,7 @@ void RestoreIncrements(Branch& branch, std::string_view batch) {
   LockTable& locks = branch.partition->locks();
   storage::VisitMutations(batch, [&](const storage::Mutation& mutation) {
     locks.Acquire(branch, mutation.key, access::LockMode::kIncrement, access::LockWait::kNoWait);
-    branch.increments.push_back({DecodeOperand(mutation.value), locks.FindLock(mutation.key)});
+    branch.AddIncrement({DecodeOperand(mutation.value), locks.FindLock(mutation.key)});
   });
 }
 

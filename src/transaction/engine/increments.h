@@ -13,11 +13,10 @@
 // and the row store never see one.
 namespace twinleaf::transaction {
 
-// Returns whether `increments`, and those that `holders` have on `lock`, stay within their bounds
-// whichever of them commit, and in any order.
-bool CanAdmitIncrements(const Lock& lock, std::span<LockOwner* const> holders,
-                        std::span<const access::Increment> increments,
-                        const access::FieldCodec& codec);
+// Returns whether `increments` stay within their bounds, and with `counts_others` whether those of
+// the holders of `lock` do too, whichever of them commit.
+bool CanAdmitIncrements(Lock& lock, std::span<const access::Increment> increments,
+                        const access::FieldCodec& codec, bool counts_others);
 
 bool HasIncrements(const Branch& branch, std::string_view key);
 

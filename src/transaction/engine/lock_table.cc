@@ -21,23 +21,35 @@ auto PassWaiters(Lock& lock) {
   return position;
 }
 
-bool IsHolder(const Lock& lock, const LockOwner& owner) {
-  return std::ranges::find(lock.holders, &owner) != lock.holders.end();
-}
-
 bool IsCompatible(const Lock& lock, const LockOwner& owner, LockMode mode) {
-  return lock.holders.empty() || (lock.holders.size() == 1 && lock.holders[0] == &owner) ||
-         (lock.mode == mode && mode != LockMode::kExclusive);
+  if (lock.holders.empty()) return true;
+  const bool has_one_holder = lock.holders.size() == 1;
+  if (lock.mode != LockMode::kExclusive) {
+    return lock.mode == mode || (has_one_holder && lock.holders[0] == &owner);
+  }
+  return lock.holders.back() == &owner ||
+         (has_one_holder && lock.holders[0]->offers_handover && owner.accepts_handover);
 }
 
 void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
   lock.mode = lock.holders.empty() || lock.mode == mode ? mode : LockMode::kExclusive;
-  if (IsHolder(lock, owner)) return;
+  if (lock.HasHolder(owner)) return;
   lock.holders.push_back(&owner);
   owner.held_locks.push_back(&lock);
 }
 
 }  // namespace
+
+// Either list can be very long.
+bool Lock::HasHolder(const LockOwner& owner) const {
+  return holders.size() <= owner.held_locks.size() ? std::ranges::count(holders, &owner) > 0
+                                                   : std::ranges::count(owner.held_locks, this) > 0;
+}
+
+FieldRange& Lock::GetFieldRange(uint32_t field) {
+  const auto range = std::ranges::find(field_ranges, field, &FieldRange::field);
+  return range != field_ranges.end() ? *range : field_ranges.emplace_back(field);
+}
 
 bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
                         access::LockWait wait, bool has_priority) {
@@ -51,7 +63,7 @@ bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
     return true;
   }
   Lock& lock = *entry->second;
-  const bool is_holder = IsHolder(lock, owner);
+  const bool is_holder = lock.HasHolder(owner);
   if (IsCompatible(lock, owner, mode) && (is_holder || lock.waiters.empty())) {
     Grant(lock, owner, mode);
     return true;
@@ -67,12 +79,14 @@ bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
   owner.awaited_mode = mode;
   owner.has_priority = has_priority || is_holder;
   lock.waiters.insert(position, owner);
+  ++lock.waiter_count;
   return false;
 }
 
 void LockTable::CancelWait(LockOwner& owner) {
   if (owner.awaited_lock == nullptr) return;
   owner.unlink();
+  --owner.awaited_lock->waiter_count;
   AdvanceQueue(*std::exchange(owner.awaited_lock, nullptr));
 }
 
@@ -80,6 +94,11 @@ void LockTable::ReleaseAll(LockOwner& owner) {
   CancelWait(owner);
   for (Lock* lock : owner.held_locks) Release(*lock, owner);
   owner.held_locks.clear();
+}
+
+void LockTable::OfferHandover(LockOwner& owner) {
+  owner.offers_handover = true;
+  for (Lock* lock : owner.held_locks) AdvanceQueue(*lock);
 }
 
 void LockTable::ReleaseLast(LockOwner& owner) {
@@ -103,6 +122,7 @@ void LockTable::AdvanceQueue(Lock& lock) {
     LockOwner& waiter = lock.waiters.front();
     if (!IsCompatible(lock, waiter, waiter.awaited_mode)) return;
     lock.waiters.pop_front();
+    --lock.waiter_count;
     if (!waiter.has_priority) lock.bypass_count = 0;
     Grant(lock, waiter, waiter.awaited_mode);
     ++lock.grant_count;

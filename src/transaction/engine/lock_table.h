@@ -10,9 +10,12 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "access/program.h"
+#include "base/time.h"
 #include "io/fiber.h"
+#include "transaction/engine/field_range.h"
 
 namespace twinleaf::transaction {
 
@@ -26,15 +29,24 @@ struct LockOwner
   access::LockMode awaited_mode = access::LockMode::kShared;
   // It waits ahead of the owners without priority.
   bool has_priority = false;
+  // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
+  bool offers_handover = false;
+  bool accepts_handover = false;
   // Notified when `awaited_lock` has been granted.
   io::FiberEvent event;
 };
 
 struct Lock {
+  bool HasHolder(const LockOwner& owner) const;
+  FieldRange& GetFieldRange(uint32_t field);
+
   std::string key;
   access::LockMode mode = access::LockMode::kShared;
   absl::InlinedVector<LockOwner*, 1> holders;
   boost::intrusive::list<LockOwner, boost::intrusive::constant_time_size<false>> waiters;
+  size_t waiter_count = 0;
+  // Since when the queue has been too long, or nearly so.
+  std::optional<MonotonicTime> overload_time;
   // Counts the grants to waiters. A queue that advances is not part of a deadlock.
   uint64_t grant_count = 0;
   // How often the first waiter without priority has been passed.
@@ -43,6 +55,7 @@ struct Lock {
   // must be committed before something that depends on it is revealed.
   std::optional<std::string> value;
   Lsn value_lsn = 0;
+  std::vector<FieldRange> field_ranges;
 };
 
 // The row locks of one partition. A holder that needs its lock in another mode is served first, and
@@ -61,6 +74,9 @@ class LockTable {
 
   // Also cancels a wait.
   void ReleaseAll(LockOwner& owner);
+
+  // Sets `owner.offers_handover`, and serves the waiters that accept it.
+  void OfferHandover(LockOwner& owner);
 
   // Releases the lock that `owner` has acquired last.
   void ReleaseLast(LockOwner& owner);

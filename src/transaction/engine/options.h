@@ -20,6 +20,8 @@ struct Safeguards {
   bool restores_timestamp_ceiling = true;
   // A call that prepares by itself is refused after a query has found no trace of it.
   bool fences_late_prepares = true;
+  // A transaction that has built on the writes of an undecided one is refused if that one aborts.
+  bool checks_previous_writer = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;
 };
@@ -45,6 +47,11 @@ struct EngineOptions {
   uint32_t scan_parallelism = 1;
   // An outcome that no coordinator has released is deleted after one to three of these periods.
   Duration outcome_retention = std::chrono::seconds(60);
+  // The commits that IncrementHistory observes before a program shares its rows.
+  uint64_t increment_training_count = 8;
+  // A row whose queue has had this many waiters for a while refuses further ones, so that it cannot
+  // take all connections and fibers.
+  size_t max_lock_waiter_count = 512;
   Safeguards safeguards;
 };
 

@@ -20,7 +20,8 @@ CachedProgramPointer ProgramCache::LoadProgram(const DefineProgram& definition) 
   CachedProgramPointer program = entry.lock();
   if (program == nullptr) {
     program = std::make_shared<CachedProgram>(
-        CachedProgram{source.kind, std::move(source.tables), loader_(source.code)});
+        CachedProgram{source.kind, std::move(source.tables), loader_(source.code),
+                      IncrementHistory(increment_training_count_)});
     entry = program;
   }
   return program;

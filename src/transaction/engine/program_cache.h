@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "transaction/engine/increment_history.h"
 #include "transaction/protocol.h"
 
 namespace twinleaf::transaction {
@@ -16,6 +17,7 @@ struct CachedProgram {
   std::vector<access::TableVersion> tables;
   // An error of the loader is the result of every call.
   StatusOr<std::shared_ptr<const access::LoadedProgram>> code;
+  mutable IncrementHistory increment_history;
   // The latest reads in a row that were too long for the shard's loop. Only that loop uses it.
   mutable uint32_t long_run_count = 0;
 };
@@ -26,12 +28,14 @@ using CachedProgramPointer = std::shared_ptr<const CachedProgram>;
 // programs alive, so a call never misses.
 class ProgramCache {
  public:
-  explicit ProgramCache(access::ProgramLoader loader) : loader_(loader) {}
+  ProgramCache(access::ProgramLoader loader, uint64_t increment_training_count)
+      : loader_(loader), increment_training_count_(increment_training_count) {}
 
   CachedProgramPointer LoadProgram(const DefineProgram& definition);
 
  private:
   access::ProgramLoader loader_;
+  uint64_t increment_training_count_;
   absl::flat_hash_map<access::Program::Id, std::weak_ptr<const CachedProgram>> programs_;
   size_t next_purge_size_ = kProgramSlotCount;
 };

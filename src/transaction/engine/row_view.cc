@@ -176,6 +176,7 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
   using Kind = Visibility::Kind;
   using State = WriteSet::State;
   WriteSet& write_set = *version.write_set;
+  if (&write_set == visibility_.assumed_set) return visibility_.is_assumed_visible;
   const Kind kind = visibility_.kind;
   const bool has_timestamp = kind == Kind::kSnapshot || kind == Kind::kTimestamp;
   for (;;) {

@@ -33,6 +33,9 @@ struct Visibility {
   Kind kind = Kind::kAcknowledged;
   Timestamp timestamp = 0;
   bool waits_for_prepared_rows = true;  // See Safeguards.
+  // With kLatest: a set that counts as visible or not, whatever its state.
+  const WriteSet* assumed_set = nullptr;
+  bool is_assumed_visible = false;
 };
 
 // Decides how a reader proceeds; it differs between the shard's loop, workers and scan loops.

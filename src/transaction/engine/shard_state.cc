@@ -71,6 +71,20 @@ void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId part
   SendReply(peer, reply);
 }
 
+Status ShardState::SettlePreviousWriter(Branch& branch) {
+  const WriteSet::State state = std::exchange(branch.previous_writer, nullptr)->state();
+  if (!std::exchange(branch.needs_previous_writer, false) || state == WriteSet::State::kCommitted ||
+      !options.safeguards.checks_previous_writer) {
+    return OkStatus();
+  }
+  Status status = MakeError(errors::kRetryable,
+                            "the transaction was rolled back: the commit of the previous writer of "
+                            "a row in partition {} has failed; try again",
+                            branch.partition->id());
+  branches.EndBranch(branch, status);
+  return status;
+}
+
 Status MakeLostBranchError(PartitionId partition) {
   return MakeError(errors::kRetryable,
                    "the transaction lost its locks and writes in partition {}: the primary or the "

@@ -105,6 +105,10 @@ struct ShardState : EngineDependencies {
   // Answers kNotServing, and tells the coordinator which map this shard has.
   void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
 
+  // Forgets the previous writer of `branch`, whose outcome is known. Returns errors::kRetryable and
+  // ends the branch if that has built on writes that are not committed.
+  Status SettlePreviousWriter(Branch& branch);
+
   Visibility MakeVisibility(Visibility::Kind kind, Timestamp timestamp = 0) const {
     return {kind, timestamp, options.safeguards.waits_for_prepared_rows};
   }

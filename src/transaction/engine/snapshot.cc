@@ -20,7 +20,8 @@ bool CanBecomeVisible(const WriteSet& write_set, Visibility visibility) {
     case Visibility::Kind::kAcknowledged:
       return write_set.state() >= WriteSet::State::kPrepared;
     case Visibility::Kind::kLatest:
-      return write_set.state() != WriteSet::State::kPreparing;
+      return write_set.state() != WriteSet::State::kPreparing ||
+             &write_set == visibility.assumed_set;
   }
   return true;
 }

@@ -65,6 +65,8 @@ class WriteExecutor::Write final : public Operation {
     size_t reply_size = 0;
     for (const Run& run : runs_) {
       reply.has_writes |= run.has_writes;
+      reply.has_increments |= !run.branch->increments.empty();
+      reply.has_previous_writer |= run.branch->previous_writer != nullptr;
       reply.partitions.push_back(run.branch->partition->DescribePosition(run.output));
       reply_size += run.output.size();
     }
@@ -91,7 +93,7 @@ class WriteExecutor::Write final : public Operation {
     for (const Call::Target& target : call_->targets) {
       request.partitions.push_back(target.partition.id);
     }
-    participant_.PrepareBranches(*this, runs_[0].branch->id, request);
+    participant_.PrepareBranches(*this, runs_[0].branch->id, request, /*allows_handover=*/false);
   }
 
   void InterruptRuns() {
@@ -103,8 +105,7 @@ class WriteExecutor::Write final : public Operation {
     Run& run = runs_[index];
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
-    Status status = call_->HasFlag(Call::kLocksIncrementedKeys) ? context.LockIncrementedKeys()
-                                                                : (*program_->code)->Run(context);
+    Status status = context.Run(program_);
     branch.is_running = false;
     if (!branch.interruption.ok()) status = branch.interruption;
     if (branch.has_ended || branch.is_end_pending) return status;

@@ -1,6 +1,7 @@
 #include "transaction/engine/write_run.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "access/data_session.h"
@@ -26,6 +27,15 @@ constexpr size_t kMaxBatchRowCount = 256;
 constexpr size_t kMaxBatchSize = 256 << 10;
 constexpr Duration kFirstProbeDelay = 4ms;
 constexpr Duration kMaxProbeDelay = 128ms;
+// A burst of waiters that is served within this time is not an overload.
+constexpr Duration kMaxQueueOverloadDuration = 1s;
+// Ends a wait for an exclusive lock, so that the program runs again with increments.
+constexpr ErrorCode kSharingAllowed{60029, "HY000"};
+
+Status MakeLockWaitTimeoutError() {
+  return MakeError(errors::kLockWaitTimeout,
+                   "Lock wait timeout exceeded; try restarting transaction");
+}
 
 // Ends a read at the first write set whose outcome it needs.
 class NonBlockingController final : public ReadController {
@@ -103,8 +113,9 @@ class WriteRun::BatchingCursor final : public Cursor {
 
 template <typename Reader>
 Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
-  const Visibility visibility =
-      shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
+  Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
+  visibility.assumed_set = branch_->previous_writer.get();
+  visibility.is_assumed_visible = sees_previous_writes_;
   for (;;) {
     NonBlockingController controller;
     RowView view({partition_.id(), shard_.store, storage::ReadMode::kCacheOnly,
@@ -138,6 +149,65 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
     if (controller.blocker == nullptr) return partition_.ReportReadError(std::move(status));
     TL_RETURN_IF_ERROR(WaitForOutcome(*controller.blocker));
   }
+}
+
+// A lock that is handed over lets the program run before the outcome of the row's previous writer
+// is known. Its result is revealed only if that outcome makes no difference to it.
+Status WriteRun::Run(const CachedProgramPointer& cached_program) {
+  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
+  if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
+  const access::LoadedProgram& program = **cached_program->code;
+  if (call_.HasFlag(Call::kAllowsIncrements) &&
+      branch_->increment_calls.size() < kMaxIncrementCount) {
+    allows_increments_ = cached_program->increment_history.AllowsSharing();
+    if (!allows_increments_) awaited_history_ = &cached_program->increment_history;
+    branch_->increment_calls.push_back({cached_program, call_.call_number});
+  }
+  may_accept_handover_ =
+      call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ && branch_->increments.empty();
+  Status status = program.Run(*this);
+  if (HasErrorCode(status, kSharingAllowed)) {
+    allows_increments_ = true;
+    DiscardResult();
+    status = program.Run(*this);
+  }
+  if (branch_->previous_writer == nullptr) return status;
+  if (status.ok() && RepeatWithPreviousWrites(program)) {
+    branch_->needs_previous_writer = true;
+    return status;
+  }
+  DiscardResult();
+  TL_RETURN_IF_ERROR(branch_->interruption);
+  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
+  return program.Run(*this);
+}
+
+bool WriteRun::RepeatWithPreviousWrites(const access::LoadedProgram& program) {
+  const std::string first_output = std::move(*output_);
+  const bool had_writes = branch_->HasWrites();
+  DiscardResult();
+  sees_previous_writes_ = true;
+  // Once the writes are in the row store, the first run may have seen them after all.
+  return !branch_->previous_writer->IsFinal() && program.Run(*this).ok() &&
+         *output_ == first_output && branch_->HasWrites() == had_writes;
+}
+
+void WriteRun::DiscardResult() {
+  output_->clear();
+  branch_->UndoCalls(call_.call_number);
+}
+
+Status WriteRun::WaitForPreviousWriter() {
+  if (branch_->previous_writer == nullptr) return OkStatus();
+  if (branch_->WaitForPreviousWriter(shard_.environment.loop, GetLockWaitTimeout())) {
+    return shard_.SettlePreviousWriter(*branch_);
+  }
+  return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
+}
+
+Duration WriteRun::GetLockWaitTimeout() const {
+  constexpr uint64_t kMaxMilliseconds = Duration::max() / 2ms;
+  return std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
 }
 
 Status WriteRun::CountStep() {
@@ -194,7 +264,7 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
   Branch& branch = *branch_;
   LockTable& locks = partition_.locks();
   transaction::Lock* lock = locks.FindLock(key);
-  const bool was_holder = lock != nullptr && std::ranges::count(lock->holders, &branch) > 0;
+  const bool was_holder = lock != nullptr && lock->HasHolder(branch);
   if (!AllowsIncrements() || branch.increments.size() + increments.size() > kMaxIncrementCount ||
       (was_holder && lock->mode != access::LockMode::kIncrement)) {
     return false;
@@ -202,10 +272,9 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
   TL_RETURN_IF_ERROR(AcquireLock(key, access::LockMode::kIncrement, access::LockWait::kWait));
   lock = locks.FindLock(key);
   TL_RETURN_IF_ERROR(LoadValue(*lock));
-  std::span<LockOwner* const> holders(lock->holders.data(), lock->holders.size());
-  if (!shard_.options.safeguards.counts_undecided_increments) holders = {};
   if (!lock->value || !accepts_value(*lock->value) ||
-      !CanAdmitIncrements(*lock, holders, increments, shard_.field_codec)) {
+      !CanAdmitIncrements(*lock, increments, shard_.field_codec,
+                          shard_.options.safeguards.counts_undecided_increments)) {
     // Two holders that both needed the key exclusively would deadlock.
     if (!was_holder && lock->holders.size() > 1) locks.ReleaseLast(branch);
     return false;
@@ -214,7 +283,7 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
       branch, increments.size() * (key.size() + lock->value->size() + kEntryOverhead)));
   dependency_lsn_ = std::max(dependency_lsn_, lock->value_lsn);
   for (const access::Increment& increment : increments) {
-    branch.increments.push_back({increment, lock, call_.call_number});
+    branch.AddIncrement({increment, lock, call_.call_number});
   }
   return true;
 }
@@ -241,8 +310,10 @@ Status WriteRun::LockIncrementedKeys() {
 }
 
 Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+  if (!HasIncrements(key)) return AcquireLock(key, mode, wait);
+  branch_->ReportIncrementCalls(std::numeric_limits<uint64_t>::max());
   Status status = AcquireLock(key, mode, wait);
-  if (!HasIncrements(key)) return status;
+  if (branch_->has_ended) return status;
   // The lock may have been granted although the wait was interrupted.
   dependency_lsn_ = std::max(dependency_lsn_, partition_.locks().FindLock(key)->value_lsn);
   ConvertIncrements(*branch_, key, shard_.field_codec);
@@ -254,40 +325,68 @@ Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access
   // The transaction's other branches may be prepared, and then block readers and hide deadlocks.
   if (call_.HasFlag(Call::kPrepares)) wait = access::LockWait::kNoWait;
   const size_t held_count = branch_->held_locks.size();
+  // Only for the program's first lock, which is that of its row.
+  branch_->accepts_handover = std::exchange(may_accept_handover_, false);
+  Status status;
   if (!partition_.locks().Acquire(*branch_, key, mode, wait, MayHoldLocks())) {
     if (wait == access::LockWait::kNoWait) {
       return MakeError(errors::kLockNotAvailable,
                        "Statement aborted because lock(s) could not be acquired immediately and "
                        "NOWAIT is set.");
     }
-    TL_RETURN_IF_ERROR(WaitForLock());
+    status = WaitForLock();
   }
-  if (branch_->held_locks.size() == held_count) return OkStatus();
+  awaited_history_ = nullptr;
+  if (branch_->held_locks.size() <= held_count) return status;
+  const transaction::Lock& lock = *branch_->held_locks.back();
+  if (lock.mode == access::LockMode::kExclusive && lock.holders.size() > 1) {
+    branch_->previous_writer = static_cast<const Branch*>(lock.holders[0])->write_set;
+  }
+  TL_RETURN_IF_ERROR(status);
   return shard_.branches.ChargeMemory(*branch_, key.size() + kEntryOverhead);
+}
+
+bool WriteRun::IsQueueOverloaded() const {
+  transaction::Lock& lock = *branch_->awaited_lock;
+  const size_t max_count = shard_.options.max_lock_waiter_count;
+  if (lock.waiter_count <= max_count / 2) lock.overload_time.reset();
+  if (lock.waiter_count <= max_count || lock.HasHolder(*branch_)) return false;
+  const MonotonicTime now = shard_.environment.clock->GetMonotonicTime();
+  if (!lock.overload_time) lock.overload_time = now;
+  return now - *lock.overload_time > kMaxQueueOverloadDuration;
 }
 
 Status WriteRun::WaitForLock() {
   Branch& branch = *branch_;
-  constexpr uint64_t kMaxMilliseconds = Duration::max() / 2ms;
-  Duration remaining =
-      std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
+  const auto leave_queue = [&](Status status) {
+    partition_.locks().CancelWait(branch);
+    return status;
+  };
+  if (IsQueueOverloaded()) {
+    return leave_queue(MakeError(
+        errors::kRetryable, "more than {} transactions wait for a row of partition {}; try again",
+        shard_.options.max_lock_waiter_count, partition_.id()));
+  }
+  Duration remaining = GetLockWaitTimeout();
   branch.has_short_lock_wait = remaining < access::kMinDeadlockCheckedWait;
   const bool can_be_in_cycle = !branch.has_short_lock_wait && MayHoldLocks();
-  for (Duration delay = kFirstProbeDelay;; delay = std::min(2 * delay, kMaxProbeDelay)) {
-    const Duration timeout = can_be_in_cycle ? std::min(delay, remaining) : remaining;
+  if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch);
+  const auto is_over = [&] { return branch.awaited_lock == nullptr || !branch.interruption.ok(); };
+  for (Duration delay = kFirstProbeDelay; !is_over(); delay = std::min(2 * delay, kMaxProbeDelay)) {
+    const Duration timeout =
+        can_be_in_cycle || awaited_history_ != nullptr ? std::min(delay, remaining) : remaining;
     const uint64_t grant_count = branch.awaited_lock->grant_count;
-    const bool is_over = WaitUntil(shard_.environment.loop, branch.event, timeout, [&] {
-      return branch.awaited_lock == nullptr || !branch.interruption.ok();
-    });
+    if (WaitUntil(shard_.environment.loop, branch.event, timeout, is_over)) break;
     remaining -= timeout;
-    if (is_over || remaining <= Duration::zero()) {
-      partition_.locks().CancelWait(branch);
-      if (is_over) return branch.interruption;
-      return MakeError(errors::kLockWaitTimeout,
-                       "Lock wait timeout exceeded; try restarting transaction");
+    if (remaining <= Duration::zero()) return leave_queue(MakeLockWaitTimeoutError());
+    if (awaited_history_ != nullptr && awaited_history_->AllowsSharing()) {
+      return leave_queue(MakeErrorFromText(kSharingAllowed, ""));
     }
-    if (branch.awaited_lock->grant_count == grant_count) StartDeadlockProbe(shard_, branch);
+    if (can_be_in_cycle && branch.awaited_lock->grant_count == grant_count) {
+      StartDeadlockProbe(shard_, branch);
+    }
   }
+  return leave_queue(branch.interruption);
 }
 
 Status WriteRun::Write(std::string_view key, std::optional<std::string_view> value) {

@@ -30,6 +30,9 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   // The record that must be committed before the run's result is revealed, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }
 
+  // Runs `program`, or does what Call::kSettlesLocks asks for.
+  Status Run(const CachedProgramPointer& cached_program);
+
   size_t GetPartitionCount() const override { return 1; }
   access::PartitionAccess& GetPartition(size_t) override { return *this; }
   std::string_view GetSharedArguments() const override { return call_.shared_arguments; }
@@ -48,13 +51,10 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
-  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  bool AllowsIncrements() const override { return allows_increments_; }
   StatusOr<bool> TryIncrement(std::string_view key, std::span<const access::Increment> increments,
                               absl::FunctionRef<bool(std::string_view)> accepts_value) override;
   bool HasIncrements(std::string_view key) const override;
-
-  // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
-  Status LockIncrementedKeys();
 
  private:
   class BatchingCursor;
@@ -70,6 +70,16 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status WaitForOutcome(WriteSet& write_set);
   Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
   Status WaitForLock();
+  // Returns whether the queue that the branch has just joined has been too long for a while.
+  bool IsQueueOverloaded() const;
+  Duration GetLockWaitTimeout() const;
+  // Returns whether `program`, which has just succeeded without the previous writer's changes, has
+  // the same result with them. The branch then has the writes of the second run.
+  bool RepeatWithPreviousWrites(const access::LoadedProgram& program);
+  void DiscardResult();
+  Status WaitForPreviousWriter();
+  // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
+  Status LockIncrementedKeys();
   bool MayHoldLocks() const {
     return call_.HasFlag(Call::kHoldsLocks) || !branch_->held_locks.empty();
   }
@@ -86,6 +96,11 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   std::vector<std::string_view> announced_keys_;
   Lsn dependency_lsn_ = 0;
   uint32_t step_count_ = 0;
+  bool allows_increments_ = false;
+  // Set while a wait for the row should end once this history allows increments.
+  const IncrementHistory* awaited_history_ = nullptr;
+  bool may_accept_handover_ = false;
+  bool sees_previous_writes_ = false;
 };
 
 }  // namespace twinleaf::transaction

@@ -65,6 +65,7 @@ ClusterOptions DrawClusterOptions(uint64_t seed) {
   options.is_leaf_count_announced = random() % 4 != 0;
   // The workloads' reads are small, so only a lower limit sends them to the scan loops.
   if (random() % 2 == 0) options.engine.max_inline_step_count = 12;
+  options.engine.increment_training_count = 0;
   options.engine.scan_parallelism = 1 + random() % 2;
   return options;
 }

@@ -84,8 +84,8 @@ Status SimulatedNode::OpenShard(ShardIndex index, const io::Environment& scan_en
   rpc::Transport* transport = agent_->GetMessenger().AddShard(index, shard.environment);
   boot_id_ = transport->GetBootId();
   if (!is_leaf()) {
-    shard.coordinator = transaction::Coordinator::Create(
-        shard.environment, transport, shard.control.get(), {.increment_training_count = 0});
+    shard.coordinator =
+        transaction::Coordinator::Create(shard.environment, transport, shard.control.get());
     shard.clients = std::make_unique<io::FiberGroup>(shard.environment.loop);
     return OkStatus();
   }

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "tests/unit/transaction/scripted_cluster.h"
 
 namespace twinleaf::transaction {
@@ -11,7 +13,7 @@ using namespace std::chrono_literals;
 class IncrementTest : public testing::Test {
  protected:
   explicit IncrementTest(uint64_t training_count = 0)
-      : cluster_(1, {}, {.increment_training_count = training_count}) {
+      : cluster_(1, {.increment_training_count = training_count}) {
     EXPECT_EQ(Describe(reader_.Run({Put(0, "stock", "10")})), "");
   }
 
@@ -75,6 +77,14 @@ TEST_F(IncrementTest, ReadAfterIncrementWaitsForOthersAndThenExcludesThem) {
   EXPECT_EQ(Describe(first_.Wait(waiting)), "");
 }
 
+TEST_F(IncrementTest, OfTwoReadersOfSharedRowTheYoungerEndsAtOnce) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, -2));
+  const auto younger_read = second_.Start({Get(0, "stock")});
+  EXPECT_EQ(Describe(first_.Wait(first_.Start({Get(0, "stock")}), 3ms)), "stock=9");
+  EXPECT_EQ(Describe(second_.Wait(younger_read)), "error 1213");
+}
+
 TEST_F(IncrementTest, PreparedIncrementsSurviveFailover) {
   ASSERT_TRUE(IncrementsAtOnce(first_, -1));
   ASSERT_TRUE(IncrementsAtOnce(second_, -2));
@@ -117,6 +127,22 @@ TEST_F(IncrementTrainingTest, SharesAfterTrainingAndBacksOffAfterRead) {
   EXPECT_EQ(Describe(first_.Commit()), "ok");
   for (int i = 0; i < 4; ++i) EXPECT_FALSE(RunTwoTransactions());
   EXPECT_TRUE(RunTwoTransactions());
+}
+
+TEST_F(IncrementTrainingTest, WaitersStartToShareWhenTrainingEnds) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, 1));
+  std::deque<ScriptedClient> clients;
+  std::vector<Future<ScriptedClient::Rows>> increments;
+  increments.reserve(20);
+  for (int i = 0; i < 20; ++i) {
+    increments.push_back(StartIncrement(clients.emplace_back(&cluster_, i % 2), 1));
+  }
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(clients[0].Wait(increments[0])), "");
+  EXPECT_EQ(Describe(clients[0].Commit()), "ok");
+  cluster_.simulator().RunFor(200ms);
+  EXPECT_EQ(Describe(clients[1].Commit()), "ok");
+  for (const auto& increment : increments) EXPECT_EQ(Describe(first_.Wait(increment, 5ms)), "");
 }
 
 }  // namespace

@@ -61,6 +61,7 @@ void InjectFault(Cluster& cluster) {
 
 // Returns the first violation.
 Status RunSeed(uint64_t seed, EngineOptions options = {}) {
+  options.increment_training_count = seed % 4 == 0 ? 1 : 0;
   if (seed % 3 == 0) options.max_small_branch_size = options.max_turn_size = 1;
   std::vector<std::unique_ptr<workloads::Workload>> workloads;
   Cluster cluster(seed, options);

@@ -158,8 +158,7 @@ struct ScriptedCluster::Node {
   io::FiberGroup fibers;
 };
 
-ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options,
-                                 const CoordinatorOptions& coordinator_options)
+ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options)
     : simulator_(seed), logs_(kPartitionCount) {
   for (int leaf = 0; leaf < kLeafCount; ++leaf) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, GetLeafId(leaf)));
@@ -178,8 +177,7 @@ ScriptedCluster::ScriptedCluster(uint64_t seed, const EngineOptions& options,
   }
   for (int aggregator = 0; aggregator < kAggregatorCount; ++aggregator) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(this, GetAggregatorId(aggregator)));
-    node.coordinator =
-        Coordinator::Create(node.environment, &node.transport, &node.control, coordinator_options);
+    node.coordinator = Coordinator::Create(node.environment, &node.transport, &node.control);
   }
   for (const auto& node : nodes_) {
     for (const auto& other : nodes_)

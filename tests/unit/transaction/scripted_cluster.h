@@ -28,9 +28,7 @@ class ScriptedCluster {
   // What happens at a failover to the records that the old primary has not committed.
   enum class PendingRecords { kLost, kKept };
 
-  explicit ScriptedCluster(uint64_t seed = 1, const EngineOptions& options = {},
-                           const CoordinatorOptions& coordinator_options = {
-                               .increment_training_count = 0});
+  explicit ScriptedCluster(uint64_t seed = 1, const EngineOptions& options = {});
   ~ScriptedCluster();
 
   // Runs `task` on a fiber of `aggregator`.

@@ -281,6 +281,22 @@ TEST_F(StatementTest, ShortLockWaitEndsDeadlockInsteadOfYoungerTransaction) {
   EXPECT_EQ(Describe(second.Wait(long_wait)), "");
 }
 
+TEST(StatementLimitTest, QueueThatStaysFullRefusesFurtherWaiters) {
+  ScriptedCluster cluster(1, {.max_lock_waiter_count = 2});
+  std::deque<ScriptedClient> clients;
+  std::vector<Future<ScriptedClient::Rows>> additions;
+  clients.emplace_back(&cluster).Begin();
+  additions.reserve(4);
+  for (int i = 0; i < 4; ++i) {
+    additions.push_back(clients[i].Start({Add(0, "hot", 1)}));
+    clients.emplace_back(&cluster);
+    cluster.simulator().RunFor(1100ms);
+  }
+  EXPECT_EQ(Describe(clients[4].Run({Add(0, "hot", 1)})), "error 1213");
+  EXPECT_EQ(Describe(clients[0].Commit()), "ok");
+  EXPECT_EQ(Describe(clients[3].Wait(additions[3])), "hot=4");
+}
+
 TEST(StatementLimitTest, OversizedTransactionIsRefused) {
   ScriptedCluster cluster(1, {.max_branch_size = 1000, .max_branch_key_count = 2});
   ScriptedClient client(&cluster);

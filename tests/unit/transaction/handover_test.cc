@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/transaction/scripted_cluster.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The first client is committing a = 10 + 5 and b = 1. Its prepare for b is held back.
+class HandoverTest : public testing::Test {
+ protected:
+  explicit HandoverTest(const EngineOptions& options = {}) : cluster_(1, options) {
+    EXPECT_EQ(Describe(second_.Run({Put(0, "a", "10"), Get(1, "b")})), "");
+    first_.Begin();
+    EXPECT_EQ(Describe(first_.Run({Add(0, "a", 5), Put(1, "b", "1")})), "a=15");
+    cluster_.HoldMessages(first_aggregator_, late_leaf_, MessageType::kPrepare);
+    first_commit_ = first_.StartCommit();
+    cluster_.simulator().RunFor(2ms);
+    second_.Begin();
+  }
+
+  Future<ScriptedClient::Rows> StartChange(const test_support::Step& step) {
+    return second_.Start({step}, {.is_row_change = true});
+  }
+  void CommitFirst() {
+    cluster_.ReleaseMessages(first_aggregator_, late_leaf_);
+    EXPECT_EQ(Describe(first_.Wait(first_commit_)), "ok");
+  }
+  void AbortFirst() {
+    cluster_.BreakLink(first_aggregator_, late_leaf_);
+    cluster_.simulator().RunFor(10ms);
+    cluster_.ReleaseMessages(first_aggregator_, late_leaf_);
+    EXPECT_EQ(Describe(first_.Wait(first_commit_)), "error 1213");
+  }
+  // Returns the second client's commit status and the final row.
+  std::string BuildOnAbortedWrite() {
+    EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
+    const auto commit = second_.StartCommit();
+    AbortFirst();
+    const std::string status = Describe(second_.Wait(commit));
+    return status + " " + Describe(second_.Run({Get(0, "a")}));
+  }
+
+  const NodeId first_aggregator_ = ScriptedCluster::GetAggregatorId(0);
+  const NodeId late_leaf_ = ScriptedCluster::GetLeafId(1);
+  ScriptedCluster cluster_;
+  ScriptedClient first_{&cluster_, 0};
+  ScriptedClient second_{&cluster_, 1};
+  Future<Status> first_commit_;
+};
+
+TEST_F(HandoverTest, IndependentResultComesAtOnceAndCommitWaits) {
+  EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
+  const auto commit = second_.StartCommit();
+  EXPECT_EQ(Describe(second_.Wait(commit, 100ms)), "unfinished");
+  CommitFirst();
+  EXPECT_EQ(Describe(second_.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(second_.Run({Get(0, "a")})), "a=16");
+}
+
+TEST_F(HandoverTest, OutputThatRevealsPreviousWriterWaitsForIt) {
+  const auto change = StartChange(Add(0, "a", 1));
+  EXPECT_EQ(Describe(second_.Wait(change, 100ms)), "unfinished");
+  AbortFirst();
+  EXPECT_EQ(Describe(second_.Wait(change)), "a=11");
+  EXPECT_EQ(Describe(second_.Commit()), "ok");
+}
+
+TEST_F(HandoverTest, ErrorThatDependsOnPreviousWriterWaitsForIt) {
+  const auto change = StartChange(Increment(0, "a", -12));
+  EXPECT_EQ(Describe(second_.Wait(change, 100ms)), "unfinished");
+  CommitFirst();
+  EXPECT_EQ(Describe(second_.Wait(change)), "");
+}
+
+TEST_F(HandoverTest, LaterReadSeesEveryWriteOfPreviousWriter) {
+  EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
+  const auto read = second_.Start({Get(1, "b")});
+  EXPECT_EQ(Describe(second_.Wait(read, 100ms)), "unfinished");
+  CommitFirst();
+  EXPECT_EQ(Describe(second_.Wait(read)), "b=1");
+}
+
+TEST_F(HandoverTest, AbortOfPreviousWriterRefusesCommit) {
+  EXPECT_EQ(BuildOnAbortedWrite(), "error 1213 a=10");
+}
+
+class UncheckedHandoverTest : public HandoverTest {
+ protected:
+  UncheckedHandoverTest() : HandoverTest({.safeguards = {.checks_previous_writer = false}}) {}
+};
+
+TEST_F(UncheckedHandoverTest, AbortedWriteSurvives) { EXPECT_EQ(BuildOnAbortedWrite(), "ok a=16"); }
+
+}  // namespace
+}  // namespace twinleaf::transaction
