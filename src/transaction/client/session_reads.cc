@@ -136,7 +136,9 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
   }
   // More streams would only add to the work of merging a long output.
   const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
-  if (is_scan && !invocation.targets.empty() && !invocation.program.has_long_output) {
+  // Only one call sees one present state, so several need a snapshot or a timestamp.
+  const bool can_split = snapshot_ != nullptr || read_timestamp_ != 0;
+  if (is_scan && can_split && !invocation.targets.empty() && !invocation.program.has_long_output) {
     SplitRequests(batch.requests());
   }
   transaction::Call message{.read_timestamp = read_timestamp_};

@@ -237,6 +237,20 @@ TEST_F(ScanLoopSnapshotTest, ScanOfOneRoundSeesAllOrNothingOfAConcurrentCommit) 
   EXPECT_EQ(Describe(reader.Wait(read)), "a=1 b=1");
 }
 
+TEST_F(ScanLoopSnapshotTest, ScanOfOneShardSeesAllOrNothingOfACommit) {
+  ASSERT_EQ(Describe(reader.Run({Scan(0), Scan(3)}, kScan)), "");
+  writer.Begin();
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(3, "b", "1")})), "");
+  cluster.SetLogPaused(3, true);
+  const auto commit = writer.StartCommit();
+  cluster.simulator().RunFor(20ms);
+  const auto read = reader.Start({Scan(0), Scan(3)}, kScan);
+  cluster.simulator().RunFor(20ms);
+  cluster.SetLogPaused(3, false);
+  EXPECT_EQ(Describe(writer.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(reader.Wait(read)), "a=1 b=1");
+}
+
 TEST_F(ScanLoopSnapshotTest, CallsOfASplitScanShareOneSnapshot) {
   ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(3, "b", "1"), Put(4, "c", "1")})), "");
   const auto stream_count = reader.StartTask([](access::DataSession& session) -> StatusOr<size_t> {
