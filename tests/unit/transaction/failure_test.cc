@@ -118,6 +118,28 @@ TEST_F(FailureTest, ReplacedPrimaryAnswersNothingToAggregatorWithOldMap) {
   EXPECT_EQ(Describe(first.Run({Get(0, "a")})), "a=new");
 }
 
+TEST_F(FailureTest, TransactionReadsNothingFromAReplacedPrimaryThatHasItsBranch) {
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Put(0, "a", "1")})), "");
+  cluster.FailOverWithinLease(0, 2);
+  ASSERT_EQ(Describe(second.Run({Put(0, "b", "new")})), "");
+  EXPECT_EQ(Describe(first.Run({Get(0, "b")})), "error 1213");
+}
+
+TEST_F(FailureTest, ReplacedAnchorWithALeaseDoesNotAbortACommittedTransaction) {
+  cluster.SetMapWithheld(kLeaves[1], true);
+  cluster.FailOverWithinLease(0, 2);
+  BeginTwoWrites();
+  cluster.HoldMessages(kFirstAggregator, kLeaves[1], MessageType::kResolve);
+  ASSERT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(20ms);
+  cluster.Kill(kFirstAggregator);
+  // Leaf 1 gets no decision, and asks the anchor's former primary, which never had the branch.
+  cluster.simulator().RunFor(2s);
+  cluster.SetMapWithheld(kLeaves[1], false);
+  EXPECT_EQ(LockBothRows(2s), "a=1 b=1");
+}
+
 TEST_F(FailureTest, ShortLossOfLeaseDelaysStatementsWithoutErrors) {
   cluster.SetLease(0, false);
   const auto read = first.Start({Get(0, "a")});

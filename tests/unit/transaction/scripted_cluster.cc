@@ -66,7 +66,8 @@ class ScriptedCluster::Log final : public replication::ReplicatedLog {
     return Append(partition, batch);
   }
   bool HasLease(PartitionId partition) override {
-    return cluster_->logs_[partition].primary == leaf_ && cluster_->logs_[partition].has_lease;
+    const PartitionLog& log = cluster_->logs_[partition];
+    return log.primary == leaf_ ? log.has_lease : log.former_primary_with_lease == leaf_;
   }
   LogPosition GetCommittedPosition(PartitionId partition) const override {
     return {1, cluster_->logs_[partition].committed_count};
@@ -255,6 +256,14 @@ void ScriptedCluster::FailOver(PartitionId partition, int leaf, PendingRecords p
   Engine& engine = *GetNode(GetLeafId(leaf)).engine;
   engine.HandlePrimaryStopped(partition);
   StartPrimary(partition, leaf);
+}
+
+void ScriptedCluster::FailOverWithinLease(PartitionId partition, int leaf) {
+  const int former_primary = GetPrimary(partition);
+  SetMapWithheld(GetLeafId(former_primary), true);
+  simulator_.RunFor(1000us);  // Delivers the earlier maps, which would stop the old primary.
+  FailOver(partition, leaf, PendingRecords::kKept);
+  logs_[partition].former_primary_with_lease = former_primary;
 }
 
 void ScriptedCluster::AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id) {

@@ -42,6 +42,10 @@ class ScriptedCluster {
   // Promotes `leaf`. The old primary loses its lease at once, and stops when it gets the map.
   void FailOver(PartitionId partition, int leaf, PendingRecords pending_records);
 
+  // Promotes `leaf` while the old primary keeps its lease and its map, as when the successor has
+  // skipped the wait because all aggregators know the promotion.
+  void FailOverWithinLease(PartitionId partition, int leaf);
+
   // Gives `aggregator_id` alone the map of a failover to `leaf` that has not happened yet.
   void AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id);
 
@@ -85,6 +89,7 @@ class ScriptedCluster {
     bool is_paused = false;
     bool has_lease = true;
     bool is_commit_scheduled = false;
+    std::optional<int> former_primary_with_lease;
   };
 
   Node& GetNode(NodeId node_id);
