@@ -76,4 +76,47 @@ The cost: a range on a `TIME` index with a text bound now scans, because an inva
 | `assignments`, 40 seeds | 6,000 | 9 | 4, from two inserts that are now error 1235 |
 | `coercions`, 15 seeds | 4,500 | 99 | 47: 19 are error 1235, 13 differ in whether or which error, 15 in value or type |
 
+## No silent difference
+
+The listed differences were then treated as faults: each became MySQL's answer or error 1235.
+
+**Wrong guess: the list was the worst of it.** About 270 statements written as an application would write
+them (Sakila, WordPress and Laravel schemas, reports, user variables) and compared byte for byte found
+faults that 18,000 random expressions had not, because the generator never puts an aggregate or a
+subquery inside an expression, and its comparison ignores trailing zeros and column names:
+
+| Statement | Twinleaf gave | MySQL |
+|---|---|---|
+| `AVG(flag) * 100` | 33.3300 | 33.3333 |
+| `0.3333 < (SELECT AVG(flag) ...)` | 0 | 1 |
+| `INSERT ... SELECT a / 7` into a wider column, `SET @x = 1 / 3` | 4 more digits | 9 |
+| `WHERE doc->'$.on'` for `false` | No row | The row |
+| `WHERE created IS NULL` for a zero date in a `NOT NULL` column | No row | The row |
+| `GREATEST(created, '2024-02-01')` | `2024-02-01` | `2024-02-01 00:00:00` |
+| `SELECT table_name FROM information_schema.tables` | The name `table_name` | `TABLE_NAME` |
+| `JSON_OBJECT('a', IF(c, TRUE, FALSE))` | `true` | `1` |
+
+**Digits of a quotient.** A slot always has the scale of its type, and sorting, `DISTINCT` and derived
+tables rely on that. Rewriting `AVG` as `SUM / COUNT` would need two accumulators, and gives 9 digits where
+MySQL gives a `DOUBLE` 16. So the slot gets a type with 18 more digits, and the internal call `quotient()`
+restores the declared type above it. Scalar subqueries use the same call. It costs a `Project` below a sort
+on `AVG`; speed was not measured.
+
+**`IF(c, 1.50, 0)`.** The earlier belief was that MySQL's digits depend on its plan. They do, but only
+through a temporary table, and it sends `0` for scans, sorts and aggregates. Such an output is now
+computed as text and declared `DECIMAL`, which both protocols send as text anyway.
+
+**`latin1_swedish_ci`.** It had the general weights, so `Müller` equalled `Muller`. Weights decide keys and
+partitions, and cannot change under stored rows. A flag in the stored type selects the right weights, and
+old columns keep theirs under the same name, so that a dump or `CONVERT TO` repairs them. The same was
+not done for emoji in `utf8mb4_unicode_ci`, which MySQL treats as all equal: old and new text columns could
+then not share a foreign key, in a collation that is a common framework default.
+
+**What was not copied.** MySQL 8.4.2 returns overwritten memory for `COALESCE(decimal, datetime)` and some
+`CONCAT`s of a datetime and bytes, and the second 60 for `CAST('... 23:59:59.5' - INTERVAL 3 DAY AS SIGNED)`.
+Where its answer is arbitrary but stable, as for `CONV(date)`, the statement is refused.
+
+**Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
+its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
+
 `docs/sql-types.md` lists what remains.

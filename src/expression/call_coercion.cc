@@ -90,6 +90,9 @@ bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
 
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
+  if (IsTextChoice(operand) && HasDate(other) && name != "nullif") {
+    operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
+  }
   // The cast converts the chosen branch, which can be a date or an ENUM.
   if (IsTextChoice(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
   if (IsTime(operand) && IsColumn(operand) && HasDate(other) && IsConstant(other)) {
@@ -234,8 +237,8 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   }
   if (arguments.size() < 2) return OkStatus();
   if (name == "between" && arguments.size() == 3) return CoerceBetween(arguments);
-  if ((name == "addtime" || name == "subtime") && HasDate(arguments[1])) {
-    return MakeUnsupportedError("a date as the second argument of ADDTIME or SUBTIME");
+  if (IsOneOf(name, {"addtime", "subtime", "timestamp"}) && HasDate(arguments[1])) {
+    return MakeUnsupportedError("a date as the second argument of ADDTIME, SUBTIME or TIMESTAMP");
   }
   if (name == "in") return CoerceIn(arguments[0], arguments.subspan(1));
   if (name == "simple_case") return CoerceCase(arguments);

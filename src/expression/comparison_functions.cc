@@ -217,6 +217,8 @@ class ExtremeNode final : public Expression {
       const DataType& source = operands_[i]->type();
       Value date = value;
       ApplyConversion(source, Conversion::kComparableDateTime, context, &date);
+      if (!source.IsTemporal() && !date.is_null() && !context.Allows(date.GetDateTime()))
+        date = Value::FromDate({});
       UpdateExtreme(date, date_type_, &extreme_date);
       // A parameter stands for a literal, which has the digits of its text.
       const bool is_parameter = operands_[i]->kind() == ExpressionKind::kParameter;

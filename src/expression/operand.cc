@@ -284,8 +284,10 @@ int GetFractionalDigits(const Expression& operand) {
   const DataType& type = operand.type();
   if (!type.IsString() && type.id != TypeId::kJson)
     return std::min<int>(type.scale, kMaxFractionalDigits);
-  if (operand.kind() == ExpressionKind::kConstant) {
-    const std::string_view text = operand.constant().GetString();
+  EvaluationContext context;
+  Value value;
+  if (!operand.HasAny(~0U) && operand.Evaluate({}, context, &value).ok() && !value.is_null()) {
+    const std::string_view text = value.GetString();
     const std::optional<ParsedDateTime> date = ParseDateTime(text);
     const std::optional<ParsedTime> time = ParseTime(text);
     if (date || time)

@@ -9,6 +9,7 @@
 #include "expression/function.h"
 #include "types/comparison.h"
 #include "types/errors.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
@@ -153,8 +154,10 @@ Value TakeSubstringByIndex(const Invocation& call) {
 int64_t FindPosition(const Invocation& call, std::string_view needle, std::string_view text,
                      int64_t start) {
   if (start < 1 || start > GetLength(call, text) + 1) return 0;
+  // For an empty needle, MySQL returns the position in bytes.
+  if (needle.empty() && !IsLatin1(call.collation))
+    return static_cast<int64_t>(TakePrefix(call, text, start - 1).size()) + 1;
   text = DropPrefix(call, text, start - 1);
-  if (needle.empty()) return start;
   const size_t offset = FindSubstring(text, needle, call.collation);
   return offset == kNotFound ? 0 : start + GetLength(call, text.substr(0, offset));
 }

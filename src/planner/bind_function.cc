@@ -264,7 +264,10 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
   const plan::WindowFunction& added = found->functions.emplace_back(std::move(function));
   Expression result = state_.slots.MakeReference(added.slot);
   if (node.name != "avg" || type.id != TypeId::kDecimal) return result;
-  return expression::MakeCast(std::move(result), GetAverageType(*added.aggregate));
+  // MySQL rounds the result of a window function before an expression reads it.
+  const DataType average_type = GetAverageType(*added.aggregate);
+  TL_ASSIGN_OR_RETURN(result, MakeQuotient(std::move(result), average_type));
+  return expression::MakeCast(std::move(result), average_type);
 }
 
 StatusOr<DataType> Binder::BindWindowCall(const sql::Expression& node, Scope& scope,

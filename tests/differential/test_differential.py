@@ -33,6 +33,11 @@ def test_answers_equal_those_of_mysql(workload, mysql_port, twinleaf_ports):
     assert not reports, "\n".join(reports)
 
 
+def test_reports_over_many_rows_equal_those_of_mysql(mysql_port, twinleaf_ports):
+    reports = list(run_workload("reports", 0, mysql_port, twinleaf_ports))
+    assert not reports, "\n".join(reports)
+
+
 @pytest.mark.parametrize("workload", ["coercions", "keys", "queries", "writes"])
 def test_answers_do_not_depend_on_partitions_or_indexes(workload, twinleaf_ports):
     reference_port, *ports = twinleaf_ports

@@ -4,7 +4,12 @@ import itertools
 import random
 from collections.abc import Callable, Iterator
 
-from tests.differential.expressions import CHOICES, EXTENDED_TEMPLATES, ExpressionGenerator
+from tests.differential.expressions import (
+    CHOICES,
+    EXTENDED_TEMPLATES,
+    NUMBER_KINDS,
+    ExpressionGenerator,
+)
 from tests.differential.outcome import Statement
 from tests.differential.queries import MAX_ROW_ID, QueryGenerator
 from tests.differential.schema import Column, Table, generate_table, mark_extension
@@ -98,11 +103,64 @@ def generate_queries(generator: random.Random, write_probability: float = 0) -> 
             yield queries.generate_query()
 
 
+def generate_reports(generator: random.Random) -> Iterator[Statement]:
+    """Scans enough rows for batches, parallel scans and caches, between writes and rollbacks."""
+    row_count = 20_000
+    facts, items = generate_table(generator, "f"), generate_table(generator, "d")
+    yield from create_table(generator, items, MAX_ROW_ID)
+    yield Statement(facts.format_definition())
+    ids = generator.sample(range(-100, 2 * row_count), row_count)
+    for start in range(0, row_count, 2000):
+        rows = facts.generate_rows(generator, ids[start : start + 2000])
+        yield Statement(f"INSERT INTO f VALUES {rows}")
+    columns = facts.get_operands("f")
+    expressions = ExpressionGenerator(generator, columns)
+    numbers = [column.sql for column in columns if column.kind in NUMBER_KINDS]
+    for _ in range(80):
+        low = generator.choice(ids)
+        column = generator.choice(facts.columns)
+        value = generator.choice(column.type.values)
+        id_range = f"f.id BETWEEN {low} AND {low + generator.choice([3, 100, 5000])}"
+        id_list = f"f.id IN ({', '.join(map(str, generator.sample(ids, 30)))})"
+        predicate = expressions.generate("boolean", 1)
+        comparison = f"f.c0 {generator.choice(CHOICES['relation'])} {generator.randint(-2, 12)}"
+        condition = generator.choice(
+            ["TRUE", id_range, id_list, predicate, comparison, f"{comparison} AND {id_range}"]
+        )
+        first, second = generator.choices(numbers, k=2)
+        term = generator.choice([first, f"{first} {generator.choice('+-*')} {second}"])
+        key = generator.choice(columns[1:]).sql
+        aggregates = (
+            f"COUNT(*), COUNT({key}), SUM({term}), AVG({first}), MIN({second}), MAX({term})"
+        )
+        join = f"{generator.choice(['', 'LEFT'])} JOIN d ON d.id = f.c0"
+        order = generator.choice(["", "DESC"])
+        for sql in generator.choice(
+            [
+                [f"SELECT {aggregates} FROM f WHERE {condition}"],
+                [f"SELECT {aggregates} FROM f WHERE {condition} GROUP BY {key}"],
+                [f"SELECT f.c0, {aggregates} FROM f WHERE {condition} GROUP BY f.c0, f.id % 50"],
+                [f"SELECT d.c0, {aggregates} FROM f {join} WHERE {condition} GROUP BY d.c0"],
+                [f"SELECT COUNT(DISTINCT {key}), SUM(DISTINCT {first}) FROM f WHERE {condition}"],
+                [f"SELECT * FROM f WHERE {condition} ORDER BY {first} {order}, id LIMIT 5, 20"],
+                [f"SELECT * FROM f WHERE {condition} ORDER BY id {order} LIMIT 300"],
+                [f"SELECT f.id, d.c1 FROM f {join} WHERE {id_range}"],
+                [f"UPDATE f SET {column.name} = {value} WHERE {id_range}"],
+                [f"UPDATE f SET c0 = c0 + 1 WHERE id = {low}", f"SELECT * FROM f WHERE id = {low}"],
+                [f"DELETE FROM f WHERE {id_list}"],
+                [generator.choice(["BEGIN", "BEGIN", "COMMIT", "ROLLBACK"])],
+            ]
+        ):
+            yield Statement(sql, is_ordered="ORDER BY" in sql)
+    yield Statement("COMMIT")
+
+
 WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "expressions": generate_expressions,
     "coercions": lambda generator: generate_expressions(generator, mismatch_probability=0.3),
     "assignments": generate_assignments,
     "keys": generate_key_lookups,
     "queries": generate_queries,
+    "reports": generate_reports,
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),
 }
