@@ -38,11 +38,11 @@ def get_cpu_seconds(cluster: Cluster, role: str) -> float:
 def time_statement(cluster: Cluster, statement: str) -> str:
     roles = ("aggregator", "leaf")
     with cluster.connect(read_timeout=None) as connection:
-        initial_cpu = [get_cpu_seconds(cluster, role) for role in roles]
+        initial_cpu = {role: get_cpu_seconds(cluster, role) for role in roles}
         start_time = time.monotonic()
         query(connection, statement)
         seconds = time.monotonic() - start_time
-    cpu = [get_cpu_seconds(cluster, role) - initial for role, initial in zip(roles, initial_cpu)]
+    cpu = [get_cpu_seconds(cluster, role) - initial_cpu[role] for role in roles]
     return f"{seconds:.2f} s (CPU: aggregators {cpu[0]:.2f} s, leaves {cpu[1]:.2f} s)"
 
 
@@ -63,9 +63,8 @@ def measure_latency(cluster: Cluster, rate: int) -> None:
             latencies = ", ".join(
                 f"{kind} {report[kind]['p99_ms']} ms" for kind in ("reads", "writes")
             )
-            print(
-                f"  p99 with {backup_count} backups: {latencies}; errors {sum(report['errors'].values())}"
-            )
+            error_count = sum(report["errors"].values())
+            print(f"  p99 with {backup_count} backups: {latencies}; {error_count} errors")
 
 
 def main() -> None:

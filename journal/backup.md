@@ -6,24 +6,69 @@ A backup must be consistent across all partitions while writes continue, and mus
 cluster of another size. The default partition count follows the leaf count, so another size usually
 means another partition count too.
 
-## Options
+The first design streamed the rows of one REPEATABLE READ snapshot through one aggregator thread, at
+about 60 MB/s on a saturated machine, and started again when a leaf failed. At that rate 15 TB take
+three days, in which one of 200 leaves would probably fail. Two things had to change: who does the
+work, and what a failure costs.
+
+## What survives a failure
 
 | Option | For | Against |
 |---|---|---|
-| Each leaf writes RocksDB checkpoints | Scales with the leaves, and is nearly free | A checkpoint is not at a cluster-wide timestamp, so prepared transactions need resolving at restore. It fixes the partition count and the storage engine. Every leaf needs the backup storage |
-| Key-value entries of one snapshot, by partition | No decoding | Still fixes the partition count |
-| Rows of one REPEATABLE READ snapshot, through an aggregator | Reuses the snapshot protocol and the table codec; any partition count | One thread of one aggregator is the limit, and a failover restarts the backup |
+| One snapshot, and start again (release 0.1.0) | No cost for writes | See above. The snapshot also keeps every leaf from discarding old versions |
+| Each leaf writes RocksDB checkpoints | Nearly free | Not at a cluster-wide timestamp, so prepared transactions need resolving at restore. It fixes the partition count and the storage engine, and is lost with the leaf |
+| Both copies pin the state at one log record | No cost for writes | A replica has no overlay of undecided transactions, so that must be shipped. Survives one failure per pair, and none on a pair that runs alone |
+| Take a new snapshot and write only the differences | Simple | Reads everything again; with even writes every block differs |
+| Copy without a snapshot, log the written keys, read those in one snapshot at the end | No long snapshot. Any failure costs one block, or the last step | One more small entry for each written row meanwhile |
 
-Only the last was built. It backs up 524,288 rows of about 70 bytes in 0.47 to 0.71 s and restores
-them in 1.1 to 1.5 s, on a saturated machine. At about 60 MB/s, 15 TB would take three days, and a
-leaf would probably fail in that time. So this design does not reach the target size. The next step
-is to let leaves write their chunks to shared storage under the same snapshot and manifest.
+The last was built. A key that the log lacks has had one value from the start of the log to the final
+snapshot, so it does not matter when it was copied.
+
+The log could have been a hidden index. That needs a new version of each table, so a backup would wait
+for open transactions and give REPEATABLE READ readers error 1412. It is therefore in the transaction
+engine, and starts with a fence of an id that no table has. Its entries are added when a write set is
+encoded, not when its record is appended: a snapshot sees a transaction that is still prepared only
+through the write set. For the same reason the fence waits for prepared transactions.
+
+## Who writes the files
+
+| Option | Outcome |
+|---|---|
+| Leaves write to shared storage | Not built. 200 more machines need the mount and an option, and the existing set-up needs a second path |
+| Leaves compress, one aggregator writes | What happens without shared storage |
+| Leaves compress, every aggregator that sees the directory writes | Chosen. The copies share no snapshot, so any thread can take any partition. A restore needs all aggregators anyway, because it routes rows anew |
+
+No setting says whether storage is shared. An aggregator that fails a task for any reason is left out,
+and only an error on the statement's own aggregator is final. Each block's checksum is seeded by the
+backup and the partition, so an aggregator with another backup of the same name loads nothing from it.
+
+## Measurements
+
+`python3 -m bench.backup --rows 1048576`: 220 MB of rows, one thread for each node, one aggregator for
+each pair, one disk. Three alternating runs on an idle 32-core machine.
+
+| Leaves | Statement | 0.1.0 | Parallel tasks |
+|---|---|---|---|
+| 2 | Backup | 0.73 to 0.95 s | 0.37 to 0.40 s |
+| 8 | Backup | 0.98 to 1.05 s | 0.19 to 0.23 s |
+| 2 | Restore | 3.9 to 4.8 s | 4.5 to 5.1 s |
+| 8 | Restore | 2.4 to 2.5 s | 1.3 to 1.7 s |
+
+The restore was still bound by the leaves, at about 10 µs of CPU for a row's two copies.
+
+RESULTS
 
 ## Restore
 
 Loading through `INSERT` would be the least code, but a batch whose outcome is unknown cannot be
-repeated in a table with a hidden key. So the backup includes hidden keys, and a restore writes
-entries with "insert, or match what is there", as an index backfill does. Any batch can be repeated.
+repeated in a table with a hidden key. So the backup includes hidden keys. The first design wrote
+entries in transactions with "insert, or match what is there". Now each 2 MiB of rows become sorted
+runs ([bulk-load.md](bulk-load.md)). They depend only on the backup, so a repeated task overwrites its
+own. All tables are one load, so a partition ingests once.
+
+A merge holds one block of every run that overlaps. Rows overlap only with those of other source
+partitions, but a global index gets a run from every batch: millions at 15 TB. So such indexes get
+runs of their own, whose blocks shrink down to one entry. That bound is calculated, not measured.
 
 The rows go into a database under a name that no user can give, and one catalog version moves the
 tables to the real name. Foreign keys exist only from that version on, so the order of the tables
@@ -33,4 +78,4 @@ The master drives other jobs, but it need not have the files. A backup or restor
 that names an aggregator's boot as its owner; the master only rolls it back when that boot ends.
 
 A checksum in each file does not notice a valid file in the wrong position, so the manifest holds
-each file's size and checksum too. A test copies one table's file over another's.
+each segment's size and checksum too. A test copies one file over another.

@@ -106,12 +106,7 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
     return job.CheckRunning();
   });
   status = row_count.status();
-  if (status.ok()) {
-    status = RunInEachPartition(job.resources(), kMaxFiberCount, [&](PartitionId partition) {
-      return AdvanceLoad(job.resources(), *current, partition, load_id, access::LoadStage::kBuild,
-                         [&] { return job.CheckRunning(); });
-    });
-  }
+  if (status.ok()) status = BuildRuns(*current, load_id, job);
   TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
   return true;
 }
@@ -124,6 +119,13 @@ Status StoreRuns(const Resources& resources, const catalog::Table& table,
         const std::string_view run = builder.GetRun(partition);
         return run.empty() ? OkStatus() : execution::StoreRun(client, table, partition, run);
       });
+}
+
+Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job) {
+  return RunInEachPartition(job.resources(), kMaxFiberCount, [&](PartitionId partition) {
+    return AdvanceLoad(job.resources(), table, partition, load_id, access::LoadStage::kBuild,
+                       [&] { return job.CheckRunning(); });
+  });
 }
 
 Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,

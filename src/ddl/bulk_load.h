@@ -29,6 +29,10 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
 Status StoreRuns(const Resources& resources, const catalog::Table& table,
                  const execution::RunBuilder& builder);
 
+// Makes the in-sync copies of all partitions merge the complete runs of a load that `job` owns.
+// The version of `table` is the one that fences the load.
+Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job);
+
 // Carries out a task of a load's job in all partitions of `cursor`.
 Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
                    const Cursor& cursor);

@@ -15,7 +15,6 @@ namespace {
 
 // A merge holds one block of each run, so blocks shrink as the runs become many.
 constexpr size_t kMaxBlockSize = 16 << 10;
-constexpr size_t kMinBlockSize = 512;
 constexpr size_t kFullSizeRunCount = 256;
 // A run id has the first line above these bits, and the distance to the last one in them.
 constexpr int kLineCountBitCount = 24;
@@ -100,14 +99,19 @@ void AppendPair(std::string_view key, std::string_view value, std::string* run) 
 
 LoadedProgramPointer LoadKeyCheckProgram() { return std::make_shared<KeyCheckProgram>(); }
 
-RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count)
-    : writers_(table.is_reference ? 1 : partition_count), runs_(writers_.size()) {
-  for (const catalog::Index& index : table.indexes) codecs_.emplace_back(table, index);
+RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count,
+                       const std::vector<bool>& is_included)
+    : primary_codec_(table, table.GetPrimaryIndex()),
+      writers_(table.is_reference ? 1 : partition_count),
+      runs_(writers_.size()) {
+  for (size_t i = 0; i < table.indexes.size(); ++i) {
+    if (is_included.empty() || is_included[i]) codecs_.emplace_back(table, table.indexes[i]);
+  }
 }
 
 void RunBuilder::AddRow(RowView row) {
   const auto partition_count = static_cast<uint32_t>(writers_.size());
-  const PartitionId row_partition = codecs_.front().GetPartition(row, partition_count);
+  const PartitionId row_partition = primary_codec_.GetPartition(row, partition_count);
   for (const IndexCodec& codec : codecs_) {
     codec.EncodeKey(row, &key_);
     codec.EncodeValue(row, &value_);
@@ -119,8 +123,8 @@ void RunBuilder::AddRow(RowView row) {
 void RunBuilder::Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count) {
   const uint64_t run_id =
       lines.first << kLineCountBitCount | std::min(lines.last - lines.first, kMaxLineCount);
-  const size_t block_size = std::clamp(kMaxBlockSize * kFullSizeRunCount / (earlier_run_count + 1),
-                                       kMinBlockSize, kMaxBlockSize);
+  const size_t block_size =
+      std::min(kMaxBlockSize * kFullSizeRunCount / (earlier_run_count + 1), kMaxBlockSize);
   for (size_t i = 0; i < writers_.size(); ++i) {
     std::exchange(writers_[i], {})
         .Finish(load_id, run_id, block_size, [&](std::string_view key, std::string_view value) {

@@ -25,7 +25,9 @@ struct LineRange {
 class RunBuilder {
  public:
   // `table` must outlive the builder, and all its indexes must be public.
-  RunBuilder(const catalog::Table& table, uint32_t partition_count);
+  // If `is_included` is not empty, it has an element for each index, and selects the entries.
+  RunBuilder(const catalog::Table& table, uint32_t partition_count,
+             const std::vector<bool>& is_included = {});
 
   // `row` has all columns.
   void AddRow(RowView row);
@@ -39,6 +41,7 @@ class RunBuilder {
   }
 
  private:
+  IndexCodec primary_codec_;
   std::vector<IndexCodec> codecs_;
   std::vector<access::RunWriter> writers_;  // Only one for a reference table.
   std::vector<std::string> runs_;

@@ -239,21 +239,4 @@ StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& 
       position);
 }
 
-Status StoreRowBatch(access::DataClient& client, access::DataSession& session,
-                     const catalog::TablePointer& table, std::span<const Row> rows) {
-  const TableWriter writer(table);
-  const ProgramPointer program = MakeMutationProgram({{table->id, table->version}});
-  CallChannel channel(&session, client.GetPartitionCount());
-  RemoteEntryWriter entries(channel, program);
-  const auto store_rows = [&]() -> Status {
-    for (const Row& row : rows) {
-      for (const IndexCodec& codec : writer.codecs()) {
-        TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
-      }
-    }
-    return entries.Finish();
-  };
-  return channel.Finish(store_rows());
-}
-
 }  // namespace twinleaf::execution

@@ -61,11 +61,6 @@ StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& 
                                absl::FunctionRef<Status(std::span<Value>)> update,
                                uint32_t max_row_count, TablePosition& position);
 
-// Adds `rows`, which have all columns, and their index entries to `table`, and checks only its
-// unique keys. Storing an identical row again changes nothing.
-Status StoreRowBatch(access::DataClient& client, access::DataSession& session,
-                     const catalog::TablePointer& table, std::span<const Row> rows);
-
 }  // namespace twinleaf::execution
 
 #endif  // TWINLEAF_EXECUTION_SCHEMA_CHANGE_H_

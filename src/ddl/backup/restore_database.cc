@@ -1,9 +1,12 @@
 #include <algorithm>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "ddl/backup/backup.h"
+#include "ddl/bulk_load.h"
 #include "ddl/names.h"
+#include "ddl/parallel.h"
 #include "ddl/statements.h"
 #include "ddl/table_editor.h"
 
@@ -27,11 +30,12 @@ class Restorer {
     TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
     context_.set_job_id(job_.id());
     uint64_t loaded_row_count = 0;
-    const Status status = RunTasks(BackupTask::LOAD, [&](uint64_t row_count) {
+    Status status = RunTasks(BackupTask::LOAD, [&](uint64_t row_count) {
       loaded_row_count = row_count;
       job_.ReportProgress(row_count);
       return job_.CheckRunning();
     });
+    if (status.ok() && first_table_.has_value()) status = MergeRuns();
     TL_RETURN_IF_ERROR(job_.Finish(status, loaded_row_count));
     return loaded_row_count;
   }
@@ -53,7 +57,32 @@ class Restorer {
     for (const PartitionContents& contents : manifest.partitions()) {
       *AddTask().mutable_contents() = contents;
     }
+    context_.set_source_partition_count(manifest.partitions_size());
+    context_.set_task_count(tasks_.size());
     return OkStatus();
+  }
+
+  // Like the tasks, it waits for unavailable partitions until the statement is cancelled.
+  Status MergeRuns() {
+    while (true) {
+      TL_RETURN_IF_ERROR(job_.CheckRunning());
+      Status status = BuildRuns(*first_table_, context_.load_id(), job_);
+      if (!IsTransient(status)) return status;
+      io::SleepFiber(kRetryDelay);
+    }
+  }
+
+  // Adds the steps that turn the runs into rows.
+  void PlanIngestion(Step& ingestion, Step& completion, Step& rollback, ChangeBuilder& builder) {
+    context_.set_load_id(builder.AllocateId());
+    builder.job().set_table_id(first_table_->id);
+    AddVersionChange(first_table_->id, ingestion);
+    RowTask& task = *ingestion.add_tasks();
+    task.set_kind(RowTask::INGEST_RUNS);
+    task.set_storage_id(context_.load_id());
+    AddVersionChange(first_table_->id, completion);
+    completion.mutable_tables(0)->add_ingested_load_ids(context_.load_id());
+    rollback.mutable_tables(0)->add_obsolete_load_ids(context_.load_id());
   }
 
   BackupTask& AddTask() {
@@ -73,6 +102,8 @@ class Restorer {
     const catalog::Database& source = source_->databases().begin()->second;
     const std::string hidden_name = MakeInternalName(name_);
     Step& load = *builder.job().add_steps();
+    Step& ingestion = *builder.job().add_steps();
+    Step& ingestion_completion = *builder.job().add_steps();
     Step& publication = *builder.job().add_steps();
     Step& rollback = *builder.job().add_rollback_steps();
     load.set_is_reversible(true);
@@ -94,7 +125,9 @@ class Restorer {
       AddDefinition(table, load);
       AddDrop(table, rollback);
       TL_RETURN_IF_ERROR(builder.LockTable(table));
+      if (&entry == &context_.tables(0)) first_table_ = std::move(table);
     }
+    if (first_table_.has_value()) PlanIngestion(ingestion, ingestion_completion, rollback, builder);
 
     catalog::CatalogEditor hidden_entries(builder.catalog());
     hidden_entries.PutDatabase({hidden_name, source.collation});
@@ -118,6 +151,7 @@ class Restorer {
   TaskService& task_service_;
   catalog::CatalogPointer source_;
   TaskContext context_;
+  std::optional<Table> first_table_;  // The hidden one.
   std::vector<BackupTask> tasks_;
 };
 

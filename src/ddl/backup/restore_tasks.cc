@@ -1,14 +1,14 @@
 #include <algorithm>
 #include <map>
-#include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
+#include "ddl/bulk_load.h"
 #include "ddl/parallel.h"
-#include "execution/schema_change.h"
 #include "execution/table_codec.h"
 #include "types/conversion.h"
 #include "types/row_encoding.h"
@@ -19,8 +19,8 @@ namespace {
 using catalog::Table;
 using catalog::TablePointer;
 
-// Of the rows of one transaction, counting each copy of a reference table's.
-constexpr size_t kBatchSize = size_t{128} << 10;
+// Of the encoded rows that make one run.
+constexpr size_t kBatchSize = size_t{2} << 20;
 
 bool HasColumnTypes(const Row& row, const Table& table) {
   return std::ranges::equal(row, table.columns,
@@ -29,28 +29,38 @@ bool HasColumnTypes(const Row& row, const Table& table) {
                             });
 }
 
-// Stores rows in one hidden table.
-class TableLoader {
+// Stores rows of one hidden table as sorted runs. The same rows always give the same runs, so a
+// repeated task overwrites those of an earlier attempt.
+class RunStorer {
  public:
-  TableLoader(const TaskAttempt& attempt, TablePointer table)
+  RunStorer(const TaskAttempt& attempt, const catalog::Catalog& catalog, TablePointer table)
       : attempt_(attempt),
+        context_(attempt.request.context()),
         client_(*attempt.resources.data_client),
+        fencing_table_(catalog.FindTable(context_.tables(0).target_table_id())),
         table_(std::move(table)),
-        codec_(*table_, table_->GetPrimaryIndex()),
-        session_(client_.CreateSession()),
-        copy_count_(table_->is_reference ? client_.GetPartitionCount() : 1) {}
+        codec_(*table_, table_->GetPrimaryIndex()) {
+    const bool keeps_partitions = context_.source_partition_count() == client_.GetPartitionCount();
+    for (const catalog::Index& index : table_->indexes) {
+      is_scattered_.push_back(!table_->is_reference && &index != &table_->GetPrimaryIndex() &&
+                              (index.is_global || !keeps_partitions));
+    }
+  }
 
   // Adds a row in the format of the row store.
-  Status AddStoredRow(std::string_view value) {
-    const bool is_valid = codec_.DecodeValue(value, &rows_.emplace_back()).ok();
-    return AcceptLastRow(is_valid, value.size());
+  Status AddRow(std::string_view value) {
+    ByteWriter(&rows_).WriteString(value);
+    return rows_.size() < kBatchSize ? OkStatus() : StoreBatch();
   }
 
   // Adds the next row of a chunk.
   Status AddChunkRow(ByteReader& reader) {
-    const size_t initial_size = reader.remaining().size();
-    ReadValues(reader, rows_.emplace_back(table_->columns.size()));
-    return AcceptLastRow(reader.ok(), initial_size - reader.remaining().size());
+    Row row(table_->columns.size());
+    ReadValues(reader, row);
+    if (!reader.ok()) return MakeMalformedRowError();
+    std::string value;
+    codec_.EncodeValue(row, &value);
+    return AddRow(value);
   }
 
   Status Finish() {
@@ -65,29 +75,56 @@ class TableLoader {
   }
 
  private:
-  Status AcceptLastRow(bool is_valid, size_t size) {
-    const Row& row = rows_.back();
-    if (!is_valid || !HasColumnTypes(row, *table_)) {
-      return attempt_.files.MakeDamageError(
-          fmt::format("table '{}' has a malformed row", table_->name));
-    }
-    for (uint32_t position = 0; position < row.size(); ++position) {
-      if (table_->columns[position].sequence_id == 0) continue;
-      Int128& maximum = sequence_maxima_[position];
-      maximum = std::max(maximum, row[position].GetInt128());
-    }
-    batch_size_ += size * copy_count_;
-    return batch_size_ < kBatchSize ? OkStatus() : StoreBatch();
+  Status MakeMalformedRowError() const {
+    return attempt_.files.MakeDamageError(
+        fmt::format("table '{}' has a malformed row", table_->name));
   }
 
   Status StoreBatch() {
     if (rows_.empty()) return OkStatus();
-    TL_RETURN_IF_ERROR(RunWithRetries(
-        [&] { return execution::StoreRowBatch(client_, *session_, table_, rows_); }));
-    attempt_.report.set_row_count(attempt_.report.row_count() + rows_.size());
+    std::vector<bool> is_local = is_scattered_;
+    is_local.flip();
+    execution::RunBuilder local_runs(*table_, client_.GetPartitionCount(), is_local);
+    execution::RunBuilder scattered_runs(*table_, client_.GetPartitionCount(), is_scattered_);
+    StatusOr<uint64_t> row_count;
+    io::RunOnWorker(*attempt_.resources.environment.workers,
+                    [&] { row_count = FillRuns(local_runs, scattered_runs); });
+    TL_RETURN_IF_ERROR(row_count.status());
+    for (const execution::RunBuilder* runs : {&local_runs, &scattered_runs}) {
+      TL_RETURN_IF_ERROR(
+          RunWithRetries([&] { return StoreRuns(attempt_.resources, *fencing_table_, *runs); }));
+    }
+    attempt_.report.set_row_count(attempt_.report.row_count() + *row_count);
     rows_.clear();
-    batch_size_ = 0;
+    ++batch_count_;
     return OkStatus();
+  }
+
+  // On a worker. Returns the number of rows.
+  StatusOr<uint64_t> FillRuns(execution::RunBuilder& local_runs,
+                              execution::RunBuilder& scattered_runs) {
+    uint64_t row_count = 0;
+    Row row;
+    for (ByteReader reader(rows_); !reader.empty(); ++row_count) {
+      if (!codec_.DecodeValue(reader.ReadString(), &row).ok() || !HasColumnTypes(row, *table_)) {
+        return MakeMalformedRowError();
+      }
+      for (uint32_t position = 0; position < row.size(); ++position) {
+        if (table_->columns[position].sequence_id == 0) continue;
+        Int128& maximum = sequence_maxima_[position];
+        maximum = std::max(maximum, row[position].GetInt128());
+      }
+      local_runs.AddRow(row);
+      scattered_runs.AddRow(row);
+    }
+    // The blocks of a run shrink with the number of runs that overlap it in a partition. Rows
+    // overlap only those of other tasks, and local entries only those of the same task.
+    const uint64_t task_index = attempt_.request.task().partition();
+    // The runs need no distinct ids, because no two of them have a key in common.
+    local_runs.Finish(context_.load_id(), /*lines=*/{}, task_index + batch_count_);
+    scattered_runs.Finish(context_.load_id(), /*lines=*/{},
+                          task_index + batch_count_ * context_.task_count());
+    return row_count;
   }
 
   Status RunWithRetries(absl::FunctionRef<Status()> run) const {
@@ -99,18 +136,20 @@ class TableLoader {
   }
 
   const TaskAttempt& attempt_;
+  const TaskContext& context_;
   access::DataClient& client_;
+  const TablePointer fencing_table_;
   const TablePointer table_;
   const execution::IndexCodec codec_;
-  const std::unique_ptr<access::DataSession> session_;
-  const size_t copy_count_;
-  std::vector<Row> rows_;
-  size_t batch_size_ = 0;
+  // By index: a partition gets its entries from all tasks, and in no order.
+  std::vector<bool> is_scattered_;
+  std::string rows_;
+  uint64_t batch_count_ = 0;
   std::map<uint32_t, Int128> sequence_maxima_;  // By column position.
 };
 
 // Returns a catalog in which the job is still loading. Its table versions are fenced before the
-// tables become visible, so an attempt that has been given up cannot overwrite a client's rows.
+// runs are ingested or deleted, so an attempt that has been given up leaves nothing behind.
 StatusOr<catalog::CatalogPointer> WaitForLoadingCatalog(const TaskAttempt& attempt) {
   const uint64_t job_id = attempt.request.context().job_id();
   while (true) {
@@ -141,9 +180,9 @@ Status LoadChunk(const TaskAttempt& attempt, const catalog::Catalog& catalog, co
                       FindTargetTable(attempt, catalog, [&](const TaskContext::Table& entry) {
                         return entry.table_id() == chunk.table_id();
                       }));
-  TableLoader loader(attempt, std::move(table));
-  for (ByteReader reader(bytes); !reader.empty();) TL_RETURN_IF_ERROR(loader.AddChunkRow(reader));
-  return loader.Finish();
+  RunStorer storer(attempt, catalog, std::move(table));
+  for (ByteReader reader(bytes); !reader.empty();) TL_RETURN_IF_ERROR(storer.AddChunkRow(reader));
+  return storer.Finish();
 }
 
 // Visits, in key order, the rows that the partition had in the backup's snapshot.
@@ -171,22 +210,22 @@ Status MergeSegments(
 
 Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog,
                      const PartitionContents& contents) {
-  std::optional<TableLoader> loader;
+  std::optional<RunStorer> storer;
   std::string prefix;
   const auto add_row = [&](std::string_view key, std::string_view value) -> Status {
-    if (!loader.has_value() || !key.starts_with(prefix)) {
-      if (loader.has_value()) TL_RETURN_IF_ERROR(loader->Finish());
+    if (!storer.has_value() || !key.starts_with(prefix)) {
+      if (storer.has_value()) TL_RETURN_IF_ERROR(storer->Finish());
       TL_ASSIGN_OR_RETURN(TablePointer table,
                           FindTargetTable(attempt, catalog, [&](const TaskContext::Table& entry) {
                             prefix = execution::MakeKeyPrefix(entry.primary_index_id());
                             return key.starts_with(prefix);
                           }));
-      loader.emplace(attempt, std::move(table));
+      storer.emplace(attempt, catalog, std::move(table));
     }
-    return loader->AddStoredRow(value);
+    return storer->AddRow(value);
   };
   TL_RETURN_IF_ERROR(MergeSegments(attempt.files, contents, add_row));
-  return loader.has_value() ? loader->Finish() : OkStatus();
+  return storer.has_value() ? storer->Finish() : OkStatus();
 }
 
 }  // namespace
