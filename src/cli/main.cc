@@ -13,6 +13,7 @@
 
 #include "cli/local_cluster.h"
 #include "cli/node.h"
+#include "monitoring/json_log.h"
 
 namespace twinleaf::cli {
 namespace {
@@ -35,6 +36,7 @@ struct Invocation {
   std::string cluster_directory;
   std::string node_name;
   bool prints_json = false;
+  bool logs_json = false;
   std::function<Status()> action;
 };
 
@@ -98,6 +100,7 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
   command->add_option("--secret-file", options.secret_file,
                       "The cluster secret, which authenticates and encrypts node-to-node traffic");
   command->add_option("--http-listen", control.http_address, "HOST:PORT for monitoring");
+  command->add_flag("--json-log", invocation.logs_json, "Log one JSON object per line");
   return command;
 }
 
@@ -229,8 +232,13 @@ int main(int argc, char** argv) {
   AddClusterCommands(app, invocation);
   CLI11_PARSE(app, argc, argv);
 
+  if (invocation.logs_json) twinleaf::monitoring::EnableJsonLog();
   const twinleaf::Status status = invocation.action();
   if (status.ok()) return EXIT_SUCCESS;
-  fmt::print(stderr, "twinleaf: {}\n", twinleaf::GetMessage(status));
+  if (invocation.logs_json) {
+    spdlog::error("{}", twinleaf::GetMessage(status));
+  } else {
+    fmt::print(stderr, "twinleaf: {}\n", twinleaf::GetMessage(status));
+  }
   return EXIT_FAILURE;
 }

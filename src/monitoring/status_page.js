@@ -7,7 +7,8 @@ const BUSIEST_PARTITION_COUNT = 8;
 const compareNames = (left, right) =>
   left.name.localeCompare(right.name, "en", { numeric: true });
 const sumField = (items, field) => items.reduce((sum, item) => sum + item[field], 0);
-const formatRate = new Intl.NumberFormat("en", { notation: "compact" }).format;
+const formatNumber = new Intl.NumberFormat("en", { notation: "compact" }).format;
+const formatRate = (rate) => (Number.isNaN(rate) ? "–" : formatNumber(rate));
 const formatCount = (count, noun) => `${count} ${noun}${count === 1 ? "" : "s"}`;
 
 // Strings among `children` become text nodes, so names are never parsed as markup.
@@ -27,12 +28,13 @@ function showVerdict(className, text) {
 }
 
 // Gives each leaf its rates since `previous`. A counter that fell belongs to a restarted leaf.
+// Without `previous` the rates are NaN.
 function addLeafRates(report, previous, seconds) {
   const earlierLeaves = new Map(previous?.pairs.flat().map((leaf) => [leaf.name, leaf]));
   for (const leaf of report.pairs.flat()) {
     const earlier = earlierLeaves.get(leaf.name);
     const getRate = (field) =>
-      earlier?.is_reachable ? Math.max(0, leaf[field] - earlier[field]) / seconds : 0;
+      (earlier?.is_reachable ? Math.max(0, leaf[field] - earlier[field]) : 0) / seconds;
     leaf.requestRate = getRate("request_count");
     leaf.microsecondRate = getRate("request_microseconds");
     leaf.shedRate = getRate("shed_request_count");
@@ -41,7 +43,7 @@ function addLeafRates(report, previous, seconds) {
 
 function formatLatency(leaves) {
   const rate = sumField(leaves, "requestRate");
-  if (rate === 0) return "–";
+  if (!rate) return "–";
   const milliseconds = sumField(leaves, "microsecondRate") / rate / 1000;
   return `${milliseconds.toFixed(milliseconds < 10 ? 2 : 0)} ms`;
 }
@@ -146,7 +148,7 @@ function renderEvent(event) {
     "li",
     "",
     createElement("time", "", time.toLocaleString("sv")),
-    ` ${event.node}: ${event.kind.replaceAll("_", " ")}`,
+    ` ${event.node && `${event.node}: `}${event.kind.replaceAll("_", " ")}`,
     createElement("small", "", event.detail),
   );
 }

@@ -1,11 +1,21 @@
+import json
 import os
 import re
+import subprocess
 import urllib.request
 
 import pymysql
 import pytest
 
-from tests.cluster.harness import HOST, REPOSITORY_DIRECTORY, query, run_program, wait_until
+from tests.cluster.harness import (
+    HOST,
+    REPOSITORY_DIRECTORY,
+    TWINLEAF,
+    query,
+    run_program,
+    wait_until,
+)
+from tests.conftest import FIRST_PORT
 
 
 def get_url(cluster, node_name, path):
@@ -70,6 +80,20 @@ def test_passwords_and_literals_are_in_no_log_or_http_answer(cluster, connection
         assert "private" not in fetch_text(get_url(cluster, name, path))
     for log_path in cluster.directory.glob("*.log"):
         assert "private " not in log_path.read_text(errors="replace")
+
+
+def test_json_log_escapes_its_messages(tmp_path):
+    path = tmp_path / 'a "file"'
+    arguments = [
+        f"--data-dir={tmp_path}",
+        f"--listen={HOST}:{FIRST_PORT + 100}",
+        f"--secret-file={path}",
+    ]
+    command = [TWINLEAF, "leaf", "--json-log", *arguments]
+    log = subprocess.run(command, capture_output=True, text=True, check=False).stderr
+    record = json.loads(log.splitlines()[-1])
+    assert set(record) == {"time", "level", "thread", "message"}
+    assert str(path) in record["message"]
 
 
 def test_alert_rules_use_existing_metrics(cluster):
