@@ -1,4 +1,4 @@
-"""Times schema changes, a backup and a restore while four clients update the table.
+"""Times schema changes while four clients update the table.
 
 Usage: python3 -m bench.schema_changes [--port 3306] [--rows 524288], on a new local cluster.
 """
@@ -24,9 +24,10 @@ STATEMENTS = (
     "CREATE UNIQUE INDEX by_a ON t (a)",
     "DROP INDEX by_a ON t",
     "ALTER TABLE t ADD CHECK (a >= 0)",
+    "ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES t (id)",
+    "ALTER TABLE t DROP FOREIGN KEY t_ibfk_1, DROP KEY a",
     "ALTER TABLE t MODIFY a DECIMAL(12)",
-    "BACKUP DATABASE schema_benchmark TO 'schema_benchmark'",
-    "RESTORE DATABASE schema_benchmark_copy FROM 'schema_benchmark'",
+    "ALTER TABLE t MODIFY id BIGINT UNSIGNED",
 )
 
 

@@ -27,9 +27,27 @@ swapped. `MODIFY` needed no mechanism of its own either:
 - Otherwise the new column is a hidden generated column of the old one. After the switch their roles
   are reversed until the old version is fenced.
 
-A change of the primary key would move every row to another partition, and needs a second table with
-double writes. That is not built. On a table without rows, which is what a fresh migration has, the
-job closes the table with `CHECK (false)`, verifies that it is empty, and replaces it.
+## A new primary key
+
+A new primary key or shard key moves every row. At first that was refused unless the table was empty.
+
+| Option | Outcome |
+|---|---|
+| Convert the tag of a stored integer while it is decoded | Rejected on paper. It covers only a change of signedness, and costs every read a branch |
+| A second table with double writes | Rejected on paper. Every writer, and the planner's test for single-partition writes, would need to know of it |
+| The other definition's indexes, its rows included, as hidden *shadow* indexes | Chosen. A shadow is marked global, so writers already treat it as remote. The codec encodes and routes it as the other definition would. The five versions of an index build stay as they are, and at version 3 the roles are swapped |
+
+A unique entry that is not public is deleted only if its value matches, because it may belong to
+another row. A shadow's value is the whole row, so rows from before an `ADD COLUMN` would not match.
+The job therefore rewrites all rows first, also when no column is converted.
+
+Versions 2 and 3 lock a row's two entries in opposite orders, so two writers of one row can deadlock
+in the moment between the publication and the fence. Closing the table for that moment would avoid it,
+but makes all writers wait for the longest open transaction.
+
+Dropping a key column leaves the old definition without a key for new rows, so it works only on an empty
+table. The job closes the
+table with `CHECK (false)`, verifies that it is empty, and replaces it.
 
 ## Speed of the backfill
 
@@ -51,9 +69,18 @@ on one commit after another. The last row changes both numbers at once; they wer
   transaction, often the client's, got error 1213. A first test with one writer passed, because there
   the batch was always the younger one. With four writers it failed. A batch now waits only for its
   first row and ends at any later conflict.
+- **That did not cover other partitions.** A batch that validates a foreign key holds child rows and
+  waits for parents; a global index and a rewrite have the same shape. Validating in a snapshot would
+  have fixed only the first, and pins every partition for each batch. A batch that never waits starves
+  on a busy parent. Now a wait with a timeout below one second, which SQL cannot ask for, neither
+  starts nor forwards deadlock probes. A batch waits 30 ms, and is then repeated with a quarter of the
+  rows; each success doubles the size again.
 - **The state test was too weak.** It writes through every published version between the actions of a
   job. With 6 writes an action it still passed when the delete-only state was removed. With 20,
   removing that state fails 10 of its cases, and removing it for a dropped unique index fails one.
+- **Two writes escaped the hidden columns.** An insert computed them before it had generated its
+  `AUTO_INCREMENT` value, which a converted key depends on. And an update of the key could move a row
+  behind the rewrite, so that a computed default stayed NULL. The state test had neither write.
 - **Views have no partition to fence.** An aggregator could run a replaced view until its map arrived.
   Changing a view now fences the tables under its old definition.
 - **`CREATE VIEW` could read any table.** Readers of a view were not checked against its tables, and

@@ -88,22 +88,13 @@ class Alteration {
     TL_RETURN_IF_ERROR(UpdateColumnNames());
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
-    if (moves_rows_ && !old_.HasHiddenKey() && table_.FindIndex(kPrimaryIndexName) == nullptr) {
-      replacement_cause_ = "dropping the primary key without adding another";
-    }
-    if (!replacement_cause_.empty() || (moves_rows_ && !old_.HasHiddenKey())) {
-      RemoveHiddenParts(table_);
-      ChoosePrimaryIndex(table_, builder_);
-    }
-    if (!replacement_cause_.empty() || moves_rows_) {
-      for (Index& index : table_.indexes) index.id = builder_.AllocateId();
-    }
+    if (moves_rows_) ReplaceIndexes();
     TL_RETURN_IF_ERROR(FinishTable(table_));
     TL_RETURN_IF_ERROR(ValidateForeignKeys());
-    if (!replacement_cause_.empty()) {
-      PlanReplacement(transition_,
-                      MakeUnsupportedError(replacement_cause_ + " of a table that has rows"),
-                      builder_);
+    if (drops_key_column_) {
+      PlanReplacement(
+          transition_,
+          MakeUnsupportedError("dropping a primary key column of a table that has rows"), builder_);
       return OkStatus();
     }
     for (Index& index : table_.indexes) {
@@ -116,6 +107,15 @@ class Alteration {
   }
 
  private:
+  void ReplaceIndexes() {
+    if (!old_.HasHiddenKey() || table_.FindIndex(kPrimaryIndexName) != nullptr) {
+      RemoveHiddenParts(table_);
+      ChoosePrimaryIndex(table_, builder_);
+      if (table_.HasHiddenKey()) transition_.computed_columns.insert(table_.columns.back().id);
+    }
+    for (Index& index : table_.indexes) index.id = builder_.AllocateId();
+  }
+
   Status ApplyOptions() {
     const sql::TableOptions& options = statement_.options;
     table_.comment = options.comment.value_or(table_.comment);
@@ -352,7 +352,11 @@ class Alteration {
       Column& column = table_.columns[position];
       const std::optional<uint32_t> old_position = old_.FindColumnById(column.id);
       if (!old_position.has_value()) {
-        if (column.sequence_id != 0) replacement_cause_ = "adding an AUTO_INCREMENT column";
+        if (column.sequence_id != 0) {
+          moves_rows_ |= old_.HasHiddenKey() && table_.FindIndex(kPrimaryIndexName) != nullptr;
+          transition_.computed_columns.insert(column.id);
+          continue;
+        }
         TL_ASSIGN_OR_RETURN(const std::optional<std::string> initial_value,
                             ComputeInitialValue(column, table_, builder_.evaluation()));
         column.initial_value = initial_value.value_or("");
@@ -385,10 +389,8 @@ class Alteration {
       const catalog::ColumnId id = old_.columns[position].id;
       if (table_.FindColumnById(id).has_value()) continue;
       moves_rows_ = true;
-      if (std::ranges::none_of(transition_.converted_columns,
-                               [id](const auto& ids) { return ids.second == id; })) {
-        replacement_cause_ = "dropping a column of the primary key";
-      }
+      drops_key_column_ |= std::ranges::none_of(transition_.converted_columns,
+                                                [id](const auto& ids) { return ids.second == id; });
     }
     return OkStatus();
   }
@@ -429,9 +431,8 @@ class Alteration {
   std::string dropped_index_name_;
   // The rows get other keys or partitions, so all indexes are built again.
   bool moves_rows_ = false;
-  // If not empty, the change is supported only without rows: it needs a generated key for each row,
-  // or leaves the old definition without one.
-  std::string replacement_cause_;
+  // Supported only without rows, because the old definition would have no key for a new row.
+  bool drops_key_column_ = false;
 };
 
 }  // namespace

@@ -81,15 +81,25 @@ class Batch {
       assignments.emplace_back(*position, std::move(value));
     }
     evaluation_.strict = true;
+    const DataType sequence_type = DataType::BigInt(/*is_unsigned=*/true);
     uint64_t row_number = position_.row_count;
     const auto update = [&](std::span<Value> row) -> Status {
       ++row_number;
       for (const auto& [position, value] : assignments) {
         const catalog::Column& column = table_->columns[position];
-        TL_RETURN_IF_ERROR(value->Evaluate(row, evaluation_, &row[position]));
-        TL_RETURN_IF_ERROR(AssignToColumn(value->type(), column.type,
-                                          {GetDeclaredName(column), row_number}, evaluation_,
-                                          &row[position]));
+        if (column.sequence_id == 0) {
+          TL_RETURN_IF_ERROR(value->Evaluate(row, evaluation_, &row[position]));
+        } else if (row[position].is_null()) {
+          TL_ASSIGN_OR_RETURN(
+              const uint64_t number,
+              resources_.sequences->Generate(*resources_.data_client, {*table_, position}, 1));
+          row[position] = Value::Uint(number);
+        } else {
+          continue;
+        }
+        const DataType& type = column.sequence_id == 0 ? value->type() : sequence_type;
+        TL_RETURN_IF_ERROR(AssignToColumn(type, column.type, {GetDeclaredName(column), row_number},
+                                          evaluation_, &row[position]));
       }
       return OkStatus();
     };

@@ -155,8 +155,14 @@ class TransitionPlanner {
     }
     for (const catalog::ColumnId id : transition_.computed_columns) {
       const Column& column = new_.columns[*new_.FindColumnById(id)];
-      TL_ASSIGN_OR_RETURN(GetColumn(merged, id).default_expression,
+      Column& hidden = GetColumn(merged, id);
+      hidden.sequence_id = column.sequence_id;
+      if (column.sequence_id != 0) continue;
+      TL_ASSIGN_OR_RETURN(hidden.default_expression,
                           TranslateExpression(*column.default_expression, merged));
+      // An update can move a row to a key that the rewrite has passed.
+      hidden.generation_expression = fmt::format(
+          "coalesce({}, {})", sql::QuoteIdentifier(hidden.name), *hidden.default_expression);
     }
     return merged;
   }
@@ -192,6 +198,15 @@ class TransitionPlanner {
       conditions.push_back(
           {check.name, std::move(expression),
            MakeError(execution::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
+    }
+    for (const catalog::ColumnId id : transition_.computed_columns) {
+      const Column& column = GetColumn(merged, id);
+      if (column.sequence_id == 0) continue;
+      conditions.push_back(
+          {fmt::format("{}has a value ", column.name),
+           fmt::format("coalesce({}, 0) <> 0", sql::QuoteIdentifier(column.name)),
+           MakeError(errors::kRetryable,
+                     "An update changed the key of a row while the rows were being numbered")});
     }
     for (const RowCondition& condition : conditions) {
       merged.checks.push_back(
@@ -231,7 +246,10 @@ class TransitionPlanner {
     const std::optional<uint32_t> position = new_.FindAutoIncrementColumn();
     if (!position.has_value()) return;
     const Column& column = new_.columns[*position];
-    if (std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) != 0) return;
+    if (transition_.computed_columns.contains(column.id) ||
+        std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) != 0) {
+      return;
+    }
     RowTask& task = AddTask(RowTask::ADVANCE_SEQUENCE, column.name, step);
     task.set_storage_id(column.sequence_id);
     task.add_column_ids(column.id);
@@ -269,6 +287,9 @@ class TransitionPlanner {
     for (size_t i = kept.columns.size(); i < merged.columns.size(); ++i) {
       merged.columns[i].type.nullable = true;
       merged.columns[i].default_expression = "NULL";
+      // A hidden key still identifies the rows of its primary index.
+      const Column& column = discarded.columns[*discarded.FindColumnById(merged.columns[i].id)];
+      if (column.is_hidden) merged.columns[i].sequence_id = column.sequence_id;
     }
     return merged;
   }

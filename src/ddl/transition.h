@@ -28,7 +28,7 @@ struct TableTransition {
   catalog::Table new_table;
   // For each new column whose values are converted from an old column, the id of that column.
   std::map<catalog::ColumnId, catalog::ColumnId> converted_columns;
-  // The new columns whose defaults are computed for each row.
+  // The new columns whose defaults or sequence values are computed for each row.
   std::set<catalog::ColumnId> computed_columns;
   std::vector<RowCondition> conditions;
   // The names of the constraints that only the new definition has.

@@ -65,6 +65,11 @@ class InsertBody : public StatementBody {
     for (const plan::Assignment& assignment : node.target.generated_columns) {
       is_generated_column_[assignment.column] = true;
     }
+    defers_completion_ =
+        !node.target.generated_columns.empty() ||
+        std::ranges::any_of(node.target.table->checks, [](const catalog::CheckConstraint& check) {
+          return check.state != catalog::SchemaState::kPublic;
+        });
     if (ShouldRunOnLeaf()) {
       leaf_call_.emplace(Fragment{.action = Fragment::Action::kInsert,
                                   .target = GetLeafTarget(),
@@ -89,6 +94,7 @@ class InsertBody : public StatementBody {
       if (GetColumn(position).sequence_id == 0) continue;
       TL_RETURN_IF_ERROR(AssignSequenceValues(position, frame, rows));
     }
+    if (defers_completion_) TL_RETURN_IF_ERROR(CompleteRows(writer, rows));
     if (bulk_writer != nullptr) return WriteInBulk(rows, *bulk_writer);
     const Status status = leaf_call_ ? WriteOnLeaves(rows, frame, counts)
                                      : WriteFromAggregator(rows, frame, writer, entries);
@@ -171,11 +177,28 @@ class InsertBody : public StatementBody {
       }
       if (value.is_null()) TL_RETURN_IF_ERROR(AssignNull(column, target, frame, &value));
     }
-    TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
-    if (!is_valid) return OkStatus();
+    if (!defers_completion_) {
+      TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
+      if (!is_valid) return OkStatus();
+    }
     rows.headers.push_back({row_number});
     for (const plan::Slot slot : node_.target.row) rows.values.push_back(std::move(frame[slot]));
     return rows.charge.Add(GetRowSize(rows.GetValues(rows.size() - 1)));
+  }
+
+  // Completes the rows once they have their sequence values, and drops those that are ignored.
+  Status CompleteRows(TargetWriter& writer, NewRows& rows) const {
+    size_t kept_count = 0;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      writer.StoreRow(node_.target.row, rows.GetValues(row));
+      TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(rows.headers[row].number));
+      if (!is_valid) continue;
+      std::ranges::copy(writer.LoadRow(), rows.GetValues(kept_count).begin());
+      rows.headers[kept_count++] = rows.headers[row];
+    }
+    rows.headers.resize(kept_count);
+    rows.values.resize(kept_count * rows.width);
+    return OkStatus();
   }
 
   Status AssignNull(uint32_t position, const AssignmentTarget& target, Frame& frame,
@@ -304,6 +327,8 @@ class InsertBody : public StatementBody {
   OperatorPointer source_;
   bool is_source_self_contained_ = false;
   std::vector<bool> is_generated_column_;
+  // The hidden columns and checks of a running schema change can depend on a sequence value.
+  bool defers_completion_ = false;
   std::vector<DataType> nullable_types_;
   std::optional<FragmentCall> leaf_call_;
 };

@@ -82,6 +82,7 @@ struct Change {
   // Must return no row after the change has succeeded.
   std::string violation_query = "SELECT 1 FROM t WHERE FALSE";
   std::string table_kind = "TABLE";
+  bool hides_key = false;
 };
 
 class Scenario {
@@ -127,17 +128,30 @@ class Scenario {
     return rows.value_or(std::vector<std::string>());
   }
 
+  Status RunWithRecentVersion(const std::string& text) {
+    const size_t age = Draw(std::min<size_t>(versions_.size(), 3));
+    return database_.RunWith(*versions_[versions_.size() - 1 - age], text).status();
+  }
+
+  void MoveRow(int id, int new_id) {
+    if (!model_.contains(id) || model_.contains(new_id)) return;
+    if (!RunWithRecentVersion(fmt::format("UPDATE t SET id = {} WHERE id = {}", new_id, id)).ok()) {
+      return;
+    }
+    model_[new_id] = model_.extract(id).mapped();
+  }
+
   void WriteRandomly() {
     const int id = Draw(kKeyCount);
     const std::string a = Draw(100) == 0 ? "NULL" : std::to_string(Draw(200));
     const std::string b = std::to_string(Draw(40));
-    const int kind = Draw(4);
+    const int kind = Draw(5);
+    if (kind == 4) return MoveRow(id, Draw(kKeyCount));
     const std::string text =
         kind == 0   ? fmt::format("DELETE FROM t WHERE id = {}", id)
         : kind == 1 ? fmt::format("UPDATE t SET a = {}, b = {} WHERE id = {}", a, b, id)
                     : fmt::format("INSERT INTO t (id, a, b) VALUES ({}, {}, {})", id, a, b);
-    const size_t age = Draw(std::min<size_t>(versions_.size(), 3));
-    const Status status = database_.RunWith(*versions_[versions_.size() - 1 - age], text).status();
+    const Status status = RunWithRecentVersion(text);
     if (HasErrorCode(status, errors::kDuplicateEntry)) {
       const bool has_conflict = std::ranges::any_of(model_, [&](const auto& row) {
         return row.first == id ? kind != 1 : row.second.first == a || row.second.second == b;
@@ -165,8 +179,9 @@ class Scenario {
     EXPECT_GT(ListStoredEntries(database_).size(), model_.size());
     EXPECT_EQ(ListStoredEntries(database_), DeriveEntries(database_));
     const catalog::TablePointer table = database_.catalog()->FindTable("test", "t");
-    EXPECT_TRUE(std::ranges::none_of(table->columns, &catalog::Column::is_hidden));
-    EXPECT_TRUE(std::ranges::none_of(table->indexes, &catalog::Index::is_hidden));
+    const int hidden_count = change_.hides_key && database_.GetJobOutcome().ok() ? 1 : 0;
+    EXPECT_EQ(std::ranges::count(table->columns, true, &catalog::Column::is_hidden), hidden_count);
+    EXPECT_EQ(std::ranges::count(table->indexes, true, &catalog::Index::is_hidden), hidden_count);
     if (database_.GetJobOutcome().ok()) {
       EXPECT_THAT(Execute(change_.violation_query), ElementsAre());
     }
@@ -213,6 +228,9 @@ INSTANTIATE_TEST_SUITE_P(
         {"ALTER TABLE t MODIFY id VARCHAR(5), DROP COLUMN c"},
         {.statement = "ALTER TABLE t MODIFY id DECIMAL(5)", .table_kind = "REFERENCE TABLE"},
         {"ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (b, id), ADD UNIQUE (id)"},
+        {.statement = "ALTER TABLE t DROP PRIMARY KEY, ADD UNIQUE (id)", .hides_key = true},
+        {"ALTER TABLE t ADD n INT AUTO_INCREMENT UNIQUE",
+         "SELECT 1 FROM t WHERE COALESCE(n, 0) = 0"},
         {"ALTER TABLE t ADD CHECK (a < 190)", "SELECT 1 FROM t WHERE a >= 190"},
         {"ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES parent (id)",
          "SELECT 1 FROM t WHERE a >= 190"},
@@ -262,6 +280,27 @@ TEST(SchemaJobTest, ConvertedKeyColumnKeepsRowsAndSequence) {
   }
 }
 
+TEST(SchemaJobTest, RowsThatAreInsertedDuringAChangeKeepTheirGeneratedIds) {
+  for (const auto& [definition, change] : std::map<std::string, std::string>{
+           {"id INT AUTO_INCREMENT PRIMARY KEY, a INT", "MODIFY id BIGINT UNSIGNED AUTO_INCREMENT"},
+           {"a INT", "ADD id INT AUTO_INCREMENT PRIMARY KEY"}}) {
+    SCOPED_TRACE(change);
+    SteppedDatabase database(kPartitionCount);
+    ASSERT_TRUE(database.Run(fmt::format("CREATE TABLE t ({})", definition)).ok());
+    ASSERT_TRUE(database.Run("INSERT INTO t (a) VALUES (1), (1)").ok());
+    ASSERT_TRUE(database.StartJob("ALTER TABLE t " + change).ok());
+    int row_count = 2;
+    for (; database.FindRunningJob() != nullptr; row_count += 2) {
+      ASSERT_EQ(database.Run("INSERT INTO t (a) VALUES (1), (1)").status(), OkStatus());
+      database.AdvanceJob();
+    }
+    ASSERT_EQ(database.GetJobOutcome(), OkStatus());
+    EXPECT_THAT(*database.Run("SELECT COUNT(DISTINCT id), MIN(id) FROM t"),
+                ElementsAre(fmt::format("{},1", row_count)));
+    EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+  }
+}
+
 TEST(SchemaJobTest, KeysThatCollideAfterTheirConversionRollTheChangeBack) {
   SteppedDatabase database(kPartitionCount);
   ASSERT_TRUE(database.Run("CREATE TABLE t (id VARCHAR(5) PRIMARY KEY)").ok());
@@ -272,16 +311,16 @@ TEST(SchemaJobTest, KeysThatCollideAfterTheirConversionRollTheChangeBack) {
   EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
 }
 
-TEST(SchemaJobTest, DroppingThePrimaryKeyNeverLosesARow) {
+TEST(SchemaJobTest, DroppingAKeyColumnNeverLosesARow) {
   // The row arrives after `action_count` actions of the job.
   for (int action_count = 0; action_count < 14; ++action_count) {
     SteppedDatabase database(kPartitionCount);
-    ASSERT_TRUE(database.Run("CREATE TABLE t (id INT PRIMARY KEY)").ok());
+    ASSERT_TRUE(database.Run("CREATE TABLE t (id INT PRIMARY KEY, a INT)").ok());
     const catalog::CatalogPointer old_catalog = database.catalog();
-    ASSERT_TRUE(database.StartJob("ALTER TABLE t DROP PRIMARY KEY").ok());
+    ASSERT_TRUE(database.StartJob("ALTER TABLE t DROP COLUMN id").ok());
     for (int i = 0; i < action_count && database.FindRunningJob() != nullptr; ++i)
       database.AdvanceJob();
-    const bool is_inserted = database.RunWith(*old_catalog, "INSERT INTO t VALUES (1)").ok();
+    const bool is_inserted = database.RunWith(*old_catalog, "INSERT INTO t VALUES (1, 1)").ok();
     while (database.FindRunningJob() != nullptr) database.AdvanceJob();
     EXPECT_EQ(HasErrorCode(database.GetJobOutcome(), errors::kUnsupported), is_inserted);
     EXPECT_EQ(database.Run("SELECT * FROM t")->size(), is_inserted ? 1 : 0);
