@@ -25,9 +25,9 @@ from tests.faults.experiment import Experiment, Result, map_keys_to_partitions, 
 from tests.faults.fault_cluster import FaultCluster
 from tests.faults.history import FinalState, Violation
 from tests.faults.network import Network
-from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS
+from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS, STATEMENT_SCENARIOS
 
-ALL_SCENARIOS = SCENARIOS | ROOT_SCENARIOS
+ALL_SCENARIOS = SCENARIOS | ROOT_SCENARIOS | STATEMENT_SCENARIOS
 KEYS_PER_PARTITION = 4
 MINIMUM_KEY_COUNT = 512
 

@@ -22,6 +22,7 @@ from tests.faults.history import (
 PROMISED_OUTAGE_SECONDS = 10
 # An older refusal can belong to an earlier outage.
 SUSPICION_SECONDS = 0.5
+DEADLOCK_KINDS = (Kind.TRANSFER, Kind.ORDER, Kind.POSTING)
 
 
 @dataclass
@@ -38,6 +39,8 @@ class Expectation:
     # With a global index, an insert needs a partition that the client does not know. A table that
     # is newer than a REPEATABLE READ snapshot gives error 1412.
     has_schema_changes: bool = False
+    # Two writes of one row can deadlock at the moment at which a new primary key takes effect.
+    has_key_changes: bool = False
     # (start, end, aggregators): these reach only a demoted primary, so nothing may succeed.
     fenced_intervals: list[tuple[float, float, Collection[str]]] = field(default_factory=list)
 
@@ -49,11 +52,14 @@ def is_deadlock(operation: Operation) -> bool:
 def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iterator[Violation]:
     """Every error is one that the fault explains."""
     for operation in operations:
-        if not operation.error_code or (is_deadlock(operation) and operation.kind == Kind.TRANSFER):
+        may_deadlock = operation.kind in DEADLOCK_KINDS or (
+            expected.has_key_changes and operation.kind == Kind.APPEND
+        )
+        if not operation.error_code or (may_deadlock and is_deadlock(operation)):
             continue
         is_aggregator_affected = operation.aggregator in expected.affected_aggregators
         if operation.error_code == RETRYABLE_ERROR:
-            needs_any_partition = operation.kind == Kind.TOTAL or (
+            needs_any_partition = not operation.keys or (
                 operation.kind == Kind.INSERT and expected.has_schema_changes
             )
             if not (

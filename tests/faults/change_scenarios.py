@@ -10,7 +10,7 @@ import pymysql
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
 from tests.faults.experiment import Experiment
-from tests.faults.history import Kind, Observation, Operation
+from tests.faults.history import DUPLICATE_KEY_ERROR, Kind, Observation, Operation
 from tests.faults.injection import (
     hold_fault,
     inject_random_faults,
@@ -18,7 +18,6 @@ from tests.faults.injection import (
     retry_sql,
 )
 
-DUPLICATE_KEY_ERROR = 1062
 CLAIMANT_COUNT = 3
 
 
@@ -52,14 +51,49 @@ def change_schema(run: Experiment, seconds: float) -> None:
     check_indexes(run, f"by_id_{round_count}", f"by_balance_{round_count}")
 
 
+def change_keys(run: Experiment, seconds: float, has_faults: bool, is_primary: bool) -> None:
+    """Replaces primary keys, or validates foreign keys, of the tables that the clients write."""
+    pair, master = run.choose_pair(), run.cluster.wait_for_master()
+    accounts, payments = f"{run.database}.accounts", f"{run.database}.payments"
+    statements = [
+        f"ALTER TABLE {payments} ADD CONSTRAINT payer FOREIGN KEY (account)"
+        f" REFERENCES {accounts} (id)",
+        f"ALTER TABLE {payments} DROP FOREIGN KEY payer",
+    ]
+    if is_primary:
+        statements = [
+            f"ALTER TABLE {payments} DROP PRIMARY KEY, ADD PRIMARY KEY (id, account)",
+            f"ALTER TABLE {accounts} MODIFY id DECIMAL(10, 0)",
+            f"ALTER TABLE {payments} DROP PRIMARY KEY, ADD PRIMARY KEY (account, id)",
+            f"ALTER TABLE {accounts} MODIFY id INT",
+        ]
+    with run.record(pair, [master] if has_faults else []), ThreadPoolExecutor() as pool:
+        run.expected.has_schema_changes, run.expected.has_key_changes = True, is_primary
+        if has_faults:
+            if is_primary:
+                # A converted shard key puts each row into another partition.
+                run.expected.affected_keys = run.find_keys(run.cluster.leaves)
+            end = pool.submit(inject_random_faults, run, list(pair), master, seconds)
+        else:
+            run.expected.affected_keys = ()
+            end = pool.submit(time.sleep, seconds)
+        change_count = 0
+        while not end.done():
+            for sql in statements:
+                retry_sql(run, sql)
+                change_count += 1
+        end.result()
+    run.result.figures["schema_change_count"] = change_count
+
+
 def expect_value(run: Experiment, aggregator: str, sql: str) -> None:
-    """`sql` needs an acknowledged schema change, and must give a non-NULL value at once."""
+    """`sql` needs an acknowledged schema change, and must give a non-empty value at once."""
     try:
         rows = run.cluster.run_sql(aggregator, sql)
     except pymysql.MySQLError as error:
         run.report("schema change not visible", f"{aggregator}: {error}")
         return
-    if not rows or rows[0][0] is None:
+    if not rows or not rows[0][0]:
         run.report("value missing after a schema change", f"{aggregator}: {sql}")
 
 
@@ -145,9 +179,18 @@ def back_up(run: Experiment, seconds: float) -> None:
             rows = retry_sql(run, f"SELECT id, write_ids FROM {name}.accounts WHERE id IN {keys}")
             read.observations = tuple(Observation.from_list(*row) for row in rows)
             run.add_operation(read)
+            total = retry_sql(run, f"SELECT COUNT(*), SUM(balance) FROM {name}.accounts")
+            if total != retry_sql(run, f"SELECT COUNT(*), 0 FROM {run.database}.accounts"):
+                run.report("inconsistent backup", f"{name} has the count and balance {total}")
             retry_sql(run, f"DROP DATABASE {name}")
         faults.result()
     run.result.figures["backup_count"] = backup_count
+
+
+def back_up_in_parallel(run: Experiment, seconds: float) -> None:
+    """All aggregators read and write the files, including the master, which fails."""
+    with run.cluster.share_backup_directory():
+        back_up(run, seconds)
 
 
 def write_reference_and_unique_rows(run: Experiment, seconds: float) -> None:

@@ -118,7 +118,7 @@ class Client:
 
     def _select(self, keys: Sequence[int]) -> tuple[Observation, ...]:
         rows = self._execute(f"SELECT id, write_ids FROM accounts WHERE {match_keys(keys)}")
-        return tuple(Observation.from_list(*row) for row in rows)
+        return tuple(Observation.from_list(int(key), write_ids) for key, write_ids in rows)
 
     def _update(
         self, operation: Operation, keys: Sequence[int], change: str, is_commit: bool = False

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import gzip
+import itertools
 import json
 import random
 import re
@@ -13,6 +14,7 @@ from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeVar
 
 from tests.cluster.harness import query
 from tests.faults import availability_checks
@@ -25,6 +27,8 @@ from tests.faults.workload import SCENARIO_CLIENT_INDEX, KeyPlan, Workload, assi
 
 WARMUP_SECONDS = 1
 COOLDOWN_SECONDS = 0.5
+
+ClientType = TypeVar("ClientType", bound=Client)
 
 
 @dataclass
@@ -79,6 +83,7 @@ class Experiment:
         self._key_partitions = key_partitions
         self._process_count = process_count
         self._clients: list[Client] = []
+        self._client_indexes = itertools.count(SCENARIO_CLIENT_INDEX)
         self._operations: list[Operation] = []
 
     def choose_pairs(self, pair_count: int) -> list[tuple[str, str]]:
@@ -110,9 +115,14 @@ class Experiment:
         return self.cluster.run_sql(self.healthy_aggregators[0], sql)
 
     def create_client(self, aggregator: str) -> Client:
+        return self.create_client_of_type(Client, aggregator)
+
+    def create_client_of_type(self, client_type: type[ClientType], aggregator: str) -> ClientType:
         """Returns a client for the scenario's own operations, which join the history."""
-        self._clients.append(self._connect(SCENARIO_CLIENT_INDEX + len(self._clients), aggregator))
-        return self._clients[-1]
+        index, port = next(self._client_indexes), self.cluster.get_mysql_port(aggregator)
+        client = client_type(index, aggregator, port, self.database)
+        self._clients.append(client)
+        return client
 
     def add_operation(self, operation: Operation) -> None:
         self._operations.append(operation)

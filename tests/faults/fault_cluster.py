@@ -95,6 +95,12 @@ class FaultCluster(Cluster):
         """Cuts all links between `names` and the other nodes. Clients still reach every node."""
         self.cut(names, [name for name in self.nodes if name not in names], both_ways=True)
 
+    def reset_links(self, names: Collection[str], peers: Collection[str]) -> None:
+        """Makes `names` and `peers` look to each other as if their processes had exited."""
+        assert self.network
+        links = {(self._node_ports[a], self._node_ports[b]) for a in names for b in peers}
+        self.network.reset(links | {(b, a) for a, b in links})
+
     def heal(self) -> None:
         if self.network:
             self.network.heal()
@@ -106,6 +112,19 @@ class FaultCluster(Cluster):
     def restore_disk(self, name: str) -> None:
         shutil.rmtree(self.directory / name)
         (self.directory / f"{name}.old").rename(self.directory / name)
+
+    @contextlib.contextmanager
+    def share_backup_directory(self) -> Iterator[None]:
+        shared_directory = self.directory / "shared-backups"
+        shared_directory.mkdir()
+        links = [self.directory / name / "backups" for name in self.aggregators]
+        for link in links:
+            shutil.rmtree(link, ignore_errors=True)
+            link.symlink_to(shared_directory)
+        yield
+        for link in links:
+            link.unlink()
+        shutil.rmtree(shared_directory)
 
     @contextlib.contextmanager
     def use_separate_disk(self, names: Collection[str]) -> Iterator[Disk]:

@@ -11,6 +11,7 @@ import zlib
 from dataclasses import dataclass, field
 
 WRITE_ID_LENGTH = 8
+DUPLICATE_KEY_ERROR = 1062
 OUTCOME_UNKNOWN_ERROR = 1180
 TABLE_CHANGED_ERROR = 1412
 CONNECTION_ERROR = 2013
@@ -23,6 +24,10 @@ class Kind(enum.StrEnum):
     INSERT = "insert"  # One autocommit INSERT of a payment, in the partition of an account.
     READ = "read"  # Reads one or more accounts, which must be one snapshot.
     TOTAL = "total"  # Aggregates all accounts.
+    ORDER = "order"  # Subtracts from an item's stock and inserts an entry, in one transaction.
+    POSTING = "posting"  # One autocommit INSERT of entries in several partitions.
+    AUDIT = "audit"  # Reads an item's stock together with its entries.
+    SCAN = "scan"  # Aggregates the entries of some or all accounts.
 
 
 class Outcome(enum.StrEnum):
@@ -73,6 +78,11 @@ class Operation:
     observations: tuple[Observation, ...] = ()
     total: Total | None = None
     is_repeatable_read: bool = False
+    # Of an order: what it subtracts, and whether the stock sufficed.
+    amount: int = 0
+    is_sold_out: bool = False
+    # Of an audit, or of an order that reads its own change: the stock, and the sum of its entries.
+    stock: tuple[int, int] | None = None
 
 
 @dataclass

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
+import threading
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
@@ -61,6 +64,24 @@ def hold_fault(run: Experiment, seconds: float = 2) -> None:
     """Waits for `seconds` and for service, so that ending the fault is not what ends the outage."""
     time.sleep(seconds)
     run.wait_for_service()
+
+
+@contextlib.contextmanager
+def repeat_steps(steps: Sequence[Callable[[], object]], pause_seconds: float) -> Iterator[None]:
+    """Repeats each of `steps` on a thread of its own while the body runs."""
+    stop_event = threading.Event()
+
+    def repeat_step(step: Callable[[], object]) -> None:
+        while not stop_event.wait(pause_seconds):
+            step()
+
+    with ThreadPoolExecutor(len(steps)) as pool:
+        results = pool.map(repeat_step, steps)
+        try:
+            yield
+        finally:
+            stop_event.set()
+        list(results)
 
 
 def allow_locked_rows(run: Experiment) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from tests.faults.client import Client
 from tests.faults.experiment import Experiment
@@ -14,7 +15,10 @@ from tests.faults.injection import (
     allow_locked_rows,
     find_voters,
     hold_fault,
+    repeat_steps,
 )
+
+RESET_COUNT = 3
 
 
 def run_without_fault(run: Experiment) -> None:
@@ -74,6 +78,27 @@ def stall_with_stale_routing(run: Experiment) -> None:
             time.sleep(1.5 / len(keys))
         run.expected.fenced_intervals.append((fence_start, time.monotonic(), stale))
         cluster.heal()
+
+
+def reset_leased_primary(run: Experiment, is_witness_cut: bool) -> None:
+    """The leaf looks dead at once, but one aggregator reads from it while its lease lasts.
+
+    With `is_witness_cut`, that aggregator cannot learn of the promotion either.
+    """
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    children, voters = run.choose_children(len(cluster.aggregators)), find_voters(cluster)
+    witness = min(children, key=lambda name: name in voters)
+    old_primary_keys = run.find_keys([leaf])
+    with run.record([leaf, partner], [witness]):
+        key = next(key for key in run.plan.monitored if key in old_primary_keys)
+        reader, writer = run.create_client(witness), run.create_client(run.healthy_aggregators[0])
+        peers = [name for name in cluster.nodes if name not in (leaf, witness)]
+        for _ in range(RESET_COUNT):
+            with repeat_steps([partial(reader.read, [key]), partial(writer.append, key)], 0.002):
+                cluster.reset_links([leaf, witness] if is_witness_cut else [leaf], peers)
+                hold_fault(run, 1)
+                cluster.heal()
+            cluster.wait_until_healthy()
 
 
 def fail_pair(run: Experiment, fault: Fault, seconds: float) -> None:

@@ -17,12 +17,15 @@ flush ruleset
 table inet faults {{
   set requests {{ typeof ct mark . tcp dport; }}
   set replies {{ typeof ct mark . tcp sport; }}
+  set resets {{ typeof ct mark . tcp dport; }}
   chain output {{
     type filter hook output priority 0;
     ct state new ct mark set meta skgid map {{ {marks} }}
   }}
   chain input {{
     type filter hook input priority 0;
+    tcp flags & rst == 0 ct mark . tcp dport @resets reject with tcp reset
+    tcp flags & rst == 0 ct mark . tcp sport @resets reject with tcp reset
     ct direction original ct mark . tcp dport @requests drop
     ct direction reply ct mark . tcp sport @replies drop
   }}
@@ -48,8 +51,14 @@ class Network:
             f"add element inet faults replies {{ {replies} }}\n"
         )
 
+    def reset(self, links: Collection[tuple[int, int]]) -> None:
+        """Resets all connections from the first to the second node of each link."""
+        elements = ", ".join(f"{opener} . {acceptor}" for opener, acceptor in links)
+        self._run_nft(f"add element inet faults resets {{ {elements} }}")
+
     def heal(self) -> None:
-        self._run_nft("flush set inet faults requests\nflush set inet faults replies\n")
+        sets = ("requests", "replies", "resets")
+        self._run_nft("".join(f"flush set inet faults {name}\n" for name in sets))
 
     @staticmethod
     def _run_nft(script: str) -> None:

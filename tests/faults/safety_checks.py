@@ -50,21 +50,26 @@ def check_writes(operations: Sequence[Operation], final: FinalState) -> Iterator
     )
     counts.update((None, payment_id) for payment_id in final.payment_ids)
     for operation in operations:
-        if not operation.write_id:
+        if operation.kind not in (*LIST_WRITES, Kind.INSERT):
             continue
         keys = (None,) if operation.kind == Kind.INSERT else operation.keys
         applied_counts = [counts.pop((key, operation.write_id), 0) for key in keys]
-        detail = f"applied {applied_counts} times: {operation}"
-        if max(applied_counts) > 1:
-            yield Violation("duplicate write", detail)
-        elif min(applied_counts) != max(applied_counts):
-            yield Violation("partial transfer", detail)
-        elif operation.outcome == Outcome.OK and not applied_counts[0]:
-            yield Violation("lost write", detail)
-        elif operation.outcome == Outcome.NOT_APPLIED and applied_counts[0]:
-            yield Violation("refused write applied", detail)
+        yield from check_applied_counts(operation, applied_counts)
     for key, write_id in counts:
         yield Violation("write from no client", f"{write_id} in account {key}")
+
+
+def check_applied_counts(write: Operation, applied_counts: Sequence[int]) -> Iterator[Violation]:
+    """`applied_counts` has the number of times that `write` is in each of its rows."""
+    detail = f"applied {applied_counts} times: {write}"
+    if max(applied_counts) > 1:
+        yield Violation("duplicate write", detail)
+    elif min(applied_counts) != max(applied_counts):
+        yield Violation("partial transfer", detail)
+    elif write.outcome == Outcome.OK and not applied_counts[0]:
+        yield Violation("lost write", detail)
+    elif write.outcome == Outcome.NOT_APPLIED and applied_counts[0]:
+        yield Violation("refused write applied", detail)
 
 
 def check_read_values(operations: Sequence[Operation], final: FinalState) -> Iterator[Violation]:
@@ -152,7 +157,7 @@ def check_totals(operations: Sequence[Operation], final: FinalState) -> Iterator
     starts = sorted(write.start for write in applied)
     acknowledgements = sorted(write.end for write in applied if write.outcome == Outcome.OK)
     for operation in operations:
-        if (total := operation.total) is None:
+        if operation.kind != Kind.TOTAL or (total := operation.total) is None:
             continue
         minimum = bisect.bisect_left(acknowledgements, operation.start)
         maximum = bisect.bisect_right(starts, operation.end)

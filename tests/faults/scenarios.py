@@ -17,6 +17,8 @@ from tests.faults.aggregator_scenarios import (
 )
 from tests.faults.change_scenarios import (
     back_up,
+    back_up_in_parallel,
+    change_keys,
     change_schema,
     miss_schema_change,
     rebalance,
@@ -51,11 +53,14 @@ from tests.faults.leaf_scenarios import (
     cut_partners,
     fail_leaves,
     fail_pair,
+    reset_leased_primary,
     restart_gracefully,
     return_stale_partner_first,
     run_without_fault,
     stall_with_stale_routing,
 )
+from tests.faults.ledger_scenarios import post_entries, share_counters
+from tests.faults.load_scenarios import generate_serials, load_files
 
 Scenario = Callable[[Experiment], None]
 
@@ -103,6 +108,21 @@ SCENARIOS: dict[str, Scenario] = {
     "rebalance-with-faults": partial(rebalance, fault_seconds=10),
 }
 
+# These have clients or statements of their own, in addition to the common workload.
+STATEMENT_SCENARIOS: dict[str, Scenario] = {
+    "counters": partial(share_counters, seconds=10, is_pair_lost=False),
+    "counters-pair-kill": partial(share_counters, seconds=3, is_pair_lost=True),
+    "inserts-and-scans": partial(post_entries, seconds=10, is_pair_lost=False),
+    "inserts-and-scans-pair-kill": partial(post_entries, seconds=3, is_pair_lost=True),
+    "bulk-load": partial(load_files, seconds=10),
+    "auto-increment": generate_serials,
+    "backup-parallel": partial(back_up_in_parallel, seconds=10),
+    "primary-key": partial(change_keys, seconds=3, has_faults=False, is_primary=True),
+    "primary-key-with-faults": partial(change_keys, seconds=8, has_faults=True, is_primary=True),
+    "foreign-key": partial(change_keys, seconds=3, has_faults=False, is_primary=False),
+    "foreign-key-with-faults": partial(change_keys, seconds=5, has_faults=True, is_primary=False),
+}
+
 # These need namespaces of their own.
 ROOT_SCENARIOS: dict[str, Scenario] = {
     "leaf-isolate": partial(fail_leaves, fault=isolate),
@@ -124,4 +144,6 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "power-pair": partial(cut_power_of_pair, is_solo=False),
     "power-solo-leaf": partial(cut_power_of_pair, is_solo=True),
     "power-aggregators-and-pair": cut_power_of_aggregators_and_pair,
+    "leaf-reset": partial(reset_leased_primary, is_witness_cut=False),
+    "leaf-reset-with-stale-routing": partial(reset_leased_primary, is_witness_cut=True),
 }
