@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -165,6 +166,37 @@ TEST_F(RocksDbRowStoreTest, LongScanOfASnapshotFillsTheCache) {
   const Rows rows = ReadRows(*store, 1);
   EXPECT_EQ(rows.at("key500"), "new");
   EXPECT_EQ(rows.size(), 1001);
+}
+
+TEST_F(RocksDbRowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  const auto write_row = [&] {
+    const std::string key = std::to_string(random() % 6000);
+    std::string batch;
+    if (random() % 4 == 0) {
+      AppendMutation({Mutation::Kind::kDelete, key}, &batch);
+      rows.erase(key);
+    } else {
+      batch = MakePut(key, rows[key] = std::to_string(random()) + std::string(random() % 150, 'v'));
+    }
+    Apply(1, batch);
+  };
+  for (int i = 0; i < 10000; ++i) write_row();
+  for (int round = 0; round < 40; ++round) {
+    std::atomic<bool> is_finished = false;
+    std::thread reader([&, snapshot = store->CreateSnapshot(), expected = rows] {
+      const auto direction = round % 2 == 0 ? ScanDirection::kForward : ScanDirection::kBackward;
+      EXPECT_TRUE(ReadRows(*snapshot, 1, {}, direction) == expected) << round;
+      is_finished = true;
+    });
+    for (int write_count = 0; !is_finished; ++write_count) {
+      if (write_count < 10 * round) write_row();
+      loop.RunPostedTasks();
+    }
+    reader.join();
+    ASSERT_TRUE(ReadRows(*store, 1) == rows) << round;
+  }
 }
 
 // Compares the store and its snapshots with ordered maps, under random operations.
