@@ -27,7 +27,7 @@ measurement: scan threads run at a low priority, and one that is descheduled whi
 would stall the shard's loop. Readers validate a version counter instead. The cost is about 48
 bytes per entry instead of 11.
 
-**Row cache.** It caches single rows and short scanned intervals, and is written through. Wrong
+**Row cache** (its intervals were later replaced by the [page cache](page-cache.md)). It caches single rows and short scanned intervals, and is written through. Wrong
 guess: we expected it to show at once, but 7-second marketplace runs gave 76k statements/s without
 it and 75k with it, because the cache starts cold and fresh data is still in the memtable. It pays
 for rows in SST files, where nearly all of a large table is. A write-back cache was not built: every
@@ -42,6 +42,47 @@ under 1 GiB turn huge pages off, so that 240 of them fit on one machine.
 same hint for the skip list of range deletions, so the first `DROP TABLE` after a write aborted the
 leaf. The row store's randomized test covers range deletions, but had not been run after that
 change.
+
+## Page faults on the loop
+
+Open-loop runs showed write p99s of 40 to 80 ms, and we suspected flushes and checkpoints. A loop
+over one store that logged every put above 2.5 ms with the thread's resource usage showed something
+else: 27 such puts in 2 million took 7 to 12 ms, and each had one to four page faults and no
+voluntary context switch. They came every 8,000 puts, that is every 2 MiB of a memtable. One fault
+of a huge page takes that long on this virtual machine, presumably because the host must back it
+first. No put waited for a lock of RocksDB.
+
+Memtables now take their blocks from one region that is never returned, and a worker faults that
+region and the page cache's in 4 MiB ahead of their use. With that, three runs of a million puts had
+one put above 1 ms (1.2 ms). Nodes below 1 GiB use no huge pages and skip this. Other memory that
+grows on a loop still takes such faults.
+
+## Uncached reads
+
+With data at ten times a limit of 128 MiB, 37% of all server CPU of uncached point reads went into
+loading filter and index blocks again. RocksDB splits its cache into 64 shards, a file's filter is
+one block of several hundred KiB, and a few of them overflow a shard. A shard now has at least
+16 MiB, and filters and indexes may keep 90% of it. That share fell to under 4%. Partitioned filters
+would solve it too, but add a cache lookup to every read; they were not built.
+
+We expected this to bring the p99 of cached reads back. It helped little, and a control run shows
+why: cached reads slow down about as much beside other *cached* reads. Two connections, one thread
+per node, a shared machine, p99 in ms of two runs:
+
+| Beside | p99 |
+|---|---|
+| Nothing | 0.28-0.56 |
+| 16 connections of uncached reads, before (14,200-15,500/s) | 1.55, 1.70 |
+| The same, after (16,400-18,000/s) | 1.23, 1.37; later 1.06, 1.12 |
+| The same, with the workers as `SCHED_BATCH` (not kept) | 1.27, 1.44 |
+| 16 connections of cached reads | 0.64, 1.27 |
+
+No cached read waits for the disk. It queues behind the other statements on the one thread of the
+aggregator and of the leaf. Of the leaf thread's time for a miss, a quarter is the failed cache-only
+attempt and a fifth is waking the worker.
+
+`block_load_monitor` costs nothing that matters: its counters had 0.03% of the samples of a profile
+in which the iterators that it watches had 7.8%.
 
 ## What is left
 

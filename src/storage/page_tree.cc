@@ -258,7 +258,7 @@ void PageTree::Update(std::string_view key, std::optional<std::string_view> valu
     Page& page = frame.page;
     if (page.level() != 0) return;
     if (!IsCacheable({key, *value})) {
-      Remove(frame);
+      Truncate(frame, key.substr(0, Page::kMaxKeySize));
       return;
     }
     const size_t index = page.FindLowerBound(key);
@@ -424,6 +424,18 @@ bool PageTree::MergeChildren(Frame& parent, size_t left_index) {
   parent.page.Erase(left_index + 1, left_index + 2);
   FreeFrame(right);
   return true;
+}
+
+void PageTree::Truncate(Frame& frame, std::string_view end) {
+  const Page old_page = frame.page;
+  if (end <= old_page.begin() ||
+      Page::GetFenceSize(old_page.begin(), end) + old_page.entry_size_sum() > Page::kCapacity) {
+    Remove(frame);
+    return;
+  }
+  const WriteGuard guard(frame);
+  frame.page.Reset(old_page.begin(), end, 0);
+  TL_CHECK(frame.page.Append(old_page, 0, old_page.FindLowerBound(end)));
 }
 
 void PageTree::Remove(Frame& frame) {

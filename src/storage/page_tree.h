@@ -64,8 +64,8 @@ class PageTree {
   Lookup Get(std::string_view key, Version version, bool* exists, std::string* value) const;
 
   // On a hit, replaces `*batch` by the first rows of `*range` in `direction`, at most
-  // `max_row_count` and perhaps none, and removes the keys that it has passed from `*range`. The
-  // range must be bounded and not empty.
+  // `max_row_count` and perhaps none, and removes the keys that it has passed from `*range`, which
+  // must be bounded and not empty. An empty `range->end` then means that no keys are left.
   Lookup ReadBatch(KeyRange* range, ScanDirection direction, Version version, size_t max_row_count,
                    Batch* batch) const;
 
@@ -106,6 +106,8 @@ class PageTree {
   // Merges `frame` with the adjacent pages of the same parent as far as their rows fit.
   void MergeWithSiblings(const Frame& frame);
   bool MergeChildren(Frame& parent, size_t left_index);
+  // Evicts the keys of `frame` from `end` on, or all of them if that fence key does not fit.
+  void Truncate(Frame& frame, std::string_view end);
   void Remove(Frame& frame);
 
   // Evicts pages until any one insertion can proceed. Returns whether it has evicted one.

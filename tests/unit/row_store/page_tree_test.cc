@@ -50,6 +50,17 @@ TEST(PageTreeTest, ReadSkipsOnlyNewerPages) {
   EXPECT_EQ(value, "new");
 }
 
+TEST(PageTreeTest, LargeRowEvictsNoLowerKey) {
+  PageTree tree(0);
+  tree.Fill(kAllKeys, {}, 1);
+  tree.Update("m", "small", 1);
+  tree.Update("m", std::string(Page::kMaxValueSize + 1, 'v'), 1);
+  bool exists = false;
+  std::string value;
+  EXPECT_EQ(tree.Get("l", 1, &exists, &value), Lookup::kHit);
+  EXPECT_EQ(tree.Get("m", 1, &exists, &value), Lookup::kNotCached);
+}
+
 TEST(PageTreeTest, AscendingInsertionsFillTheirPages) {
   PageTree tree(4 << 20);
   tree.Fill(kAllKeys, {}, 1);
