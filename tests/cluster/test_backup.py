@@ -253,6 +253,31 @@ def test_backup_and_restore_survive_failures_in_their_middle(start_cluster):
         assert query(observer, summary.format("copy")) == expected
 
 
+def test_backup_is_rolled_back_if_its_aggregator_dies(start_cluster):
+    cluster = start_cluster(aggregators=5, threads=1, partitions=8)
+    with cluster.connect(1) as connection, cluster.connect(2) as observer:
+        query(connection, "CREATE DATABASE original")
+        for session in (connection, observer):
+            query(session, "USE original")
+        query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+        query(connection, "INSERT INTO t VALUES (1), (2), (3), (4)")
+
+        # Without this pair a backup cannot finish.
+        for name in ("leaf-0", cluster.get_node("leaf-0")["partner"]):
+            cluster.kill_node(name)
+        with ThreadPoolExecutor() as executor:
+            executor.submit(query, connection, "BACKUP DATABASE original TO 'lost'")
+            wait_until(lambda: query(observer, LAST_JOB)[0][1] == "running", "the backup to start")
+            cluster.kill_node("aggregator-1")
+        wait_until(lambda: query(observer, LAST_JOB)[0][1] == "rolling_back", "the rollback")
+        for node in cluster.get_status()["nodes"]:
+            if not node["running"]:
+                cluster.start_node(node["name"])
+        wait_until(lambda: query(observer, LAST_JOB)[0][1] == "failed", "the job to end")
+        assert not (get_backup_path(cluster, 1, "lost") / "manifest").exists()
+        query(observer, "ALTER TABLE t ADD a INT")
+
+
 def test_restore_is_rolled_back_if_its_aggregator_dies(start_cluster):
     cluster = start_cluster(threads=1, partitions=8)
     with (
