@@ -52,6 +52,7 @@ class MemoryCharge {
     return budget_->Reserve();
   }
   Status Add(size_t size) { return Resize(size_ + size); }
+  size_t size() const { return size_; }
 
  private:
   MemoryBudget* budget_;

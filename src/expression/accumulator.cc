@@ -49,8 +49,11 @@ class ExactSum final : public Accumulator {
 
   void Accumulate(const Value& value, AggregateState& state) const override {
     ++state.count;
-    if (!state.value.TryAddToDecimal(value))
+    if (state.value.is_null() && value.kind() == ValueKind::kDecimal) {
+      state.value = value;
+    } else if (!state.value.TryAddToDecimal(value)) {
       state.value.SetDecimal(ConvertToDecimal(state.value) + ConvertToDecimal(value));
+    }
   }
 
   StatusOr<Value> Finish(const AggregateState& state) const override {

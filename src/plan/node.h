@@ -158,8 +158,11 @@ struct AggregateOutput {
 struct Aggregate {
   enum class Phase : uint8_t {
     kComplete,
-    kPartial,  // Writes the serialized state of each aggregate to its slot.
-    kFinal,    // Merges the states that it finds in those slots, and writes the results there.
+    // Writes the serialized state of each aggregate to its slot. It can return a group in parts.
+    kPartial,
+    // Like kPartial, without `keys`: a group consists of rows with identical `carried` values.
+    kBeforeJoin,
+    kFinal,  // Merges the states that it finds in those slots, and writes the results there.
   };
 
   NodePointer input;

@@ -221,7 +221,7 @@ class Explainer {
   }
 
   void Describe(const plan::Aggregate& aggregate) {
-    constexpr std::string_view kPhaseNames[] = {"", " partial", " final"};
+    constexpr std::string_view kPhaseNames[] = {"", " partial", " before join", " final"};
     plan::Slots results;
     for (const plan::AggregateOutput& output : aggregate.aggregates) results.push_back(output.slot);
     AddLine(fmt::format("Aggregate{}{}{}", kPhaseNames[static_cast<int>(aggregate.phase)],

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/eager_aggregation.h"
 #include "planner/optimizer.h"
 
 namespace twinleaf::planner {
@@ -254,6 +255,11 @@ void Optimizer::ApplyAggregate(plan::Aggregate aggregate, Stream& stream) {
     stream.Push(std::move(partial));
     stream.Gather();
     aggregate.phase = plan::Aggregate::Phase::kFinal;
+  } else if (!stream.is_open && state_.volatile_call_count == 0) {
+    if (plan::NodePointer input = AggregateBeforeJoins(stream.node, aggregate)) {
+      stream.node = std::move(input);
+      aggregate.phase = plan::Aggregate::Phase::kFinal;
+    }
   }
   if (aggregate.has_default_row) {
     // The columns of the default row are NULL, whatever its partition.

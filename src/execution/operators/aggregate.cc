@@ -1,3 +1,4 @@
+#include <optional>
 #include <vector>
 
 #include "execution/operator_builder.h"
@@ -19,51 +20,99 @@ class AggregateOperator : public Operator {
         key_layout_(builder.slot_types(), node.keys),
         group_slots_(node.keys) {
     group_slots_.insert(group_slots_.end(), node.carried.begin(), node.carried.end());
+    if (node.phase != Phase::kBeforeJoin) return;
+    std::vector<DataType> types = builder.slot_types();
+    for (const plan::Slot slot : group_slots_) {
+      DataType& type = types[slot];
+      // Different values of these types can have equal keys.
+      combines_rows_ &= type.id != TypeId::kJson && !type.IsFloatingPoint();
+      if (type.IsString()) type = DataType::Text(kLongTextLength, Collation::kBinary);
+    }
+    key_layout_ = {types, group_slots_};
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     if (node_.aggregates.empty() && !node_.has_default_row) return RunDistinct(frame, consume);
     const size_t width = node_.aggregates.size();
-    RowBuffer groups(frame, group_slots_);
-    std::vector<AggregateState> states;
-    KeyIndex keys(key_layout_);
-    MemoryCharge key_charge(frame.memory());
-    MemoryCharge charge(frame.memory());
+    const bool has_keys = !key_layout_.parts().empty();
     const RowView row = frame.slots();
+    std::optional<Groups> groups(std::in_place, *this, frame);
     TL_RETURN_IF_ERROR(input_->Run(frame, [&]() -> Status {
-      const size_t group = node_.keys.empty() ? 0 : keys.FindOrInsert(row);
-      if (group == groups.size()) [[unlikely]] {
-        TL_RETURN_IF_ERROR(key_charge.Resize(keys.GetHeapSize()));
-        TL_RETURN_IF_ERROR(groups.SaveRow());
-        // The vector can have twice the capacity that it uses.
-        TL_RETURN_IF_ERROR(charge.Add(2 * width * sizeof(AggregateState)));
-        states.resize(states.size() + width);
+      const size_t group = has_keys ? groups->keys.FindOrInsert(row) : 0;
+      const bool is_new = group == groups->rows.size();
+      if (is_new) [[unlikely]] {
+        TL_RETURN_IF_ERROR(AddGroup(*groups));
       }
-      AggregateState* state = states.data() + group * width;
+      AggregateState* state = groups->states.data() + group * width;
       for (const plan::AggregateOutput& aggregate : node_.aggregates) {
         if (node_.phase == Phase::kFinal || !aggregate.function->TryAddInline(row, *state)) {
-          TL_RETURN_IF_ERROR(Accumulate(aggregate, frame, *state, charge));
+          TL_RETURN_IF_ERROR(Accumulate(aggregate, frame, *state, groups->state_charge));
         }
         ++state;
       }
+      if (!is_new || !ShouldFlush(*groups)) return OkStatus();
+      // This ends with the values of the current row in the slots, as the input expects.
+      TL_RETURN_IF_ERROR(EmitGroups(*groups, frame, consume));
+      groups.emplace(*this, frame);
       return OkStatus();
     }));
-
-    if (groups.size() == 0 && node_.has_default_row) {
+    if (groups->rows.size() == 0 && node_.has_default_row) {
       for (const plan::Slot slot : group_slots_) frame[slot].SetNull();
-      TL_RETURN_IF_ERROR(groups.SaveRow());
-      states.resize(width);
+      TL_RETURN_IF_ERROR(AddGroup(*groups));
     }
-    for (size_t group = 0; group < groups.size(); ++group) {
+    return EmitGroups(*groups, frame, consume);
+  }
+
+ private:
+  static constexpr size_t kGroupsPerMemoryCheck = 1024;
+
+  struct Groups {
+    Groups(const AggregateOperator& owner, Frame& frame)
+        : keys(owner.key_layout_),
+          rows(frame, owner.group_slots_),
+          key_charge(frame.memory()),
+          state_charge(frame.memory()) {}
+
+    KeyIndex keys;
+    RowBuffer rows;
+    std::vector<AggregateState> states;  // By group, then by aggregate.
+    MemoryCharge key_charge;
+    MemoryCharge state_charge;
+  };
+
+  bool IsPartial() const {
+    return node_.phase == Phase::kPartial || node_.phase == Phase::kBeforeJoin;
+  }
+
+  Status AddGroup(Groups& groups) const {
+    const size_t width = node_.aggregates.size();
+    TL_RETURN_IF_ERROR(groups.key_charge.Resize(groups.keys.GetHeapSize()));
+    // The vector can have twice the capacity that it uses.
+    TL_RETURN_IF_ERROR(groups.state_charge.Add(2 * width * sizeof(AggregateState)));
+    groups.states.resize(groups.states.size() + width);
+    return groups.rows.SaveRow();
+  }
+
+  // Partial groups are passed on when they take much memory, so that they need no more.
+  bool ShouldFlush(const Groups& groups) const {
+    return !combines_rows_ ||
+           (IsPartial() && groups.rows.size() % kGroupsPerMemoryCheck == 0 &&
+            groups.key_charge.size() + groups.state_charge.size() + groups.rows.GetUsedSize() >
+                GetCacheSizeLimit());
+  }
+
+  Status EmitGroups(Groups& groups, Frame& frame, RowConsumer consume) const {
+    const size_t width = node_.aggregates.size();
+    for (size_t group = 0; group < groups.rows.size(); ++group) {
       TL_RETURN_IF_ERROR(frame.CountRow());
-      groups.RestoreRow(group);
-      TL_RETURN_IF_ERROR(WriteResults(frame, std::span(states).subspan(group * width, width)));
+      groups.rows.RestoreRow(group);
+      TL_RETURN_IF_ERROR(
+          WriteResults(frame, std::span(groups.states).subspan(group * width, width)));
       TL_RETURN_IF_ERROR(consume());
     }
     return OkStatus();
   }
 
- private:
   Status RunDistinct(Frame& frame, RowConsumer consume) const {
     KeyIndex keys(key_layout_);
     MemoryCharge charge(frame.memory());
@@ -91,7 +140,7 @@ class AggregateOperator : public Operator {
     for (size_t i = 0; i < states.size(); ++i) {
       const plan::AggregateOutput& aggregate = node_.aggregates[i];
       Value& result = frame[aggregate.slot];
-      if (node_.phase == Phase::kPartial) {
+      if (IsPartial()) {
         result = aggregate.function->ExportPartial(states[i]);
       } else {
         TL_RETURN_IF_ERROR(aggregate.function->Finalize(states[i], frame.evaluation(), &result));
@@ -104,6 +153,7 @@ class AggregateOperator : public Operator {
   plan::Aggregate node_;
   expression::KeyLayout key_layout_;
   plan::Slots group_slots_;
+  bool combines_rows_ = true;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "execution/operators/key_prefix.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::execution {
@@ -190,19 +191,23 @@ class IntervalBuilder {
 };
 
 // Sorts by key, or by partition and key, and merges the intervals that overlap.
-void NormalizeIntervals(KeyIntervals& intervals, bool is_by_partition) {
+void NormalizeIntervals(const IndexCodec& codec, KeyIntervals& intervals, bool is_by_partition) {
   if (intervals.size() < 2) return;
   // The intervals are large, so they are moved only once.
   struct Position {
     PartitionId group;
     uint32_t index;
+    uint64_t key_prefix;  // The bytes after the id of the index, which decide most comparisons.
   };
   absl::InlinedVector<Position, 32> order(intervals.size());
   for (uint32_t i = 0; i < order.size(); ++i) {
-    order[i] = {is_by_partition ? intervals[i].partition.value_or(0) : 0, i};
+    const std::string_view key = intervals[i].range.begin;
+    order[i] = {is_by_partition ? intervals[i].partition.value_or(0) : 0, i,
+                LoadKeyPrefix(key.substr(codec.key_prefix().size()))};
   }
   std::ranges::sort(order, [&](Position left, Position right) {
     if (left.group != right.group) return left.group < right.group;
+    if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
     return intervals[left.index].range.begin < intervals[right.index].range.begin;
   });
   KeyIntervals result;
@@ -242,7 +247,7 @@ Status EvaluateRanges(const IndexCodec& codec, std::span<const plan::IndexRange>
   for (const plan::IndexRange& range : ranges) {
     TL_RETURN_IF_ERROR(builder.AddRange(range, /*should_find_partition=*/ranges.size() > 1));
   }
-  NormalizeIntervals(*intervals, /*is_by_partition=*/false);
+  NormalizeIntervals(codec, *intervals, /*is_by_partition=*/false);
   return OkStatus();
 }
 
@@ -266,7 +271,7 @@ StatusOr<bool> EvaluateRoutedRanges(const IndexCodec& codec,
     TL_ASSIGN_OR_RETURN(const bool is_routed, builder.AddRoutedRange(range));
     if (!is_routed) return false;
   }
-  NormalizeIntervals(*intervals, /*is_by_partition=*/true);
+  NormalizeIntervals(codec, *intervals, /*is_by_partition=*/true);
   return true;
 }
 

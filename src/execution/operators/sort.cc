@@ -1,13 +1,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <cstring>
 #include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "execution/operator_builder.h"
+#include "execution/operators/key_prefix.h"
 #include "types/comparison.h"
 #include "types/row_encoding.h"
 
@@ -31,9 +31,7 @@ class SortBuffer {
       bytes_.resize(entry.offset);
       return RejectRow();
     }
-    std::memcpy(&entry.key_prefix, GetKey(entry).data(),
-                std::min(entry.key_size, sizeof(uint64_t)));
-    entry.key_prefix = __builtin_bswap64(entry.key_prefix);
+    entry.key_prefix = LoadKeyPrefix(GetKey(entry));
     frame_.WriteSlots(node_.slots, &bytes_);
     entry.size = bytes_.size() - entry.offset;
     entries_.push_back(entry);

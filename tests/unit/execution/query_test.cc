@@ -179,6 +179,15 @@ TEST_P(QueryTest, RefusesToBufferMoreThanTheMemoryLimit) {
   SetExecutionMemoryLimit(kDefaultExecutionMemoryLimit);
 }
 
+TEST_P(QueryTest, PartialGroupsAndCachedLookupsKeepToTheMemoryLimit) {
+  InsertSeries(7, 30000);
+  ASSERT_EQ(Execute("INSERT INTO u SELECT id, 7 + id % 20000 FROM t WHERE id >= 7"), "ok 29994");
+  SetExecutionMemoryLimit(size_t{4} << 20);
+  EXPECT_EQ(Execute("SELECT COUNT(*), SUM(u.id), MIN(u.id) FROM u JOIN t ON t.id = u.t_id"),
+            "29998,450014990,1");
+  SetExecutionMemoryLimit(kDefaultExecutionMemoryLimit);
+}
+
 TEST_P(QueryTest, LockingReadSkipsOrRefusesLockedRows) {
   TestSession other(&database_);
   other.session().BeginTransaction(access::Isolation::kReadCommitted);

@@ -1,0 +1,19 @@
+#ifndef TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_
+#define TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_
+
+#include <cstdint>
+#include <string_view>
+
+namespace twinleaf::execution {
+
+// Returns the first bytes of `key` as a number. If the numbers of two keys differ, they have the
+// order of the keys, so a sort seldom needs the keys themselves.
+inline uint64_t LoadKeyPrefix(std::string_view key) {
+  uint64_t bytes = 0;
+  key.copy(reinterpret_cast<char*>(&bytes), sizeof(bytes));
+  return __builtin_bswap64(bytes);
+}
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_OPERATORS_KEY_PREFIX_H_

@@ -1,0 +1,80 @@
+#include "planner/eager_aggregation.h"
+
+#include <algorithm>
+#include <utility>
+#include <variant>
+
+#include "planner/slots.h"
+#include "planner/stream.h"
+
+namespace twinleaf::planner {
+namespace {
+
+// Returns whether `value` reads only `columns`, and cannot fail or warn for a row that a join would
+// have dropped.
+bool IsSafeArgument(const Expression& value, const SlotSet& columns) {
+  if (IsColumn(value)) return columns.contains(value->index());
+  if (value->kind() == ExpressionKind::kConstant || value->kind() == ExpressionKind::kParameter) {
+    return true;
+  }
+  return (value->IsCall("+") || value->IsCall("-") || value->IsCall("*")) &&
+         value->type().id == TypeId::kDecimal && value->type().length < kMaxDecimalPrecision &&
+         std::ranges::all_of(value->arguments(), [&](const Expression& operand) {
+           return operand->type().IsNumeric() && IsSafeArgument(operand, columns);
+         });
+}
+
+bool CanRunEarly(const expression::AggregateCall& call, const SlotSet& columns) {
+  const bool is_sum = call.name == "sum" || call.name == "avg";
+  return (is_sum || call.name == "count" || call.name == "min" || call.name == "max") &&
+         !call.distinct && std::ranges::all_of(call.arguments, [&](const Expression& argument) {
+           return (!is_sum || argument->type().IsNumeric()) && IsSafeArgument(argument, columns);
+         });
+}
+
+// Returns null unless `remote` is a long scan of one table that can run `aggregate`.
+plan::NodePointer AddPartialAggregate(plan::Remote remote, const plan::Aggregate& aggregate) {
+  const auto* partitions = std::get_if<plan::EachPartition>(&remote.fragment->operation);
+  if (partitions == nullptr || remote.is_short || remote.reads_latest) return nullptr;
+  const auto* scan = std::get_if<plan::Scan>(&partitions->input->operation);
+  if (scan == nullptr || scan->lock) return nullptr;
+  SlotSet columns;
+  for (const plan::ColumnSlot& column : scan->columns) columns.insert(column.slot);
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    if (!CanRunEarly(output.function->call(), columns)) return nullptr;
+  }
+  remote.fragment = MakeNode(plan::Aggregate{.input = std::move(remote.fragment),
+                                             .phase = plan::Aggregate::Phase::kBeforeJoin,
+                                             .aggregates = aggregate.aggregates});
+  return MakeNode(std::move(remote));
+}
+
+plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggregate,
+                                    bool is_below_join) {
+  plan::NodePointer* input = nullptr;
+  if (auto* remote = std::get_if<plan::Remote>(&node.operation)) {
+    return is_below_join ? AddPartialAggregate(std::move(*remote), aggregate) : nullptr;
+  }
+  if (auto* join = std::get_if<plan::Join>(&node.operation)) {
+    input = &join->left;
+    is_below_join = true;
+  } else if (auto* filter = std::get_if<plan::Filter>(&node.operation)) {
+    input = &filter->input;
+  } else if (auto* project = std::get_if<plan::Project>(&node.operation)) {
+    input = &project->input;
+  } else {
+    return nullptr;
+  }
+  *input = RewriteLeftInputs(**input, aggregate, is_below_join);
+  return *input == nullptr ? nullptr : MakeNode(std::move(node.operation));
+}
+
+}  // namespace
+
+plan::NodePointer AggregateBeforeJoins(const plan::NodePointer& input,
+                                       const plan::Aggregate& aggregate) {
+  if (aggregate.aggregates.empty()) return nullptr;
+  return RewriteLeftInputs(*input, aggregate, /*is_below_join=*/false);
+}
+
+}  // namespace twinleaf::planner
