@@ -119,6 +119,10 @@ class AggregateOperator : public Operator {
     return input_->Run(frame, [&]() -> Status {
       const size_t key_count = keys.size();
       if (keys.FindOrInsert(frame.slots()) < key_count) return OkStatus();
+      if (IsPartial() && keys.size() % kGroupsPerMemoryCheck == 0 &&
+          keys.GetHeapSize() > GetCacheSizeLimit()) {
+        keys = KeyIndex(key_layout_);  // The final phase removes the repetitions.
+      }
       TL_RETURN_IF_ERROR(charge.Resize(keys.GetHeapSize()));
       return consume();
     });

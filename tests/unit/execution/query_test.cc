@@ -185,6 +185,7 @@ TEST_P(QueryTest, PartialGroupsAndCachedLookupsKeepToTheMemoryLimit) {
   SetExecutionMemoryLimit(size_t{4} << 20);
   EXPECT_EQ(Execute("SELECT COUNT(*), SUM(u.id), MIN(u.id) FROM u JOIN t ON t.id = u.t_id"),
             "29998,450014990,1");
+  EXPECT_EQ(Execute("SELECT COUNT(*) FROM (SELECT DISTINCT t_id % 5000 FROM u) d"), "5001");
   SetExecutionMemoryLimit(kDefaultExecutionMemoryLimit);
 }
 
