@@ -8,9 +8,9 @@
 #include "base/status.h"
 #include "catalog/catalog.h"
 
-// Fills an empty table with more rows than a transaction holds. The rows go to new, unpublished
-// storage in transactions of any size, and one schema change then swaps it in. See
-// journal/bulk-load.md.
+// Fills an empty table with more rows than a transaction holds, if each row must see the earlier
+// ones; ddl/bulk_load.h is faster otherwise. The rows go to new, unpublished storage in
+// transactions of any size, and one schema change then swaps it in. See journal/bulk-load.md.
 namespace twinleaf::ddl {
 
 class OwnedJob;

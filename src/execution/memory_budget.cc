@@ -19,6 +19,8 @@ size_t GetCacheSizeLimit() {
   return process_reserved > limit / 2 ? 0 : limit / 32;
 }
 
+size_t GetExecutionMemoryLimit() { return process_limit; }
+
 MemoryBudget::~MemoryBudget() {
   if (reserved_ != 0) process_reserved -= reserved_;
 }

@@ -12,6 +12,7 @@ inline constexpr size_t kDefaultExecutionMemoryLimit = size_t{1} << 30;
 // Limits the rows that all statements of this process buffer for sorts, joins, groups and writes.
 // One statement gets at most half of it. Beyond that it fails with errors::kOutOfMemory.
 void SetExecutionMemoryLimit(size_t bytes);
+size_t GetExecutionMemoryLimit();
 
 // Returns the bytes that one operator should keep at most of rows that it could read again. It is
 // zero while the buffered rows of all statements take more than half of the limit.

@@ -2,10 +2,25 @@
 
 #include <xxhash.h>
 
+#include "access/sorted_run.h"
 #include "base/errors.h"
 #include "replication/partition_scan.h"
+#include "storage/write_batch.h"
 
 namespace twinleaf::replication {
+namespace {
+
+// Once a load has this marker, each copy ingests its rows at a time of its own.
+bool HasIngestionMarker(std::string_view rows) {
+  bool has_marker = false;
+  storage::VisitMutations(rows, [&](const storage::Mutation& row) {
+    const auto load_id = access::ParseLoadRangeBegin(row.key.substr(0, 1 + sizeof(access::LoadId)));
+    has_marker |= load_id && row.key == access::MakeMarkerKey(*load_id, access::LoadStage::kIngest);
+  });
+  return has_marker;
+}
+
+}  // namespace
 
 struct ChecksumService::Job {
   void AddToChecksum(std::string_view bytes) {
@@ -29,6 +44,9 @@ void ChecksumService::ContinueChecksum(const std::shared_ptr<Job>& job) {
   context_->blocking_tasks->Run(
       [job] {
         TL_RETURN_IF_ERROR(job->scan.ReadChunk());
+        if (HasIngestionMarker(job->scan.rows())) {
+          return MakeError(errors::kRetryable, "LOAD DATA is adding rows");
+        }
         job->AddToChecksum(job->scan.rows());
         return OkStatus();
       },

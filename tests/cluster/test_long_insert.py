@@ -47,7 +47,7 @@ def test_rows_of_many_shapes(connection, tail):
     query(connection, f"INSERT INTO t VALUES {','.join(rows)}{tail}")
     query(connection, f"CREATE TABLE expected {COLUMNS}")
     for index in range(0, len(rows), 20):
-        query(connection, f"INSERT INTO expected VALUES {','.join(rows[index:index + 20])}{tail}")
+        query(connection, f"INSERT INTO expected VALUES {','.join(rows[index : index + 20])}{tail}")
     actual = query(connection, "SELECT * FROM t ORDER BY id")
     assert len(actual) == len(set(keys))
     assert actual == query(connection, "SELECT * FROM expected ORDER BY id")

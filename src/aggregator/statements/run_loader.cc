@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "ddl/bulk_load.h"
 #include "ddl/parallel.h"
+#include "execution/memory_budget.h"
 #include "io/fiber.h"
 
 namespace twinleaf::aggregator {
@@ -19,6 +20,14 @@ constexpr size_t kBatchSizeFactor = 4;
 // Each batch in flight keeps at most one worker busy.
 constexpr size_t kMinConcurrentBatchCount = 3;
 constexpr size_t kMaxConcurrentBatchCount = 8;
+
+// A batch takes several times its size as text, values and runs.
+constexpr size_t kMemoryPerBatchByte = 8;
+
+size_t GetConcurrentBatchCount(const SqlThread& thread) {
+  return std::clamp(2 * thread.server().threads.size(), kMinConcurrentBatchCount,
+                    kMaxConcurrentBatchCount);
+}
 
 // Lets the fibers of one loop pass a section in the order of their indexes, from 0 on.
 class OrderedSection {
@@ -53,8 +62,7 @@ class RunPipeline {
         report_(report) {}
 
   StatusOr<execution::StatementResult> Run() {
-    const size_t fiber_count = std::clamp(2 * thread_.server().threads.size(),
-                                          kMinConcurrentBatchCount, kMaxConcurrentBatchCount);
+    const size_t fiber_count = GetConcurrentBatchCount(thread_);
     ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [this](size_t) {
       for (RecordBatch batch; !is_finished_;) LoadNextBatch(batch);
       return OkStatus();
@@ -187,7 +195,9 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     if (const auto column = current->FindAutoIncrementColumn()) {
       session.thread().server().sequences.DiscardBlock({*current, *column});
     }
-    batches.set_batch_size(kBatchSizeFactor * batches.batch_size());
+    const size_t max_batch_size = execution::GetExecutionMemoryLimit() / kMemoryPerBatchByte /
+                                  GetConcurrentBatchCount(session.thread());
+    batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
     TL_ASSIGN_OR_RETURN(total,
                         RunPipeline(*plan, *current, load_id, batches, request, report).Run());
     return total->matched_rows;
