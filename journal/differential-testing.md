@@ -112,6 +112,12 @@ old columns keep theirs under the same name, so that a dump or `CONVERT TO` repa
 not done for emoji in `utf8mb4_unicode_ci`, which MySQL treats as all equal: old and new text columns could
 then not share a foreign key, in a collation that is a common framework default.
 
+**User variables** had lost their collation, so `@v = 'a'` was error 1267 on a `utf8mb4_general_ci`
+connection, and a variable from a case-sensitive column compared without case. They now keep it.
+
+**Many rows.** The `reports` workload runs aggregates, joins and writes over 20,000 rows, because batches and
+parallel scans start far above the 25 rows of the other workloads.
+
 **What was not copied.** MySQL 8.4.2 returns overwritten memory for `COALESCE(decimal, datetime)` and some
 `CONCAT`s of a datetime and bytes, and the second 60 for `CAST('... 23:59:59.5' - INTERVAL 3 DAY AS SIGNED)`.
 Where its answer is arbitrary but stable, as for `CONV(date)`, the statement is refused.

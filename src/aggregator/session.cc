@@ -148,16 +148,20 @@ Value Session::GetUserVariable(std::string_view name) const {
   return found == user_variables_.end() ? Value::Null() : found->second.value;
 }
 
-bool Session::IsUserVariableBinary(std::string_view name) const {
+Collation Session::GetUserVariableCollation(std::string_view name) const {
   const auto found = user_variables_.find(name);
-  return found != user_variables_.end() && found->second.is_binary;
+  return found == user_variables_.end() ? kDefaultCollation : found->second.collation;
 }
 
 void Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
   if (value.is_null()) {
     user_variables_.erase(std::string(name));
   } else {
-    user_variables_[std::string(name)] = {value, type.IsBinaryString()};
+    // A date or time has become text of the character set that yields to all others.
+    const Collation other_collation =
+        type.id == TypeId::kJson ? Collation::kUtf8mb4Bin : Collation::kLatin1SwedishCi;
+    user_variables_[std::string(name)] = {value,
+                                          type.IsString() ? type.collation : other_collation};
   }
 }
 

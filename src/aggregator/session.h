@@ -119,7 +119,7 @@ class Session final : public expression::SessionAccess,
   int64_t GetRowCount() const override { return row_count_; }
   uint64_t GetFoundRows() const override { return found_row_count_; }
   Value GetUserVariable(std::string_view name) const override;
-  bool IsUserVariableBinary(std::string_view name) const override;
+  Collation GetUserVariableCollation(std::string_view name) const override;
   void SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
   Status Sleep(Duration duration) override;
   expression::UserLockAccess& GetUserLocks() override { return user_locks_; }
@@ -136,7 +136,7 @@ class Session final : public expression::SessionAccess,
  private:
   struct UserVariable {
     Value value;
-    bool is_binary = false;
+    Collation collation = kDefaultCollation;  // Of a string.
   };
 
   void PinMetadata();

@@ -102,6 +102,12 @@ DataType InferUserVariable(const TypeInput& input) {
   return DataType::Text(kLongTextLength, sample.IsString() ? sample.collation : kDefaultCollation);
 }
 
+// The collation of a variable is as strong as that of a column.
+StatusOr<ExpressionPtr> BindUserVariable(Expression::Definition definition) {
+  if (definition.arguments[1]->type().IsString()) definition.coercibility = Coercibility::kImplicit;
+  return BindKernel(std::move(definition), InferUserVariable, GetUserVariable);
+}
+
 Value SetUserVariable(const Invocation& call) {
   Value value = call.arguments[1];
   if (!value.is_null() && !call.GetType(1).IsNumeric())
@@ -138,8 +144,7 @@ constexpr Function kFunctions[] = {
     {"release_all_locks", "", InferUnsigned, ReleaseAllLocks, kEffect | Function::kNeverNull},
     {"is_free_lock", "x", InferBoolean, UnwrapResult<IsLockFree>, kEffect},
     {"is_used_lock", "x", InferUnsigned, UnwrapResult<FindLockOwner>, kEffect},
-    {"get_user_variable", "xv", InferUserVariable, GetUserVariable,
-     kNeedsSession | Function::kAcceptsNull},
+    {"get_user_variable", "xv", BindUserVariable, kNeedsSession | Function::kAcceptsNull},
     {"set_user_variable", "xv", InferUserVariable, SetUserVariable, kEffect},
 };
 

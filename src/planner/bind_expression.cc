@@ -317,7 +317,7 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
     }
     Value value = context_.variables->GetUserVariable(node.name);
     DataType type = GetLiteralType(value);
-    if (context_.variables->IsUserVariableBinary(node.name)) type.collation = Collation::kBinary;
+    if (type.IsString()) type.collation = context_.variables->GetUserVariableCollation(node.name);
     return MakeCall("get_user_variable", {name, MakeConstant(std::move(value), std::move(type))});
   }
   state_.assigns_variables = true;

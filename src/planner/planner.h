@@ -27,7 +27,7 @@ class VariableSource {
   virtual StatusOr<Value> GetSystemVariable(sql::VariableScope scope,
                                             std::string_view name) const = 0;
   virtual Value GetUserVariable(std::string_view name) const = 0;
-  virtual bool IsUserVariableBinary(std::string_view name) const = 0;
+  virtual Collation GetUserVariableCollation(std::string_view name) const = 0;
 };
 
 // Keeps binding errors from revealing the tables and columns that a user may not know of.

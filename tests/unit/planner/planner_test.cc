@@ -42,7 +42,7 @@ class FixedVariables : public VariableSource {
     return Value::Int(1);
   }
   Value GetUserVariable(std::string_view) const override { return Value::Int(1); }
-  bool IsUserVariableBinary(std::string_view) const override { return false; }
+  Collation GetUserVariableCollation(std::string_view) const override { return Collation::kBinary; }
 };
 
 class PlannerTest : public ::testing::Test {
