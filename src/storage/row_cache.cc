@@ -9,9 +9,6 @@ namespace {
 // Long scans replace at most the tree's capacity in this period, and half of it at once. Pages that
 // are read more often than that stay.
 constexpr Duration kScanReplacementPeriod = std::chrono::seconds(120);
-// While the tree has room, one in this many gets that reach RocksDB loads the page of its key,
-// which costs about two such gets.
-constexpr uint64_t kGetsPerPageLoad = 4;
 // Shares of the tree's capacity, with upper bounds.
 constexpr size_t kPostedFillShare = 16;
 constexpr size_t kMaxPostedFillSize = 2 << 20;
@@ -93,13 +90,6 @@ StatusOr<bool> RowCache::Get(PartitionId partition, std::string_view key, ReadMo
   TL_RETURN_IF_ERROR(write_mutations_());
   TL_ASSIGN_OR_RETURN(const bool exists, source_.Get(partition, key, mode, value));
   if (exists) points_.Insert(point_key, *value);
-  if (!pages_.IsFull() && ++source_get_count_ % kGetsPerPageLoad == 0 &&
-      PageTree::IsCacheable({point_key, exists ? *value : std::string_view()})) {
-    // The scan reads ahead. It may fail, which leaves the page to a later get.
-    Scan(partition, {std::string(key), std::string(key) + '\0'}, ScanDirection::kForward,
-         ReadMode::kCacheOnly)
-        ->Next();
-  }
   return exists;
 }
 

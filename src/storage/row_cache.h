@@ -20,7 +20,7 @@
 namespace twinleaf::storage {
 
 // Reads the latest rows of a RocksDB database, and snapshots of them, through two write-through
-// caches. A PageTree has the intervals that have been read and the partitions that began empty
+// caches. A PageTree has the intervals that scans have read and the partitions that began empty
 // here. A PointCache has single rows outside those. Used on the loop of its environment.
 class RowCache final : public PageReader {
  public:
@@ -93,7 +93,6 @@ class RowCache final : public PageReader {
   size_t recent_write_size_ = 0;
   PageTree::Version min_fill_version_ = 0;
 
-  uint64_t source_get_count_ = 0;
   PointCache points_;
   // A partition that is absent has no points.
   absl::flat_hash_map<PartitionId, Generation> generations_;
