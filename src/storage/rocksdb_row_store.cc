@@ -43,11 +43,12 @@ size_t GetWriteBufferSizeSum(size_t memory_limit) {
   return (kMaxImmutableMemtableCount + 2) * GetWriteBufferSize(memory_limit);
 }
 
-// The write buffers may take a quarter of `memory_limit`, and the pages get what they leave of it.
+// The write buffers may take a quarter of `memory_limit`, and the caches get what they leave of it.
 RowCache::Capacities GetCacheCapacities(size_t memory_limit) {
   const size_t spare_size =
       memory_limit / 4 - std::min(memory_limit / 4, GetWriteBufferSizeSum(memory_limit));
-  return {.pages = memory_limit / 9 + spare_size, .points = memory_limit / 18};
+  return {.pages = memory_limit / 9 + spare_size * 5 / 6,
+          .points = memory_limit / 18 + spare_size / 6};
 }
 
 // A filter or an index is one block of up to a few MiB. With RocksDB's default of 64 shards, a few

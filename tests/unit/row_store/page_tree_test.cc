@@ -66,7 +66,7 @@ TEST(PageTreeTest, AscendingInsertionsFillTheirPages) {
   tree.Fill(kAllKeys, {}, 1);
   tree.Update("y", "a row of the next table", 1);
   for (int i = 0; i < 10000; ++i) tree.Update(fmt::format("{:06}", i), std::string(86, 'v'), 1);
-  EXPECT_LT(CountBatches(tree, kAllKeys).value_or(SIZE_MAX), 10000 * 100 / Page::kCapacity * 1.1);
+  EXPECT_LT(CountBatches(tree, kAllKeys).value_or(SIZE_MAX), size_t{10000} * 110 / Page::kCapacity);
 }
 
 TEST(PageTreeTest, QueueLeavesNoEmptyPagesBehind) {
