@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
-#include <thread>
 
 #include "base/check.h"
 #include "io/linux/durable_writer.h"
@@ -15,7 +14,6 @@ namespace twinleaf::io {
 namespace {
 
 constexpr int kMaxEventsPerIteration = 256;
-constexpr Duration kMinPollPeriod = std::chrono::microseconds(300);
 constexpr Duration kMaxSleep = std::chrono::hours(1);
 constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 
@@ -56,12 +54,8 @@ void EpollLoop::CancelTimer(TimerId id) {
 }
 
 void EpollLoop::Run() {
-  MonotonicTime next_poll_time;
   while (!is_stopped_) {
     FinishIteration();
-    // Senders find no waiter to wake during the pause, and their requests form one batch.
-    std::this_thread::sleep_for(next_poll_time - clock_->GetMonotonicTime());
-    next_poll_time = clock_->GetMonotonicTime() + kMinPollPeriod;
     WaitForEvents();
     if (durable_writer_) durable_writer_->RunCompletions();
     RunExpiredTimers();
