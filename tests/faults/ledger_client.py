@@ -37,13 +37,10 @@ def format_posting(accounts: Sequence[int], position: int, write_id: str) -> str
     )
 
 
-def format_order(item: int, amount: int, statement_tag: str) -> str:
+def format_order(item: int, amount: int, suffix: str) -> str:
     change = f"- {amount}" if amount > 0 else f"+ {-amount}"
     condition = f" AND quantity >= {amount}" if amount > 0 else ""
-    return (
-        f"UPDATE stock {statement_tag} SET quantity = quantity {change}"
-        f" WHERE id = {item}{condition}"
-    )
+    return f"UPDATE stock SET quantity = quantity {change} WHERE id = {item}{condition}{suffix}"
 
 
 class LedgerClient(Client):
@@ -54,16 +51,16 @@ class LedgerClient(Client):
         amount: int,
         commit: bool = True,
         reads_stock: bool = False,
-        statement_tag: str = "",
+        suffix: str = "",
     ) -> None:
         """Subtracts `amount`, which is negative for a delivery, unless the stock is smaller.
 
-        Orders with different `statement_tag`s are different statements to the aggregator.
+        `suffix` is a further condition that always holds, and makes the UPDATE another statement.
         """
         with self._record(Kind.ORDER, (item, account), is_write=True) as operation:
             operation.amount = amount
             self._execute("BEGIN")
-            sql = format_order(item, amount, statement_tag)
+            sql = format_order(item, amount, suffix)
             operation.is_sold_out = not self._execute(sql).rowcount
             if not operation.is_sold_out:
                 if reads_stock:

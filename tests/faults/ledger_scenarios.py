@@ -18,11 +18,10 @@ from tests.faults.ledger_client import NO_ITEM, POSTING_SIZE, TABLES, LedgerClie
 
 Step = Callable[[LedgerClient, random.Random], None]
 
-# An aggregator shares a counter only after 64 transactions, so the clients use few aggregators.
 HEALTHY_AGGREGATOR_COUNT = 2
-TRAINING_COUNT = 70
-# Orders that read the stock use this alias. The first read ends the sharing of only that statement.
-READER_TAG = "AS own"
+TRAINING_COUNT = 10
+# Orders that read the stock use this, so that their reads end the sharing of no other order.
+READER_SUFFIX = " AND quantity < 1000000000"
 LARGE_STOCK = 1_000_000
 # The first group is small enough to be read on the leaf thread; the others exceed its cache.
 ENTRIES_PER_ACCOUNT = (2, 1000, 16000, 16000)
@@ -85,16 +84,16 @@ def split_group(run: Experiment, index: int) -> list[int]:
 
 
 def train_statements(ledger: Ledger, item: int, account: int) -> None:
-    """Commits each form of order on each aggregator, until it shares its row."""
+    """Commits each form of order until it shares its row."""
 
-    def train(client: LedgerClient, amount: int, tag: str) -> None:
+    def train(client: LedgerClient, amount: int, suffix: str) -> None:
         for _ in range(TRAINING_COUNT):
-            client.order(item, account, amount, statement_tag=tag)
+            client.order(item, account, amount, suffix=suffix)
 
     aggregator_count = HEALTHY_AGGREGATOR_COUNT + 1
     trainings = [
-        (ledger.create_client(), amount, tag)
-        for amount, tag in itertools.product((1, -1), ("", READER_TAG))
+        (ledger.create_client(), amount, suffix)
+        for amount, suffix in itertools.product((1, -1), ("", READER_SUFFIX))
         for _ in range(aggregator_count)
     ]
     with ThreadPoolExecutor(len(trainings)) as pool:
@@ -123,8 +122,8 @@ def share_counters(run: Experiment, seconds: float, is_pair_lost: bool) -> None:
             amount = -generator.randint(1, 12) if generator.random() < 0.3 else None
             amount = amount or generator.randint(1, 6)
             commit, reads_stock = generator.random() < 0.8, generator.random() < 0.05
-            tag = READER_TAG if reads_stock else ""
-            client.order(item, accounts[item], amount, commit, reads_stock, tag)
+            suffix = READER_SUFFIX if reads_stock else ""
+            client.order(item, accounts[item], amount, commit, reads_stock, suffix)
 
         def audit(client: LedgerClient, generator: random.Random) -> None:
             client.audit(*generator.choice(list(accounts.items())))

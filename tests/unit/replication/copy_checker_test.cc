@@ -46,7 +46,7 @@ TEST_F(CopyCheckerTest, ExtraRowIsDetected) {
 
 TEST_F(CopyCheckerTest, FrozenLeafEndsTheWait) {
   cluster.GetLeaf(2)->process.SetPaused(true);
-  EXPECT_THAT(CompareCopies(), ElementsAre(Result::kFailed, Result::kFailed, testing::_));
+  EXPECT_THAT(CompareCopies(), Each(Result::kFailed));
   cluster.RunFor(seconds(1));
   EXPECT_THAT(CompareCopies(), Each(Result::kSingleCopy));
 }

@@ -46,10 +46,15 @@ TEST_F(PartitionRulesTest, PromotionIsCompleteOnlyAfterTheConfirmation) {
   EXPECT_TRUE(SetDown(1, true));
   EXPECT_FALSE(HandleLeafFailures(get_leaf, &partition));
   EXPECT_EQ(partition.primary_node_id(), 2);
+  EXPECT_TRUE(IsInSync(1));
   EXPECT_FALSE(IsServing(partition, get_leaf));
   EXPECT_TRUE(Request(2, 20, PartitionChange::CONFIRM_PRIMARY));
   EXPECT_TRUE(IsServing(partition, get_leaf));
   EXPECT_EQ(partition.epoch(), 2);
+  EXPECT_TRUE(IsInSync(1));
+  EXPECT_FALSE(Request(1, 10, PartitionChange::DROP_COPY, 2));
+  EXPECT_TRUE(Request(2, 20, PartitionChange::DROP_COPY, 1));
+  EXPECT_FALSE(IsInSync(1));
 }
 
 TEST_F(PartitionRulesTest, FailedCopyStaysInSyncUntilThePrimaryAsksToDropIt) {
