@@ -17,6 +17,8 @@ using expression::kVolatile;
 constexpr double kMaxLookupCost = 100;
 // Planning a derived table a second time, for lookups, doubles the work at each level of nesting.
 constexpr int kMaxLookupDepth = 2;
+// Breaking ties takes time that is quadratic in the sources of a join.
+constexpr size_t kMaxTieBreakSourceCount = 8;
 
 // Returns whether `conjunct` cannot be true if all of `slots` are NULL.
 bool RejectsNulls(const Expression& conjunct, const SlotSet& slots) {
@@ -125,6 +127,20 @@ double EstimateRows(const Source& source, const ExpressionList& conjuncts,
   return std::max(1.0, rows * EstimateSelectivity(conjuncts, source.slots));
 }
 
+// Returns whether another table of `group` can be read by a lookup once `source` has been read.
+bool EnablesLookup(const JoinGroup& group, const Source& source, const SlotSet& unread_slots) {
+  const SlotSet later_slots = Subtract(unread_slots, source.slots);
+  return std::ranges::any_of(group.sources, [&](const SourcePointer& other) {
+    if (other.get() == &source || other->kind != Source::Kind::kTable ||
+        other->table->is_reference) {
+      return false;
+    }
+    const ExpressionList conjuncts =
+        FindUsableConjuncts(group.conditions, Subtract(later_slots, other->slots));
+    return ChooseAccessPath(*other, conjuncts, {}).cost <= kMaxLookupCost;
+  });
+}
+
 // Returns the position of the inner-joined source with the fewest matches for each row so far, and
 // that number. Outer joins come last, in their written order.
 std::pair<size_t, double> ChooseNextSource(const JoinGroup& group, const SlotSet& unread_slots,
@@ -138,7 +154,13 @@ std::pair<size_t, double> ChooseNextSource(const JoinGroup& group, const SlotSet
     }
     const double rows = EstimateRows(
         source, FindUsableConjuncts(group.conditions, Subtract(unread_slots, source.slots)), order);
-    if (!best || rows < best->second) best = {i, rows};
+    // Of two whole tables, the one with the foreign key goes first if that key has no index.
+    // Otherwise it, usually the larger one, would go into a hash table.
+    const bool wins_tie = best && rows == best->second && rows >= kTableRowCount &&
+                          group.sources.size() <= kMaxTieBreakSourceCount &&
+                          EnablesLookup(group, source, unread_slots) &&
+                          !EnablesLookup(group, *group.sources[best->first], unread_slots);
+    if (!best || rows < best->second || wins_tie) best = {i, rows};
   }
   if (best) return *best;
   return {0, EstimateGroupRows(group.sources[0]->group)};
