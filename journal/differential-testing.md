@@ -122,6 +122,15 @@ parallel scans start far above the 25 rows of the other workloads.
 `CONCAT`s of a datetime and bytes, and the second 60 for `CAST('... 23:59:59.5' - INTERVAL 3 DAY AS SIGNED)`.
 Where its answer is arbitrary but stable, as for `CONV(date)`, the statement is refused.
 
+New seeds afterwards, before the last fixes that they led to:
+
+| Workload | Statements | Other rows or values | Cause |
+|---|---|---|---|
+| `expressions` | 18,000 | 2 | Digits of `UNIX_TIMESTAMP() / x`, fixed. MySQL rounds a computed `TIME` constant to the column that it is compared with. |
+| `coercions` | 4,500 | 6 | Four are now error 1235. A number below 1 as a date, and text `IN` a list of invalid dates, a date and a `SET`, remain. |
+| `queries`, `writes` | 12,000 | 3 | MySQL: an index finds `BIGINT` rows for `= 0.5e0`; `GROUP_CONCAT` is `''` where `COUNT` is 0; the `NOT IN` shape above, not reduced again. |
+| `reports` | 960 | 0 | |
+
 **Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
 its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
 

@@ -104,6 +104,10 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
       IsConstant(other)) {
     other = MakeCast(other, DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale));
   }
+  if (operand->type().id == TypeId::kYear && !IsConstant(operand) && IsTemporal(other) &&
+      !IsConstant(other)) {
+    return MakeUnsupportedError("comparison of a YEAR column with a date or time; apply YEAR()");
+  }
   if (IsJson(operand) && other->type().IsTemporal()) {
     return MakeUnsupportedError("comparison of JSON with a date or time");
   }
@@ -198,7 +202,8 @@ Status CheckArguments(std::string_view name, Operands arguments) {
   for (const ExpressionPtr& argument : arguments) {
     if (!IsTextChoice(argument)) continue;
     const ExpressionList& branches = argument->arguments();
-    if ((IsOneOf(name, {"date_add", "date_sub"}) && std::ranges::any_of(branches, IsTime)) ||
+    if ((IsOneOf(name, {"date_add", "date_sub"}) &&
+         (std::ranges::any_of(branches, IsTime) || std::ranges::any_of(branches, IsDouble))) ||
         (IsOneOf(name, {"addtime", "subtime", "timediff"}) &&
          std::ranges::any_of(branches, IsTemporal))) {
       return MakeUnsupportedError(

@@ -58,8 +58,9 @@ DataType InferSeconds(const TypeInput& input) {
 
 Value MakeSeconds(const Invocation& call, int64_t microseconds) {
   if (call.node.type().IsInteger()) return Value::Int(microseconds / kMicrosecondsPerSecond);
-  return Value::FromDecimal(
-      Decimal(microseconds, kMaxFractionalDigits).Rescale(call.node.type().scale));
+  // Whole seconds have no fraction in MySQL, which decides the digits of a quotient.
+  const int scale = microseconds % kMicrosecondsPerSecond == 0 ? 0 : call.node.type().scale;
+  return Value::FromDecimal(Decimal(microseconds, kMaxFractionalDigits).Rescale(scale));
 }
 
 Value GetUnixTimestamp(const Invocation& call) {

@@ -84,8 +84,8 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
     });
   }
   if ((name == "greatest" || name == "least") && operand->type().IsString() &&
-      std::ranges::any_of(arguments, [](const auto& item) { return item->type().HasDate(); })) {
-    return MakeRefusal(operand, "GREATEST or LEAST of a date and another type as a number");
+      std::ranges::any_of(arguments, [](const auto& item) { return item->type().IsTemporal(); })) {
+    return MakeRefusal(operand, "GREATEST or LEAST of a date or time and another type as a number");
   }
   if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&
       HasArgumentOfType(*operand, TypeId::kDate)) {
