@@ -194,7 +194,7 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
     }
     return MakeCall(GetOperatorName(node.op), std::move(terms));
   }
-  TL_ASSIGN_OR_RETURN(const Expression condition, BindExpression(node, scope));
+  TL_ASSIGN_OR_RETURN(Expression condition, BindExpression(node, scope));
   if (!condition->IsCall("is_null") || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
     return expression::MakeCondition(condition);

@@ -190,6 +190,7 @@ TEST_F(LeasedSequenceTest, GeneratesAboveAcknowledgedValuesWhileAllocatorsFail) 
     ASSERT_TRUE(generated_values.insert(*value).second);
   };
   std::vector<Task> tasks;
+  tasks.reserve(size_t{2} * kAggregatorCount);
   for (int i = 0; i < 2 * kAggregatorCount; ++i) {
     tasks.emplace_back([&, i] {
       for (int step = 0; step < 2000 && !HasFatalFailure(); ++step) {
