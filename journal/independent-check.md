@@ -34,7 +34,14 @@ and crash reports in the logs.
 | Replication | A damaged row store is repaired | Not here: `tests/cluster/test_replication.py` |
 | Schema changes | Online, through leaf and master failures; in effect everywhere on return; indexes match their tables | `schema-changes` |
 | Backup | One snapshot with every earlier write, through failures | `backup` |
-| Constraints | Unique keys hold across partitions; reference copies agree; `AUTO_INCREMENT` is unique and needs no particular pair | `reference-and-unique`, every history |
+| Constraints | Unique keys hold across partitions; reference copies agree; `AUTO_INCREMENT` is unique and survives the loss of a pair | `reference-and-unique`, every history |
+| Counters | Shared increments never oversell, refuse only when the stock is short, roll back, and are visible to their own transaction | `counters*` |
+| Transactions | A one-round `INSERT` is atomic, also with a duplicate or a locked row; cached pages and one-round or divided scans give one current snapshot | `inserts-and-scans*` |
+| Replication | A promotion that skips the lease allows no stale read | `leaf-reset*` |
+| Loading files | A load job is atomic and complete in every index, through leaf and master failures | `bulk-load` |
+| Backup | The same guarantee when all aggregators share the files and one of them fails | `backup-parallel` |
+| Schema changes | A new primary key or shard key causes no error but the documented deadlock; a new foreign key causes none | `primary-key*`, `foreign-key*` |
+| Constraints | Without a unique key, generated values are unique and above every acknowledged explicit one | `auto-increment` |
 | SQL, clients, security, monitoring | Answers, drivers, privileges and metrics without faults | Not here: their own test suites |
 
 ## Method
@@ -127,3 +134,40 @@ A second reading of these corrections found that two other checks became less st
 Both checks are strict again, after changes to the product that `failover-time.md` describes. The
 order that needed the operator is now `leaf-old-disk-partner-first`, which must recover by itself.
 `leaf-old-disk-forced` lets the leaf outlive its partner, and fails unless an operator is needed.
+
+## The second check, for release 0.2.0
+
+Thirteen scenarios were added for what this release changed, again from the manual and by someone
+who wrote none of the product. The existing ones keep their workload, limits and seeds.
+
+**A ledger beside the lists.** A row with a list of write ids can never be a shared counter, so
+counters need another check. Each order changes an item's stock and inserts an entry with the same
+amount, so stock and entries sum to 0 in every snapshot. The acknowledged and the started orders
+bound the stock at any time, which exposes overselling, a wrong refusal and a stale read. Postings of
+four entries that sum to 0 go between 264,000 initial entries, under scans.
+
+**Resets, not drops.** A promotion skips the lease only if the old primary is down in the map while
+its lease still runs. Dropped packets cannot cause that, because suspecting a silent leaf takes as
+long as the lease. `leaf-reset*` answer a living leaf's packets with TCP resets, so that it looks
+dead at once, and leave one aggregator connected to it.
+
+| Switched off | Scenario | Found |
+|---|---|---|
+| Waiting until every aggregator has the promotion's map | `leaf-reset-with-stale-routing` | 282 stale reads |
+| Counting other transactions' undecided increments | `counters` | 465 operations during a negative stock |
+| Waiting for prepared rows | `inserts-and-scans` | 66 inconsistent scans |
+| Waiting for other aggregators' `AUTO_INCREMENT` leases | `auto-increment` | 6 values below an acknowledged explicit one |
+
+The first version of `counters` passed with its safeguard off. Orders that read their own stock
+differed from the others only by a table alias, so they had the same program, and their reads ended
+the sharing for all. They now have a further condition, and the scenario first proves that three
+open transactions can subtract from one row.
+
+### Tests that the failover changes had touched
+
+| Test | Compared with its first version | Now |
+|---|---|---|
+| `leaf-old-disk-alone` | The same steps and no operator command. It also writes to every partition | Unchanged |
+| A schema change is visible everywhere | Accepts no error again, but accepted an empty value | Refuses that too |
+| `CopyCheckerTest.FrozenLeafEndsTheWait` | Accepted any result for one partition, even "equal" | Every result is pinned |
+| `PartitionRulesTest` | Had lost the assertion of when the failed primary leaves the in-sync set | Asserts it at each step |
