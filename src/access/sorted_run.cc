@@ -107,7 +107,8 @@ void RunWriter::Finish(LoadId load_id, uint64_t run_id, size_t block_size, Block
     block.clear();
     do {
       block.append(bytes_, entries_[index].offset, entries_[index].size);
-    } while (++index < entries_.size() && block.size() + entries_[index].size <= block_size);
+      ++index;
+    } while (index < entries_.size() && block.size() + entries_[index].size <= block_size);
     EncodeBlock(run_id, block, &value);
     consume(key, value);
   }

@@ -48,7 +48,9 @@ bool DelimitedReader::ReadPlainLine(Record* record) {
   if (*position == '\n' || *position == '\r') return false;
   record->resize(field_names_.size());
   for (std::optional<std::string_view>& field : *record) {
-    if (&field != &record->front() && (position == end || *position++ != terminator)) return false;
+    const bool needs_terminator = &field != &record->front();
+    if (needs_terminator && (position == end || *position != terminator)) return false;
+    position += needs_terminator;
     const bool is_quoted = position != end && *position == quote;
     if (is_quoted && !has_enclosure) return false;
     const char* const begin = position += is_quoted;
@@ -57,7 +59,8 @@ bool DelimitedReader::ReadPlainLine(Record* record) {
       ++position;
     }
     field.emplace(begin, position - begin);
-    if (is_quoted && (position == end || *position++ != quote)) return false;
+    if (is_quoted && (position == end || *position != quote)) return false;
+    position += is_quoted;
     if (has_enclosure && !is_quoted && *field == "NULL") field.reset();
   }
   const bool has_return = *position == '\r';
