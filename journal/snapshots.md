@@ -26,6 +26,8 @@ it is unpinned, and restarts if it has more. Keeping old rows for a while instea
 was rejected on paper: without a skew bound, a late pin cannot tell a write that was acknowledged before
 the statement from one after it, so a long result could still fail halfway.
 
+Scans of one step later got the single round too, when no write is in their way ([fan-out](fan-out.md)).
+
 A snapshot of some partitions can miss a commit whose timestamp came from a leaf outside it. Restarting
 whenever a transaction that was prepared at the pin commits later would starve readers of hot rows, so
 the first round waits up to 20 ms for such transactions, and their timestamps count.

@@ -40,13 +40,6 @@ int CompareNumbers(const Value& left, const Value& right) {
   if (left.kind() <= ValueKind::kUint && right.kind() <= ValueKind::kUint) {
     return CompareScalars(left.GetInt128(), right.GetInt128());
   }
-  if (left.kind() == ValueKind::kDecimal && right.kind() == ValueKind::kDecimal) {
-    const Decimal first = left.GetDecimal();
-    const Decimal second = right.GetDecimal();
-    return first.scale() == second.scale() && !first.is_wide() && !second.is_wide()
-               ? CompareScalars(first.coefficient(), second.coefficient())
-               : first.Compare(second);
-  }
   if (left.kind() == ValueKind::kDouble || right.kind() == ValueKind::kDouble) {
     return CompareScalars(ConvertToDouble(left), ConvertToDouble(right));
   }
