@@ -315,6 +315,16 @@ size_t FindSubstring(std::string_view text, std::string_view needle, Collation c
     return weights;
   };
   if (collation == Collation::kBinary) return FindBytes(text, needle);
+  // One character can equal several, as "ß" equals "ss". The size limit keeps this linear.
+  constexpr size_t kMaxWindowSize = 64;
+  if (GetCollationInfo(collation).weighting == kUnicode && needle.size() <= kMaxWindowSize &&
+      !(IsAscii(text) && IsAscii(needle))) {
+    for (size_t offset = 0; offset + needle.size() <= text.size(); DecodeCharacter(text, &offset)) {
+      if (CompareStrings(text.substr(offset, needle.size()), needle, kDefaultCollation) == 0)
+        return offset;
+    }
+    return std::string_view::npos;
+  }
   const std::string weights = join_weights(text);
   const size_t match = FindBytes(weights, join_weights(needle));
   if (match == std::string_view::npos) return match;
