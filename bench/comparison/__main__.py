@@ -41,7 +41,7 @@ def parse_options() -> argparse.Namespace:
     add("--duration", type=int, default=10, help="seconds per run")
     add("--connection-counts", type=int, nargs="+", default=[64, 256], help="each is measured")
     add("--server-cores", type=int, default=8, help="the clients get the other cores")
-    add("--aggregator-threads", type=int, default=4, help="of Twinleaf's aggregator")
+    add("--aggregator-threads", type=int, default=6, help="of Twinleaf's aggregator")
     add("--leaf-threads", type=int, default=2, help="of each Twinleaf leaf")
     add("--scale", type=int, default=10, help="of the marketplace")
     add("--rows", type=int, default=10_000_000, help="of the dashboard and the bulk load")

@@ -135,8 +135,8 @@ class Marketplace(Workload):
 class MarketplaceWithinLimits(Marketplace):
     """Lowers the open-loop rate from the closed loop's until a run meets the p99 limits."""
 
-    RATE_STEP = 0.85
-    MAX_PROBE_COUNT = 10
+    RATE_STEP = 0.9
+    MAX_PROBE_COUNT = 12
 
     def measure(self, system: System, options: argparse.Namespace) -> Measurement:
         rate = super().measure(system, options).per_second
