@@ -131,6 +131,11 @@ New seeds afterwards, before the last fixes that they led to:
 | `queries`, `writes` | 12,000 | 3 | MySQL: an index finds `BIGINT` rows for `= 0.5e0`; `GROUP_CONCAT` is `''` where `COUNT` is 0; the `NOT IN` shape above, not reduced again. |
 | `reports` | 960 | 0 | |
 
+Two more rounds (24,000 expressions, 24,000 queries and writes, 1,920 reports) found one fault in Twinleaf:
+`INSTR('ß', 'ss')`. Four differences were faults of MySQL: it returns rows for `c = 'a' AND c = 'A'` under
+`utf8mb4_bin`, matches 2^64 - 1 with `WHEN -1`, gives NULL for `NULL NOT IN` an empty set, and again used an
+index for `= 0.5e0`. Another was the order of two JSON objects, which it leaves unspecified.
+
 **Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
 its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
 
