@@ -56,7 +56,30 @@ each pair, one disk. Three alternating runs on an idle 32-core machine.
 
 The restore was still bound by the leaves, at about 10 µs of CPU for a row's two copies.
 
-RESULTS
+Sorted runs, measured in the same way against the parallel tasks with row transactions:
+
+| Leaves | Row transactions | Sorted runs |
+|---|---|---|
+| 2 | 4.6 to 6.0 s | 1.4 to 1.7 s |
+| 8 | 1.4 to 1.6 s | 0.95 to 1.2 s |
+
+## Latency of other statements
+
+The first parallel version was worse than 0.1.0 here. With 8 leaves, 20,000 statements/s and backups in
+a loop, the p99 of reads rose from 1.1 ms to 6.5 to 7.0 ms; under 0.1.0 it rose to 2.3 to 2.8 ms.
+
+| Guess | Change | Result |
+|---|---|---|
+| Backup scans delay other scans | A chunk ends a scan's turn | The median of dashboards fell from 5.5 to 7.7 ms to 2.7 to 3.4 ms, together with faster scans |
+| Large syncs delay the leaves' logs | Sync each MiB instead of 8 | With the change above, reads still had a p99 of 7.0 to 10.8 ms |
+| The shared disk is the cause | Write the backup to memory | Wrong: 7.0 to 11.7 ms |
+| Bursts of chunks occupy the shard's and the SQL thread | Each task takes blocks evenly, at up to 80 MB/s | 1.7 to 2.3 ms, against 0.7 to 1.1 ms without a backup. Writes: 4.2 to 6.5 ms instead of 10.6 to 14.5 ms |
+
+The last two rows are three runs each with 4 leaves and 10,000 statements/s, on 16 cores of a shared
+machine; a first run with cold caches is left out. The limit makes a backup of 440 MB take 0.9 s instead
+of 0.3 s, so a small idle cluster is no faster than under 0.1.0. It was kept, because the rate still
+grows with the leaves: 160 MB/s each would copy 15 TB on 200 leaves in 8 minutes. A limit that follows
+the load was not tried. The read of the changed rows has no limit.
 
 ## Restore
 

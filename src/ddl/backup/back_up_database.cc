@@ -18,6 +18,10 @@ using execution::BackupScan;
 
 // Each occupies one scan thread. Two leave most of a leaf's disk bandwidth to other statements.
 constexpr size_t kTasksPerLeaf = 2;
+// Of one task, before compression. Blocks that arrive evenly delay other statements less than
+// bursts do; 75 GB of primaries still take a leaf only about 8 minutes. See
+// journal/backup.md.
+constexpr uint64_t kMaxBytesPerMicrosecond = 80;
 // Of one call, so that no snapshot keeps a leaf from compacting for long.
 constexpr uint64_t kMaxScanSize = uint64_t{64} << 20;
 // It outlasts a failover, and the restart of a pair, several times over.
@@ -195,23 +199,29 @@ Status CopyPartition(const TaskAttempt& attempt) {
                        fmt::format("{}-{:x}", partition, attempt.id));
   Segment segment;
   segment.set_checksum_seed(scan.GetChecksumSeed(partition));
+  const io::Clock& clock = *attempt.resources.environment.clock;
+  MonotonicTime next_block_time;
   uint64_t scanned_size = 0;
   const auto scan_next_rows = [&](bool& has_progressed) {
     scanned_size = 0;
-    return execution::RunBackupScan(*attempt.resources.data_client, BackupScan(scan),
-                                    {&partition, 1}, [&](const BackupBlock& block) -> Status {
-                                      TL_RETURN_IF_ERROR(attempt.check_cancellation());
-                                      TL_RETURN_IF_ERROR(writer.AppendBlock(block, segment));
-                                      scan.start_key.assign(block.last_key).push_back('\0');
-                                      scanned_size += block.entries_size;
-                                      attempt.report.set_row_count(segment.entry_count());
-                                      has_progressed = true;
-                                      return OkStatus();
-                                    });
+    return execution::RunBackupScan(
+        *attempt.resources.data_client, BackupScan(scan), {&partition, 1},
+        [&](const BackupBlock& block) -> Status {
+          const MonotonicTime now = clock.GetMonotonicTime();
+          if (now < next_block_time) io::SleepFiber(next_block_time - now);
+          next_block_time = std::max(next_block_time, now) +
+                            std::chrono::microseconds(block.entries_size / kMaxBytesPerMicrosecond);
+          TL_RETURN_IF_ERROR(attempt.check_cancellation());
+          TL_RETURN_IF_ERROR(writer.AppendBlock(block, segment));
+          scan.start_key.assign(block.last_key).push_back('\0');
+          scanned_size += block.entries_size;
+          attempt.report.set_row_count(segment.entry_count());
+          has_progressed = true;
+          return OkStatus();
+        });
   };
   do {
-    TL_RETURN_IF_ERROR(RunWithRetries(*attempt.resources.environment.clock,
-                                      attempt.check_cancellation, scan_next_rows));
+    TL_RETURN_IF_ERROR(RunWithRetries(clock, attempt.check_cancellation, scan_next_rows));
   } while (scanned_size >= kMaxScanSize);
   TL_RETURN_IF_ERROR(writer.Flush());
   *attempt.report.mutable_segment() = std::move(segment);
