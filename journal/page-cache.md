@@ -67,6 +67,15 @@ On a cluster with 8 cores, and together with the batch operators of the same rel
 over 10M rows took 1.9 to 2.1 s cold and 126 to 255 ms from its second run on. The pages took 14% of
 its samples.
 
+`bench.comparison` with 32 connections, three 1-second runs, alternately, on a shared machine. These
+too include the same release's routing of short ranges. The ratios were 0.35, 0.47 and 0.26 before.
+
+| Calls/s | Twinleaf | PostgreSQL | Ratio |
+|---|---|---|---|
+| `range_10` | 64k (46-72k), 97 µs | 91k (82-91k), 87 µs | 0.70 |
+| `range_1000` | 10.3k (9.1-11.3k), 557 µs | 11.1k (11.1-12.1k), 700 µs | 0.93 |
+| `secondary_index` | 54k (53-59k), 121 µs | 71k (68-73k), 110 µs | 0.76 |
+
 ## What failed
 
 - All page headers share a few cache sets, so we tried a stride of 4,160 bytes. A get took 1.40 µs

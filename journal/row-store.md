@@ -77,6 +77,9 @@ per node, a shared machine, p99 in ms of two runs:
 | The same, with the workers as `SCHED_BATCH` (not kept) | 1.27, 1.44 |
 | 16 connections of cached reads | 0.64, 1.27 |
 
+A run of `bench.larger_than_memory` with 256 MiB on busy cores gave 0.45 ms alone and 1.58 ms beside
+17,100 uncached reads/s, and a peak of 210 MiB resident after a minute of updates.
+
 No cached read waits for the disk. It queues behind the other statements on the one thread of the
 aggregator and of the leaf. Of the leaf thread's time for a miss, a quarter is the failed cache-only
 attempt and a fifth is waking the worker.
