@@ -129,6 +129,7 @@ class ReadExecutor::Read final : public Operation {
   }
 
   Status PinPresentState() {
+    const bool can_share = call_->targets.size() == 1 && call_->read_timestamp == 0;
     for (bool is_ready = false; !is_ready;) {
       for (const Call::Target& target : call_->targets) {
         // A copy, because the shard's table can change during the wait.
@@ -141,7 +142,8 @@ class ReadExecutor::Read final : public Operation {
         if (!partition->is_writable()) return Refuse(target.partition.id);
         return partition->MakeUnavailableError(errors::kRetryable);
       }
-      snapshot_ = std::make_shared<Snapshot>(*shard_.store);
+      snapshot_ = can_share ? executor_.FindSharedSnapshot(call_->targets[0].partition) : nullptr;
+      if (snapshot_ == nullptr) snapshot_ = std::make_shared<Snapshot>(*shard_.store);
       is_ready = true;
       for (const Call::Target& target : call_->targets) {
         const auto& partition = shard_.FindServingPartition(target.partition);
@@ -157,7 +159,10 @@ class ReadExecutor::Read final : public Operation {
             is_ready && partition->CanAnswer(0) && timestamp <= partition->committed_ceiling();
       }
     }
-    snapshot_->Seal(MakeLiveVisibility(shard_, *call_));
+    if (!snapshot_->is_sealed()) {
+      snapshot_->Seal(MakeLiveVisibility(shard_, *call_));
+      if (can_share) executor_.ShareSnapshot(snapshot_);
+    }
     return CollectOwnWrites();
   }
 
@@ -319,6 +324,20 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     return;
   }
   fibers_.Start([&] { Read(this, peer, call, program).Execute(*thread); });
+}
+
+std::shared_ptr<Snapshot> ReadExecutor::FindSharedSnapshot(PartitionEpoch target) const {
+  const auto entry = shared_snapshots_.find(target.id);
+  if (entry == shared_snapshots_.end()) return nullptr;
+  const auto& partition = entry->second->partitions().at(target.id).partition;
+  return partition == shard_->FindServingPartition(target) ? entry->second : nullptr;
+}
+
+void ReadExecutor::ShareSnapshot(const std::shared_ptr<Snapshot>& snapshot) {
+  if (shared_snapshots_.empty()) {
+    shard_->environment.loop->DeferFlush([this] { shared_snapshots_.clear(); });
+  }
+  shared_snapshots_[snapshot->partitions().begin()->first] = snapshot;
 }
 
 ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& program) {

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_READ_EXECUTOR_H_
 #define TWINLEAF_TRANSACTION_ENGINE_READ_EXECUTOR_H_
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@
 
 #include "io/fiber.h"
 #include "transaction/engine/shard_state.h"
+#include "transaction/engine/snapshot.h"
 
 namespace twinleaf::transaction {
 
@@ -37,11 +39,17 @@ class ReadExecutor {
   static Thread ChooseBlockingThread(const CachedProgram& program);
   // Returns nothing if it has answered, and otherwise where the read continues.
   std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program);
+  // The reads of one partition's present state share a snapshot until the loop sends its output,
+  // since no client can learn of a newer state before. A pin costs time for each write in flight,
+  // which would otherwise grow with the square of the load on a hot row.
+  std::shared_ptr<Snapshot> FindSharedSnapshot(PartitionEpoch target) const;
+  void ShareSnapshot(const std::shared_ptr<Snapshot>& snapshot);
   void PinPartitions(Peer& peer, const PinSnapshot& request);
   void WaitForPreparedTransactions(const Snapshot& snapshot);
 
   ShardState* shard_;
   std::string inline_output_;
+  std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
   io::FiberGroup fibers_;
   // After `fibers_`, because a scan uses the stack of the fiber that started it.
   std::vector<ScanLoop> scan_loops_;

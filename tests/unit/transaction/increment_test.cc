@@ -103,6 +103,30 @@ TEST_F(IncrementTest, PreparedIncrementsSurviveFailover) {
   EXPECT_EQ(ReadStock(), "stock=7");
 }
 
+TEST_F(IncrementTest, WaitingReadsShareNoSnapshotWithALaterRead) {
+  const NodeId aggregator_id = ScriptedCluster::GetAggregatorId(0);
+  const NodeId leaf_id = ScriptedCluster::GetLeafId(0);
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(first_.Run({Increment(1, "first", 1)}).ok());
+  cluster_.HoldMessages(aggregator_id, leaf_id, MessageType::kResolve);
+  ASSERT_EQ(Describe(first_.Commit()), "ok");
+
+  ScriptedClient other_reader(&cluster_, 1);
+  ScriptedClient later_client(&cluster_, 1);
+  const auto first_read = reader_.Start({Get(0, "stock")});
+  const auto second_read = other_reader.Start({Get(0, "stock")});
+  cluster_.simulator().RunFor(5ms);
+  ASSERT_EQ(Describe(later_client.Run({Put(0, "price", "3")})), "");
+  const auto later_read = later_client.Start({Scan(0)});
+  cluster_.simulator().RunFor(5ms);
+  ASSERT_FALSE(first_read->has_value());
+
+  cluster_.ReleaseMessages(aggregator_id, leaf_id);
+  EXPECT_EQ(Describe(reader_.Wait(first_read)), "stock=9");
+  EXPECT_EQ(Describe(other_reader.Wait(second_read)), "stock=9");
+  EXPECT_EQ(Describe(later_client.Wait(later_read)), "price=3 stock=9");
+}
+
 class IncrementTrainingTest : public IncrementTest {
  protected:
   IncrementTrainingTest() : IncrementTest(/*training_count=*/2) {}
