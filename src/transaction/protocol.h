@@ -252,10 +252,8 @@ struct Prepare {
   List<PartitionId> participants;
   // The calls up to this one were followed by another than an insertion or an increment.
   uint64_t last_dependent_call_number = 0;
-  // The second phase, for the anchor alone: it logs the commit at `clock`, and then answers.
-  bool is_decision = false;
   TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
-                    last_dependent_call_number, is_decision)
+                    last_dependent_call_number)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.

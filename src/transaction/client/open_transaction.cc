@@ -138,16 +138,6 @@ Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, 
     ForgetOutcome(*router_, start_timestamp_, participants[0]);
     return OkStatus();
   }
-  // Recovery still commits what every participant has prepared, so a failure here changes nothing.
-  if (Link* link = router_->FindLink(participants[0]); IsUsable(link)) {
-    RequestBatch decision(router_, batch.waiter());
-    decision.AddTarget(link, participants[0]);
-    Request& request = decision.requests()[0];
-    router_->StartRequest(request);
-    link->channel.Send(
-        Prepare{request.id, start_timestamp_, timestamp, {}, participants[0], {}, 0, true});
-    decision.WaitForAll();
-  }
   router_->resolver().Start(
       Resolve::Action::kCommit, {router_->coordinator_id(), start_timestamp_}, timestamp,
       participants, kResolutionTimeout,

@@ -61,7 +61,6 @@ class RequestBatch {
     requests_.clear();
   }
 
-  StatementWaiter* waiter() const { return waiter_; }
   List<Request>& requests() { return requests_; }
   const List<Request>& requests() const { return requests_; }
 

@@ -157,7 +157,6 @@ void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
 
 void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
                                         const Prepare& request, bool allows_handover) {
-  if (request.is_decision) return LogDecision(operation, transaction, request);
   BranchTable::BranchList branches;
   Status status;
   for (const PartitionId id : request.partitions) {
@@ -218,24 +217,6 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
     reply.partitions.push_back(partition.DescribePosition());
   }
   operation.SendReply(reply);
-}
-
-void CommitParticipant::LogDecision(const Operation& operation, TransactionId transaction,
-                                    const Prepare& request) {
-  const BranchPointer branch = shard_->branches.FindBranch(transaction, request.anchor);
-  if (branch == nullptr || !branch->is_prepared() || !branch->partition->is_writable()) {
-    return operation.SendStatus(MakeLostBranchError(request.anchor));
-  }
-  Partition& partition = *branch->partition;
-  std::string metadata;
-  PutMetadata(MetadataKey(MetadataKind::kOutcome, transaction),
-              OutcomeValue{request.clock, branch->anchor, branch->participants}, &metadata);
-  if (!partition.WaitUntilCanAnswer(
-          partition.Append({}, metadata, request.clock, Urgency::kImmediate))) {
-    return operation.SendStatus(partition.MakeUnavailableError(kInDoubt));
-  }
-  CommitPrepared(branch, request.clock);
-  operation.SendStatus(OkStatus());
 }
 
 Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp) {

@@ -66,7 +66,6 @@ class CommitParticipant {
                    std::string metadata, Partition::Urgency urgency);
   // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
   bool LoadIncrementedValues(const Branch& branch);
-  void LogDecision(const Operation& operation, TransactionId transaction, const Prepare& request);
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
   void AbortBranch(const BranchPointer& branch);
