@@ -11,7 +11,7 @@ number of messages matters as much as the number of rounds.
 
 | Question | Option | Verdict |
 |---|---|---|
-| Rounds | Two-phase commit with a logged decision | Not built. It holds locks for two syncs instead of one; the commit is already about 0.6 ms of the 1.4 ms for which a hot item is locked |
+| Rounds | Two-phase commit with a logged decision | Built and reverted: it holds locks for two syncs instead of one. See below |
 | | Committed once all prepares are durable | Chosen |
 | Participant list | In every prepare record | 3,200 lists of 3,200 entries for one reference row, and as many queries after a crash |
 | | At one anchor; the others name it | Chosen: linear in both. The price is that a lost anchor blocks resolution, as any lost participant can |
@@ -27,6 +27,41 @@ deferred for up to 300 ms and usually ride along.
 An aggregator that was paused must not take a deleted outcome for an abort. Comparing elapsed time
 with the retention would trust its clock through the pause. Instead a partition logs the timestamp up
 to which it has deleted, and a query about an older request gets "unknown".
+
+## One round or two
+
+The commit "Log a commit decision before answering the client" adds the second phase: after the votes,
+the anchor logs the decision on both copies, and only then do the client and the other participants
+hear of it. It leaves recovery as it is, which does not affect the timing. One aggregator and one pair on
+8 cores; three alternating 2 s runs, on a machine whose other cores and disk were in use; statements/s.
+
+| Workload | One round | Two rounds |
+|---|---|---|
+| `oltp_write_only`, 8 connections | 15,581; 17,396; 16,003 | 11,141; 11,722; 9,375 |
+| 64 connections | 89,912; 87,836; 49,382 | 54,092; 61,352; 26,479 |
+| 256 connections | 71,776; 74,887; 25,930 | 58,963; 56,306; 21,224 |
+| Checkouts of one item, with exclusive locks | 2,185; 2,138; 2,202 | 1,520; 1,795; 1,732 |
+
+Two rounds lose 16% to 46% in every pair of runs, and have no use that would justify a switch.
+
+## An INSERT that prepares by itself
+
+An autocommit `INSERT` knows its participants before its only call, so each can prepare as soon as it has
+buffered its rows. That is three messages per leaf thread instead of five, and one round trip less.
+
+- It never waits for a lock, because its other branches may be prepared already, where they block readers
+  and are invisible to deadlock probes. On a conflict it is rolled back and runs in two rounds.
+- "A prepare needs the open branch" no longer fences it. The refusal in memory covers the present primary.
+  It does not cover a call that was routed to the *next* primary while the anchor, with an older map, asked
+  the present one. So a negative answer to a leaf first logs a ceiling above the transaction's start, and a
+  primary refuses such calls below the ceiling that it inherited. Both interleavings are scripted tests;
+  `models/commit.pml` treats a call on its way as an open branch.
+
+With 10 rows and 32 connections the gain was within the noise: 6,913, 8,870 and 6,886 statements/s against
+6,942, 6,982 and 7,448 in the set-up above. We had expected 15% to 20%. The leaves bound that workload: its
+rows fall into about nine partitions, each with a prepare record and an outcome on two copies. One prepare
+per leaf thread was not built, because partitions move and fail over one by one. The change is kept for the
+round trip, which matters on a real network; that was not measured.
 
 ## What went wrong
 
@@ -59,4 +94,6 @@ Autocommit writes free their lock when the record is appended; the next one read
 its reply waits for that record. A checkout cannot do that. It holds the item's lock through three more
 statements (0.2 to 0.3 ms each) and the commit. Freeing the lock at the prepare gains nothing while the
 successor's reply must wait for the outcome, and answering earlier would reveal a value that can still
-be rolled back. So this workload stays at one checkout per lock hold, as on a single server.
+be rolled back. That reasoning missed that many replies do not depend on the outcome: see
+[lock scheduling](lock-scheduling.md) and [concurrent increments](concurrent-increments.md), which
+replace these checkout figures.

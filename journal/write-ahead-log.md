@@ -57,6 +57,17 @@ leave out kernel threads, and the delay was not tried with 200 leaves, where it 
 A profile of one leaf under `oltp_update_non_index` with 64 clients agrees: submitting the log's
 writes takes 11% of its CPU, applying records to the row store 21%, and all sends 13%.
 
+## Lazy records and the size of the log
+
+A commit decision's record waited 5 ms for another sync on the primary. But a leaf of the full topology on
+one machine appends a record about every 8 ms, and the replica synced and acknowledged each at once. So
+such a record often cost two syncs and two messages of its own. It now waits 50 ms on each copy, and its
+acknowledgement leaves with the next message. Whatever does wait for a lazy record appends an empty
+immediate one. The gain was not measured by itself.
+
+The checkpoint interval was 128 MiB whatever the memory limit, so 200 busy leaves filled a 32 GB disk. It is
+now at most an eighth of the shard's memory: 32 MiB, with 4 MiB segments, for a leaf with 256 MiB.
+
 ## Catch-up
 
 Keeping recent records only in memory would have been simpler, but covers seconds at full load. So
