@@ -1,12 +1,11 @@
 #include "access/sorted_run.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <utility>
 
+#include "access/compression.h"
 #include "base/bytes.h"
 #include "base/errors.h"
 
@@ -15,7 +14,6 @@ namespace {
 
 constexpr ErrorCode kDuplicateRunEntry{60080, "HY000"};
 constexpr uint8_t kBlockFormatVersion = 1;
-constexpr uint64_t kMaxCompressionRatio = 255;  // Of LZ4.
 
 using KeyHead = unsigned __int128;
 
@@ -38,11 +36,7 @@ void EncodeBlock(uint64_t run_id, std::string_view entries, std::string* value) 
   writer.WriteFixed(kBlockFormatVersion);
   writer.WriteVarint(run_id);
   writer.WriteVarint(entries.size());
-  const size_t header_size = value->size();
-  const int capacity = LZ4_compressBound(static_cast<int>(entries.size()));
-  value->resize(header_size + capacity);
-  value->resize(header_size + LZ4_compress_default(entries.data(), value->data() + header_size,
-                                                   static_cast<int>(entries.size()), capacity));
+  AppendCompressed(entries, value);
 }
 
 }  // namespace
@@ -122,15 +116,10 @@ struct RunMerger::Block {
     run_id = header.ReadVarint();
     const uint64_t size = header.ReadVarint();
     const std::string_view payload = header.remaining();
-    if (version != kBlockFormatVersion ||
-        size > std::min<uint64_t>(kMaxCompressionRatio * payload.size(), LZ4_MAX_INPUT_SIZE)) {
-      return false;
-    }
+    if (version != kBlockFormatVersion || !IsPlausibleUncompressedSize(payload, size)) return false;
     bytes = std::make_unique_for_overwrite<char[]>(size);
     reader = ByteReader({bytes.get(), size});
-    return LZ4_decompress_safe(payload.data(), bytes.get(), static_cast<int>(payload.size()),
-                               static_cast<int>(size)) == static_cast<int>(size) &&
-           ReadEntry();
+    return Decompress(payload, {bytes.get(), size}) && ReadEntry();
   }
 
   bool ReadEntry() {

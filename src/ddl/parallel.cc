@@ -32,4 +32,13 @@ bool IsTransient(const Status& status) {
       [&](ErrorCode code) { return HasErrorCode(status, code); });
 }
 
+Status RetryUntilCancelled(absl::FunctionRef<Status()> check_cancellation,
+                           absl::FunctionRef<Status()> run) {
+  while (true) {
+    TL_RETURN_IF_ERROR(check_cancellation());
+    if (Status status = run(); !IsTransient(status)) return status;
+    io::SleepFiber(kRetryDelay);
+  }
+}
+
 }  // namespace twinleaf::ddl

@@ -23,6 +23,10 @@ Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
 // Returns whether a failed data step can succeed if it is simply repeated later.
 bool IsTransient(const Status& status);
 
+// Calls `run` until its result is not transient, or until `check_cancellation` fails.
+Status RetryUntilCancelled(absl::FunctionRef<Status()> check_cancellation,
+                           absl::FunctionRef<Status()> run);
+
 }  // namespace twinleaf::ddl
 
 #endif  // TWINLEAF_DDL_PARALLEL_H_

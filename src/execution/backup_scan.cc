@@ -1,12 +1,12 @@
 #include "execution/backup_scan.h"
 
-#include <lz4.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <memory>
 #include <numeric>
 
+#include "access/compression.h"
 #include "execution/call_channel.h"
 #include "execution/errors.h"
 #include "execution/program_kinds.h"
@@ -17,8 +17,6 @@ namespace {
 
 // The window of LZ4: larger blocks compress no better.
 constexpr size_t kBlockSize = size_t{64} << 10;
-// LZ4 cannot compress by more than this.
-constexpr uint64_t kMaxCompressionRatio = 255;
 // The versions of a change log's id while the log runs, and after its end.
 constexpr uint64_t kRunningLogVersion = 1;
 constexpr uint64_t kEndedLogVersion = 2;
@@ -106,17 +104,12 @@ class PartitionScanner {
 
   Status EndBlock() {
     if (entries_.empty()) return OkStatus();
-    if (entries_.size() > LZ4_MAX_INPUT_SIZE) {
+    if (entries_.size() > access::kMaxUncompressedSize) {
       return MakeUnsupportedError("the backup of a row of 2 GiB");
     }
-    const int entries_size = static_cast<int>(entries_.size());
     payload_.clear();
     ByteWriter(&payload_).WriteVarint(entries_.size());
-    const size_t offset = payload_.size();
-    const int capacity = LZ4_compressBound(entries_size);
-    payload_.resize(offset + capacity);
-    payload_.resize(offset + LZ4_compress_default(entries_.data(), payload_.data() + offset,
-                                                  entries_size, capacity));
+    access::AppendCompressed(entries_, &payload_);
 
     ByteWriter writer(&context_.GetOutput());
     writer.WriteVarint(partition_.GetPartitionId());
@@ -221,19 +214,15 @@ bool DecodeBackupBlock(std::string_view block, uint64_t checksum_seed, std::stri
   const auto checksum = reader.ReadFixed<uint64_t>();
   const std::string_view payload = reader.remaining();
   const uint64_t entries_size = reader.ReadVarint();
+  const std::string_view compressed = reader.remaining();
   if (!reader.ok() || payload_size != payload.size() ||
-      entries_size >
-          std::min<uint64_t>(payload.size() * kMaxCompressionRatio, LZ4_MAX_INPUT_SIZE) ||
+      !access::IsPlausibleUncompressedSize(compressed, entries_size) ||
       checksum != XXH3_64bits_withSeed(payload.data(), payload.size(), checksum_seed)) {
     return false;
   }
   const size_t offset = entries->size();
   entries->resize(offset + entries_size);
-  const std::string_view compressed = reader.remaining();
-  return std::cmp_equal(
-      LZ4_decompress_safe(compressed.data(), entries->data() + offset,
-                          static_cast<int>(compressed.size()), static_cast<int>(entries_size)),
-      entries_size);
+  return access::Decompress(compressed, std::span(*entries).subspan(offset));
 }
 
 }  // namespace twinleaf::execution

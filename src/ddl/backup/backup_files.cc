@@ -1,12 +1,12 @@
 #include "ddl/backup/backup_files.h"
 
 #include <absl/strings/ascii.h>
-#include <lz4.h>
 #include <xxhash.h>
 
 #include <algorithm>
 #include <map>
 
+#include "access/compression.h"
 #include "base/errors.h"
 #include "io/disk.h"
 #include "io/fiber.h"
@@ -19,8 +19,6 @@ constexpr ErrorCode kBackupNotFound{1017, "HY000"};
 constexpr uint32_t kChunkFormatVersion = 1;
 constexpr std::string_view kManifestName = "manifest";
 constexpr size_t kMaxNameSize = 200;
-// LZ4 cannot compress by more than this.
-constexpr uint64_t kMaxCompressionRatio = 255;
 
 bool IsPlainFileName(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameSize && name.front() != '.' &&
@@ -121,12 +119,9 @@ StatusOr<std::string> BackupFiles::ReadChunk(const Chunk& chunk) const {
     const StatusOr<std::string> bytes =
         io::ReadCheckedFile(disk, GetPath(chunk.file_name()), kChunkFormatVersion);
     TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), chunk.file_name()));
-    const std::string& compressed = *bytes;
-    rows.resize(std::min<uint64_t>(
-        {chunk.size(), compressed.size() * kMaxCompressionRatio, LZ4_MAX_INPUT_SIZE}));
-    const int size =
-        LZ4_decompress_safe(compressed.data(), rows.data(), compressed.size(), rows.size());
-    if (std::cmp_not_equal(size, chunk.size()) ||
+    const bool is_size_plausible = access::IsPlausibleUncompressedSize(*bytes, chunk.size());
+    if (is_size_plausible) rows.resize(chunk.size());
+    if (!is_size_plausible || !access::Decompress(*bytes, rows) ||
         XXH3_64bits(rows.data(), rows.size()) != chunk.checksum()) {
       return MakeDamageError(fmt::format("{} does not match the manifest", chunk.file_name()));
     }

@@ -64,12 +64,9 @@ class Restorer {
 
   // Like the tasks, it waits for unavailable partitions until the statement is cancelled.
   Status MergeRuns() {
-    while (true) {
-      TL_RETURN_IF_ERROR(job_.CheckRunning());
-      Status status = BuildRuns(*first_table_, context_.load_id(), job_);
-      if (!IsTransient(status)) return status;
-      io::SleepFiber(kRetryDelay);
-    }
+    return RetryUntilCancelled(
+        [this] { return job_.CheckRunning(); },
+        [this] { return BuildRuns(*first_table_, context_.load_id(), job_); });
   }
 
   // Adds the steps that turn the runs into rows.

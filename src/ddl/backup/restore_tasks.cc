@@ -128,11 +128,7 @@ class RunStorer {
   }
 
   Status RunWithRetries(absl::FunctionRef<Status()> run) const {
-    while (true) {
-      TL_RETURN_IF_ERROR(attempt_.check_cancellation());
-      if (Status status = run(); !IsTransient(status)) return status;
-      io::SleepFiber(kRetryDelay);
-    }
+    return RetryUntilCancelled(attempt_.check_cancellation, run);
   }
 
   const TaskAttempt& attempt_;
