@@ -65,6 +65,7 @@ void Branch::UndoIncrements(uint64_t first_call_number) {
 
 void Branch::UndoCalls(uint64_t first_call_number) {
   UndoIncrements(first_call_number);
+  if (fallback_writes && fallback_writes->call_number >= first_call_number) fallback_writes.reset();
   for (; !undo_log.empty() && undo_log.back().call_number >= first_call_number;
        undo_log.pop_back()) {
     UndoEntry& entry = undo_log.back();
@@ -74,6 +75,20 @@ void Branch::UndoCalls(uint64_t first_call_number) {
       GetMutableWrites().erase(entry.key);
     }
   }
+}
+
+Branch::CallWrites Branch::CopyCallWrites(uint64_t call_number) const {
+  CallWrites call{call_number, {}};
+  for (auto entry = undo_log.rbegin();
+       entry != undo_log.rend() && entry->call_number == call_number; ++entry) {
+    call.writes.insert(*writes->find(entry->key));
+  }
+  return call;
+}
+
+void Branch::ReplaceCallWrites(const CallWrites& call) {
+  UndoCalls(call.call_number);
+  for (const auto& [key, value] : call.writes) Write(key, value, call.call_number);
 }
 
 std::string Branch::EncodeWrites() const {

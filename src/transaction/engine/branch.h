@@ -38,6 +38,11 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
     uint64_t call_number = 0;
   };
 
+  struct CallWrites {
+    uint64_t call_number = 0;
+    WriteBuffer writes;
+  };
+
   void AddIncrement(const PendingIncrement& increment);
   // Tells the programs of `increment_calls` whether the transaction has depended on them, which it
   // has up to `last_dependent_call_number`.
@@ -60,6 +65,10 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   void Write(std::string_view key, std::optional<std::string_view> value, uint64_t call_number);
   void UndoCalls(uint64_t first_call_number);
   void UndoIncrements(uint64_t first_call_number);
+
+  // Copies or replaces the writes of the last call, which must have made no increments.
+  CallWrites CopyCallWrites(uint64_t call_number) const;
+  void ReplaceCallWrites(const CallWrites& call);
 
   // Returns the buffered writes as a batch.
   std::string EncodeWrites() const;
@@ -88,8 +97,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
   // known. The branch runs nothing else and is not prepared before that.
   std::shared_ptr<WriteSet> previous_writer;
-  // It has buffered writes that are based on those.
-  bool needs_previous_writer = false;
+  // Set while the buffered writes of its last call are based on those: what the call writes
+  // without them.
+  std::optional<CallWrites> fallback_writes;
 
   // While it is prepared.
   std::shared_ptr<WriteSet> write_set;

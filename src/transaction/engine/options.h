@@ -20,7 +20,7 @@ struct Safeguards {
   bool restores_timestamp_ceiling = true;
   // A call that prepares by itself is refused after a query has found no trace of it.
   bool fences_late_prepares = true;
-  // A transaction that has built on the writes of an undecided one is refused if that one aborts.
+  // A transaction that has built on the writes of an undecided one drops them if that one aborts.
   bool checks_previous_writer = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;

@@ -73,14 +73,16 @@ void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId part
 
 Status ShardState::SettlePreviousWriter(Branch& branch) {
   const WriteSet::State state = std::exchange(branch.previous_writer, nullptr)->state();
-  if (!std::exchange(branch.needs_previous_writer, false) || state == WriteSet::State::kCommitted ||
+  const std::optional<Branch::CallWrites> fallback = std::exchange(branch.fallback_writes, {});
+  if (!fallback || state == WriteSet::State::kCommitted ||
       !options.safeguards.checks_previous_writer) {
     return OkStatus();
   }
-  Status status = MakeError(errors::kRetryable,
-                            "the transaction was rolled back: the commit of the previous writer of "
-                            "a row in partition {} has failed; try again",
-                            branch.partition->id());
+  if (state == WriteSet::State::kAborted) {
+    branch.ReplaceCallWrites(*fallback);
+    return OkStatus();
+  }
+  Status status = MakeLostBranchError(branch.partition->id());
   branches.EndBranch(branch, status);
   return status;
 }

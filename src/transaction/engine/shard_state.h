@@ -105,8 +105,9 @@ struct ShardState : EngineDependencies {
   // Answers kNotServing, and tells the coordinator which map this shard has.
   void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
 
-  // Forgets the previous writer of `branch`, whose outcome is known. Returns errors::kRetryable and
-  // ends the branch if that has built on writes that are not committed.
+  // Forgets the previous writer of `branch`, whose state is final. After an abort, the branch's
+  // fallback writes take effect. Returns errors::kRetryable and ends the branch if that has built
+  // on writes whose partition has stopped.
   Status SettlePreviousWriter(Branch& branch);
 
   Visibility MakeVisibility(Visibility::Kind kind, Timestamp timestamp = 0) const {

@@ -172,8 +172,9 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
     status = program.Run(*this);
   }
   if (branch_->previous_writer == nullptr) return status;
+  Branch::CallWrites first_writes = branch_->CopyCallWrites(call_.call_number);
   if (status.ok() && RepeatWithPreviousWrites(program)) {
-    branch_->needs_previous_writer = true;
+    branch_->fallback_writes = std::move(first_writes);
     return status;
   }
   DiscardResult();

@@ -82,8 +82,17 @@ TEST_F(HandoverTest, LaterReadSeesEveryWriteOfPreviousWriter) {
   EXPECT_EQ(Describe(second_.Wait(read)), "b=1");
 }
 
-TEST_F(HandoverTest, AbortOfPreviousWriterRefusesCommit) {
-  EXPECT_EQ(BuildOnAbortedWrite(), "error 1213 a=10");
+TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotAffectItsSuccessor) {
+  EXPECT_EQ(BuildOnAbortedWrite(), "ok a=11");
+}
+
+TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
+  const uint64_t savepoint = second_.session().CreateSavepoint();
+  EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
+  ASSERT_TRUE(second_.session().RollbackToSavepoint(savepoint).ok());
+  AbortFirst();
+  EXPECT_EQ(Describe(second_.Run({Add(0, "a", 2)})), "a=12");
+  EXPECT_EQ(Describe(second_.Commit()), "ok");
 }
 
 class UncheckedHandoverTest : public HandoverTest {
