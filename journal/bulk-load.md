@@ -48,7 +48,18 @@ lock table, the overlay and recovery. Closing the table needs neither. Its price
 wait for the key check, and a master failure in the last steps holds the table until the election.
 
 ## Measurements
-One run each on a shared machine (one aggregator, one pair, 4 threads each):
+The `bulk_load` workload of `bench.comparison` (10M sorted rows, 8 server cores) ran three times
+alternately on an idle machine. The new commit also has other changes to the row store and the commit
+path. The CPU time ends with the statement, so it lacks the later compaction described below.
+
+| | Rows/s | CPU, µs a row |
+|---|---|---|
+| Before (9948011) | 626k (587-652k) | 7.5 (7.5-8.0) |
+| After (ea83a68) | 2,703k (2,569-2,790k) | 2.2 (2.1-2.3) |
+| PostgreSQL 15 with a synchronous standby | 583k (572-625k) | 2.5 (2.3-2.7) |
+
+The rest of this section is one run each on a shared machine, with 16 cores for one aggregator and one
+pair of 4 threads each.
 
 | Input | Rows/s | Aggregator, µs a row | Each leaf |
 |---|---|---|---|
@@ -74,6 +85,12 @@ What remains: after a load into a small store, a compaction costs another 0.9 µ
 span all partitions, so the next compaction from level 0 rewrites the ingested files. For wide rows,
 over a third of the samples were page faults of new memory, as the runs pass through memtables and
 the block cache.
+
+## Faults
+Besides the tests in `tests/cluster/test_bulk_load.py`, 32 appends to a table with a global unique
+index each met a SIGKILL of one leaf, both leaves or the master, while copying, checking or ingesting.
+All succeeded, with the expected number of rows and index entries, and no copies differed. The
+simulator's workload has no such load.
 
 ## What went wrong
 - A leaf killed after its first load did not restart: "partition 0 has rows but no checkpoint". An
