@@ -126,15 +126,16 @@ def test_backup_disturbs_no_open_transaction(cluster, database, connection):
     assert not get_backup_path(cluster, 1, database).exists()
 
 
-def test_backup_of_release_0_1_0_is_restored(cluster, connection):
-    with tarfile.open(ARCHIVE_DIRECTORY / "backups/0.1.0.tar.xz") as archive:
-        archive.extractall(get_backup_path(cluster, 0, "release"))
-    query(connection, "RESTORE DATABASE released FROM 'release'")
-    with tarfile.open(ARCHIVE_DIRECTORY / "0.1.0.tar.xz") as archive:
+@pytest.mark.parametrize("name", sorted(p.name for p in ARCHIVE_DIRECTORY.glob("*.tar.xz")))
+def test_backup_of_release_is_restored(cluster, database, connection, name):
+    with tarfile.open(ARCHIVE_DIRECTORY / "backups" / name) as archive:
+        archive.extractall(get_backup_path(cluster, 0, database))
+    query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
+    with tarfile.open(ARCHIVE_DIRECTORY / name) as archive:
         answers_file = archive.extractfile("answers.json")
         assert answers_file is not None
         expected_answers = json.load(answers_file)
-    query(connection, "USE released")
+    query(connection, f"USE {database}_copy")
     for sql, expected in expected_answers.items():
         assert [list(map(str, row)) for row in query(connection, sql)] == expected
 

@@ -1,10 +1,11 @@
 """Data directories that releases have written must open, whole, in every later release.
 
-`python3 -m tests.cluster.test_stored_formats VERSION` adds the archive of a new release. Archives
-of earlier releases never change.
+`python3 -m tests.cluster.test_stored_formats VERSION` adds the archives of a new release: its data
+directories and a backup. Archives of earlier releases never change.
 """
 
 import json
+import shutil
 import sys
 import tarfile
 import tempfile
@@ -30,7 +31,14 @@ CREATE VIEW totals AS SELECT region, SUM(balance) AS balance FROM users GROUP BY
 CREATE USER reader IDENTIFIED BY 'password'; GRANT SELECT ON shop.* TO reader;
 INSERT INTO regions VALUES (1, 'north'), (2, 'süd');
 INSERT INTO words VALUES ('Äpfel', 1), ('zebra', 2), ('東京', 3);
-INSERT INTO notes VALUES ('first'), (NULL)
+INSERT INTO notes VALUES ('first'), (NULL);
+CREATE TABLE towns (name VARCHAR(20) CHARACTER SET latin1 PRIMARY KEY, code INT AUTO_INCREMENT,
+  KEY (code));
+INSERT INTO towns VALUES ('Åre', 7), ('Ystad', 900), ('Arboga', 8);
+CREATE TABLE stock (id INT PRIMARY KEY, amount INT);
+INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30);
+ALTER TABLE stock MODIFY id BIGINT;
+CREATE TABLE loaded (id INT PRIMARY KEY, a INT, b INT, c INT, d INT, e INT, f INT, g INT, h INT)
 """
 ADD_USER = (
     "INSERT INTO users (email, region, balance, score, born, seen, kind, details, picture) VALUES "
@@ -47,12 +55,18 @@ QUERIES = [
     "SELECT email FROM users WHERE id IN (3, 20, 41) ORDER BY id",
     "SELECT id FROM users WHERE born BETWEEN '2000-01-05' AND '2000-01-09' ORDER BY id",
     "SELECT weight FROM words WHERE word IN ('apfel', 'ZEBRA', '東京') ORDER BY weight",
+    "SELECT * FROM towns ORDER BY name",
+    "SELECT code FROM towns WHERE name = 'åre'",
+    "SELECT amount FROM stock WHERE id = 2",
+    "SELECT COUNT(*), SUM(a), MAX(id) FROM loaded",
 ]
+# Enough for LOAD DATA to ingest sorted runs.
+LOADED_ROW_COUNT = 80_000
 
 
-def read_answers(cluster):
+def read_answers(cluster, queries):
     with cluster.connect(user="reader", password="password", database="shop") as connection:
-        return {sql: [list(map(str, row)) for row in query(connection, sql)] for sql in QUERIES}
+        return {sql: [list(map(str, row)) for row in query(connection, sql)] for sql in queries}
 
 
 def add_users(cluster, numbers):
@@ -73,7 +87,8 @@ def test_release_data_opens(archive_path):
         port = FIRST_PORT + 100
         (directory / "cluster.json").write_text(json.dumps({**layout, "base_port": port}))
         with Cluster(directory, port, aggregators=1) as cluster:
-            assert read_answers(cluster) == json.loads((directory / "answers.json").read_text())
+            expected_answers = json.loads((directory / "answers.json").read_text())
+            assert read_answers(cluster, expected_answers) == expected_answers
             add_users(cluster, [1000])
         # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
         # what a later release has stored.
@@ -86,16 +101,26 @@ def write_archive(version):
         directory = Path(directory_name)
         options = {"aggregators": 1, "leaves": 2, "partitions": 4, "memory_limit": "16MiB"}
         with Cluster(directory, FIRST_PORT, **options) as cluster:
-            with cluster.connect() as connection:
+            with cluster.connect(local_infile=True) as connection:
                 for statement in SCHEMA.split(";"):
                     query(connection, statement)
+                with tempfile.NamedTemporaryFile("w") as file:
+                    file.writelines(str(i) + "\t1" * 8 + "\n" for i in range(LOADED_ROW_COUNT))
+                    file.flush()
+                    query(connection, "LOAD DATA LOCAL INFILE %s INTO TABLE loaded", [file.name])
                 add_users(cluster, range(30))
                 query(connection, "ALTER TABLE users ADD COLUMN level INT NOT NULL DEFAULT 5")
                 # Overflows the write buffers, so that the earlier rows are in SST files.
                 for _ in range(80):
                     query(connection, "INSERT INTO filler VALUES (REPEAT('x', 60000))")
             add_users(cluster, range(30, 50))
-            (directory / "answers.json").write_text(json.dumps(read_answers(cluster)))
+            (directory / "answers.json").write_text(json.dumps(read_answers(cluster, QUERIES)))
+            with cluster.connect() as connection:
+                query(connection, "BACKUP DATABASE shop TO 'release'")
+        backup_directory = directory / "aggregator-0/backups/release"
+        with tarfile.open(ARCHIVE_DIRECTORY / f"backups/{version}.tar.xz", "w:xz") as archive:
+            archive.add(backup_directory, ".")
+        shutil.rmtree(backup_directory)
         with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz", "w:xz") as archive:
             for path in sorted(directory.iterdir()):
                 if path.suffix not in (".log", ".pid"):
