@@ -31,6 +31,10 @@ The first design checked only the row's own partition. But getting a lock in MyS
 holder's other writes are visible, and applications rely on that. So the coordinator waits for the previous
 writer before any statement that could read without a lock.
 
+The first version refused the next writer if a failure aborted the previous one. The independent check caught
+that: a transfer on healthy pairs got error 1213 when another leaf was killed. The branch now keeps the writes
+of both runs, and uses those that match the outcome. The figures below predate that extra copy of one row.
+
 ## Results
 
 `oltp_write_only`, in statements/s and server CPU per statement. One build with each mechanism switched off
