@@ -15,18 +15,29 @@ import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from itertools import product, repeat
+from itertools import repeat
 from pathlib import Path
 
 from bench.comparison.systems import Mariadb, Mysql, Postgresql, System, Twinleaf
-from bench.comparison.workloads import WORKLOADS, Measurement
+from bench.comparison.workloads import WORKLOADS, Measurement, Workload
 
 PEERS: dict[str, type[System]] = {"postgresql": Postgresql, "mariadb": Mariadb, "mysql": Mysql}
-# The same cluster as "twinleaf", with one leaf killed after the data has been loaded.
-LEAF_DOWN = "twinleaf_leaf_down"
+# "previous" runs --previous-program. "_leaf_down" kills one leaf after the data has been loaded.
+SYSTEMS = (
+    *("twinleaf", "twinleaf_leaf_down", "twinleaf_one_leaf_thread"),
+    *("previous", "previous_leaf_down"),
+    *PEERS,
+)
 IDLE_CORE_COUNT = 0.3
 IDLE_POLL_SECONDS = 0.25
 IDLE_TIMEOUT_SECONDS = 120
+
+
+def parse_system(text: str) -> tuple[str, list[int]]:
+    name, *connection_counts = text.split(":")
+    if name not in SYSTEMS:
+        raise argparse.ArgumentTypeError(f"'{name}' is not one of {', '.join(SYSTEMS)}")
+    return name, [int(count) for count in connection_counts]
 
 
 def parse_options() -> argparse.Namespace:
@@ -34,21 +45,40 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add = parser.add_argument
-    systems = ["twinleaf", LEAF_DOWN, *PEERS]
-    add("--systems", nargs="+", choices=systems, default=["twinleaf", "postgresql", "mariadb"])
+    add(
+        "--systems",
+        nargs="+",
+        type=parse_system,
+        default=[parse_system(name) for name in ("twinleaf", "postgresql", "mariadb")],
+        metavar="NAME[:CONNECTION_COUNT...]",
+        help=f"of {', '.join(SYSTEMS)}; the counts override --connection-counts",
+    )
+    add("--previous-program", help="the `twinleaf` program of another build")
     add("--workloads", nargs="+", choices=list(WORKLOADS), default=list(WORKLOADS))
     add("--repeats", type=int, default=3, help="runs of each workload on each system")
     add("--duration", type=int, default=10, help="seconds per run")
-    add("--connection-counts", type=int, nargs="+", default=[64, 256], help="each is measured")
+    add(
+        "--connection-counts",
+        type=int,
+        nargs="+",
+        default=[64, 256],
+        help="the first round measures each; later rounds repeat each system's best",
+    )
     add("--server-cores", type=int, default=8, help="the clients get the other cores")
     add("--aggregator-threads", type=int, default=6, help="of Twinleaf's aggregator")
     add("--leaf-threads", type=int, default=2, help="of each Twinleaf leaf")
     add("--scale", type=int, default=10, help="of the marketplace")
     add("--rows", type=int, default=10_000_000, help="of the dashboard and the bulk load")
-    add("--port", type=int, default=7000, help="the first of 500 ports")
+    add("--port", type=int, default=7000, help="the first of 100 ports per system")
     add("--directory", default="/var/tmp", help="gets a temporary directory for the data")
-    add("--verbose", action="store_true", help="log each probe of the open loop")
-    return parser.parse_args()
+    add("--verbose", action="store_true", help="log each run, and each probe of the open loop")
+    options = parser.parse_args()
+    options.systems = {
+        name: counts or options.connection_counts for name, counts in options.systems
+    }
+    if not options.previous_program and any("previous" in name for name in options.systems):
+        parser.error("the systems previous and previous_leaf_down need --previous-program")
+    return options
 
 
 def create_system(name: str, index: int, options: argparse.Namespace) -> System:
@@ -57,7 +87,11 @@ def create_system(name: str, index: int, options: argparse.Namespace) -> System:
     port = options.port + 100 * index
     if name in PEERS:
         return PEERS[name](directory, port)
-    return Twinleaf(directory, port, options.aggregator_threads, options.leaf_threads)
+    leaf_threads = 1 if name.endswith("_one_leaf_thread") else options.leaf_threads
+    system = Twinleaf(directory, port, options.aggregator_threads, leaf_threads)
+    if name.startswith("previous"):
+        system.cluster.program = options.previous_program
+    return system
 
 
 def wait_until_idle(systems: list[System]) -> None:
@@ -78,6 +112,26 @@ def format_result(workload: str, system: str, measurements: list[Measurement]) -
     return f"{workload} {system} {statistics.median(rates):.0f}/s{spread} {cpu:.1f} us"
 
 
+def measure_workload(
+    workload: Workload, systems: dict[str, System], options: argparse.Namespace
+) -> dict[tuple[str, int], list[Measurement]]:
+    """Runs the systems alternately. Returns the runs of each system and connection count."""
+    results: dict[tuple[str, int], list[Measurement]] = defaultdict(list)
+    connection_counts = dict(options.systems)
+    for _ in range(options.repeats):
+        for name, system in systems.items():
+            rates = []
+            for connection_count in connection_counts[name]:
+                wait_until_idle(list(systems.values()))
+                options.connections = connection_count
+                measurement = workload.measure(system, options)
+                logging.info(format_result("run", f"{name}:{connection_count}", [measurement]))
+                results[name, connection_count].append(measurement)
+                rates.append((measurement.per_second, connection_count))
+            connection_counts[name] = [max(rates)[1]]
+    return results
+
+
 def run_comparison(systems: dict[str, System], options: argparse.Namespace) -> None:
     workloads = {name: WORKLOADS[name] for name in options.workloads}
     owners = {workload.database: workload for workload in workloads.values()}.values()
@@ -85,19 +139,12 @@ def run_comparison(systems: dict[str, System], options: argparse.Namespace) -> N
     for workload in owners:
         with ThreadPoolExecutor() as executor:
             list(executor.map(workload.prepare, systems.values(), repeat(options)))
-    if isinstance(degraded := systems.get(LEAF_DOWN), Twinleaf):
-        degraded.cluster.kill_node("leaf-1")
-        degraded.cluster.wait_until_available()
+    for name, system in systems.items():
+        if name.endswith("_leaf_down") and isinstance(system, Twinleaf):
+            system.kill_leaf()
     for workload_name, workload in workloads.items():
-        results: dict[str, list[Measurement]] = defaultdict(list)
-        for _, connection_count, name in product(
-            range(options.repeats), options.connection_counts, systems
-        ):
-            wait_until_idle(list(systems.values()))
-            options.connections = connection_count
-            results[f"{name}:{connection_count}"].append(workload.measure(systems[name], options))
-        for name, measurements in sorted(results.items()):
-            print(format_result(workload_name, name, measurements), flush=True)
+        for (name, count), measurements in measure_workload(workload, systems, options).items():
+            print(format_result(workload_name, f"{name}:{count}", measurements), flush=True)
     for workload in owners:
         with ThreadPoolExecutor() as executor:
             list(executor.map(workload.verify, systems.values(), repeat(options)))

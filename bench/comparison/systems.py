@@ -10,7 +10,7 @@ from abc import ABC, abstractmethod
 from pathlib import Path
 
 from bench.process_statistics import read_cpu_seconds
-from tests.cluster.harness import HOST, Cluster, run_program, wait_until
+from tests.cluster.harness import HOST, TWINLEAF, Cluster, run_program, wait_until
 
 POSTGRESQL_PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
 
@@ -73,6 +73,15 @@ class System(ABC):
         wait_until(has_result, f"'{sql}' to return {expected_text}", 120)
 
 
+class ProgramCluster(Cluster):
+    """A cluster whose `twinleaf` program can come from another build."""
+
+    program = TWINLEAF
+
+    def run_command(self, command: str, *arguments: object) -> str:
+        return run_program(self.program, "cluster", command, "--dir", self.directory, *arguments)
+
+
 class Twinleaf(System):
     """One aggregator and one pair of leaves."""
 
@@ -80,7 +89,7 @@ class Twinleaf(System):
 
     def __init__(self, directory: Path, port: int, aggregator_threads: int, leaf_threads: int):
         super().__init__(directory, port)
-        self.cluster = Cluster(
+        self.cluster = ProgramCluster(
             directory,
             port,
             aggregators=1,
@@ -89,6 +98,7 @@ class Twinleaf(System):
             leaf_threads=leaf_threads,
             memory_limit="8GiB",
         )
+        self._node_names = ["aggregator-0", "leaf-0", "leaf-1"]
 
     def start(self) -> None:
         self.cluster.start()
@@ -96,8 +106,13 @@ class Twinleaf(System):
     def stop(self) -> None:
         self.cluster.stop()
 
+    def kill_leaf(self) -> None:
+        """Kills one leaf, excludes it from the CPU time, and waits for the failover."""
+        self.cluster.kill_node(self._node_names.pop())
+        self.cluster.wait_until_available()
+
     def get_pids(self) -> list[int]:
-        return [self.cluster.get_pid(name) for name in ("aggregator-0", "leaf-0", "leaf-1")]
+        return [self.cluster.get_pid(name) for name in self._node_names]
 
 
 class Postgresql(System):
