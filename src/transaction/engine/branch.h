@@ -107,6 +107,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   List<PartitionId> participants;
   int ticks_until_resolution = 0;
   bool is_resolving = false;
+  bool is_abort_pending = false;
 
  private:
   WriteBuffer& GetMutableWrites();

@@ -263,6 +263,21 @@ void CommitParticipant::AbortBranch(const BranchPointer& branch) {
   ScheduleEnd(branch);
 }
 
+// "Aborted" is also the answer about a transaction that has committed under a later primary and
+// whose outcomes are deleted. Snapshots that are pinned here would then miss its rows.
+void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
+  if (!branch->is_prepared()) return AbortBranch(branch);
+  if (branch->has_ended || std::exchange(branch->is_abort_pending, true)) return;
+  fibers_.Start([this, branch] {
+    Partition& partition = *branch->partition;
+    if (partition.is_writable() &&
+        partition.WaitUntilCanAnswer(ProvePrimacy(partition, branch->id))) {
+      AbortBranch(branch);
+    }
+    branch->is_abort_pending = false;
+  });
+}
+
 void CommitParticipant::ScheduleEnd(const BranchPointer& branch) {
   branch->is_end_pending = true;
   if (branch->size <= shard_->options.max_small_branch_size) return LogOutcomeAndEnd(*branch);
@@ -335,7 +350,11 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
         const bool is_commit = request.action == Action::kCommit;
         BranchPointer branch = shard_->branches.FindBranch(request.transaction, target.id);
         if (branch != nullptr) {
-          is_commit ? CommitPrepared(branch, request.timestamp) : AbortBranch(branch);
+          if (is_commit) {
+            CommitPrepared(branch, request.timestamp);
+          } else {
+            peer == nullptr ? AbortBranchAsPrimary(branch) : AbortBranch(branch);
+          }
           // The sender asks again.
           if (!branch->has_ended) continue;
         } else if (peer == nullptr) {
@@ -461,7 +480,7 @@ void CommitParticipant::AskAnchor(const BranchPointer& branch) {
                     if (resolution.state == TransactionState::kCommitted) {
                       CommitPrepared(branch, resolution.timestamp);
                     } else if (IsAbsent(resolution.state)) {
-                      AbortBranch(branch);
+                      AbortBranchAsPrimary(branch);
                     }
                     ScheduleNextAttempt(*branch);
                   });

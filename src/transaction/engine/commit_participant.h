@@ -69,6 +69,9 @@ class CommitParticipant {
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
   void AbortBranch(const BranchPointer& branch);
+  // For an abort that a leaf reports. It takes effect once a record shows that the partition has no
+  // later primary.
+  void AbortBranchAsPrimary(const BranchPointer& branch);
 
   // Logs the outcome that has been set and ends the branch: at once if it is small, else in turn.
   void ScheduleEnd(const BranchPointer& branch);

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -138,6 +139,25 @@ TEST_F(FailureTest, ReplacedAnchorWithALeaseDoesNotAbortACommittedTransaction) {
   cluster.simulator().RunFor(2s);
   cluster.SetMapWithheld(kLeaves[1], false);
   EXPECT_EQ(LockBothRows(2s), "a=1 b=1");
+}
+
+TEST_F(FailureTest, ReplacedPrimaryDoesNotHideACommittedTransactionFromItsReader) {
+  const NodeId second_aggregator = ScriptedCluster::GetAggregatorId(1);
+  BeginTwoWrites();
+  cluster.HoldMessages(kFirstAggregator, kLeaves[1], MessageType::kResolve);
+  ASSERT_EQ(Describe(first.Commit()), "ok");
+  cluster.SetMapWithheld(second_aggregator, true);
+  const auto read = second.Start({Get(0, "a"), Get(1, "b")}, {.is_scan = true});
+  cluster.simulator().RunFor(100ms);
+  cluster.FailOverWithinLease(1, 2);
+  // The commit ends without leaf 1, which then asks the anchor about a deleted outcome.
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_EQ(Describe(first.Run({Put(0, "c", "1")})), "");
+    cluster.simulator().RunFor(100ms);
+  }
+  cluster.SetMapWithheld(second_aggregator, false);
+  cluster.SetMapWithheld(kLeaves[1], false);
+  EXPECT_THAT(Describe(second.Wait(read)), testing::AnyOf("a=1 b=1", "error 1213"));
 }
 
 TEST_F(FailureTest, ShortLossOfLeaseDelaysStatementsWithoutErrors) {
