@@ -136,6 +136,11 @@ Two more rounds (24,000 expressions, 24,000 queries and writes, 1,920 reports) f
 `utf8mb4_bin`, matches 2^64 - 1 with `WHEN -1`, gives NULL for `NULL NOT IN` an empty set, and again used an
 index for `= 0.5e0`. Another was the order of two JSON objects, which it leaves unspecified.
 
+A last round of half that size found two faults that are not fixed, both with numbers from 2^63, and a
+`DIV` of `IFNULL` of a `DECIMAL UNSIGNED` that is error 1690 only in Twinleaf. Of its four differing queries,
+two were MySQL's `INTERSECT ALL` and `EXCEPT ALL`, which disagreed with its own `EXISTS` form. The other two
+have the `NOT IN` and `id = -0.07` shapes above, and were not reduced.
+
 **Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
 its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
 
