@@ -109,7 +109,8 @@ def format_result(workload: str, system: str, measurements: list[Measurement]) -
     rates = [measurement.per_second for measurement in measurements]
     cpu = statistics.median(measurement.cpu_microseconds for measurement in measurements)
     spread = f" ({min(rates):.0f}-{max(rates):.0f})" if len(rates) > 1 else ""
-    return f"{workload} {system} {statistics.median(rates):.0f}/s{spread} {cpu:.1f} us"
+    cpu_text = f"{cpu:.2f}" if cpu < 10 else f"{cpu:.0f}"
+    return f"{workload} {system} {statistics.median(rates):.0f}/s{spread} {cpu_text} us"
 
 
 def measure_workload(

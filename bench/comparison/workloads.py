@@ -194,7 +194,9 @@ class BulkLoad(Workload):
 class Dashboard(BulkLoad):
     """Counts the rows that one grouped aggregate scans, after a run that warms the caches."""
 
-    SQL = "SELECT COUNT(*), region, SUM(amount), AVG(quantity) FROM sales GROUP BY region"
+    SQL = "SELECT COUNT(*), region, SUM(amount), AVG(quantity) FROM sales GROUP BY region;"
+    # One client runs the query this often, so that the client's start-up time is negligible.
+    QUERY_COUNT = 5
 
     def measure(self, system: System, options: argparse.Namespace) -> Measurement:
         try:
@@ -211,9 +213,10 @@ class Dashboard(BulkLoad):
                 system.run_sql(sql, self.database)
         system.run_sql(self.SQL, self.database)
         stopwatch = Stopwatch(system)
-        lines = system.run_sql(self.SQL, self.database).splitlines()
-        measurement = stopwatch.stop(options.rows)
-        assert sum(int(line.split()[0]) for line in lines) == options.rows
+        lines = system.run_sql(self.SQL * self.QUERY_COUNT, self.database).splitlines()
+        row_count = options.rows * self.QUERY_COUNT
+        measurement = stopwatch.stop(row_count)
+        assert sum(int(line.split()[0]) for line in lines) == row_count
         return measurement
 
 
