@@ -95,10 +95,14 @@ def test_damaged_rows_are_found_and_repaired(pair):
     )
     pair.kill_node("leaf-0")
     invert_byte(path, path.stat().st_size // 2)
-    pair.start_node("leaf-0")
+    # The leaf exits if it cannot compact the damaged file, and relies on its supervisor. That can
+    # happen before the start has returned.
+    try:
+        pair.start_node("leaf-0")
+    except RuntimeError:
+        assert (pair.directory / "leaf-0/shard-0.damaged").is_dir()
 
     def restart_until_equal():
-        # The leaf exits if it cannot compact the damaged file, and relies on its supervisor.
         if not pair.get_node("leaf-0")["running"]:
             pair.start_node("leaf-0")
         return check_replicas(pair) == ["equal"] * PARTITION_COUNT
