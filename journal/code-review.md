@@ -115,6 +115,7 @@ Each commit was read for lost writes, wrong results, races, unbounded memory and
 | Finding | Fix | Test |
 |---|---|---|
 | A scan of one leaf thread was split into several calls without a common snapshot, and saw half of a transaction | It is split only with a snapshot | `snapshot_test.cc`; failed before |
+| A failover brought a prepared branch to a leaf thread whose own branch of that transaction was not prepared yet. A read of both partitions waited for the first and lacked the second. One of 3,200 random seeds found it; 0.1.0 has the same code | The read starts again | `failure_test.cc`; failed before |
 | Release 0.1.0 would have opened a directory with the new records and misread them | `control/identity` has version 2 | `test_stored_formats.py`; by hand with the program of 0.1.0 |
 | A foreign key from a new `latin1` column to one of 0.1.0 got error 3780 without the cause | The message names it | By hand, on data of 0.1.0 |
 | No scripted test covered the two conditions for skipping the lease wait | Two tests | Each fails without its safeguard |

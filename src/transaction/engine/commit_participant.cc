@@ -125,6 +125,7 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
                                        MetadataKey(MetadataKind::kIncrements, id))
             .value_or("");
     branch->write_set->field_codec = shard_->field_codec;
+    branch->write_set->is_recovered = true;
     RestoreIncrements(*branch, branch->write_set->increments);
     branch->anchor = value.anchor;
     branch->participants = value.participants;

@@ -25,14 +25,15 @@ void WriteSet::AddWaiter(Task waiter) {
   }
 }
 
-void Overlay::Add(WriteSet* write_set, bool may_precede_reader) {
+void Overlay::Add(WriteSet* write_set, bool may_precede_reader, bool may_lack_siblings) {
   storage::VisitMutations(write_set->batch(), [&](const storage::Mutation& mutation) {
-    Version version{std::nullopt, write_set, may_precede_reader};
+    Version version{std::nullopt, write_set, may_precede_reader, may_lack_siblings};
     if (mutation.kind == storage::Mutation::Kind::kPut) version.value = mutation.value;
     versions_.insert({mutation.key, version});
   });
   storage::VisitMutations(write_set->increments, [&](const storage::Mutation& mutation) {
-    versions_.insert({mutation.key, {mutation.value, write_set, may_precede_reader, true}});
+    versions_.insert(
+        {mutation.key, {mutation.value, write_set, may_precede_reader, may_lack_siblings, true}});
   });
 }
 

@@ -184,7 +184,7 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
     const bool is_later = has_timestamp && write_set.timestamp() > visibility_.timestamp;
     switch (state) {
       case State::kCommitted:
-        if (!is_later) return true;
+        if (!is_later && !version.may_lack_siblings) return true;
         if (kind == Kind::kSnapshot && !version.may_precede_reader) return false;
         return MakeError(errors::kRestartStatement,
                          "a transaction in partition {} may have committed before the snapshot",

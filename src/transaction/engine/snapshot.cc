@@ -67,7 +67,10 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
       if (was_prepared) ++next_prepared;
       const bool may_precede_reader = is_partial && was_prepared;
       if (may_precede_reader || CanBecomeVisible(*write_set, visibility)) {
-        pinned.overlay.Add(write_set.get(), may_precede_reader);
+        const bool may_lack_siblings =
+            was_prepared && write_set->is_recovered &&
+            visibility.kind == Visibility::Kind::kAcknowledgedAcrossPartitions;
+        pinned.overlay.Add(write_set.get(), may_precede_reader, may_lack_siblings);
         can_conflict_ |= visibility.kind == Visibility::Kind::kTimestamp &&
                          CanCommitAbove(*write_set, visibility.timestamp);
       }

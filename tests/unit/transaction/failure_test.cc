@@ -160,6 +160,21 @@ TEST_F(FailureTest, ReplacedPrimaryDoesNotHideACommittedTransactionFromItsReader
   EXPECT_THAT(Describe(second.Wait(read)), testing::AnyOf("a=1 b=1", "error 1213"));
 }
 
+TEST_F(FailureTest, ReadOfOneShardSeesAllOfATransactionThatAFailoverHasBroughtThere) {
+  BeginTwoWrites();
+  cluster.HoldMessages(kFirstAggregator, kLeaves[1], MessageType::kPrepare);
+  const auto commit = first.StartCommit();
+  cluster.simulator().RunFor(10ms);
+  cluster.HoldMessages(kLeaves[1], kLeaves[1], MessageType::kResolve);
+  cluster.FailOver(0, 1, PendingRecords::kKept);
+  cluster.simulator().RunFor(2ms);
+  const auto read = second.Start({Get(0, "a"), Get(1, "b")});
+  cluster.simulator().RunFor(2ms);
+  cluster.ReleaseMessages(kFirstAggregator, kLeaves[1]);
+  ASSERT_EQ(Describe(first.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(second.Wait(read)), "a=1 b=1");
+}
+
 TEST_F(FailureTest, ShortLossOfLeaseDelaysStatementsWithoutErrors) {
   cluster.SetLease(0, false);
   const auto read = first.Start({Get(0, "a")});
