@@ -17,6 +17,13 @@ bool IsColumn(const ExpressionPtr& operand) { return operand->kind() == Expressi
 bool IsConstant(const ExpressionPtr& operand) {
   return !operand->HasAny(kUsesColumns | kUsesOuterReferences | kVolatile);
 }
+// Unlike IsConstant(), excludes prepared parameters, variables, subqueries and the current time.
+bool DependsOnlyOnLiterals(const ExpressionPtr& operand) {
+  if (operand->kind() == ExpressionKind::kParameter)
+    return operand->label() == kLiteralParameterLabel;
+  return !operand->HasAny(~unsigned{kUsesParameters}) &&
+         std::ranges::all_of(operand->arguments(), DependsOnlyOnLiterals);
+}
 bool IsNumber(const ExpressionPtr& operand) { return operand->type().IsNumeric(); }
 bool IsDouble(const ExpressionPtr& operand) { return operand->type().IsFloatingPoint(); }
 bool IsText(const ExpressionPtr& operand) { return operand->type().IsString(); }
@@ -31,10 +38,10 @@ bool IsTemporal(const ExpressionPtr& operand) { return operand->type().IsTempora
 bool HasLatin1(const ExpressionPtr& operand) { return IsLatin1(operand->type().collation); }
 bool IsBinary(const ExpressionPtr& operand) { return operand->type().IsBinaryString(); }
 
-bool IsTextChoice(const ExpressionPtr& operand) {
-  return IsText(operand) &&
-         (operand->IsCall("if") || operand->IsCall("case") || operand->IsCall("simple_case"));
+bool IsChoice(const ExpressionPtr& operand) {
+  return operand->IsCall("if") || operand->IsCall("case") || operand->IsCall("simple_case");
 }
+bool IsTextChoice(const ExpressionPtr& operand) { return IsText(operand) && IsChoice(operand); }
 
 bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::find(names, name) != names.end();
@@ -83,6 +90,32 @@ Status ExpandYears(const ExpressionPtr& column, Operands others) {
   return OkStatus();
 }
 
+// If `column` is a TIME column, rounds each constant text of `others` to the column's scale.
+Status RoundTimeTexts(const ExpressionPtr& column, Operands others) {
+  if (!IsColumn(column) || !IsTime(column)) return OkStatus();
+  const ExpressionPtr scale = MakeConstant(Value::Int(column->type().scale));
+  for (ExpressionPtr& other : others) {
+    if (IsPlainText(other) && DependsOnlyOnLiterals(other)) {
+      TL_ASSIGN_OR_RETURN(other, MakeCall("time_operand", {other, scale}));
+    }
+  }
+  return OkStatus();
+}
+
+// The same for a constant of another type. A TIME literal keeps its digits.
+void RoundTimeConstant(const ExpressionPtr& column, ExpressionPtr& other) {
+  if (!IsColumn(column) || !IsTime(column) || !IsConstant(other)) return;
+  const bool is_computed =
+      other->kind() == ExpressionKind::kCall || other->kind() == ExpressionKind::kCast;
+  const bool is_rounded = DependsOnlyOnLiterals(other) &&
+                          other->type().scale > column->type().scale &&
+                          (IsTime(other) ? is_computed : IsNumber(other) || HasDate(other));
+  if (is_rounded || HasDate(other)) {
+    other = MakeCast(other, DataType::Temporal(TypeId::kTime, is_rounded ? column->type().scale
+                                                                         : kMaxFractionalDigits));
+  }
+}
+
 // A TIME compares with text as text, except for a TIME column with a constant.
 bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
   return IsTime(time) && IsText(other) && !(IsColumn(time) && IsConstant(other));
@@ -95,9 +128,8 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
   }
   // The cast converts the chosen branch, which can be a date or an ENUM.
   if (IsTextChoice(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
-  if (IsTime(operand) && IsColumn(operand) && HasDate(other) && IsConstant(other)) {
-    other = MakeCast(other, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
-  }
+  RoundTimeConstant(operand, other);
+  TL_RETURN_IF_ERROR(RoundTimeTexts(operand, {&other, 1}));
   if (IsPlainText(other) && name != "nullif") CoerceNumberForText(operand);
   // MySQL converts a constant to the type of a BIGINT column.
   if (IsColumn(operand) && operand->type().id == TypeId::kBigInt && IsJson(other) &&
@@ -143,7 +175,7 @@ Status CoerceBetween(Operands operands) {
       if (IsTime(operand)) CastToText(operand);
     }
   }
-  return OkStatus();
+  return RoundTimeTexts(value, bounds);
 }
 
 // Each item has its own comparison type, except that a date makes all texts dates.
@@ -161,6 +193,7 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
   if (IsTime(value) && (!IsColumn(value) || !std::ranges::all_of(items, IsConstant)))
     CastToText(value);
   if (IsTime(value)) {
+    TL_RETURN_IF_ERROR(RoundTimeTexts(value, items));
     for (ExpressionPtr& item : items) {
       TL_ASSIGN_OR_RETURN(item, MakeCall("time_item", {item}));
     }
@@ -188,13 +221,6 @@ Status CoerceCase(Operands arguments) {
   return OkStatus();
 }
 
-// MySQL compares the type of a date in JSON before its value, but Twinleaf holds it as a string.
-bool PutsDateIntoJson(const ExpressionPtr& operand) {
-  return IsJson(operand) && std::ranges::any_of(operand->arguments(), [](const auto& argument) {
-           return IsTemporal(argument) || PutsDateIntoJson(argument);
-         });
-}
-
 Status CheckArguments(std::string_view name, Operands arguments) {
   if (IsOneOf(name, {"bin", "conv", "oct"}) && IsTemporal(arguments[0])) {
     return MakeUnsupportedError(fmt::format("a date or time in {}()", name));
@@ -212,9 +238,6 @@ Status CheckArguments(std::string_view name, Operands arguments) {
   }
   if (name == "nullif" && IsNumber(arguments.front()) && IsTemporal(arguments.back())) {
     return MakeUnsupportedError("NULLIF() of a number and a date or time");
-  }
-  if (name == "json_type" && PutsDateIntoJson(arguments[0])) {
-    return MakeUnsupportedError("JSON_TYPE() of a document with a date or time");
   }
   if (name == "strcmp" && std::ranges::any_of(arguments, IsConstant) &&
       std::ranges::any_of(arguments, [](const auto& argument) {
@@ -239,6 +262,15 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
     DataType type = DataType::Double();
     type.scale = arguments[0]->type().scale;
     arguments[0] = MakeCast(arguments[0], std::move(type));
+  }
+  // The operator converts the chosen branch to bits.
+  if (name == "hex" && IsNumber(arguments[0]) && IsChoice(arguments[0])) {
+    TL_ASSIGN_OR_RETURN(arguments[0], MakeCall("|", {arguments[0], MakeConstant(Value::Int(0))}));
+  }
+  if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
+    for (ExpressionPtr& argument : arguments) {
+      if (IsJson(argument) || IsTemporal(argument)) CastToText(argument);
+    }
   }
   if (arguments.size() < 2) return OkStatus();
   if (name == "between" && arguments.size() == 3) return CoerceBetween(arguments);

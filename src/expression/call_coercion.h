@@ -13,6 +13,13 @@ namespace twinleaf::expression {
 // arguments, so key lookups see them and rewrites keep them.
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments);
 
+// The label of a parameter that the plan cache substituted for a literal. MySQL converts some
+// literals, but not the parameters of a prepared statement.
+inline constexpr std::string_view kLiteralParameterLabel = "literal";
+
+// MakeParameter() with kLiteralParameterLabel.
+ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type);
+
 // Returns `value` as a condition. A JSON value is true unless it is the number 0.
 ExpressionPtr MakeCondition(ExpressionPtr value);
 

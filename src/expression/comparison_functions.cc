@@ -186,6 +186,16 @@ Value CheckTimeItem(const Invocation& call) {
   return call.Fail(MakeUnsupportedError("a TIME column IN a list with text that is no time"));
 }
 
+// time_operand(text, scale) rounds `text` to `scale` fractional digits if it is a valid TIME.
+Value RoundTimeText(const Invocation& call) {
+  const std::optional<ParsedTime> time = ConvertToTime(call.arguments[0], call.context);
+  if (!time || time->has_trailing_text) return call.arguments[0];
+  const int scale = std::clamp<int64_t>(call.GetInt(1), 0, kMaxFractionalDigits);
+  const int64_t rounded = RoundTime(time->value, scale);
+  if (rounded == time->value || std::abs(rounded) > kMaxTime) return call.arguments[0];
+  return Value::String(FormatValue(Value::Time(rounded), DataType::Temporal(TypeId::kTime, scale)));
+}
+
 DataType InferDateTime(const TypeInput& /*input*/) {
   return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits);
 }
@@ -269,6 +279,7 @@ StatusOr<ExpressionPtr> BindExtreme(Definition definition) {
   } else {
     date_type = DataType::Null();
   }
+  if (merged.id == TypeId::kDecimal) merged.is_unsigned = false;
   ExpressionList operands;
   for (const ExpressionPtr& argument : definition.arguments) {
     operands.push_back(date_type.HasDate() ? argument : MakeWidenedOperand(argument, merged));
@@ -292,6 +303,7 @@ constexpr Function kFunctions[] = {
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
     {"time_item", "v", InferFirstType, CheckTimeItem},
+    {"time_operand", "xi", [](const TypeInput&) { return DataType::Text(); }, RoundTimeText},
     {"like", "ss|x", InferBoolean, Like, Function::kNeverNull},
     {"strcmp", "ss", InferInteger, CompareTexts, Function::kNeverNull},
     {"interval", "nn|n*", InferInteger, FindInterval,

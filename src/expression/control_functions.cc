@@ -88,6 +88,7 @@ void MergeResults(Definition& definition, ExpressionList& results) {
     type.collation = derived.collation;
     definition.coercibility = derived.coercibility;
   }
+  if (type.id == TypeId::kDecimal) type.is_unsigned = false;
   for (ExpressionPtr& result : results) result = MakeWidenedOperand(result, type);
   definition.type = std::move(type);
 }

@@ -102,11 +102,7 @@ Value ConvertBase(const Invocation& call, int64_t from_base, int64_t to_base) {
 }
 
 Value EncodeBase64(const Invocation& call) {
-  constexpr size_t kLineLength = 76;
-  const std::string encoded = absl::Base64Escape(std::string(call.GetString(0)));
-  std::string lines;
-  for (size_t offset = 0; offset < encoded.size(); offset += kLineLength)
-    lines.append(offset == 0 ? "" : "\n").append(encoded, offset, kLineLength);
+  const std::string lines = FormatBase64(call.GetString(0));
   return lines.size() > kMaxStringSize ? call.ReportTooLarge() : Value::String(lines);
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "expression/call_coercion.h"
 #include "expression/function.h"
 #include "expression/operand.h"
 
@@ -68,11 +69,24 @@ Conversion GetConversionForCast(const DataType& target) {
   return target.id == TypeId::kTime ? Conversion::kTime : Conversion::kNone;
 }
 
+// Returns the result of MakeSpecialOperand() for a cast of `operand` to `target`.
+ExpressionPtr MakeCastOperand(const ExpressionPtr& operand, const DataType& target) {
+  // A cast to an integer reads text as text, and one to UNSIGNED reads a DECIMAL as a DECIMAL.
+  const DataType& source = operand->type();
+  const bool is_text =
+      source.IsString() && !operand->IsCall("greatest") && !operand->IsCall("least");
+  if (target.id == TypeId::kBigInt &&
+      (is_text || (target.is_unsigned && source.id == TypeId::kDecimal))) {
+    return nullptr;
+  }
+  return MakeSpecialOperand(operand, GetConversionForCast(target));
+}
+
 class CastNode final : public Expression {
  public:
   explicit CastNode(Definition definition)
       : Expression(std::move(definition)),
-        special_operand_(MakeSpecialOperand(arguments()[0], GetConversionForCast(type()))) {}
+        special_operand_(MakeCastOperand(arguments()[0], type())) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Expression& operand = *arguments()[0];
@@ -198,6 +212,11 @@ ExpressionPtr MakeOuterReference(uint32_t index, DataType type, std::string labe
 ExpressionPtr MakeParameter(uint32_t index, DataType type) {
   return std::make_shared<ReferenceNode<ExpressionKind::kParameter>>(index, std::move(type),
                                                                      Coercibility::kLiteral, "");
+}
+
+ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type) {
+  return std::make_shared<ReferenceNode<ExpressionKind::kParameter>>(
+      index, std::move(type), Coercibility::kLiteral, std::string(kLiteralParameterLabel));
 }
 
 ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments) {

@@ -93,7 +93,7 @@ StatusOr<Value> ExtractText(const Invocation& call) {
   const auto matches = path.Find(root);
   if (matches.size() != 1 || matches[0]->is_null()) return Value::Null();
   const JsonDocument& match = *matches[0];
-  const std::string text = match.is_string() ? match.get<std::string>() : FormatJson(match);
+  const std::string text = GetJsonString(match).value_or(FormatJson(match));
   return CountCharacters(text) > kJsonValueLength ? Value::Null() : Value::String(text);
 }
 
@@ -125,7 +125,11 @@ Value GetType(const Invocation& call) {
   if (document.is_number_unsigned() &&
       document.get<uint64_t>() > std::numeric_limits<int64_t>::max())
     return Value::String("UNSIGNED INTEGER");
-  if (document.is_binary()) return Value::String("DECIMAL");
+  if (const JsonSqlType type = GetJsonSqlType(document); type != JsonSqlType::kNone) {
+    static constexpr std::string_view kNames[] = {"",         "DECIMAL", "DATE", "TIME",
+                                                  "DATETIME", "BIT",     "BLOB"};
+    return Value::String(kNames[static_cast<size_t>(type)]);
+  }
   if (document.is_number()) return Value::String("INTEGER");
   std::string name = document.type_name();
   for (char& letter : name) letter += 'A' - 'a';

@@ -25,6 +25,14 @@ class ConversionNode final : public Expression {
     if (value.is_null() || (conversion_ == Conversion::kDateTime && is_local_date &&
                             !value.GetDateTime().HasZeroPart()))
       return value;
+    // MySQL saturates the text of a table's column, but wraps that of a merged derived table.
+    if ((conversion_ == Conversion::kBits || conversion_ == Conversion::kInteger) &&
+        operand.kind() == ExpressionKind::kColumn && operand.type().IsString() &&
+        !operand.type().HasMembers() &&
+        ConvertToInteger(value) > std::numeric_limits<int64_t>::max()) {
+      return context.Fail(MakeUnsupportedError(
+          "a text column with a number of 2^63 or more as an integer; use CAST(... AS UNSIGNED)"));
+    }
     scratch = value;
     ApplyConversion(operand.type(), conversion_, context, &scratch);
     return scratch;

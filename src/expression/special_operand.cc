@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <utility>
 
 #include "expression/operand.h"
+#include "types/coercion.h"
 #include "types/errors.h"
 #include "types/format.h"
 
@@ -72,6 +74,26 @@ bool HasArgumentOfType(const Expression& call, TypeId id) {
                              [id](const ExpressionPtr& item) { return item->type().id == id; });
 }
 
+// An IF or CASE that is no integer gives the 64 bits of its branch, which count as signed.
+ExpressionPtr ConvertBranchesToInteger(const ExpressionPtr& operand, Conversion conversion) {
+  ExpressionPtr bits = ConvertBranches(*operand, kBits);
+  if (operand->IsCall("nullif") && operand->type().IsNumeric() &&
+      ConvertBranchesToInteger(operand->arguments()[0], kBits) != nullptr) {
+    return std::make_shared<TransformNode>(
+        operand, [type = operand->type(), conversion](EvaluationContext& context, Value* value) {
+          if (ConvertToInteger(*value) > std::numeric_limits<int64_t>::max()) {
+            *value = context.Fail(MakeUnsupportedError(
+                "NULLIF() of an IF or CASE that gives 2^63 or more as an integer"));
+          } else {
+            ApplyConversion(type, conversion, context, value);
+          }
+        });
+  }
+  if (bits == nullptr || conversion == kBits) return bits;
+  return std::make_shared<TransformNode>(
+      bits, [](EvaluationContext&, Value* value) { value->SetInt(value->GetInt()); });
+}
+
 ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
   const std::string_view name = operand->GetFunctionName();
   const ExpressionList& arguments = operand->arguments();
@@ -123,6 +145,10 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   }
   if (operand->kind() != ExpressionKind::kCall || (!is_to_number && !is_to_temporal))
     return nullptr;
+  if ((conversion == kBits || conversion == kInteger) && !type.IsInteger() &&
+      type.id != TypeId::kJson) {
+    if (ExpressionPtr bits = ConvertBranchesToInteger(operand, conversion)) return bits;
+  }
   if (type.IsString() || (type.IsTemporal() && is_to_number)) {
     if (ExpressionPtr branches = ConvertBranches(*operand, conversion)) return branches;
   }

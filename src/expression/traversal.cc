@@ -130,7 +130,8 @@ bool AreEqual(const Expression& left, const Expression& right) {
 }
 
 std::string FormatExpression(const Expression& expression) {
-  if (!expression.label().empty()) return expression.label();
+  if (!expression.label().empty() && expression.kind() != ExpressionKind::kParameter)
+    return expression.label();
   switch (expression.kind()) {
     case ExpressionKind::kConstant:
       if (expression.type().IsBinaryString())

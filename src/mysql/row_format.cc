@@ -57,17 +57,22 @@ FieldType GetFieldType(TypeId id) {
   return FieldType::kVarString;
 }
 
+void WriteString(std::string_view text, const DataType& type, const RowFormat& format,
+                 MessageWriter& writer) {
+  if (IsLatin1(format.result_collation.value_or(type.collation)) &&
+      type.collation != Collation::kBinary) [[unlikely]] {
+    writer.WriteLengthEncodedString(EncodeLatin1(text));
+  } else {
+    writer.WriteLengthEncodedString(text);
+  }
+}
+
 void WriteText(const Value& value, const DataType& type, const RowFormat& format,
                MessageWriter& writer) {
-  if (value.kind() == ValueKind::kString || value.kind() == ValueKind::kJson) {
-    if (IsLatin1(format.result_collation.value_or(type.collation)) &&
-        type.collation != Collation::kBinary) [[unlikely]] {
-      writer.WriteLengthEncodedString(EncodeLatin1(value.GetString()));
-    } else {
-      writer.WriteLengthEncodedString(value.GetString());
-    }
-    return;
-  }
+  if (value.kind() == ValueKind::kString)
+    return WriteString(value.GetString(), type, format, writer);
+  if (value.kind() == ValueKind::kJson)
+    return WriteString(FormatValue(value, type), type, format, writer);
   std::string& output = *writer.output();
   const size_t size_offset = output.size();
   output.push_back(0);

@@ -288,7 +288,9 @@ StatusOr<Expression> Binder::BindParameter(const sql::Expression& node) {
                          ? Collation::kBinary
                          : context_.settings.connection_collation;
   }
-  return expression::MakeParameter(index, std::move(type));
+  return node.literal_kind == sql::LiteralKind::kNull
+             ? expression::MakeParameter(index, std::move(type))
+             : expression::MakeLiteralParameter(index, std::move(type));
 }
 
 StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& scope) {

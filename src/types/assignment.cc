@@ -263,8 +263,13 @@ class Assignment {
         is_enum ? column_.members->size() : (Int128{1} << column_.members->size()) - 1;
     Int128 number = 0;
     bool is_valid = true;
-    if (source_.IsNumeric()) {
-      number = ConvertToDecimal(value_).ToInteger(Rounding::kTruncate);
+    if (source_.IsInteger()) {
+      number = value_.GetInt128();
+    } else if (source_.IsNumeric()) {
+      // MySQL converts a DECIMAL to DOUBLE, and saturates that to a signed integer.
+      const IntegerRange range = GetIntegerRange(DataType::BigInt());
+      number = std::clamp(ConvertToInteger(Value::Double(std::trunc(ConvertToDouble(value_)))),
+                          range.min, range.max);
     } else {
       ConvertToText();
       const std::string_view text = TrimTrailingSpaces(value_.GetString());

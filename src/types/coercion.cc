@@ -39,6 +39,14 @@ Value GetJsonScalarOrZero(const Value& value) {
   return scalar.is_null() ? Value::Int(0) : scalar;
 }
 
+// Returns the text of a JSON string or of a scalar that has one of `types`, and otherwise NULL.
+Value GetJsonTemporalText(const Value& value, std::initializer_list<JsonSqlType> types) {
+  const JsonDocument document = GetJsonDocument(value);
+  const bool has_text =
+      document.is_string() || std::ranges::find(types, GetJsonSqlType(document)) != types.end();
+  return has_text ? Value::String(*GetJsonString(document)) : Value::Null();
+}
+
 std::optional<ParsedDateTime> ConvertNumberToDateTime(const Decimal& number) {
   if (number.is_negative() || number.GetIntegerDigits() > 14) return std::nullopt;
   // The number is padded with zeros to the next of the forms YYMMDD, YYYYMMDD, YYMMDDhhmmss and
@@ -117,7 +125,7 @@ void PrepareForNumericContext(const DataType& source, const ConversionContext& c
                                : Value::FromDecimal(number);
   } else if (value->kind() == ValueKind::kJson) {
     Value scalar = GetJsonScalar(GetJsonDocument(*value));
-    *value = scalar.is_null() ? Value::String(value->GetString()) : std::move(scalar);
+    *value = scalar.is_null() ? Value::String(FormatValue(*value, source)) : std::move(scalar);
   }
 }
 
@@ -257,8 +265,11 @@ std::optional<ParsedDateTime> ConvertToDateTime(const Value& value,
       parsed->value = context.time_zone.ConvertToLocal(*utc);
       return parsed;
     }
-    case ValueKind::kJson:
-      return ConvertToDateTime(GetJsonScalar(GetJsonDocument(value)), context);
+    case ValueKind::kJson: {
+      const auto parsed = ConvertToDateTime(
+          GetJsonTemporalText(value, {JsonSqlType::kDate, JsonSqlType::kDateTime}), context);
+      return parsed && !parsed->has_trailing_text ? parsed : std::nullopt;
+    }
     default:
       return ConvertNumberToDateTime(ConvertToDecimal(value));
   }
@@ -280,8 +291,12 @@ std::optional<ParsedTime> ConvertToTime(const Value& value, const ConversionCont
         if (local) return ParsedTime{local->value.GetTimeOfDay(), local->fractional_digits};
       }
       return ParseTime(value.GetString());
-    case ValueKind::kJson:
-      return ConvertToTime(GetJsonScalar(GetJsonDocument(value)), context);
+    case ValueKind::kJson: {
+      const auto parsed = ConvertToTime(GetJsonTemporalText(value, {JsonSqlType::kTime}), context);
+      const bool is_valid =
+          parsed && !parsed->has_trailing_text && std::abs(parsed->value) <= kMaxTime;
+      return is_valid ? parsed : std::nullopt;
+    }
     default: {
       const Decimal number = ConvertToDecimal(value);
       if (number.GetIntegerDigits() > 11) {

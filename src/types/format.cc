@@ -1,5 +1,6 @@
 #include "types/format.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
 #include <charconv>
@@ -7,6 +8,7 @@
 #include <iterator>
 
 #include "types/conversion.h"
+#include "types/json.h"
 #include "types/utf8.h"
 
 namespace twinleaf {
@@ -101,8 +103,10 @@ void AppendValueText(const Value& value, const DataType& type, TimeZone time_zon
       AppendTime(value.GetInt(), type.scale, output);
       break;
     case ValueKind::kString:
-    case ValueKind::kJson:
       output->append(value.GetString());
+      break;
+    case ValueKind::kJson:
+      AppendJsonText(value, output);
       break;
   }
 }
@@ -136,6 +140,15 @@ std::string FormatHex(std::string_view bytes) {
   return fmt::format(
       "{:02X}",
       fmt::join(std::span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()), ""));
+}
+
+std::string FormatBase64(std::string_view bytes) {
+  constexpr size_t kLineLength = 76;
+  const std::string encoded = absl::Base64Escape(std::string(bytes));
+  std::string lines;
+  for (size_t offset = 0; offset < encoded.size(); offset += kLineLength)
+    lines.append(offset == 0 ? "" : "\n").append(encoded, offset, kLineLength);
+  return lines;
 }
 
 std::string FormatLiteral(const Value& value) {

@@ -27,6 +27,9 @@ std::string FormatDouble(double number, size_t width);
 // Returns two upper-case hexadecimal digits for each byte.
 std::string FormatHex(std::string_view bytes);
 
+// Returns `bytes` in Base64, with a line break after every 76 characters.
+std::string FormatBase64(std::string_view bytes);
+
 // Returns `value` as an SQL literal, for EXPLAIN and SHOW CREATE TABLE.
 std::string FormatLiteral(const Value& value);
 

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "types/conversion.h"
 #include "types/errors.h"
@@ -11,6 +12,34 @@
 
 namespace twinleaf {
 namespace {
+
+constexpr char kSqlTypeMarker = '\t';
+constexpr std::string_view kBinaryPrefix = "base64:type";
+constexpr int kBitFieldType = 16;
+
+JsonDocument MakeSqlScalar(std::string_view text, JsonSqlType type) {
+  return JsonDocument::binary({text.begin(), text.end()}, static_cast<uint8_t>(type));
+}
+
+JsonDocument MakeBinaryScalar(int field_type, std::string_view bytes) {
+  return MakeSqlScalar(fmt::format("{}{}:{}", kBinaryPrefix, field_type, FormatBase64(bytes)),
+                       field_type == kBitFieldType ? JsonSqlType::kBit : JsonSqlType::kBlob);
+}
+
+// `text` is that of a binary string.
+int ReadFieldType(std::string_view text) {
+  int field_type = 0;
+  std::from_chars(text.data() + kBinaryPrefix.size(), text.data() + text.size(), field_type);
+  return field_type;
+}
+
+// Returns the type of a marked string, which its format determines.
+JsonSqlType DetectSqlType(std::string_view text) {
+  if (text.starts_with(kBinaryPrefix))
+    return ReadFieldType(text) == kBitFieldType ? JsonSqlType::kBit : JsonSqlType::kBlob;
+  if (text.find(' ') != std::string_view::npos) return JsonSqlType::kDateTime;
+  return text.find(':') == std::string_view::npos ? JsonSqlType::kDate : JsonSqlType::kTime;
+}
 
 Status CheckDepth(const JsonDocument& document, int remaining_depth = kMaxJsonDepth) {
   if (!document.is_structured()) return OkStatus();
@@ -31,14 +60,45 @@ std::string FormatJsonDouble(double number) {
 // Parses normalized text, in which a number that is not a normalized double is a DECIMAL.
 class NormalizedTextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
  public:
-  explicit NormalizedTextParser(JsonDocument& result)
-      : json_sax_dom_parser(result, /*allow_exceptions_=*/false) {}
+  NormalizedTextParser(std::string_view text, JsonDocument& result)
+      : json_sax_dom_parser(result, /*allow_exceptions_=*/false),
+        remaining_(text.find(kSqlTypeMarker) == std::string_view::npos ? "" : text) {}
 
   bool number_float(double number, const std::string& text) {
     if (text == FormatJsonDouble(number)) return json_sax_dom_parser::number_float(number, text);
-    JsonDocument::binary_t digits({text.begin(), text.end()});
-    return binary(digits);
+    return AddSqlScalar(text, JsonSqlType::kDecimal);
   }
+
+  bool key(std::string& text) {
+    SkipString();
+    return json_sax_dom_parser::key(text);
+  }
+
+  bool string(std::string& text) {
+    return SkipString() ? AddSqlScalar(text, DetectSqlType(text))
+                        : json_sax_dom_parser::string(text);
+  }
+
+ private:
+  bool AddSqlScalar(std::string_view text, JsonSqlType type) {
+    return binary(MakeSqlScalar(text, type).get_binary());
+  }
+
+  // Advances `remaining_` past its first string, and returns whether that string has the marker.
+  bool SkipString() {
+    const size_t start = remaining_.find('"');
+    if (start == std::string_view::npos) return false;
+    const bool is_marked = start > 0 && remaining_[start - 1] == kSqlTypeMarker;
+    size_t end = start + 1;
+    while (end < remaining_.size() && remaining_[end] != '"')
+      end += remaining_[end] == '\\' ? 2 : 1;
+    remaining_.remove_prefix(std::min(end + 1, remaining_.size()));
+    return is_marked;
+  }
+
+  // The text after the last reported string, or empty if the document has no marker. The base
+  // parser does not report whitespace.
+  std::string_view remaining_;
 };
 
 // Returns the number that MySQL's protocol has for a binary string type.
@@ -48,11 +108,12 @@ int GetBinaryFieldType(const DataType& type) {
   return type.length == kTinyTextLength ? 249 : type.length == kMediumTextLength ? 250 : 251;
 }
 
-std::string GetDecimalText(const JsonDocument& document) {
+std::string GetSqlScalarText(const JsonDocument& document) {
   return {document.get_binary().begin(), document.get_binary().end()};
 }
 
 // `line_start` is a line break and the current indentation, or empty for a single line.
+template <bool MarksSqlTypes = false>
 void AppendJson(const JsonDocument& document, const std::string& line_start, std::string* output) {
   if (document.is_structured()) {
     const std::string inner_line_start = line_start.empty() ? "" : line_start + "  ";
@@ -64,20 +125,40 @@ void AppendJson(const JsonDocument& document, const std::string& line_start, std
         AppendJson(child.key(), "", output);
         output->append(": ");
       }
-      AppendJson(*child, inner_line_start, output);
+      AppendJson<MarksSqlTypes>(*child, inner_line_start, output);
     }
     output->append(document.empty() ? "" : line_start).push_back(document.is_array() ? ']' : '}');
   } else if (document.is_number_float()) {
     output->append(FormatJsonDouble(document.get<double>()));
+  } else if (GetJsonSqlType(document) == JsonSqlType::kDecimal) {
+    output->append(GetSqlScalarText(document));
   } else if (document.is_binary()) {
-    output->append(GetDecimalText(document));
+    if (MarksSqlTypes) output->push_back(kSqlTypeMarker);
+    AppendJson(GetSqlScalarText(document), "", output);
   } else {
     output->append(document.dump(-1, ' ', false, JsonDocument::error_handler_t::replace));
   }
 }
 
+// Appends the key of a date, a time or a binary string that has `text`.
+void AppendSqlScalarKey(JsonSqlType type, std::string text, std::string* key) {
+  // Binary strings of all types have one rank, and are ordered by their field type first.
+  key->push_back(static_cast<char>(std::min(type, JsonSqlType::kBit)));
+  if (type == JsonSqlType::kTime) {
+    AppendKeyPart(Value::Int(ParseTime(text).value_or(ParsedTime()).value), DataType::BigInt(),
+                  SortOrder::kAscending, key);
+    return;
+  }
+  if (type >= JsonSqlType::kBit) {
+    key->push_back(static_cast<char>(ReadFieldType(text)));
+    absl::Base64Unescape(text.substr(text.rfind(':') + 1), &text);
+  }
+  AppendSortKey(text, Collation::kBinary, key);
+}
+
 void AppendJsonSortKey(const JsonDocument& document, std::string* key) {
-  enum Rank : char { kEnd, kNull, kNumber, kString, kObject, kArray, kFalse, kTrue };
+  enum Rank : char { kEnd, kNull, kNumber, kString, kObject, kArray, kFalse, kTrue, kSqlScalar };
+  const JsonSqlType sql_type = GetJsonSqlType(document);
   if (document.is_structured()) {
     key->push_back(document.is_array() ? kArray : kObject);
     for (auto child = document.begin(); child != document.end(); ++child) {
@@ -85,7 +166,10 @@ void AppendJsonSortKey(const JsonDocument& document, std::string* key) {
       AppendJsonSortKey(*child, key);
     }
     key->push_back(kEnd);
-  } else if (document.is_number() || document.is_binary()) {
+  } else if (sql_type > JsonSqlType::kDecimal) {
+    key->push_back(kSqlScalar);
+    AppendSqlScalarKey(sql_type, GetSqlScalarText(document), key);
+  } else if (document.is_number() || sql_type == JsonSqlType::kDecimal) {
     // The double orders numbers of any magnitude, and the decimal separates large integers.
     const Value number = GetJsonScalar(document);
     key->push_back(kNumber);
@@ -105,6 +189,26 @@ void AppendJsonSortKey(const JsonDocument& document, std::string* key) {
 
 }  // namespace
 
+JsonSqlType GetJsonSqlType(const JsonDocument& document) {
+  return document.is_binary() ? static_cast<JsonSqlType>(document.get_binary().subtype())
+                              : JsonSqlType::kNone;
+}
+
+std::optional<std::string> GetJsonString(const JsonDocument& document) {
+  if (document.is_string()) return document.get<std::string>();
+  if (document.is_binary()) return GetSqlScalarText(document);
+  return std::nullopt;
+}
+
+void AppendJsonText(const Value& value, std::string* output) {
+  std::string_view text = value.GetString();
+  for (size_t marker = 0; (marker = text.find(kSqlTypeMarker)) != std::string_view::npos;) {
+    output->append(text.substr(0, marker));
+    text.remove_prefix(marker + 1);
+  }
+  output->append(text);
+}
+
 StatusOr<JsonDocument> ParseJson(std::string_view text) {
   // The parser and the destructor are iterative, so the depth is checked afterwards.
   JsonDocument document = JsonDocument::parse(text, nullptr, /*allow_exceptions=*/false);
@@ -117,7 +221,7 @@ StatusOr<JsonDocument> ParseJson(std::string_view text) {
 
 JsonDocument GetJsonDocument(const Value& value) {
   JsonDocument document;
-  NormalizedTextParser parser(document);
+  NormalizedTextParser parser(value.GetString(), document);
   if (!JsonDocument::sax_parse(value.GetString(), &parser) || !CheckDepth(document).ok())
     return nullptr;
   return document;
@@ -125,7 +229,8 @@ JsonDocument GetJsonDocument(const Value& value) {
 
 StatusOr<Value> MakeJsonValue(const JsonDocument& document) {
   TL_RETURN_IF_ERROR(CheckDepth(document));
-  const std::string text = FormatJson(document);
+  std::string text;
+  AppendJson</*MarksSqlTypes=*/true>(document, "", &text);
   if (text.size() > kMaxStringSize) return MakeResultTooLargeError("json");
   return Value::Json(text);
 }
@@ -150,8 +255,7 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       if (type.WithNullable(true) == DataType::Boolean()) return value.GetInt() != 0;
       return value.GetInt();
     case ValueKind::kUint:
-      if (type.id == TypeId::kBit)
-        return "base64:type16:" + absl::Base64Escape(FormatValue(value, type));
+      if (type.id == TypeId::kBit) return MakeBinaryScalar(kBitFieldType, FormatValue(value, type));
       return value.GetUint();
     case ValueKind::kDecimal:
       return GetJsonDocument(Value::Json(FormatValue(value, type)));
@@ -160,13 +264,14 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
     case ValueKind::kJson:
       return GetJsonDocument(value);
     case ValueKind::kString:
-      if (type.IsBinaryString()) {
-        return fmt::format("base64:type{}:{}", GetBinaryFieldType(type),
-                           absl::Base64Escape(std::string(value.GetString())));
-      }
+      if (type.IsBinaryString())
+        return MakeBinaryScalar(GetBinaryFieldType(type), value.GetString());
       return value.GetString();
-    default:
-      return FormatValue(value, DataType::Temporal(type.id, kMaxFractionalDigits), time_zone);
+    default: {
+      const std::string text =
+          FormatValue(value, DataType::Temporal(type.id, kMaxFractionalDigits), time_zone);
+      return MakeSqlScalar(text, DetectSqlType(text));
+    }
   }
 }
 
@@ -174,8 +279,8 @@ Value GetJsonScalar(const JsonDocument& document) {
   if (document.is_number_float()) return Value::Double(document.get<double>());
   if (document.is_number_unsigned()) return Value::Uint(document.get<uint64_t>());
   if (document.is_number_integer()) return Value::Int(document.get<int64_t>());
-  if (document.is_binary())
-    return Value::FromDecimal(ConvertToDecimal(Value::String(GetDecimalText(document))));
+  if (GetJsonSqlType(document) == JsonSqlType::kDecimal)
+    return Value::FromDecimal(ConvertToDecimal(Value::String(GetSqlScalarText(document))));
   if (document.is_boolean()) return Value::Bool(document.get<bool>());
   if (document.is_string()) return Value::String(document.get_ref<const std::string&>());
   return Value::Null();

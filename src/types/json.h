@@ -3,6 +3,7 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -24,11 +25,24 @@ struct JsonKeyOrder {
 template <typename Key, typename Member, typename...>
 using JsonObjectMap = std::map<Key, Member, JsonKeyOrder>;
 
-// A parsed JSON document. A Value holds its normalized text. A DECIMAL whose digits a double would
-// change, such as 1.50, is a binary node that holds those digits.
+// A parsed JSON document. A Value holds its normalized text. A scalar of a JsonSqlType is a binary
+// node that holds its text.
 using JsonDocument = nlohmann::basic_json<JsonObjectMap>;
 
 inline constexpr int kMaxJsonDepth = 100;
+
+// The SQL types that a document keeps although JSON has no syntax for them, in comparison order.
+// kDecimal has digits that a double would change, such as 1.50. The others print as strings; in the
+// normalized text a tab precedes them, which is whitespace to a parser and occurs nowhere else.
+enum class JsonSqlType : uint8_t { kNone, kDecimal, kDate, kTime, kDateTime, kBit, kBlob };
+
+JsonSqlType GetJsonSqlType(const JsonDocument& document);
+
+// Returns the text of a string or of a scalar with a JsonSqlType, and nullopt for other documents.
+std::optional<std::string> GetJsonString(const JsonDocument& document);
+
+// Appends the text that clients see for a kJson value.
+void AppendJsonText(const Value& value, std::string* output);
 
 // The errors are 3141 (invalid text) and 3157 (depth).
 StatusOr<JsonDocument> ParseJson(std::string_view text);
@@ -39,7 +53,7 @@ JsonDocument GetJsonDocument(const Value& value);
 // Fails if `document` is deeper than kMaxJsonDepth or larger than kMaxStringSize.
 StatusOr<Value> MakeJsonValue(const JsonDocument& document);
 
-// Returns the normalized text, as MySQL prints it.
+// Returns the text that MySQL prints.
 std::string FormatJson(const JsonDocument& document);
 // The same with a line for each value, as JSON_PRETTY() does.
 std::string FormatIndentedJson(const JsonDocument& document);
@@ -48,7 +62,7 @@ std::string FormatIndentedJson(const JsonDocument& document);
 JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone time_zone);
 
 // Returns the SQL value of a scalar document: a number, a string, or 1 or 0 for a boolean. Returns
-// NULL for other documents.
+// NULL for other documents, including dates, times and binary strings.
 Value GetJsonScalar(const JsonDocument& document);
 
 // Returns bytes that order and equate documents as MySQL's comparison does.
