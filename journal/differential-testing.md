@@ -144,4 +144,38 @@ have the `NOT IN` and `id = -0.07` shapes above, and were not reduced.
 **Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
 its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
 
+Connector/Python failed on a non-ASCII `latin1` error message, and its C extension garbled a non-ASCII name of
+a prepared column. In `latin1` and `utf8mb4`, the bytes of such names in error packets and column definitions
+equal those of MySQL 8.4.2, so the server was not changed. The driver itself was not run against MySQL.
+
+## Typed JSON scalars, and the last known values
+
+**Dates in JSON.** A value holds normalized text, which has no syntax for a date. A binary document format
+would have needed a migration, and a prefix inside the string could collide with user data. The text now has
+a tab before such a string: normalized text had no tab, and a parser reads it as whitespace. The format of the
+string gives its type. The cost is one search for a tab in each parse, and a copy of each JSON value that is
+sent; speed was not measured.
+
+**Wrong guess: the `IF` fault was about unsigned numbers.** `IF`, `CASE` and `ELT` pass a conversion to an
+integer on to their branch, so `IF(c, 2.5, 1e0) | 0` differed too. `CAST(... AS SIGNED)` does not if the result
+is text. The spurious error 1690 came from `DECIMAL UNSIGNED`, which MySQL makes signed in these functions.
+
+**Wrong guess: MySQL rounds only computed `TIME` constants.** It rounds text and numbers to the scale of the
+column too, but not `TIME` literals, variables or prepared parameters. The first fix worked only in the select
+list, because the plan cache turns the literals of `WHERE` into parameters. Those now have a label.
+
+| Workload, new seeds | Statements | Other values | Cause |
+|---|---|---|---|
+| `expressions`, before | 36,000 | 3 | The `TIME` and `CAST` rules above. MySQL finds 2^64 - 1 `IN (column, -1)`. |
+| `expressions`, after | 12,000 | 1 | `ELT`, then fixed. |
+| `coercions`, before | 18,000 | 21 | Among them `date_column >= UNIX_TIMESTAMP(...)`, now error 1235. |
+| `coercions`, after | 12,000 | 10 | Two are trailing zeros in JSON. Eight mix dates or times with numbers or bytes, and remain. |
+| `queries`, `writes` | 90 seeds | 0 | |
+
+**Collations were measured, not changed.** Of 13,684 characters (U+0020 to U+33FF, U+FE00 to U+FFFF and emoji),
+this many must move to give MySQL's order: 357 in `utf8mb4_0900_ai_ci` (none below U+0250), 1,992 in
+`utf8mb4_unicode_520_ci` and 4,110 in `utf8mb4_unicode_ci`. The last also differs in letters, such as `ø` = `o`.
+A fix needs the weight tables of Unicode 9.0, 5.2 and 4.0, which ICU lacks, and a flag in the stored type as for
+`latin1`, with the same restriction on foreign keys.
+
 `docs/sql-types.md` lists what remains.

@@ -90,6 +90,18 @@ Status ExpandYears(const ExpressionPtr& column, Operands others) {
   return OkStatus();
 }
 
+// If `column` is a date or time column, makes each constant number of `others` check its value.
+Status CheckTemporalNumbers(const ExpressionPtr& column, Operands others) {
+  if (!IsColumn(column) || !IsTemporal(column)) return OkStatus();
+  const ExpressionPtr sample = MakeConstant(Value::Null(), column->type().WithNullable(true));
+  for (ExpressionPtr& other : others) {
+    if (IsNumber(other) && IsConstant(other)) {
+      TL_ASSIGN_OR_RETURN(other, MakeCall("temporal_number", {other, sample}));
+    }
+  }
+  return OkStatus();
+}
+
 // If `column` is a TIME column, rounds each constant text of `others` to the column's scale.
 Status RoundTimeTexts(const ExpressionPtr& column, Operands others) {
   if (!IsColumn(column) || !IsTime(column)) return OkStatus();
@@ -127,7 +139,9 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
   }
   // The cast converts the chosen branch, which can be a date or an ENUM.
-  if (IsTextChoice(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
+  if ((IsTextChoice(operand) || operand->IsCall("elt")) && IsNumber(other) && name != "nullif")
+    CastToDouble(operand);
+  TL_RETURN_IF_ERROR(CheckTemporalNumbers(operand, {&other, 1}));
   RoundTimeConstant(operand, other);
   TL_RETURN_IF_ERROR(RoundTimeTexts(operand, {&other, 1}));
   if (IsPlainText(other) && name != "nullif") CoerceNumberForText(operand);
@@ -151,6 +165,7 @@ Status CoerceBetween(Operands operands) {
   ExpressionPtr& value = operands[0];
   const Operands bounds = operands.subspan(1);
   TL_RETURN_IF_ERROR(ExpandYears(value, bounds));
+  TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, bounds));
   const bool has_number = std::ranges::any_of(operands, IsNumber);
   for (ExpressionPtr& operand : operands) {
     if (IsJson(operand)) has_number ? CastToDouble(operand) : CastToText(operand);
@@ -180,6 +195,11 @@ Status CoerceBetween(Operands operands) {
 
 // Each item has its own comparison type, except that a date makes all texts dates.
 Status CoerceIn(ExpressionPtr& value, Operands items) {
+  if (IsText(value) && std::ranges::any_of(items, HasDate) &&
+      (std::ranges::any_of(items, IsTime) || std::ranges::any_of(items, IsNumber))) {
+    return MakeUnsupportedError("text IN a list that has both a date and a time or number");
+  }
+  TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, items));
   if (IsText(value) && std::ranges::any_of(items, HasDate) &&
       std::ranges::all_of(items, [](const auto& item) { return IsText(item) || HasDate(item); })) {
     TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));

@@ -186,6 +186,27 @@ Value CheckTimeItem(const Invocation& call) {
   return call.Fail(MakeUnsupportedError("a TIME column IN a list with text that is no time"));
 }
 
+// temporal_number(number, sample) returns `number` for a comparison with a column that has the type
+// of `sample`. MySQL compares numbers if `number` is no date or time. Reading it as the zero date
+// gives the same order only if it is below the number of every date from the year 1000.
+Value CheckTemporalNumber(const Invocation& call) {
+  const Value& number = call.arguments[0];
+  if (number.is_null()) return number;
+  const TypeId id = call.GetType(1).id;
+  bool is_comparable = false;
+  if (id == TypeId::kTime) {
+    const std::optional<ParsedTime> time = ConvertToTime(number, call.context);
+    is_comparable = time && std::abs(time->value) <= kMaxTime;
+  } else {
+    is_comparable = ConvertToDouble(number) < (id == TypeId::kDate ? 1e7 : 1e13) ||
+                    ConvertToDateTime(number, call.context);
+  }
+  if (is_comparable) return number;
+  return call.Fail(MakeUnsupportedError(fmt::format(
+      "comparison of a date or time column with the number {}, which is no date or time",
+      FormatLiteral(number))));
+}
+
 // time_operand(text, scale) rounds `text` to `scale` fractional digits if it is a valid TIME.
 Value RoundTimeText(const Invocation& call) {
   const std::optional<ParsedTime> time = ConvertToTime(call.arguments[0], call.context);
@@ -303,6 +324,7 @@ constexpr Function kFunctions[] = {
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
     {"time_item", "v", InferFirstType, CheckTimeItem},
+    {"temporal_number", "vv", InferFirstType, CheckTemporalNumber, Function::kAcceptsNull},
     {"time_operand", "xi", [](const TypeInput&) { return DataType::Text(); }, RoundTimeText},
     {"like", "ss|x", InferBoolean, Like, Function::kNeverNull},
     {"strcmp", "ss", InferInteger, CompareTexts, Function::kNeverNull},

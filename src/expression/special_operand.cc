@@ -1,6 +1,7 @@
 // Implements MakeSpecialOperand() of operand.h.
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <limits>
 #include <utility>
@@ -94,10 +95,25 @@ ExpressionPtr ConvertBranchesToInteger(const ExpressionPtr& operand, Conversion 
       bits, [](EvaluationContext&, Value* value) { value->SetInt(value->GetInt()); });
 }
 
+// ELT passes a conversion to DOUBLE or to an integer on to the chosen argument, as CASE does.
+ExpressionPtr ConvertElements(const ExpressionList& arguments, Conversion conversion) {
+  ExpressionList case_arguments = {MakeCast(arguments[0], DataType::BigInt())};
+  for (size_t i = 1; i < arguments.size(); ++i) {
+    case_arguments.push_back(MakeConstant(Value::Uint(i)));
+    case_arguments.push_back(arguments[i]);
+  }
+  const StatusOr<ExpressionPtr> choice = MakeCall("simple_case", std::move(case_arguments));
+  if (!choice.ok()) return nullptr;
+  return conversion == kDouble ? ConvertBranches(**choice, kDouble)
+                               : ConvertBranchesToInteger(*choice, conversion);
+}
+
 ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
   const std::string_view name = operand->GetFunctionName();
   const ExpressionList& arguments = operand->arguments();
   if (name == "quotient" && conversion == kDouble) return MakeOperand(arguments[0], kDouble);
+  if (name == "elt" && conversion != kComparableDecimal)
+    return ConvertElements(arguments, conversion);
   if (name == "dayname") return MakeOperand(*MakeCall("weekday", arguments), conversion);
   if (name == "nullif" && arguments[0]->type().HasMembers()) {
     return std::make_shared<TransformNode>(operand, [type = arguments[0]->type(), conversion](
@@ -142,6 +158,15 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   if (operand->kind() == ExpressionKind::kCast && type.IsString() && is_to_number &&
       operand->arguments()[0]->IsCall("nullif") && operand->arguments()[0]->type().IsTemporal()) {
     return MakeOperand(operand->arguments()[0], conversion);
+  }
+  // A cast to DOUBLE truncates when it is read as an integer, where other DOUBLE values round.
+  if (operand->kind() == ExpressionKind::kCast && type.IsFloatingPoint() &&
+      (conversion == kBits || conversion == kInteger)) {
+    return std::make_shared<TransformNode>(
+        operand, [conversion](EvaluationContext& context, Value* value) {
+          value->SetDouble(std::trunc(value->GetDouble()));
+          ApplyConversion(DataType::Double(), conversion, context, value);
+        });
   }
   if (operand->kind() != ExpressionKind::kCall || (!is_to_number && !is_to_temporal))
     return nullptr;
