@@ -184,3 +184,17 @@ def test_forced_election_replaces_a_lost_voter_majority(start_cluster):
         wait_until(lambda: len(get_event_nodes(connection, "aggregator_failed")) == 3, "detection")
         query(connection, "REMOVE AGGREGATOR 'aggregator-0'")
         wait_until(lambda: len(query(connection, "SHOW AGGREGATORS")) == 4, "the removal")
+
+
+@pytest.mark.parametrize("action", ["DETACH", "REMOVE"])
+def test_command_outlasts_a_master_that_fails_while_it_holds_it(start_cluster, action):
+    cluster = start_cluster()
+    master = cluster.find_master()
+    child_index = next(index for index in range(3) if f"aggregator-{index}" != master)
+    with cluster.connect(child_index) as connection:
+        cluster.signal_node(master, signal.SIGSTOP)
+        try:
+            query(connection, f"{action} LEAF 'leaf-0'")
+        finally:
+            cluster.signal_node(master, signal.SIGCONT)
+        assert get_primary_counts(connection).get("leaf-0", 0) == 0

@@ -21,6 +21,7 @@ constexpr ErrorCode kKillDenied{1095, "HY000"};
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 constexpr Duration kChecksumPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProgressTimeout = std::chrono::seconds(60);
+constexpr Duration kElectionTimeout = std::chrono::seconds(20);
 
 Value GetNodeName(const topology::ClusterState& state, NodeId id) {
   const topology::Node* node = topology::FindNode(state, id);
@@ -120,6 +121,46 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
   return OkStatus();
 }
 
+// Returns whether a node that `statement` removes from `before` has started to leave in `after`.
+bool HasRemovalStarted(const sql::ClusterStatement& statement, const topology::ClusterMap& before,
+                       const topology::ClusterMap& after) {
+  if (statement.kind != Kind::kRemoveLeaf && statement.kind != Kind::kRemoveAggregator)
+    return false;
+  return std::ranges::any_of(before.state().nodes(), [&](const topology::Node& node) {
+    const auto is_named = [&](const std::string& text) {
+      return node.name() == text || node.address() == text;
+    };
+    const topology::Node* current = after.FindNode(node.id());
+    return node.assignment() != topology::Node::REMOVING &&
+           std::ranges::any_of(statement.nodes, is_named) &&
+           (current == nullptr || current->assignment() == topology::Node::REMOVING);
+  });
+}
+
+// Repeats a command whose master failed while it held it. Only a removal and FORCE are not
+// idempotent: their names can refer to other nodes afterwards.
+Status RunCommand(const sql::ClusterStatement& statement, Session& session) {
+  SqlThread& thread = session.thread();
+  const topology::ClusterMapPointer before = thread.control().GetMap();
+  Status first_status = SubmitCommand(statement, thread);
+  if (!HasErrorCode(first_status, errors::kOutcomeUnknown) || statement.is_forced) {
+    return first_status;
+  }
+  const MonotonicTime deadline = thread.GetTime() + kElectionTimeout;
+  while (thread.GetTime() < deadline && session.Sleep(kProgressInterval).ok()) {
+    Status status =
+        AwaitCallback<Status>([&](auto callback) { thread.control().SynchronizeMap(callback); });
+    if (status.ok() && !HasRemovalStarted(statement, *before, *thread.control().GetMap())) {
+      status = SubmitCommand(statement, thread);
+    }
+    if (!HasErrorCode(status, errors::kNoMaster) &&
+        !HasErrorCode(status, errors::kOutcomeUnknown)) {
+      return status;
+    }
+  }
+  return first_status;
+}
+
 }  // namespace
 
 Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& request) {
@@ -132,7 +173,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   }
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
-  TL_RETURN_IF_ERROR(SubmitCommand(statement, session.thread()));
+  TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
   if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
