@@ -115,14 +115,18 @@ Each commit was read for lost writes, wrong results, races, unbounded memory and
 | Finding | Fix | Test |
 |---|---|---|
 | A scan of one leaf thread was split into several calls without a common snapshot, and saw half of a transaction | It is split only with a snapshot | `snapshot_test.cc`; failed before |
+| A replaced primary heard "aborted" about a transaction that had committed and been forgotten, so its waiting reader lacked those rows. Two of 800 random seeds found it; 0.1.0 has the same code | It commits a record before it aborts | `failure_test.cc`; failed before |
 | A failover brought a prepared branch to a leaf thread whose own branch of that transaction was not prepared yet. A read of both partitions waited for the first and lacked the second. One of 3,200 random seeds found it; 0.1.0 has the same code | The read starts again | `failure_test.cc`; failed before |
 | Release 0.1.0 would have opened a directory with the new records and misread them | `control/identity` has version 2 | `test_stored_formats.py`; by hand with the program of 0.1.0 |
 | A foreign key from a new `latin1` column to one of 0.1.0 got error 3780 without the cause | The message names it | By hand, on data of 0.1.0 |
 | No scripted test covered the two conditions for skipping the lease wait | Two tests | Each fails without its safeguard |
 
 Scripts on a small real cluster found nothing more. They ran counters against a ledger during schema
-changes, backups, restores and 21 leaf kills; about 9,300 generated statements beside MySQL 9; changes
+changes, backups, restores and 21 leaf kills; about 12,400 generated statements beside MySQL 9; changes
 of the primary key under writes; and large loads that violate constraints.
+
+`RandomFaultTest` runs 30 seeds by default, which is too few for such races: they appeared once in 400
+and once in 3,200 seeds. After both fixes, seeds 10,000 to 18,399 passed. Run that many before a release.
 
 ## What remains
 
