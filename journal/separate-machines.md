@@ -6,7 +6,9 @@ Does the cluster reach 1.2M statements/s from 25,000 connections on 480 cores, w
 and 20 ms for writes, and does its cost per statement stay flat as it grows? `docs/performance.md`
 has the set-up and the figures. This entry has what went wrong on the way.
 
-## What happened
+## The first runs, with release 0.1.0
+
+Aggregators, leaves and clients each had their own machines, 114 in all.
 
 | Size | Offered | Served | Read p50 / p99 | Bare UDP round trip, p50 / p99 |
 |---|---|---|---|---|
@@ -32,6 +34,29 @@ that, so these runs buy items with exponent 0.5. At the full topology's 190 ms p
 that top item saturated: 347 checkouts ended with a lock wait timeout. An application with such an
 item should update it last, or with autocommit, which pipelines.
 
+## Clients beside their aggregator
+
+If the tunnel sets the figure, a statement should pass it once. With the clients on their
+aggregator's machine, the ceiling is where the tunnel's one thread saturates:
+
+| Machines | Highest rate | Bare round trip there, p50 | Tunnel's CPU |
+|---|---|---|---|
+| 45 with 8 cores: 2 aggregators or 8 leaves each | 820k/s | 19 ms | 0.77-0.98 cores |
+| The same, with two cores kept free of our processes | 910k/s | 19 ms | 0.76-0.98 |
+| 80 with 6 cores: 1 aggregator or 5 leaves each | 950-980k/s | 13-20 ms | 0.51-0.91 |
+
+The first two rates include the backlog of the warm-up, so they are a little high. Packets cannot be
+merged: a link carries about 60 messages a second. Pure acknowledgements are about 1% of them.
+
+These runs used the real checkout skew of 0.8, which shared counters allow. They found three faults
+that no run on one machine had shown, because there a checkout takes 1 ms instead of 60 to 200:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Checkout p99 of 7 to 10 s for a whole run after a start | Each of 80 aggregator threads had to learn that it may share the row, and the queue of those that had not yet learned kept the rest out | The leaf learns, from any aggregator's commits. The p99 became 136 ms |
+| At 900k/s, one leaf "did not answer" for over 40 s | Work that grew with the waiters of the hottest row | Constant work per waiter, and a bounded queue |
+| At 900k/s that leaf ran at 76% CPU against 30% for the others, and twice halved the cluster's rate for 2 s | Each read of the hot row pinned all writes in flight of its partition | The reads of one iteration share a snapshot. Later runs at 800k to 1,200k/s had no such error; that leaf was not profiled again |
+
 ## Mistakes in the method
 
 - Each client machine ran `verify` as soon as its own run had ended, while others were still
@@ -42,6 +67,9 @@ item should update it last, or with autocommit, which pipelines.
   highest p99 of any machine therefore shows only their queues, and the plot uses the median.
 - The quarter-size cluster was shut down while one client machine was still finishing, so that run
   has connection errors in its last second. Its CPU figure was taken before.
+- After the second power-loss test, `verify` reported about 170,000 violations on 39 of 40 client
+  machines. `load` clears the ledger only on its own machine, so the others still held entries of the
+  previous data set. With the files from before the new cluster's start moved aside, none had any.
 - A 30-minute saturation run of 240 nodes on one machine ended after 648 s, without a promotion,
   when 200 logs of 137 MB had filled its 32 GiB disk. The nodes exited with that message, as they
   should. A log is checkpointed at 128 MiB, whatever the size of the data.
@@ -56,7 +84,13 @@ After the aggregators' power loss the load generator stayed at a third of its ra
 ended 12 s later. It has no statement timeout, so we assume that most of its connections were still
 waiting for the dead machines; this was not examined.
 
+At commit 95bf824 the full cluster lost the power of one leaf machine and then of all 40, at 300,000
+statements/s. It served again 3 s after the leaves were started. No write had an unknown outcome,
+`verify` found no violation in 450,000 ledger entries, and all 3,200 partitions had equal copies.
+
 ## Simulator seeds
 
 The same machines ran seeds 1 to 100,000 and 86 seeds with 240 nodes at commit 286ea31, and after the
 last protocol fixes seeds 100,001 to 200,000 and 42 more with 240 nodes. None failed.
+At commit 95bf824 they ran seeds 400,001 to 424,000, and seeds 100,000 to 147,999 of the transaction
+layer's `RandomFaultTest`. None failed.
