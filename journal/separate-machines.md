@@ -31,8 +31,8 @@ A checkout decrements the stock first and holds that lock for five more round tr
 over a million items the top item is in 1.3% of the lines, which is 500 per second at 1.2M
 statements/s; a lock that is held for 20 ms allows 50. No database that locks the row can serve
 that, so these runs buy items with exponent 0.5. At the full topology's 190 ms per checkout even
-that top item saturated: 347 checkouts ended with a lock wait timeout. An application with such an
-item should update it last, or with autocommit, which pipelines.
+that top item saturated: 347 checkouts ended with a lock wait timeout. Release 0.2.0 lets such
+transactions share the row.
 
 ## Clients beside their aggregator
 
@@ -72,7 +72,8 @@ that no run on one machine had shown, because there a checkout takes 1 ms instea
   previous data set. With the files from before the new cluster's start moved aside, none had any.
 - A 30-minute saturation run of 240 nodes on one machine ended after 648 s, without a promotion,
   when 200 logs of 137 MB had filled its 32 GiB disk. The nodes exited with that message, as they
-  should. A log is checkpointed at 128 MiB, whatever the size of the data.
+  should. A log was checkpointed at 128 MiB, whatever the size of the data. It now follows the memory
+  limit, and the same run ended normally with 2.4 GB on disk.
 
 ## Power loss and partitions
 
