@@ -5,9 +5,13 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstdarg>
+#include <cstdio>
 #include <utility>
 #include <vector>
 
@@ -21,6 +25,24 @@
 
 namespace twinleaf::storage {
 namespace {
+
+// Writes RocksDB's errors to the node's log, and its warnings at the debug level. The file logger
+// of RocksDB 7.8 fails an assertion when it writes again after an error, as on a full disk.
+class NodeLogger final : public rocksdb::Logger {
+ public:
+  NodeLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+
+  [[gnu::format(printf, 3, 0)]] void Logv(rocksdb::InfoLogLevel level, const char* format,
+                                          va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL || level == rocksdb::HEADER_LEVEL) return;
+    std::array<char, 1024> text{};
+    if (std::vsnprintf(text.data(), text.size(), format, arguments) < 0) return;
+    spdlog::log(level == rocksdb::WARN_LEVEL ? spdlog::level::debug : spdlog::level::err,
+                "RocksDB: {}", text.data());
+  }
+};
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMebibyte = size_t{1} << 20;
@@ -107,8 +129,7 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   options.allow_fallocate = false;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.keep_log_file_num = 3;
+  options.info_log = std::make_shared<NodeLogger>();
   return options;
 }
 
