@@ -1,9 +1,11 @@
 #include "storage/rocksdb_row_store.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <csignal>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -83,14 +85,16 @@ class RocksDbRowStoreTest : public testing::Test {
     store = RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).value();
   }
 
-  void Checkpoint() {
+  void Checkpoint() { ASSERT_EQ(TryCheckpoint(), OkStatus()); }
+
+  Status TryCheckpoint() {
     std::optional<Status> result;
     store->Checkpoint([&](const Status& status) { result = status; });
     while (!result) {
       std::this_thread::yield();
       loop.RunPostedTasks();
     }
-    ASSERT_EQ(*result, OkStatus());
+    return *result;
   }
 
   void Apply(PartitionId partition, const std::string& batch) {
@@ -113,6 +117,20 @@ TEST_F(RocksDbRowStoreTest, RestartsAtTheCheckpoint) {
   EXPECT_EQ(store->GetAppliedPositions().at(3).lsn, 1);
   EXPECT_EQ(store->GetMetadata(3).at(kMetadataKey), "x");
   EXPECT_EQ(ReadRows(*store, 3), (Rows{{"a", "1"}}));
+}
+
+TEST_F(RocksDbRowStoreTest, CheckpointFailsWithAnErrorIfNoFileCanGrow) {
+  Apply(3, MakePut("a", "1"));
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  const auto original_handler = std::signal(SIGXFSZ, SIG_IGN);
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &zero_limit), 0);
+  const Status status = TryCheckpoint();
+  store.reset();
+  ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  std::ignore = std::signal(SIGXFSZ, original_handler);
+  EXPECT_FALSE(status.ok());
 }
 
 TEST_F(RocksDbRowStoreTest, CacheOnlyReadNeverGuesses) {
