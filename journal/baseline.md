@@ -3,6 +3,41 @@
 The tag `baseline` is commit 137c1e5. [docs/performance.md](../docs/performance.md) has the current
 figures and describes the machine.
 
+## Baseline against 95bf824
+
+The commands of docs/performance.md, with `--previous-program` naming the baseline's `twinleaf`, and
+`previous` or `previous_leaf_down` among the systems. Both ran alternately under the newer load generator,
+with 6 aggregator threads and 2 per leaf. Cells are the median of three runs, their range, and CPU per
+statement. The baseline had 256 connections, and 64 on the last two lines; 95bf824 had its better count.
+
+| Statements/s | Baseline | 95bf824 | Ratio |
+|---|---|---|---|
+| Marketplace within the p99 limits, one leaf down | 61k (60-76k), 75 µs | 194k (158-194k), 37 µs | 3.2 |
+| `oltp_point_select` | 159k (143-192k), 44 µs | 235k (211-247k), 31 µs | 1.5 |
+| The same as text | 134k (131-158k), 52 µs | 204k (165-209k), 35 µs | 1.5 |
+| `oltp_read_only` | 22k (20-26k), 229 µs | 84k (74-84k), 79 µs | 3.8 |
+| `oltp_update_non_index` | 44k (43-48k), 125 µs | 76k (71-83k), 80 µs | 1.7 |
+| `oltp_insert` | 41k (40-43k), 120 µs | 76k (63-83k), 81 µs | 1.9 |
+| `oltp_write_only` | 33k (26-38k), 161 µs | 65k (40-66k), 99 µs | 1.9 |
+| Hot row | 38k (34-44k), 68 µs | 83k (76-94k), 37 µs | 2.2 |
+| Hot item | 3,130 (2,890-3,210), 299 µs | 95k (94-103k), 69 µs | 30 |
+
+Part of some ratios is the connection count. At the baseline's count, one run of 95bf824 gave 186k for the
+marketplace, 45k for `oltp_write_only`, 40k for the hot row and 63k for the hot item. So the hot row gained
+nothing measurable at 64 connections. The baseline has no figure for the bulk load or the dashboard: after
+loading 10M rows, its leaves did not answer the `COUNT(*)`.
+
+The baseline's 61k is below the 81k of the series that follows, which had 3-second probes, 4 aggregator
+threads and another machine. Which of those matters was not measured.
+
+Release 0.1.0 was not in this series. Its published figures, from another machine and shorter runs, were
+134k with a leaf down and 132k healthy. The healthy figure is now 120k (110-134k), so no gain is shown
+there. Nor is there one for updates and inserts (75k and 76k then).
+
+Wrong guess: one thread per leaf was cheaper for point selects on a shared machine, 24 µs against 31. Here
+both layouts cost 31 µs, and one thread lost on `oltp_read_only`, 67k against 84k. `SCHED_BATCH` was not
+tried again on the full topology.
+
 ## Baseline against 4784440
 
 The marketplace mix with one leaf down, on 8 server cores, 256 connections, 3-second runs, alternating.
