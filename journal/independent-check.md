@@ -198,3 +198,12 @@ write during repeated loads took 244 ms, so this did not reproduce it, and the c
 | 8d5a48f | The 56 earlier ones and 4 new ones | Error 1180 in `rebalance-with-faults` |
 | 95bf824 | The 13 new ones | The stalled leaf in `bulk-load` |
 | 83f7f71 | All 69 | No violation in a history; the abort in `disk-full` |
+| 9f4f7be | All 69 | No violation in 68 histories; a crash in `rebalance-with-faults` |
+
+**That crash is open.** The leaf had been killed, restarted and removed, had just deleted its copies,
+and was added again. Within 1 s, while partitions moved back to it, RocksDB 7.8 failed the assertion
+`!FilesRangeOverlapWithCompaction(...)` in `CompactionPicker::RegisterCompaction`. Its partitions failed
+over in 0.45 s; the scenario ended there, so its history was not checked. The scenario had not crashed
+in the two earlier runs or on a small cluster. The suspects, both untested, are the ingestion of a
+snapshot beside a compaction of the deleted copies' range tombstones, and this release's SST
+partitioner. A RocksDB without assertions would run the overlapping compactions instead.
