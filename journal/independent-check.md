@@ -40,7 +40,7 @@ and crash reports in the logs.
 | Replication | A promotion that skips the lease allows no stale read | `leaf-reset*` |
 | Loading files | A load job is atomic and complete in every index, through leaf and master failures | `bulk-load` |
 | Backup | The same guarantee when all aggregators share the files and one of them fails | `backup-parallel` |
-| Schema changes | A new primary key or shard key causes no error but the documented deadlock; a new foreign key causes none | `primary-key*`, `foreign-key*` |
+| Schema changes | A new primary, shard or foreign key causes no error. The check first accepted the deadlock that a new primary key can cause; it no longer does | `primary-key*`, `foreign-key*` |
 | Constraints | Without a unique key, generated values are unique and above every acknowledged explicit one | `auto-increment` |
 | SQL, clients, security, monitoring | Answers, drivers, privileges and metrics without faults | Not here: their own test suites |
 

@@ -89,6 +89,17 @@ At commit 95bf824 the full cluster lost the power of one leaf machine and then o
 statements/s. It served again 3 s after the leaves were started. No write had an unknown outcome,
 `verify` found no violation in 450,000 ledger entries, and all 3,200 partitions had equal copies.
 
+## Larger than memory, and the cascade
+
+The first 30-minute write run with the page cache fell from 16,200 to 10,600 updates/s, which looked
+like compaction debt. It ran while the 80 other machines were busy, and its steal time was not
+recorded. Two more runs rose instead, from 9,500 to 11,900 and from 6,700 to 9,500, and their slow
+minutes were mostly those with the most steal time. `docs/performance.md` gives all three.
+
+In two of three runs of `bench.cascade` at 45f8df6, the `verify` just after the load was refused with
+"the leaf is overloaded", so those runs checked no data and printed no figures. Release 0.1.0 completed
+all three. The cause was not examined.
+
 ## Simulator seeds
 
 The same machines ran seeds 1 to 100,000 and 86 seeds with 240 nodes at commit 286ea31, and after the

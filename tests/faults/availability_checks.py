@@ -39,8 +39,6 @@ class Expectation:
     # With a global index, an insert needs a partition that the client does not know. A table that
     # is newer than a REPEATABLE READ snapshot gives error 1412.
     has_schema_changes: bool = False
-    # Two writes of one row can deadlock at the moment at which a new primary key takes effect.
-    has_key_changes: bool = False
     # (start, end, aggregators): these reach only a demoted primary, so nothing may succeed.
     fenced_intervals: list[tuple[float, float, Collection[str]]] = field(default_factory=list)
 
@@ -52,9 +50,7 @@ def is_deadlock(operation: Operation) -> bool:
 def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iterator[Violation]:
     """Every error is one that the fault explains."""
     for operation in operations:
-        may_deadlock = operation.kind in DEADLOCK_KINDS or (
-            expected.has_key_changes and operation.kind == Kind.APPEND
-        )
+        may_deadlock = operation.kind in DEADLOCK_KINDS
         if not operation.error_code or (may_deadlock and is_deadlock(operation)):
             continue
         is_aggregator_affected = operation.aggregator in expected.affected_aggregators

@@ -68,7 +68,7 @@ def change_keys(run: Experiment, seconds: float, has_faults: bool, is_primary: b
             f"ALTER TABLE {accounts} MODIFY id INT",
         ]
     with run.record(pair, [master] if has_faults else []), ThreadPoolExecutor() as pool:
-        run.expected.has_schema_changes, run.expected.has_key_changes = True, is_primary
+        run.expected.has_schema_changes = True
         if has_faults:
             if is_primary:
                 # A converted shard key puts each row into another partition.
