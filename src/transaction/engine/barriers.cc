@@ -87,7 +87,7 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
   for (const auto& partition : partitions) partition->RaiseFence(minimum, request.change_log);
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
-      for (Duration delay = kPollPeriod; !branch->has_ended && UsesOlderVersion(*branch, minimum);
+      for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, minimum);
            delay = std::min(2 * delay, kMaxFencePollPeriod)) {
         io::SleepFiber(delay);
         if (operation.is_cancelled()) return;

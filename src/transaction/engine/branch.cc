@@ -1,15 +1,46 @@
 #include "transaction/engine/branch.h"
 
+#include <algorithm>
 #include <limits>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
+namespace {
+
+bool IsValidTransition(Branch::State from, Branch::State to) {
+  using enum Branch::State;
+  switch (to) {
+    case kIdle:
+      return from == kRunning || from == kPreparePending;
+    case kRunning:
+    case kPreparePending:
+      return from == kIdle;
+    case kPrepared:
+      return from == kPreparePending || from == kAbortPending;
+    case kAbortPending:
+      return from == kPrepared;
+    case kEndPending:
+    case kEnded:
+      return from < to;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Branch::SetState(State state) {
+  TL_CHECK(IsValidTransition(state_, state), "from state {} to {} in partition {}",
+           static_cast<int>(state_), static_cast<int>(state), partition->id());
+  TL_CHECK(state != State::kPrepared || is_prepared());
+  state_ = state;
+}
 
 void Branch::Interrupt(const Status& reason) {
-  if (!is_running) return;
+  if (state_ != State::kRunning) return;
   interruption.Update(reason);
   event.Notify();
 }
@@ -18,8 +49,7 @@ bool Branch::WaitForPreviousWriter(io::EventLoop* loop, Duration timeout) {
   previous_writer->AddWaiter([branch = weak_from_this()] {
     if (const BranchPointer present = branch.lock()) present->event.Notify();
   });
-  WaitUntil(loop, event, timeout,
-            [&] { return previous_writer->IsFinal() || (is_running && !interruption.ok()); });
+  WaitUntil(loop, event, timeout, [&] { return previous_writer->IsFinal() || !interruption.ok(); });
   return previous_writer->IsFinal();
 }
 
@@ -34,6 +64,7 @@ WriteBuffer& Branch::GetMutableWrites() {
 
 void Branch::Write(std::string_view key, std::optional<std::string_view> value,
                    uint64_t call_number) {
+  TL_CHECK(!is_prepared());
   const auto [entry, is_new] = GetMutableWrites().try_emplace(std::string(key));
   if (call_number != 0) {
     undo_log.push_back({call_number, std::string(key), !is_new, std::move(entry->second)});
@@ -41,30 +72,18 @@ void Branch::Write(std::string_view key, std::optional<std::string_view> value,
   entry->second = value;
 }
 
-void Branch::AddIncrement(const PendingIncrement& increment) {
-  increments.push_back(increment);
-  increment.lock->GetFieldRange(increment.field).Add(increment);
-}
-
-void Branch::ReportIncrementCalls(uint64_t last_dependent_call_number) {
-  for (const IncrementCall& call : increment_calls) {
-    IncrementHistory& history = call.program->increment_history;
-    call.call_number <= last_dependent_call_number ? history.RecordDependency()
-                                                   : history.RecordIndependentCommit();
-  }
-  increment_calls.clear();
-}
-
-void Branch::UndoIncrements(uint64_t first_call_number) {
-  for (; !increments.empty() && increments.back().call_number >= first_call_number;
-       increments.pop_back()) {
-    const PendingIncrement& increment = increments.back();
-    increment.lock->GetFieldRange(increment.field).Remove(increment);
-  }
+void Branch::WriteForEarlierCall(std::string_view key, std::string_view value,
+                                 uint64_t call_number) {
+  TL_CHECK(call_number != 0);
+  Write(key, value, call_number);
+  const auto last = std::prev(undo_log.end());
+  std::rotate(
+      std::ranges::upper_bound(undo_log.begin(), last, call_number, {}, &UndoEntry::call_number),
+      last, undo_log.end());
 }
 
 void Branch::UndoCalls(uint64_t first_call_number) {
-  UndoIncrements(first_call_number);
+  partition->escrow().UndoCalls(escrow, first_call_number);
   if (fallback_writes && fallback_writes->call_number >= first_call_number) fallback_writes.reset();
   for (; !undo_log.empty() && undo_log.back().call_number >= first_call_number;
        undo_log.pop_back()) {
@@ -127,18 +146,21 @@ BranchPointer BranchTable::FindOrCreateBranch(TransactionId id,
 }
 
 void BranchTable::EndBranch(Branch& branch, const Status& reason) {
-  if (std::exchange(branch.has_ended, true)) return;
-  if (branch.is_running) {
+  if (branch.has_ended()) return;
+  if (branch.state() == Branch::State::kRunning) {
     branch.Interrupt(reason.ok() ? MakeError(errors::kRetryable, "the transaction was rolled back")
                                  : reason);
   }
-  branch.UndoIncrements(0);
+  branch.SetState(Branch::State::kEnded);
+  branch.partition->escrow().ReleaseAll(branch.escrow);
   branch.partition->locks().ReleaseAll(branch);
+  TL_CHECK(total_size_ >= branch.size);
   total_size_ -= branch.size;
   branches_.erase(std::pair(branch.id, branch.partition->id()));
 }
 
 Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
+  TL_CHECK(!branch.has_ended());
   if (branch.size + size > options_->max_branch_size) {
     return MakeError(errors::kTransactionTooLarge,
                      "the transaction needs more than {} bytes in partition {}",

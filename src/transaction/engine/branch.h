@@ -10,9 +10,9 @@
 #include <utility>
 #include <vector>
 
+#include "transaction/engine/escrow_table.h"
 #include "transaction/engine/options.h"
 #include "transaction/engine/partition.h"
-#include "transaction/engine/program_cache.h"
 
 namespace twinleaf::transaction {
 
@@ -21,6 +21,18 @@ using PeerId = uint64_t;
 
 // The part of a transaction in one partition: open while it buffers writes, then prepared.
 struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
+  // Any state can be followed by kEndPending and kEnded, in that order. The other transitions are:
+  //   kRunning <-> kIdle <-> kPreparePending -> kPrepared <-> kAbortPending
+  enum class State : uint8_t {
+    kIdle,            // It can take another call or a request to prepare.
+    kRunning,         // A program runs.
+    kPreparePending,  // It waits for its previous writer, or for a later turn of the loop.
+    kPrepared,        // Its prepare record has been appended.
+    kAbortPending,    // A leaf has reported an abort, which needs a proof of primacy.
+    kEndPending,      // Its outcome is set. A large branch ends in a later turn of the loop.
+    kEnded,           // It has no locks and has left the BranchTable.
+  };
+
   struct UndoEntry {
     uint64_t call_number = 0;
     std::string key;
@@ -28,31 +40,21 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
     std::optional<std::string> previous_value;
   };
 
-  struct PendingIncrement : access::Increment {
-    Lock* lock = nullptr;
-    uint64_t call_number = 0;
-  };
-
-  struct IncrementCall {
-    CachedProgramPointer program;
-    uint64_t call_number = 0;
-  };
-
   struct CallWrites {
     uint64_t call_number = 0;
     WriteBuffer writes;
   };
 
-  void AddIncrement(const PendingIncrement& increment);
-  // Tells the programs of `increment_calls` whether the transaction has depended on them, which it
-  // has up to `last_dependent_call_number`.
-  void ReportIncrementCalls(uint64_t last_dependent_call_number);
-  bool HasWrites() const { return (writes != nullptr && !writes->empty()) || !increments.empty(); }
-  bool is_prepared() const { return write_set != nullptr; }
+  State state() const { return state_; }
+  // Asserts that the transition is valid.
+  void SetState(State state);
 
-  // Returns whether it can take another call or a request to prepare.
-  bool IsIdle() const {
-    return !is_running && !is_prepared() && !is_prepare_pending && !is_end_pending;
+  bool has_ended() const { return state_ == State::kEnded; }
+  bool is_decided() const { return state_ >= State::kEndPending; }
+  // Stays true in the states after kPrepared.
+  bool is_prepared() const { return write_set != nullptr; }
+  bool HasWrites() const {
+    return (writes != nullptr && !writes->empty()) || escrow.has_increments();
   }
 
   // Waits for the outcome of `previous_writer`. Returns false after `timeout` or an interruption.
@@ -63,8 +65,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
 
   // Buffers a write, or a deletion if `value` is empty. With a `call_number` it can be undone.
   void Write(std::string_view key, std::optional<std::string_view> value, uint64_t call_number);
+  // Like Write(), for a call that later ones have followed. Undoing only those keeps the write.
+  void WriteForEarlierCall(std::string_view key, std::string_view value, uint64_t call_number);
   void UndoCalls(uint64_t first_call_number);
-  void UndoIncrements(uint64_t first_call_number);
 
   // Copies or replaces the writes of the last call, which must have made no increments.
   CallWrites CopyCallWrites(uint64_t call_number) const;
@@ -76,17 +79,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   TransactionId id;
   std::shared_ptr<Partition> partition;
   PeerId peer_id = 0;
-  bool has_ended = false;
-  // Large branches are prepared and ended in later turns of the loop.
-  bool is_prepare_pending = false;
-  bool is_end_pending = false;
-  bool is_running = false;
-  // Its wait for a lock ends soon by itself, so deadlock probes stop here.
-  bool has_short_lock_wait = false;
-  Status interruption;
-  std::vector<PendingIncrement> increments;  // In call order.
-  List<IncrementCall> increment_calls;       // Whether or not they have made increments.
-  size_t size = 0;                           // The memory that it has been charged for.
+  Status interruption;  // Of the running program.
+  EscrowAccount escrow;
+  size_t size = 0;  // The memory that it has been charged for.
   // The lowest version of each table that it has used.
   absl::InlinedVector<access::TableVersion, 2> tables;
 
@@ -105,12 +100,13 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   std::shared_ptr<WriteSet> write_set;
   PartitionId anchor = 0;
   List<PartitionId> participants;
-  int ticks_until_resolution = 0;
-  bool is_resolving = false;
-  bool is_abort_pending = false;
+  // Empty while an attempt at a resolution is in progress.
+  std::optional<int> ticks_until_resolution;
 
  private:
   WriteBuffer& GetMutableWrites();
+
+  State state_ = State::kIdle;
 };
 
 using BranchPointer = std::shared_ptr<Branch>;

@@ -4,13 +4,14 @@
 #include <string>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
-#include "transaction/engine/increments.h"
 
 namespace twinleaf::transaction {
 namespace {
 
 using Action = Resolve::Action;
+using State = Branch::State;
 using Urgency = Partition::Urgency;
 using namespace std::chrono_literals;
 
@@ -24,9 +25,12 @@ bool IsAbsent(TransactionState state) {
   return state == TransactionState::kAborted || state == TransactionState::kExpired;
 }
 
-void ScheduleNextAttempt(Branch& branch) {
-  branch.is_resolving = false;
-  branch.ticks_until_resolution = kRetryTickCount;
+void ScheduleNextAttempt(Branch& branch) { branch.ticks_until_resolution = kRetryTickCount; }
+
+// Does nothing while an attempt is in progress.
+void LimitResolutionDelay(Branch& branch, int max_tick_count) {
+  if (branch.ticks_until_resolution > max_tick_count)
+    branch.ticks_until_resolution = max_tick_count;
 }
 
 // Appends a record that commits only if no successor has started. The lease does not show that to
@@ -60,7 +64,7 @@ CommitParticipant::CommitParticipant(ShardState* shard)
 std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
                                                             WriteSet::State state,
                                                             Timestamp timestamp) const {
-  std::string increments = EncodeIncrements(branch);
+  std::string increments = branch.escrow.EncodeIncrements();
   std::string batch = branch.EncodeWrites();
   batch.append(branch.partition->change_logs().EncodeEntries(increments));
   auto write_set = std::make_shared<WriteSet>(branch.id, std::move(batch), state, timestamp);
@@ -72,7 +76,7 @@ std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch
 Lsn CommitParticipant::AppendCommit(const Branch& branch,
                                     const std::shared_ptr<WriteSet>& write_set,
                                     std::string metadata, Urgency urgency) {
-  CommitIncrements(branch, shard_->field_codec, &metadata);
+  branch.escrow.CommitIncrements(shard_->field_codec, &metadata);
   return branch.partition->Append(write_set->batch(), metadata, write_set->timestamp(), urgency,
                                   write_set);
 }
@@ -80,22 +84,23 @@ Lsn CommitParticipant::AppendCommit(const Branch& branch,
 // No commit has changed such a key in this term, so the row store has its value. The read can block
 // the loop, but happens only for the few rows that were prepared at a failover.
 bool CommitParticipant::LoadIncrementedValues(const Branch& branch) {
-  for (const Branch::PendingIncrement& increment : branch.increments) {
-    Lock& lock = *increment.lock;
-    if (lock.value) continue;
+  for (const auto& increment : branch.escrow.increments()) {
+    Counter& counter = *increment.counter;
+    if (counter.value) continue;
     std::string value;
-    const StatusOr<bool> exists =
-        shard_->store->Get(branch.partition->id(), lock.key, storage::ReadMode::kBlocking, &value);
+    const StatusOr<bool> exists = shard_->store->Get(branch.partition->id(), counter.key,
+                                                     storage::ReadMode::kBlocking, &value);
     if (!exists.value_or(false)) {
       branch.partition->ReportReadError(exists.status()).IgnoreError();
       return false;
     }
-    lock.value = std::move(value);
+    counter.value = std::move(value);
   }
   return true;
 }
 
 Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
+  TL_CHECK(!branch.is_decided() && !branch.is_prepared() && branch.previous_writer == nullptr);
   Partition& partition = *branch.partition;
   const Timestamp timestamp = shard_->clock.CreateTimestamp();
   const auto write_set = CreateWriteSet(branch, WriteSet::State::kPending, timestamp);
@@ -103,7 +108,9 @@ Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
               OutcomeValue{timestamp, partition.id(), {}, output}, &metadata);
   write_set->lsn = AppendCommit(branch, write_set, std::move(metadata), Urgency::kImmediate);
-  for (const auto& increment : branch.increments) increment.lock->value_lsn = write_set->lsn;
+  for (const auto& increment : branch.escrow.increments()) {
+    increment.counter->value_lsn = write_set->lsn;
+  }
   partition.AddWriteSet(write_set);
   shard_->branches.EndBranch(branch);
   return write_set->lsn;
@@ -126,7 +133,9 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
             .value_or("");
     branch->write_set->field_codec = shard_->field_codec;
     branch->write_set->is_recovered = true;
-    RestoreIncrements(*branch, branch->write_set->increments);
+    branch->SetState(State::kPreparePending);
+    branch->SetState(State::kPrepared);
+    partition->escrow().RestoreIncrements(branch->escrow, branch->write_set->increments);
     branch->anchor = value.anchor;
     branch->participants = value.participants;
     branch->ticks_until_resolution = 1;
@@ -135,6 +144,9 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     const auto lock = [&](std::string_view key, access::LockMode mode) {
       partition->locks().Acquire(*branch, key, mode, access::LockWait::kNoWait);
     };
+    storage::VisitMutations(branch->write_set->increments, [&](const storage::Mutation& mutation) {
+      lock(mutation.key, access::LockMode::kIncrement);
+    });
     for (const std::string_view key : value.shared_locks) lock(key, access::LockMode::kShared);
     for (const std::string_view key : value.exclusive_locks) {
       lock(key, access::LockMode::kExclusive);
@@ -162,12 +174,12 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   Status status;
   for (const PartitionId id : request.partitions) {
     BranchPointer branch = shard_->branches.FindBranch(transaction, id);
-    if (branch == nullptr || !branch->IsIdle()) {
+    if (branch == nullptr || branch->state() != State::kIdle) {
       status = MakeLostBranchError(id);
     } else if (branch->partition->IsStalled()) {
       status = branch->partition->MakeUnavailableError(errors::kRetryable);
     } else {
-      branch->is_prepare_pending = true;
+      branch->SetState(State::kPreparePending);
       branches.push_back(std::move(branch));
     }
   }
@@ -187,12 +199,13 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       io::YieldFiber();
     }
     turn_size += branch->size;
-    branch->is_prepare_pending = false;
-    if (branch->has_ended || branch->is_end_pending) {
+    if (branch->is_decided()) {
       status.Update(MakeLostBranchError(branch->partition->id()));
+    } else if (!status.ok()) {
+      branch->SetState(State::kIdle);
     }
     if (!status.ok()) continue;
-    branch->ReportIncrementCalls(request.last_dependent_call_number);
+    branch->escrow.ReportCalls(request.last_dependent_call_number);
     if (request.participants.size() == 1) {
       lsns.push_back(CommitAlone(*branch, {}));
     } else {
@@ -223,6 +236,8 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
 Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp) {
   Partition& partition = *branch.partition;
   branch.write_set = CreateWriteSet(branch, WriteSet::State::kPreparing, timestamp);
+  TL_CHECK(branch.previous_writer == nullptr);
+  branch.SetState(State::kPrepared);
   branch.anchor = request.anchor;
   if (request.anchor == partition.id()) branch.participants = request.participants;
   branch.ticks_until_resolution = kDecisionTickCount;
@@ -238,7 +253,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
   branch.undo_log = {};
   std::string metadata;
   PutMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), value, &metadata);
-  if (!branch.increments.empty()) {
+  if (branch.escrow.has_increments()) {
     PutMetadata(MetadataKey(MetadataKind::kIncrements, branch.id),
                 std::string_view(branch.write_set->increments), &metadata);
   }
@@ -249,18 +264,18 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
 // The prepare records have made the commit durable, so the rows are visible and the locks are free
 // before its record is. Later records of the partition follow that one in the log.
 void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp timestamp) {
-  if (branch->has_ended || branch->is_end_pending || !branch->is_prepared() ||
-      !LoadIncrementedValues(*branch))
-    return;
+  if (branch->is_decided() || !branch->is_prepared() || !LoadIncrementedValues(*branch)) return;
   shard_->clock.ObserveTimestamp(timestamp);
   branch->write_set->Commit(timestamp);
   ScheduleEnd(branch);
 }
 
 void CommitParticipant::AbortBranch(const BranchPointer& branch) {
-  if (branch->has_ended || branch->is_end_pending) return;
+  if (branch->is_decided()) return;
   if (branch->is_prepared()) branch->write_set->SetState(WriteSet::State::kAborted);
-  if (branch->is_running) branch->Interrupt(MakeLostBranchError(branch->partition->id()));
+  if (branch->state() == State::kRunning) {
+    branch->Interrupt(MakeLostBranchError(branch->partition->id()));
+  }
   ScheduleEnd(branch);
 }
 
@@ -268,19 +283,20 @@ void CommitParticipant::AbortBranch(const BranchPointer& branch) {
 // whose outcomes are deleted. Snapshots that are pinned here would then miss its rows.
 void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
   if (!branch->is_prepared()) return AbortBranch(branch);
-  if (branch->has_ended || std::exchange(branch->is_abort_pending, true)) return;
+  if (branch->state() != State::kPrepared) return;
+  branch->SetState(State::kAbortPending);
   fibers_.Start([this, branch] {
     Partition& partition = *branch->partition;
     if (partition.is_writable() &&
         partition.WaitUntilCanAnswer(ProvePrimacy(partition, branch->id))) {
       AbortBranch(branch);
     }
-    branch->is_abort_pending = false;
+    if (!branch->is_decided()) branch->SetState(State::kPrepared);
   });
 }
 
 void CommitParticipant::ScheduleEnd(const BranchPointer& branch) {
-  branch->is_end_pending = true;
+  branch->SetState(State::kEndPending);
   if (branch->size <= shard_->options.max_small_branch_size) return LogOutcomeAndEnd(*branch);
   ending_branches_.push_back(branch);
   if (ending_branches_.size() == 1) fibers_.Start([this] { EndQueuedBranches(); });
@@ -303,11 +319,11 @@ void CommitParticipant::EndQueuedBranches() {
 void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
   Partition& partition = *branch.partition;
   // After a drain, the next primary resolves the transaction again.
-  if (branch.has_ended || (branch.is_prepared() && !partition.is_writable())) return;
+  if (branch.has_ended() || (branch.is_prepared() && !partition.is_writable())) return;
   if (const std::shared_ptr<WriteSet>& write_set = branch.write_set) {
     std::string metadata;
     DeleteMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), &metadata);
-    if (!branch.increments.empty()) {
+    if (branch.escrow.has_increments()) {
       DeleteMetadata(MetadataKey(MetadataKind::kIncrements, branch.id), &metadata);
     }
     if (write_set->state() == WriteSet::State::kCommitted) {
@@ -357,7 +373,7 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
             peer == nullptr ? AbortBranchAsPrimary(branch) : AbortBranch(branch);
           }
           // The sender asks again.
-          if (!branch->has_ended) continue;
+          if (!branch->has_ended()) continue;
         } else if (peer == nullptr) {
           ProvePrimacy(*partition, request.transaction);
         }
@@ -385,12 +401,11 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
   ResolveReply reply{request.operation_id, TransactionState::kUnavailable, 0,
                      partition.DescribePosition()};
   if (const BranchPointer branch = shard_->branches.FindBranch(id, partition.id())) {
-    if (branch->is_prepare_pending) return reply;
+    if (branch->state() == State::kPreparePending) return reply;
     if (!branch->is_prepared()) {
       AbortBranch(branch);
-    } else if (request.action == Action::kQueryAnchor && !branch->is_resolving &&
-               branch->anchor == partition.id()) {
-      branch->ticks_until_resolution = 0;
+    } else if (request.action == Action::kQueryAnchor && branch->anchor == partition.id()) {
+      LimitResolutionDelay(*branch, 0);
     }
   }
   for (const auto& write_set : partition.write_sets()) {
@@ -439,7 +454,7 @@ void CommitParticipant::SendAcknowledgements() {
 void CommitParticipant::HandlePeerLost(const Peer& peer) {
   for (const BranchPointer& branch : shard_->branches.ListCoordinator(peer.coordinator_id)) {
     if (branch->is_prepared()) {
-      branch->ticks_until_resolution = std::min(branch->ticks_until_resolution, kRetryTickCount);
+      LimitResolutionDelay(*branch, kRetryTickCount);
     } else {
       AbortBranch(branch);
     }
@@ -452,9 +467,9 @@ bool CommitParticipant::Tick() {
   for (const BranchPointer& branch : branches) {
     // It may be waiting for a failover, and then abort.
     branch->offers_handover = false;
-    if (branch->is_resolving || branch->is_end_pending || --branch->ticks_until_resolution > 0)
-      continue;
-    branch->is_resolving = true;
+    std::optional<int>& tick_count = branch->ticks_until_resolution;
+    if (!tick_count || branch->is_decided() || --*tick_count > 0) continue;
+    tick_count.reset();
     branch->anchor == branch->partition->id() ? ResolveAsAnchor(branch) : AskAnchor(branch);
   }
   return !branches.empty() || !acknowledgements_.empty();

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace twinleaf::transaction {
 namespace {
 
@@ -36,6 +38,8 @@ void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
   if (lock.HasHolder(owner)) return;
   lock.holders.push_back(&owner);
   owner.held_locks.push_back(&lock);
+  TL_CHECK(lock.mode != LockMode::kExclusive || lock.holders.size() == 1 ||
+           (lock.holders.size() == 2 && lock.holders[0]->offers_handover));
 }
 
 }  // namespace
@@ -46,13 +50,9 @@ bool Lock::HasHolder(const LockOwner& owner) const {
                                                    : std::ranges::count(owner.held_locks, this) > 0;
 }
 
-FieldRange& Lock::GetFieldRange(uint32_t field) {
-  const auto range = std::ranges::find(field_ranges, field, &FieldRange::field);
-  return range != field_ranges.end() ? *range : field_ranges.emplace_back(field);
-}
-
 bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
                         access::LockWait wait, bool has_priority) {
+  TL_CHECK(owner.awaited_lock == nullptr);
   const auto entry = locks_.find(key);
   if (entry == locks_.end()) {
     auto lock = std::make_unique<Lock>();
@@ -102,6 +102,7 @@ void LockTable::OfferHandover(LockOwner& owner) {
 }
 
 void LockTable::ReleaseLast(LockOwner& owner) {
+  TL_CHECK(!owner.held_locks.empty());
   Release(*owner.held_locks.back(), owner);
   owner.held_locks.pop_back();
 }
@@ -112,8 +113,9 @@ Lock* LockTable::FindLock(std::string_view key) const {
 }
 
 void LockTable::Release(Lock& lock, const LockOwner& owner) {
-  if (lock.mode == LockMode::kExclusive) lock.value.reset();
-  lock.holders.erase(std::ranges::find(lock.holders, &owner));
+  const auto holder = std::ranges::find(lock.holders, &owner);
+  TL_CHECK(holder != lock.holders.end());
+  lock.holders.erase(holder);
   AdvanceQueue(lock);
 }
 

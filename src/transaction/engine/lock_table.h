@@ -10,12 +10,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "access/program.h"
 #include "base/time.h"
 #include "io/fiber.h"
-#include "transaction/engine/field_range.h"
 
 namespace twinleaf::transaction {
 
@@ -27,6 +25,8 @@ struct LockOwner
   absl::InlinedVector<Lock*, 2> held_locks;
   Lock* awaited_lock = nullptr;
   access::LockMode awaited_mode = access::LockMode::kShared;
+  // Its wait ends soon by itself, so deadlock probes stop here.
+  bool has_short_lock_wait = false;
   // It waits ahead of the owners without priority.
   bool has_priority = false;
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
@@ -38,7 +38,6 @@ struct LockOwner
 
 struct Lock {
   bool HasHolder(const LockOwner& owner) const;
-  FieldRange& GetFieldRange(uint32_t field);
 
   std::string key;
   access::LockMode mode = access::LockMode::kShared;
@@ -51,11 +50,6 @@ struct Lock {
   uint64_t grant_count = 0;
   // How often the first waiter without priority has been passed.
   uint32_t bypass_count = 0;
-  // For increments: the key's value after all logged commits, if it is known, and the record that
-  // must be committed before something that depends on it is revealed.
-  std::optional<std::string> value;
-  Lsn value_lsn = 0;
-  std::vector<FieldRange> field_ranges;
 };
 
 // The row locks of one partition. A holder that needs its lock in another mode is served first, and

@@ -78,6 +78,7 @@ void Partition::AddWriteSet(const std::shared_ptr<WriteSet>& write_set) {
 }
 
 void Partition::RemoveWriteSet(const WriteSet& write_set) {
+  TL_CHECK(write_set.IsFinal(), "partition {}", id_);
   overlay_.Remove(&write_set);
   write_sets_.erase(write_set.position);
 }
@@ -90,6 +91,7 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
     ceiling_ = std::max(clock_->wall_timestamp() + kWallClockLead, timestamp + kLogicalLead);
     PutMetadata(MetadataKey(MetadataKind::kCeiling), ceiling_, &next_record_);
   }
+  TL_CHECK(timestamp <= ceiling_, "partition {}: {} is above {}", id_, timestamp, ceiling_);
   next_record_.append(rows).append(metadata);
   last_lsn_ = urgency == Urgency::kLazy ? log_->AppendLazily(id_, next_record_)
                                         : log_->Append(id_, next_record_);
@@ -157,6 +159,7 @@ Status Partition::ReportReadError(Status status) {
 }
 
 void Partition::HandleCommitted(Lsn lsn) {
+  TL_CHECK(lsn >= committed_lsn_, "partition {}: LSN {} after {}", id_, lsn, committed_lsn_);
   committed_lsn_ = lsn;
   for (; !pending_records_.empty() && pending_records_.front().lsn <= lsn;
        pending_records_.pop_front()) {

@@ -15,6 +15,7 @@
 #include "replication/replicated_log.h"
 #include "storage/row_store.h"
 #include "transaction/engine/change_log.h"
+#include "transaction/engine/escrow_table.h"
 #include "transaction/engine/lock_table.h"
 #include "transaction/engine/metadata.h"
 #include "transaction/engine/overlay.h"
@@ -114,6 +115,7 @@ class Partition {
   Timestamp max_applied_timestamp() const { return max_applied_timestamp_; }
   const Overlay& overlay() const { return overlay_; }
   LockTable& locks() { return locks_; }
+  EscrowTable& escrow() { return escrow_; }
 
   // The lists of the unsealed snapshots, to which AddWriteSet() appends.
   std::vector<std::vector<std::shared_ptr<WriteSet>>*> write_set_subscribers;
@@ -172,6 +174,7 @@ class Partition {
   Timestamp history_start_ = 0;
   Timestamp max_applied_timestamp_ = 0;
   LockTable locks_;
+  EscrowTable escrow_;
 };
 
 }  // namespace twinleaf::transaction

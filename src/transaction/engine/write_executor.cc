@@ -42,8 +42,7 @@ class WriteExecutor::Write final : public Operation {
           {peer.coordinator_id, call.transaction}, shard_.FindPartition(target.partition.id));
       ++branch->partition->request_count;
       branch->peer_id = peer.id;
-      branch->is_running = true;
-      branch->interruption = OkStatus();
+      branch->SetState(Branch::State::kRunning);
       NoteTables(*branch, *program_);
       runs_.push_back({std::move(branch)});
     }
@@ -65,7 +64,7 @@ class WriteExecutor::Write final : public Operation {
     size_t reply_size = 0;
     for (const Run& run : runs_) {
       reply.has_writes |= run.has_writes;
-      reply.has_increments |= !run.branch->increments.empty();
+      reply.has_increments |= run.branch->escrow.has_increments();
       reply.has_previous_writer |= run.branch->previous_writer != nullptr;
       reply.partitions.push_back(run.branch->partition->DescribePosition(run.output));
       reply_size += run.output.size();
@@ -106,9 +105,9 @@ class WriteExecutor::Write final : public Operation {
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
     Status status = context.Run(program_);
-    branch.is_running = false;
-    if (!branch.interruption.ok()) status = branch.interruption;
-    if (branch.has_ended || branch.is_end_pending) return status;
+    if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
+    if (branch.is_decided()) return status;
+    branch.SetState(Branch::State::kIdle);
     run.has_writes = status.ok() && branch.HasWrites();
     Lsn lsn = context.dependency_lsn();
     const bool is_autocommit = call_->HasFlag(Call::kAutocommit);
@@ -136,7 +135,8 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
   Partition* partition = nullptr;
   const BranchPointer branch =
       call.HasFlag(Call::kAutocommit) ? nullptr : shard_->branches.FindBranch(id, partition_id);
-  if (target.has_branch != (branch != nullptr) || (branch != nullptr && !branch->IsIdle())) {
+  if (target.has_branch != (branch != nullptr) ||
+      (branch != nullptr && branch->state() != Branch::State::kIdle)) {
     return MakeLostBranchError(partition_id);
   }
   if (branch != nullptr) {

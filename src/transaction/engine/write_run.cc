@@ -8,7 +8,6 @@
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "transaction/engine/deadlock_detector.h"
-#include "transaction/engine/increments.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -157,14 +156,13 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
   TL_RETURN_IF_ERROR(WaitForPreviousWriter());
   if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
   const access::LoadedProgram& program = **cached_program->code;
-  if (call_.HasFlag(Call::kAllowsIncrements) &&
-      branch_->increment_calls.size() < kMaxIncrementCount) {
+  if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
     allows_increments_ = cached_program->increment_history.AllowsSharing();
     if (!allows_increments_) awaited_history_ = &cached_program->increment_history;
-    branch_->increment_calls.push_back({cached_program, call_.call_number});
+    branch_->escrow.AddCall(cached_program, call_.call_number);
   }
-  may_accept_handover_ =
-      call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ && branch_->increments.empty();
+  may_accept_handover_ = call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ &&
+                         !branch_->escrow.has_increments();
   Status status = program.Run(*this);
   if (HasErrorCode(status, kSharingAllowed)) {
     allows_increments_ = true;
@@ -256,7 +254,7 @@ Status WriteRun::WaitForOutcome(WriteSet& write_set) {
 }
 
 bool WriteRun::HasIncrements(std::string_view key) const {
-  return transaction::HasIncrements(*branch_, key);
+  return branch_->escrow.HasIncrements(key);
 }
 
 StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
@@ -266,45 +264,56 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
   LockTable& locks = partition_.locks();
   transaction::Lock* lock = locks.FindLock(key);
   const bool was_holder = lock != nullptr && lock->HasHolder(branch);
-  if (!AllowsIncrements() || branch.increments.size() + increments.size() > kMaxIncrementCount ||
+  if (!AllowsIncrements() ||
+      branch.escrow.increments().size() + increments.size() > kMaxIncrementCount ||
       (was_holder && lock->mode != access::LockMode::kIncrement)) {
     return false;
   }
   TL_RETURN_IF_ERROR(AcquireLock(key, access::LockMode::kIncrement, access::LockWait::kWait));
-  lock = locks.FindLock(key);
-  TL_RETURN_IF_ERROR(LoadValue(*lock));
-  if (!lock->value || !accepts_value(*lock->value) ||
-      !CanAdmitIncrements(*lock, increments, shard_.field_codec,
-                          shard_.options.safeguards.counts_undecided_increments)) {
-    // Two holders that both needed the key exclusively would deadlock.
-    if (!was_holder && lock->holders.size() > 1) locks.ReleaseLast(branch);
+  StatusOr<bool> is_admitted = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
+                                               increments, accepts_value);
+  partition_.escrow().UnpinCounter(branch.escrow);
+  // Two holders that both needed the key exclusively would deadlock.
+  if (!is_admitted.value_or(true) && !was_holder && locks.FindLock(key)->holders.size() > 1) {
+    locks.ReleaseLast(branch);
+  }
+  return is_admitted;
+}
+
+StatusOr<bool> WriteRun::AdmitIncrements(Counter& counter,
+                                         std::span<const access::Increment> increments,
+                                         absl::FunctionRef<bool(std::string_view)> accepts_value) {
+  TL_RETURN_IF_ERROR(LoadValue(counter));
+  if (!counter.value || !accepts_value(*counter.value) ||
+      !counter.CanAdmitIncrements(increments, shard_.field_codec,
+                                  shard_.options.safeguards.counts_undecided_increments)) {
     return false;
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
-      branch, increments.size() * (key.size() + lock->value->size() + kEntryOverhead)));
-  dependency_lsn_ = std::max(dependency_lsn_, lock->value_lsn);
+      *branch_, increments.size() * (counter.key.size() + counter.value->size() + kEntryOverhead)));
+  dependency_lsn_ = std::max(dependency_lsn_, counter.value_lsn);
   for (const access::Increment& increment : increments) {
-    branch.AddIncrement({increment, lock, call_.call_number});
+    EscrowTable::AddIncrement(branch_->escrow, increment, call_.call_number);
   }
   return true;
 }
 
-Status WriteRun::LoadValue(transaction::Lock& lock) {
-  if (lock.value) return OkStatus();
-  const std::string key = lock.key;  // The lock can end with the branch, during the read.
+Status WriteRun::LoadValue(Counter& counter) {
+  if (counter.value) return OkStatus();
+  const std::string key = counter.key;  // The counter can end with the branch, during the read.
   std::string value;
   TL_ASSIGN_OR_RETURN(const bool exists, Get(key, &value));
   // During the read, another holder may have loaded the value and committed a change of it.
-  if (exists && !lock.value) {
-    lock.value = std::move(value);
-    lock.value_lsn = dependency_lsn_;
+  if (exists && !counter.value) {
+    counter.value = std::move(value);
+    counter.value_lsn = dependency_lsn_;
   }
   return OkStatus();
 }
 
 Status WriteRun::LockIncrementedKeys() {
-  while (!branch_->increments.empty()) {
-    const std::string key = branch_->increments.front().lock->key;
+  while (branch_->escrow.has_increments()) {
+    const std::string key = branch_->escrow.increments().front().counter->key;
     TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   }
   return OkStatus();
@@ -312,12 +321,19 @@ Status WriteRun::LockIncrementedKeys() {
 
 Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   if (!HasIncrements(key)) return AcquireLock(key, mode, wait);
-  branch_->ReportIncrementCalls(std::numeric_limits<uint64_t>::max());
+  Branch& branch = *branch_;
+  branch.escrow.ReportCalls(std::numeric_limits<uint64_t>::max());
   Status status = AcquireLock(key, mode, wait);
-  if (branch_->has_ended) return status;
   // The lock may have been granted although the wait was interrupted.
-  dependency_lsn_ = std::max(dependency_lsn_, partition_.locks().FindLock(key)->value_lsn);
-  ConvertIncrements(*branch_, key, shard_.field_codec);
+  if (branch.has_ended() ||
+      partition_.locks().FindLock(key)->mode != access::LockMode::kExclusive) {
+    return status;
+  }
+  const Lsn lsn = partition_.escrow().ConvertIncrements(
+      branch.escrow, key, shard_.field_codec, [&](std::string_view value, uint64_t call_number) {
+        branch.WriteForEarlierCall(key, value, call_number);
+      });
+  dependency_lsn_ = std::max(dependency_lsn_, lsn);
   return status;
 }
 

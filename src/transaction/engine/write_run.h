@@ -83,8 +83,11 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   bool MayHoldLocks() const {
     return call_.HasFlag(Call::kHoldsLocks) || !branch_->held_locks.empty();
   }
-  // Sets the value of `lock`, which the branch holds, unless it is known or the key does not exist.
-  Status LoadValue(transaction::Lock& lock);
+  // The part of TryIncrement() that runs while the branch has pinned `counter`.
+  StatusOr<bool> AdmitIncrements(Counter& counter, std::span<const access::Increment> increments,
+                                 absl::FunctionRef<bool(std::string_view)> accepts_value);
+  // Sets the value of the pinned `counter`, unless it is known or the key does not exist.
+  Status LoadValue(Counter& counter);
   Status Write(std::string_view key, std::optional<std::string_view> value);
 
   ShardState& shard_;
