@@ -124,6 +124,7 @@ class Agent final : public ControlAgent {
     stalled_tick_count_ = 0;
     for (const auto& client : clients_) {
       stalled_tick_count_ = std::max(stalled_tick_count_, client->CountStalledTicks());
+      client->SetHasMaster(!link_.IsMasterLost());
     }
     prober_.HandleTick();
     link_.HandleTick(CreateHeartbeat());

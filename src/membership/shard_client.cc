@@ -61,7 +61,9 @@ void ShardClient::ReportUnresponsiveNode(NodeId node_id) {
   services_.loop->Post([this, node_id] { services_.prober->Suspect(node_id); });
 }
 
-void ShardClient::ReportShardProgress() { progress_count_.fetch_add(1, std::memory_order_relaxed); }
+void ShardClient::ReportShardProgress(const topology::ShardProgress&) {
+  progress_count_.fetch_add(1, std::memory_order_relaxed);
+}
 
 void ShardClient::SetStatusProvider(StatusProvider provider) {
   status_provider_ = std::move(provider);

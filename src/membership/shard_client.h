@@ -39,12 +39,13 @@ class ShardClient final : public topology::ControlClient {
   NodeId GetNodeId() const override { return node_id_; }
   const topology::ClusterMapPointer& GetMap() const override { return map_; }
   void AddMapListener(Task listener) override;
+  bool HasMaster() const override { return has_master_.load(std::memory_order_relaxed); }
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(Task callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override;
-  void ReportShardProgress() override;
+  void ReportShardProgress(const topology::ShardProgress& progress) override;
   void SetStatusProvider(StatusProvider provider) override;
   void QueryClusterStatus(ClusterStatusCallback callback) override;
   void BecomeMaster(bool force, StatusCallback callback) override;
@@ -52,6 +53,7 @@ class ShardClient final : public topology::ControlClient {
   // The remaining functions are for the control loop.
 
   void DeliverMap(topology::ClusterMapPointer map);
+  void SetHasMaster(bool has_master) { has_master_.store(has_master, std::memory_order_relaxed); }
 
   // Runs `callback` on the control loop with the copies that the shard reports.
   void CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback);
@@ -78,6 +80,7 @@ class ShardClient final : public topology::ControlClient {
   std::map<NodeId, MonotonicTime> map_report_times_;
   std::map<NodeId, MonotonicTime> suspicion_times_;
 
+  std::atomic<bool> has_master_ = false;
   std::atomic<uint64_t> progress_count_ = 0;
   // Used by the control loop.
   uint64_t seen_progress_count_ = 0;

@@ -98,6 +98,17 @@ void Primary::HandleTick() {
   for (const auto& stream : streams_) stream->HandleTick();
 }
 
+void Primary::UpdateBlockedState() {
+  const auto blocks_commits = [](const auto& stream) {
+    return stream->is_required() && (stream->peer().IsUnresponsive() || stream->IsObstructing());
+  };
+  const bool is_blocked =
+      !context_->control->HasMaster() && std::ranges::any_of(streams_, blocks_commits);
+  if (std::exchange(is_blocked_, is_blocked) != is_blocked) {
+    context_->observer->HandleBlockedChanged(log_.id(), is_blocked);
+  }
+}
+
 void Primary::AdvanceCommit() {
   if (phase_ < Phase::kCommittingTail) return;
   Lsn lsn = log_.durable_lsn();
@@ -128,6 +139,7 @@ void Primary::Advance(topology::PartitionChanges* request) {
   }
   for (const auto& stream : streams_) AdvanceStream(*stream, request);
   AdvanceMove(request);
+  if (IsStarted()) UpdateBlockedState();
   ReportRestoredLease();
 }
 
@@ -197,7 +209,7 @@ void Primary::AdvanceStart(topology::PartitionChanges* request) {
     spdlog::debug("partition {}: serving in epoch {} from LSN {}", log_.id(), epoch_,
                   log_.last().lsn);
     phase_ = Phase::kServing;
-    is_lease_awaited_ = false;
+    is_lease_awaited_ = is_blocked_ = false;
     context_->observer->HandlePrimaryStarted(log_.id(), epoch_);
   }
 }

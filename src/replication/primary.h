@@ -24,6 +24,8 @@ class Primary {
 
   Epoch primary_epoch() const { return primary_epoch_; }
   bool IsStarted() const { return phase_ >= Phase::kServing; }
+  // See PrimaryObserver::HandleBlockedChanged().
+  bool is_blocked() const { return is_blocked_; }
   const std::vector<std::unique_ptr<ReplicaStream>>& streams() const { return streams_; }
 
   // Tells the observer that the partition stops. Destruction must follow.
@@ -56,6 +58,7 @@ class Primary {
 
   ReplicaStream* FindStream(NodeId node_id) const;
   bool IsLeaseValid() const;
+  void UpdateBlockedState();
   void FollowMap(const topology::Partition& partition);
   void AdvanceStart(topology::PartitionChanges* request);
   MonotonicTime GetGrantExpiry() const;
@@ -79,6 +82,7 @@ class Primary {
   std::vector<std::unique_ptr<ReplicaStream>> streams_;
   std::optional<RestartVerifier> verifier_;  // Present in kVerifying.
   bool is_lease_awaited_ = false;
+  bool is_blocked_ = false;
   io::Timer lease_timer_;
 
   // Exists from the preparation of a planned move to its end. Callbacks hold weak references.

@@ -36,6 +36,10 @@ class PrimaryObserver {
   // HasLease() was false for the partition and is true again.
   virtual void HandleLeaseRestored(PartitionId partition) = 0;
 
+  // While a partition is blocked, it needs a replica that does not answer and no master could drop
+  // that replica. New records would not commit. A partition starts unblocked.
+  virtual void HandleBlockedChanged(PartitionId /*partition*/, bool /*is_blocked*/) {}
+
   // A planned move begins. The observer holds back new transactions, lets open ones end within a
   // deadline, and then calls `drained` and appends nothing more. HandlePrimaryStopped() follows,
   // also if the move is cancelled, and drops a pending `drained`.

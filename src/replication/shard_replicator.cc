@@ -58,7 +58,7 @@ Status ShardReplicator::Open(const std::string& directory) {
                                                             context_.boot_id, log_options, replay));
   context_.log_writer = log_writer_.get();
 
-  log_writer_->SetHandlers([this] { peers_.SendQueuedSections(); }, [this] { HandleLogSynced(); });
+  log_writer_->SetHandlers([this] { HandleLogWriteStarted(); }, [this] { HandleLogSynced(); });
   transport_->SetHandler(rpc::Service::kReplication,
                          [this](const rpc::Message& message) { HandleMessage(message); });
   transport_->SetHandler(rpc::Service::kCopyCheck,
@@ -201,7 +201,14 @@ void ShardReplicator::HandleLinkFailure(rpc::Endpoint endpoint) {
   peer->HandleLinkFailure();
 }
 
+void ShardReplicator::HandleLogWriteStarted() {
+  sync_start_time_ = context_.GetTime();
+  peers_.SendQueuedSections();
+}
+
 void ShardReplicator::HandleLogSynced() {
+  ++progress_.sync_count;
+  progress_.sync_duration += context_.GetTime() - sync_start_time_;
   for (auto& [id, copy] : copies_) {
     if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
     if (copy.primary) copy.primary->AdvanceCommit();
@@ -213,7 +220,8 @@ void ShardReplicator::HandleLogSynced() {
 void ShardReplicator::HandleTick() {
   const storage::FrameNumber durable_frame = log_writer_->durable_frame();
   if (durable_frame > durable_frame_at_tick_ || durable_frame >= last_frame_at_tick_) {
-    context_.control->ReportShardProgress();
+    progress_.is_write_stalled = context_.store->IsWriteStalled();
+    context_.control->ReportShardProgress(std::exchange(progress_, {}));
   }
   durable_frame_at_tick_ = durable_frame;
   last_frame_at_tick_ = log_writer_->GetLastFrame();
@@ -385,7 +393,9 @@ void ShardReplicator::FillStatus(topology::NodeStatus& status) const {
     entry->set_partition_id(id);
     entry->set_epoch(context_.GetPartition(id).epoch());
     entry->set_committed_lsn(copy.state.log.committed().lsn);
-    if (copy.primary && copy.primary->IsStarted()) entry->set_state(topology::CopyStatus::SERVING);
+    if (copy.primary && copy.primary->IsStarted() && !copy.primary->is_blocked()) {
+      entry->set_state(topology::CopyStatus::SERVING);
+    }
     if (copy.replica) copy.replica->FillStatus(entry);
   }
   context_.observer->FillStatus(status);

@@ -65,6 +65,7 @@ class ShardReplicator final : public ReplicatedLog {
   void HandleChecksumRequest(const rpc::Message& message);
   void HandleForwardedChecksumRequest(const Section& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
+  void HandleLogWriteStarted();
   void HandleLogSynced();
   void HandleTick();
 
@@ -96,6 +97,8 @@ class ShardReplicator final : public ReplicatedLog {
   io::Timer tick_timer_;
   storage::FrameNumber last_frame_at_tick_ = 0;
   storage::FrameNumber durable_frame_at_tick_ = 0;
+  topology::ShardProgress progress_;
+  MonotonicTime sync_start_time_;
   bool is_advance_scheduled_ = false;
   bool is_submitting_ = false;
   // A request that the master has ignored or missed is repeated only at the next tick.

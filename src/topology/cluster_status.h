@@ -36,6 +36,8 @@ struct ClusterStatus {
   std::map<NodeId, uint64_t> map_versions;
   // The sums over the shards of each leaf that answered.
   std::map<NodeId, RequestLoad> loads;
+  // Of each node that answered.
+  std::map<NodeId, NodeHealth> health_reports;
   // Indexed by partition id.
   std::vector<PartitionStatus> partitions;
 };

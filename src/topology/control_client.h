@@ -7,10 +7,22 @@
 
 #include "base/identifiers.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "topology/cluster_map.h"
 #include "topology/cluster_status.h"
 
 namespace twinleaf::topology {
+
+// What a leaf shard has measured since its previous report.
+struct ShardProgress {
+  // The finished writes of the log, and the sum of their durations.
+  int sync_count = 0;
+  Duration sync_duration{};
+  // The row store refuses new writes.
+  bool is_write_stalled = false;
+  // Why the row store cannot flush or compact.
+  Status store_error;
+};
 
 // One shard's access to the control plane of its node. Used only on that shard's loop, where all
 // callbacks run too, never inside a call to this class.
@@ -29,6 +41,9 @@ class ControlClient {
 
   // `listener` runs after GetMap() has changed. Versions can be skipped.
   virtual void AddMapListener(Task listener) = 0;
+
+  // Returns false once this node has lost its master, until it knows of another.
+  virtual bool HasMaster() const = 0;
 
   // Reports that `node_id` knows `version`. The node fetches it if it is newer than its own.
   virtual void ReportNewerMap(NodeId node_id, uint64_t version) = 0;
@@ -50,7 +65,7 @@ class ControlClient {
 
   // Tells the control shard that this leaf shard's loop and disk make progress. A leaf with a
   // shard that has not called this for the failure timeout reports itself as failed.
-  virtual void ReportShardProgress() = 0;
+  virtual void ReportShardProgress(const ShardProgress& progress) = 0;
 
   // `provider` appends this shard's copies to its argument whenever a node asks for the status.
   virtual void SetStatusProvider(StatusProvider provider) = 0;

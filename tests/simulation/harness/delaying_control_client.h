@@ -43,7 +43,10 @@ class DelayingControlClient final : public topology::ControlClient {
     client_->SubmitChange(std::move(change), Delay(std::move(callback)));
   }
   void ReportUnresponsiveNode(NodeId node_id) override { client_->ReportUnresponsiveNode(node_id); }
-  void ReportShardProgress() override { client_->ReportShardProgress(); }
+  bool HasMaster() const override { return client_->HasMaster(); }
+  void ReportShardProgress(const topology::ShardProgress& progress) override {
+    client_->ReportShardProgress(progress);
+  }
   void SetStatusProvider(StatusProvider provider) override {
     client_->SetStatusProvider(std::move(provider));
   }

@@ -82,7 +82,10 @@ class FakeControlClient final : public topology::ControlClient {
   void FetchMapFromPeers(Task callback) override { loop_->Post(std::move(callback)); }
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override { reported_node_ids.insert(node_id); }
-  void ReportShardProgress() override { master_->HandleProgress(node_id_, boot_id_); }
+  bool HasMaster() const override { return true; }
+  void ReportShardProgress(const topology::ShardProgress&) override {
+    master_->HandleProgress(node_id_, boot_id_);
+  }
   void SetStatusProvider(StatusProvider provider) override {
     status_provider = std::move(provider);
   }

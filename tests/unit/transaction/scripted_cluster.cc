@@ -39,7 +39,8 @@ class ScriptedCluster::Control final : public topology::ControlClient {
   void FetchMapFromPeers(Task) override {}
   void SubmitChange(topology::MapChange, StatusCallback) override {}
   void ReportUnresponsiveNode(NodeId) override {}
-  void ReportShardProgress() override {}
+  bool HasMaster() const override { return true; }
+  void ReportShardProgress(const topology::ShardProgress&) override {}
   void SetStatusProvider(StatusProvider) override {}
   void QueryClusterStatus(ClusterStatusCallback) override {}
   void BecomeMaster(bool, StatusCallback) override {}
