@@ -32,14 +32,15 @@ class WriteResult final : public access::CallResult {
 StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocation& invocation) {
   const size_t target_count = invocation.targets.size();
   auto result = std::make_unique<WriteResult>(target_count);
-  if (is_single_call_ && !is_in_transaction_ && transaction_ == nullptr) {
+  if (is_single_call_ && !is_in_transaction_ && state_.transaction == nullptr) {
     const std::optional<Status> status =
         target_count == 1 ? RunAutocommitWrite(invocation, result->outputs().data())
                           : TryInsertAndCommit(invocation);
     if (status && !status->ok()) return *status;
     if (status) return result;
   }
-  if (transaction_ == nullptr) transaction_ = std::make_unique<OpenTransaction>(router_);
+  if (state_.transaction == nullptr)
+    state_.transaction = std::make_unique<OpenTransaction>(router_);
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -54,7 +55,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   }
   if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
   if (status.ok()) return result;
-  transaction_->UndoCalls(last_call_number_);
+  state_.transaction->UndoCalls(last_call_number_);
   return status;
 }
 
@@ -70,11 +71,12 @@ Status Session::SettleLocks(const Invocation& invocation) {
   // A key of another type can turn the lookup of a row into a scan of all partitions.
   if (effect != Effect::kInsertion && invocation.targets.size() != 1) effect = Effect::kAny;
   if (effect == Effect::kInsertion || effect == Effect::kIncrement) return OkStatus();
-  transaction_->last_dependent_call_number = last_call_number_;
-  TL_RETURN_IF_ERROR(SettlePartitions(invocation.program, transaction_->increment_partitions));
+  state_.transaction->last_dependent_call_number = last_call_number_;
+  TL_RETURN_IF_ERROR(
+      SettlePartitions(invocation.program, state_.transaction->increment_partitions));
   // A previous writer still has its other locks.
   if (effect == Effect::kRowChange) return OkStatus();
-  return SettlePartitions(invocation.program, transaction_->handover_partitions);
+  return SettlePartitions(invocation.program, state_.transaction->handover_partitions);
 }
 
 // One at a time and in the order of the statements, which is the application's lock order.
@@ -107,7 +109,7 @@ Status Session::WaitForWrites(RequestBatch& batch) {
       [](const Request& request) {
         return !request.status.ok() && !HasErrorCode(request.status, kNotServing);
       });
-  Status status = failed != nullptr ? failed->status : waiter_.interruption;
+  Status status = failed != nullptr ? failed->status : state_.waiter.interruption;
   if (status.ok()) return status;
   for (const Request& request : batch.requests()) {
     if (request.is_in_flight()) request.link->channel.Send(Cancel{request.id});
@@ -119,32 +121,33 @@ Status Session::WaitForWrites(RequestBatch& batch) {
 Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_indexes,
                           std::span<std::string> outputs) {
   for (RetryState retry; !target_indexes.empty();) {
-    RequestBatch batch(router_, &waiter_);
+    RequestBatch batch(router_, &state_.waiter);
     std::optional<PartitionId> refused;
     for (const uint32_t index : target_indexes) {
       const PartitionId partition = invocation.targets[index].partition;
-      Link* link = FindPrimaryLink(partition);
+      Link* link = router_->FindLink(partition);
       if (!IsUsable(link)) refused = partition;
       if (refused) break;
       batch.AddTarget(link, index);
     }
     if (refused) {
-      TL_RETURN_IF_ERROR(WaitBeforeRetry(*refused, retry));
+      TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(*refused, retry));
       continue;
     }
-    const bool may_hold_locks = transaction_->has_branches() || invocation.targets.size() > 1;
+    const bool may_hold_locks = state_.transaction->has_branches() || invocation.targets.size() > 1;
     for (Request& request : batch.requests()) {
-      transaction_->AddCall(request.link, last_call_number_);
-      SendCall(invocation,
-               MakeWriteCall(transaction_->start_timestamp(),
-                             invocation.write_flags | (may_hold_locks ? Call::kHoldsLocks : 0)),
-               request);
+      state_.transaction->AddCall(request.link, last_call_number_);
+      state_.SendCall(
+          invocation,
+          MakeWriteCall(state_.transaction->start_timestamp(),
+                        invocation.write_flags | (may_hold_locks ? Call::kHoldsLocks : 0)),
+          request);
     }
     Status status = WaitForWrites(batch);
     target_indexes.clear();
     for (Request& request : batch.requests()) {
       if (HasErrorCode(request.status, kNotServing)) {
-        refused = GetRefusedPartition(invocation, request);
+        refused = invocation.GetRefusedPartition(request);
         target_indexes.insert(target_indexes.end(), request.target_indexes.begin(),
                               request.target_indexes.end());
         continue;
@@ -154,16 +157,16 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
           (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {
         return MakeError(errors::kRetryable,
                          "partition {} is unavailable: its leaf has failed; try again",
-                         GetRefusedPartition(invocation, request));
+                         invocation.GetRefusedPartition(request));
       }
-      transaction_->AddBranches(request);
+      state_.transaction->AddBranches(request);
       if (!request.status.ok()) continue;
       for (size_t i = 0; i < request.outputs.size(); ++i) {
         outputs[request.target_indexes[i]] = std::move(request.outputs[i]);
       }
     }
     TL_RETURN_IF_ERROR(status);
-    if (refused) TL_RETURN_IF_ERROR(WaitBeforeRetry(*refused, retry));
+    if (refused) TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(*refused, retry));
   }
   return OkStatus();
 }
@@ -176,7 +179,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
       !invocation.shared_arguments.empty()) {
     return std::nullopt;
   }
-  RequestBatch batch(router_, &waiter_);
+  RequestBatch batch(router_, &state_.waiter);
   List<PartitionId> participants;
   size_t argument_size = 0;
   for (const access::Target& target : invocation.targets) {
@@ -196,7 +199,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
     transaction::Call message = MakeWriteCall(transaction.start_timestamp(), Call::kPrepares);
     message.anchor = participants[0];
     if (request.link == router_->FindLink(message.anchor)) message.participants = participants;
-    SendCall(invocation, std::move(message), request);
+    state_.SendCall(invocation, std::move(message), request);
     // The requests of a commit have partition ids as their targets.
     for (uint32_t& index : request.target_indexes) index = invocation.targets[index].partition;
   }
@@ -209,7 +212,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
 }
 
 bool Session::ConfirmLink(Link* link) {
-  RequestBatch batch(router_, &waiter_);
+  RequestBatch batch(router_, &state_.waiter);
   batch.AddTarget(link, 0);
   Request& request = batch.requests()[0];
   router_->StartRequest(request);
@@ -227,10 +230,10 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
     if (IsUsable(link) && (link->has_answered || ConfirmLink(link))) {
       // Each attempt is a transaction of its own, so a late copy of an earlier one is refused.
       const Timestamp transaction = router_->clock().CreateTimestamp();
-      RequestBatch batch(router_, &waiter_);
+      RequestBatch batch(router_, &state_.waiter);
       batch.AddTarget(link, 0);
       Request& request = batch.requests()[0];
-      SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
+      state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
       WaitForWrites(batch).IgnoreError();
       if (IsInDoubt(*router_, request)) {
         Resolution resolution = ResolveCommit(*router_, transaction, transaction, {&partition, 1});
@@ -248,10 +251,11 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
         return OkStatus();
       } else if (!HasErrorCode(request.status, kNotServing)) {
         const bool is_cancelled = HasErrorCode(request.status, errors::kInterrupted);
-        return is_cancelled && !waiter_.interruption.ok() ? waiter_.interruption : request.status;
+        return is_cancelled && !state_.waiter.interruption.ok() ? state_.waiter.interruption
+                                                                : request.status;
       }
     }
-    TL_RETURN_IF_ERROR(WaitBeforeRetry(partition, retry));
+    TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
   }
 }
 

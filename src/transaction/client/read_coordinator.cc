@@ -1,3 +1,5 @@
+#include "transaction/client/read_coordinator.h"
+
 #include <algorithm>
 #include <atomic>
 #include <numeric>
@@ -5,7 +7,6 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "transaction/client/session.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -43,18 +44,16 @@ void SplitRequests(List<Request>& requests) {
   requests = std::move(parts);
 }
 
-}  // namespace
-
-class Session::ReadResult final : public access::CallResult {
+class ReadResult final : public access::CallResult {
  public:
-  explicit ReadResult(Session* session)
-      : session_(session), batch_(session->router_, &session->waiter_) {}
+  explicit ReadResult(SessionState* session)
+      : session_(session), batch_(session->router, &session->waiter) {}
 
   size_t GetStreamCount() const override { return batch_.requests().size(); }
 
   StatusOr<std::string_view> ReadChunk(size_t stream_index) override {
     Request& request = batch_.requests()[stream_index];
-    for (StatementWaiter& waiter = session_->waiter_;; waiter.event.Wait()) {
+    for (StatementWaiter& waiter = session_->waiter;; waiter.event.Wait()) {
       TL_RETURN_IF_ERROR(waiter.interruption);
       if (!request.status.ok()) return session_->NoteFailure(TranslateLateError(request.status));
       if (!request.outputs.empty()) break;
@@ -78,29 +77,51 @@ class Session::ReadResult final : public access::CallResult {
                      GetMessage(status));
   }
 
-  Session* session_;
+  SessionState* session_;
   RequestBatch batch_;
 };
 
-bool Session::NeedsSnapshot(std::span<const access::Target> targets) const {
+}  // namespace
+
+void ReadCoordinator::EndTransaction() {
+  has_transaction_snapshot_ = false;
+  snapshot_ = nullptr;
+}
+
+void ReadCoordinator::BeginStatement(const access::StatementOptions& options) {
+  is_single_call_ = options.is_single_call;
+  is_restartable_ = options.is_restartable;
+  read_timestamp_ = 0;
+}
+
+void ReadCoordinator::EndStatement() {
+  if (!has_transaction_snapshot_) snapshot_ = nullptr;
+}
+
+Status ReadCoordinator::AcquireTransactionSnapshot() {
+  if (!has_transaction_snapshot_ || snapshot_ != nullptr) return OkStatus();
+  return AcquireSnapshot({});
+}
+
+bool ReadCoordinator::NeedsSnapshot(std::span<const access::Target> targets) const {
   if (targets.empty()) return false;
-  if (!is_single_call_ || HasTransactionSnapshot()) return true;
+  if (!is_single_call_ || has_transaction_snapshot_) return true;
   return std::ranges::any_of(targets.subspan(1), [&](const access::Target& target) {
-    return FindPrimaryLink(target.partition) != FindPrimaryLink(targets[0].partition);
+    return router_->FindLink(target.partition) != router_->FindLink(targets[0].partition);
   });
 }
 
-bool Session::CanReadAtTimestamp(const Invocation& invocation) const {
-  if (HasTransactionSnapshot()) return false;
+bool ReadCoordinator::CanReadAtTimestamp(const Invocation& invocation) const {
+  if (has_transaction_snapshot_) return false;
   if (!IsWide(invocation.program, invocation.targets.size())) {
     return is_single_call_ || is_restartable_;
   }
   return is_single_call_ && invocation.program.pinned_read_count == 0;
 }
 
-Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
+Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets) {
   std::vector<PartitionId> partitions;
-  const bool is_single_call = is_single_call_ && !HasTransactionSnapshot();
+  const bool is_single_call = is_single_call_ && !has_transaction_snapshot_;
   if (is_single_call) {
     partitions.reserve(targets.size());
     for (const access::Target& target : targets) partitions.push_back(target.partition);
@@ -110,7 +131,7 @@ Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
   }
   for (RetryState retry;;) {
     auto snapshot = std::make_unique<ClusterSnapshot>(router_);
-    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call, &waiter_));
+    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call, &state_.waiter));
     // It does without the partitions that have failed, but waits for one that is moving.
     const auto moving = std::ranges::find_if(partitions, [&](PartitionId id) {
       return snapshot->FindLink(id) == nullptr && router_->IsAvailable(id);
@@ -127,10 +148,11 @@ Status Session::AcquireSnapshot(std::span<const access::Target> targets) {
 
 // Waits for the first reply of every stream, so that errors that call for a repetition precede all
 // chunks. Returns kNotServing, and sets `*refused`, if the call must be routed again.
-Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused) {
+Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& batch,
+                                  PartitionId* refused) {
   for (uint32_t i = 0; i < invocation.targets.size(); ++i) {
     *refused = invocation.targets[i].partition;
-    Link* link = snapshot_ != nullptr ? snapshot_->FindLink(*refused) : FindPrimaryLink(*refused);
+    Link* link = snapshot_ != nullptr ? snapshot_->FindLink(*refused) : router_->FindLink(*refused);
     if (!IsUsable(link)) return MakeErrorFromText(kNotServing, "");
     batch.AddTarget(link, i);
   }
@@ -142,12 +164,12 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
     SplitRequests(batch.requests());
   }
   transaction::Call message{.read_timestamp = read_timestamp_};
-  if (transaction_ != nullptr) message.transaction = transaction_->start_timestamp();
+  if (state_.transaction != nullptr) message.transaction = state_.transaction->start_timestamp();
   const bool releases_snapshot =
-      snapshot_ != nullptr && is_single_call_ && !HasTransactionSnapshot();
+      snapshot_ != nullptr && is_single_call_ && !has_transaction_snapshot_;
   if (snapshot_ != nullptr) {
     message.snapshot_id = snapshot_->id();
-    if (HasTransactionSnapshot() && snapshot_->catalog_version() != router_->catalog_version()) {
+    if (has_transaction_snapshot_ && snapshot_->catalog_version() != router_->catalog_version()) {
       message.flags |= Call::kHasNewerCatalog;
     }
   }
@@ -160,8 +182,8 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
     const bool is_last_on_link =
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
     message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
-    if (is_single_call_ && !HasTransactionSnapshot()) PaceFanOut(i);
-    SendCall(invocation, message, request);
+    if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
+    state_.SendCall(invocation, message, request);
   }
   const Request* failed = batch.Wait(
       true, [](const Request& request) { return !request.has_reply; },
@@ -173,15 +195,16 @@ Status Session::SendReads(const Invocation& invocation, RequestBatch& batch, Par
             return request.is_in_flight() || request.outputs.size() > 1;
           });
     }
-    if (releases_snapshot && waiter_.interruption.ok()) snapshot_->MarkReleased();
-    return waiter_.interruption;
+    if (releases_snapshot && state_.waiter.interruption.ok()) snapshot_->MarkReleased();
+    return state_.waiter.interruption;
   }
-  *refused = GetRefusedPartition(invocation, *failed);
+  *refused = invocation.GetRefusedPartition(*failed);
   return NeedsRerouting(*failed) ? MakeErrorFromText(kNotServing, "") : failed->status;
 }
 
-StatusOr<std::unique_ptr<access::CallResult>> Session::CallRead(const Invocation& invocation) {
-  auto result = std::make_unique<ReadResult>(this);
+StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
+    const Invocation& invocation) {
+  auto result = std::make_unique<ReadResult>(&state_);
   // The state that an earlier call has read cannot be replaced.
   const bool has_earlier_read = snapshot_ != nullptr || read_timestamp_ != 0;
   if (read_timestamp_ != 0 && !CanReadAtTimestamp(invocation)) {
@@ -195,7 +218,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallRead(const Invocation
         return !IsUsable(router_->FindLink(target.partition));
       });
       if (unusable != invocation.targets.end()) {
-        TL_RETURN_IF_ERROR(WaitBeforeRetry(unusable->partition, retry));
+        TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(unusable->partition, retry));
         continue;
       }
       if (!has_met_write && CanReadAtTimestamp(invocation)) {
@@ -214,7 +237,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallRead(const Invocation
     result->batch().Clear();
     const bool is_refused = HasErrorCode(status, kNotServing);
     if (!is_refused && !HasErrorCode(status, errors::kRestartStatement)) return status;
-    if (has_earlier_read && HasTransactionSnapshot()) {
+    if (has_earlier_read && has_transaction_snapshot_) {
       return MakeError(errors::kRetryable,
                        "the transaction's snapshot is not available in partition {}; try again",
                        refused);
@@ -224,7 +247,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallRead(const Invocation
       snapshot_ = nullptr;
       read_timestamp_ = 0;
     }
-    if (is_refused) TL_RETURN_IF_ERROR(WaitBeforeRetry(refused, retry));
+    if (is_refused) TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(refused, retry));
     if (has_earlier_read && (snapshot_ != nullptr || !is_refused)) {
       return MakeError(errors::kRestartStatement,
                        "the statement's snapshot is not available in partition {}", refused);
