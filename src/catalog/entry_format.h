@@ -11,7 +11,8 @@
 // A catalog entry is a Protobuf message with a `format_version` field.
 namespace twinleaf::catalog {
 
-inline constexpr uint32_t kFormatVersion = 1;
+// Each version only adds to the previous one. Version 2 has further collations.
+inline constexpr uint32_t kFormatVersion = 2;
 
 template <typename Message>
 std::string SerializeEntry(Message& message) {
@@ -25,8 +26,9 @@ StatusOr<Message> ParseEntry(std::string_view bytes) {
   if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
     return MakeError(errors::kCorruption, "Malformed catalog entry {}", message.GetTypeName());
   }
-  if (message.format_version() != kFormatVersion) {
-    return MakeError(errors::kCorruption, "Catalog entry {} has format_version {}, expected {}",
+  if (message.format_version() == 0 || message.format_version() > kFormatVersion) {
+    return MakeError(errors::kCorruption,
+                     "Catalog entry {} has format_version {}, expected 1 to {}",
                      message.GetTypeName(), message.format_version(), kFormatVersion);
   }
   return message;

@@ -461,16 +461,18 @@ Status ValidateReference(const Table& child, const ForeignKey& key, const Table&
     const Column& column = child.columns[key.columns[i]];
     const DataType& parent_type = parent.columns[*position].type;
     if (!AreCompatible(column.type, parent_type)) {
-      const bool has_old_weights = (column.type.collation == Collation::kLatin1LegacyCi) !=
-                                   (parent_type.collation == Collation::kLatin1LegacyCi);
-      return MakeError(kIncompatibleReference,
-                       "Referencing column '{}' and referenced column '{}' in foreign key "
-                       "constraint '{}' are incompatible.{}",
-                       column.name, key.parent_columns[i], key.name,
-                       has_old_weights
-                           ? " One has the latin1 weights of release 0.1.0; convert its table with "
-                             "ALTER TABLE ... CONVERT TO CHARACTER SET latin1."
-                           : "");
+      const bool has_old_weights =
+          IsLegacyVersionOf(column.type.collation, parent_type.collation) ||
+          IsLegacyVersionOf(parent_type.collation, column.type.collation);
+      return MakeError(
+          kIncompatibleReference,
+          "Referencing column '{}' and referenced column '{}' in foreign key "
+          "constraint '{}' are incompatible.{}",
+          column.name, key.parent_columns[i], key.name,
+          has_old_weights
+              ? " One has the collation weights of release 0.2.0; convert its table with "
+                "ALTER TABLE ... CONVERT TO CHARACTER SET."
+              : "");
     }
     positions.push_back(*position);
   }

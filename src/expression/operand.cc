@@ -257,12 +257,9 @@ DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right
     return left.coercibility < right.coercibility ? left : right;
   if (left.collation == right.collation || left.collation == Collation::kBinary) return left;
   if (right.collation == Collation::kBinary) return right;
-  if (left.collation == Collation::kLatin1LegacyCi &&
-      right.collation == Collation::kLatin1SwedishCi)
-    return right;
-  if (right.collation == Collation::kLatin1LegacyCi &&
-      left.collation == Collation::kLatin1SwedishCi)
-    return left;
+  // A legacy collation prevails, so that its column's index stays usable.
+  if (IsLegacyVersionOf(left.collation, right.collation)) return left;
+  if (IsLegacyVersionOf(right.collation, left.collation)) return right;
   const CollationInfo& left_info = GetCollationInfo(left.collation);
   const CollationInfo& right_info = GetCollationInfo(right.collation);
   if (left_info.character_set != right_info.character_set)

@@ -46,8 +46,7 @@ Status MakeRegexError(UErrorCode error) {
 }
 
 StatusOr<uint32_t> ParseFlags(const Invocation& call, size_t flags_index) {
-  uint32_t flags =
-      GetCollationInfo(call.collation).weighting == Weighting::kBytes ? 0 : UREGEX_CASE_INSENSITIVE;
+  uint32_t flags = IsCaseSensitive(call.collation) ? 0 : UREGEX_CASE_INSENSITIVE;
   for (const char letter : call.size() > flags_index ? call.GetString(flags_index) : "") {
     static constexpr uint32_t kFlags[] = {0, UREGEX_CASE_INSENSITIVE, UREGEX_MULTILINE,
                                           UREGEX_DOTALL, UREGEX_UNIX_LINES};

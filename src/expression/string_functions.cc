@@ -1,7 +1,5 @@
 // Functions that measure, search, cut and join strings.
 
-#include <unicode/uchar.h>
-
 #include <algorithm>
 #include <bit>
 #include <ranges>
@@ -104,16 +102,10 @@ Value CountBytes(const Invocation& call) {
                     static_cast<int64_t>(is_single_byte ? CountCharacters(text) : text.size()));
 }
 
-template <bool ToUpper>
+template <LetterCase Case>
 Value ChangeCase(const Invocation& call) {
   if (IsBinary(call)) return call.arguments[0];
-  const std::string_view text = call.GetString(0);
-  std::string result;
-  for (size_t offset = 0; offset < text.size();) {
-    const char32_t character = DecodeCharacter(text, &offset);
-    AppendCharacter(ToUpper ? u_toupper(character) : u_tolower(character), &result);
-  }
-  return Value::String(result);
+  return Value::String(ConvertCase(call.GetString(0), Case, call.collation));
 }
 
 Value TakeLeft(const Invocation& call) {
@@ -358,8 +350,8 @@ constexpr Function kFunctions[] = {
     {"char_length character_length", "s", InferInteger,
      [](const Invocation& call) { return Value::Int(GetLength(call, call.GetString(0))); },
      kNeverNull},
-    {"upper ucase", "s", InferFirstString, ChangeCase<true>},
-    {"lower lcase", "s", InferFirstString, ChangeCase<false>},
+    {"upper ucase", "s", InferFirstString, ChangeCase<LetterCase::kUpper>},
+    {"lower lcase", "s", InferFirstString, ChangeCase<LetterCase::kLower>},
     {"left", "si", InferFirstString, TakeLeft},
     {"right", "si", InferFirstString, TakeRight},
     {"substring substr mid", "si|i", InferFirstString, TakeSubstring},

@@ -159,6 +159,17 @@ Table DescribeView(const catalog::View& view, const catalog::Catalog& catalog) {
   return table;
 }
 
+void GenerateLegacyColumns(MetadataSource& source, RowWriter& writer) {
+  for (const Table* table : source.ListTables()) {
+    for (const Column& column : table->columns) {
+      const CollationInfo& collation = GetCollationInfo(column.type.collation);
+      if (!column.is_hidden && collation.id != GetNamedCollation(collation.name).id) {
+        writer.AddRow({table->database, table->name, column.name, collation.name});
+      }
+    }
+  }
+}
+
 void GenerateColumns(MetadataSource& source, RowWriter& writer) {
   const TimeZone time_zone = source.session().GetTimeZone();
   for (const Table* table : source.ListTables()) AddColumns(*table, time_zone, writer);
@@ -280,6 +291,8 @@ constexpr VirtualTable kTables[] = {
      "COLLATION_NAME COLUMN_TYPE COLUMN_KEY EXTRA PRIVILEGES COLUMN_COMMENT GENERATION_EXPRESSION "
      "SRS_ID:int",
      GenerateColumns},
+    {"LEGACY_COLLATION_COLUMNS", "TABLE_SCHEMA:name TABLE_NAME:name COLUMN_NAME COLLATION_NAME",
+     GenerateLegacyColumns},
     {"STATISTICS",
      "TABLE_CATALOG:name TABLE_SCHEMA:name TABLE_NAME:name NON_UNIQUE:int INDEX_SCHEMA:name "
      "INDEX_NAME SEQ_IN_INDEX:int COLUMN_NAME COLLATION CARDINALITY:int SUB_PART:int PACKED "

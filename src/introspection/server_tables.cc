@@ -26,8 +26,8 @@ void GenerateCharacterSets(MetadataSource& /*source*/, RowWriter& writer) {
 
 void GenerateCollations(MetadataSource& /*source*/, RowWriter& writer) {
   for (const CollationInfo& collation : GetAllCollations()) {
-    writer.AddRow({collation.name, collation.character_set_name,
-                   static_cast<uint16_t>(collation.id), collation.is_default ? "Yes" : "", "Yes", 1,
+    writer.AddRow({collation.name, collation.character_set_name, GetMysqlId(collation.id),
+                   collation.is_default ? "Yes" : "", "Yes", 1,
                    collation.pads_with_spaces ? "PAD SPACE" : "NO PAD"});
   }
 }

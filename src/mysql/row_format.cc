@@ -151,7 +151,7 @@ ColumnDefinition DescribeColumn(const DataType& type, std::optional<Collation> r
       type.id == TypeId::kText || type.id == TypeId::kBit ? type.length : GetDisplayLength(type);
   if (type.IsString() && !type.IsBinaryString()) {
     const CollationInfo& collation = GetCollationInfo(result_collation.value_or(type.collation));
-    column.collation_id = static_cast<uint16_t>(collation.id);
+    column.collation_id = GetMysqlId(collation.id);
     length *= collation.max_bytes_per_character;
   } else if (!type.IsNumeric()) {
     column.flags |= column_flag::kBinary;

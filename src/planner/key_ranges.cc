@@ -137,13 +137,14 @@ class RangeFinder {
   }
 
   // Bounds the column by the leading letters and digits of the pattern. In the default collation
-  // they form no contractions, nothing is padded, and U+FFFF has the highest weight.
+  // they form no contractions, nothing is padded, and the byte 0xff, which no column holds, has the
+  // highest weight.
   Boxes AnalyzeLike(const Expression& column, const Expression& pattern) const {
     const auto make_string = [](std::string_view text) {
       return expression::MakeConstant(Value::String(text));
     };
     if (!IsUsable(column, pattern, /*is_range=*/true) ||
-        column->type().collation != kDefaultCollation ||
+        GetMysqlId(column->type().collation) != GetMysqlId(kDefaultCollation) ||
         pattern->type().collation != kDefaultCollation) {
       return {};
     }
@@ -151,7 +152,7 @@ class RangeFinder {
         expression::MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")});
     if (!lower.ok()) return {};
     const StatusOr<Expression> upper =
-        expression::MakeCall("concat", {*lower, make_string("\uffff\uffff")});
+        expression::MakeCall("concat", {*lower, make_string("\xff")});
     if (!upper.ok()) return {};
     return MakeBoxes(column, {.lower = {{*lower}}, .upper = {{*upper}}});
   }

@@ -11,26 +11,34 @@
 
 namespace twinleaf {
 
-// The values are MySQL's collation ids. Text of every character set is held as UTF-8; the character
-// set only restricts which characters a column accepts.
+// The values are stored ids: MySQL's id, plus 1000 if release 0.2.0 used that id for other weights.
+// Text of every character set is held as UTF-8; the character set only restricts which characters a
+// column accepts.
 enum class Collation : uint16_t {
   kLatin1SwedishCi = 8,
   kAsciiGeneralCi = 11,
-  // latin1_swedish_ci in a column of release 0.1.0, whose stored keys have the general weights. It
-  // has the id of another latin1 collation, and no lookup returns it.
-  kLatin1LegacyCi = 31,
-  kUtf8mb3GeneralCi = 33,
-  kUtf8mb4GeneralCi = 45,
   kUtf8mb4Bin = 46,
   kLatin1Bin = 47,
   kBinary = 63,
   kAsciiBin = 65,
   kUtf8mb3Bin = 83,
-  kUtf8mb3UnicodeCi = 192,
-  kUtf8mb4UnicodeCi = 224,
-  kUtf8mb4Unicode520Ci = 246,
-  kUtf8mb4AiCi = 255,      // utf8mb4_0900_ai_ci
+  kUtf8mb4AsCs = 278,      // utf8mb4_0900_as_cs
+  kUtf8mb4AsCi = 305,      // utf8mb4_0900_as_ci
   kUtf8mb4NoPadBin = 309,  // utf8mb4_0900_bin
+  kUtf8mb3GeneralCi = 1033,
+  kUtf8mb4GeneralCi = 1045,
+  kUtf8mb3UnicodeCi = 1192,
+  kUtf8mb4UnicodeCi = 1224,
+  kUtf8mb4Unicode520Ci = 1246,
+  kUtf8mb4AiCi = 1255,  // utf8mb4_0900_ai_ci
+
+  // Legacy collations, of columns that release 0.2.0 created. Each has the name of its successor.
+  kLegacyUtf8mb3GeneralCi = 33,
+  kLegacyUtf8mb4GeneralCi = 45,
+  kLegacyUtf8mb3UnicodeCi = 192,
+  kLegacyUtf8mb4UnicodeCi = 224,
+  kLegacyUtf8mb4Unicode520Ci = 246,
+  kLegacyUtf8mb4AiCi = 255,
 };
 
 inline constexpr Collation kDefaultCollation = Collation::kUtf8mb4AiCi;
@@ -38,7 +46,19 @@ inline constexpr Collation kDefaultCollation = Collation::kUtf8mb4AiCi;
 enum class CharacterSet : uint8_t { kBinary, kAscii, kLatin1, kUtf8mb3, kUtf8mb4 };
 
 // How a collation maps characters to weights.
-enum class Weighting : uint8_t { kBytes, kGeneral, kUnicode, kSwedish };
+enum class Weighting : uint8_t {
+  kBytes,
+  kSwedish,
+  kGeneral,
+  kIcuGeneral,
+  // From here on, one character can equal several, as "ß" equals "ss".
+  kIcuRoot,
+  kUca400,
+  kUca520,
+  kUca900,
+  kUca900Accents,
+  kUca900AccentsAndCase,
+};
 
 struct CollationInfo {
   Collation id;
@@ -51,13 +71,23 @@ struct CollationInfo {
   Weighting weighting;
 };
 
+// Omits the legacy collations.
 std::span<const CollationInfo> GetAllCollations();
 const CollationInfo& GetCollationInfo(Collation collation);
 
 // Names are case-insensitive, and "utf8" means "utf8mb3". The errors are 1273 and 1115.
 StatusOr<Collation> FindCollation(std::string_view name);
 StatusOr<Collation> FindDefaultCollation(std::string_view character_set_name);
+// `id` is MySQL's.
 std::optional<Collation> FindCollationById(uint64_t id);
+// The only lookup that returns a legacy collation.
+std::optional<Collation> FindCollationByStoredId(uint64_t id);
+inline uint16_t GetMysqlId(Collation collation) { return static_cast<uint16_t>(collation) % 1000; }
+// Returns whether `legacy` is the legacy collation that `successor` replaces.
+inline bool IsLegacyVersionOf(Collation legacy, Collation successor) {
+  return legacy < successor && GetMysqlId(legacy) == GetMysqlId(successor);
+}
+bool IsCaseSensitive(Collation collation);
 // Returns the _bin collation of the character set of `collation`.
 Collation GetBinaryCollation(Collation collation);
 
@@ -82,7 +112,11 @@ inline bool MatchLike(std::string_view text, std::string_view pattern, std::stri
   return TryMatchLike(text, pattern, escape, collation).value_or(false);
 }
 
-// Fails if the linked ICU assigns other weights than those of the stored key format. A node calls
+enum class LetterCase : uint8_t { kLower, kUpper };
+// Converts the letters that the Unicode version of `collation` knows.
+std::string ConvertCase(std::string_view text, LetterCase letter_case, Collation collation);
+
+// Fails if the linked ICU assigns other weights than those of the legacy collations. A node calls
 // it at start-up and refuses to run on failure.
 Status VerifyCollationWeights();
 

@@ -395,17 +395,17 @@ void ConvertToProto(const DataType& type, DataTypeProto* proto) {
   proto->set_nullable(type.nullable);
   proto->set_length(type.length);
   proto->set_scale(type.scale);
-  const bool is_legacy = type.collation == Collation::kLatin1LegacyCi;
-  proto->set_collation(
-      static_cast<uint32_t>(is_legacy ? Collation::kLatin1SwedishCi : type.collation));
+  proto->set_collation(static_cast<uint32_t>(type.collation));
   proto->set_has_swedish_weights(type.collation == Collation::kLatin1SwedishCi);
   if (type.members) proto->mutable_members()->Add(type.members->begin(), type.members->end());
 }
 
 StatusOr<DataType> ConvertFromProto(const DataTypeProto& proto) {
-  std::optional<Collation> collation = FindCollationById(proto.collation());
+  const std::optional<Collation> collation = FindCollationByStoredId(proto.collation());
   if (collation == Collation::kLatin1SwedishCi && !proto.has_swedish_weights()) {
-    collation = Collation::kLatin1LegacyCi;
+    return MakeError(errors::kCorruption,
+                     "A latin1 column has the sort order of version 0.1.0. Run ALTER TABLE ... "
+                     "CONVERT TO CHARACTER SET latin1 with release 0.2.0 before upgrading");
   }
   DataType type{static_cast<TypeId>(proto.id()),
                 proto.is_unsigned(),

@@ -11,8 +11,7 @@
 namespace twinleaf {
 
 inline bool IsLatin1(std::optional<Collation> collation) {
-  return collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin ||
-         collation == Collation::kLatin1LegacyCi;
+  return collation == Collation::kLatin1SwedishCi || collation == Collation::kLatin1Bin;
 }
 
 std::string DecodeLatin1(std::string_view text);

@@ -4,6 +4,7 @@
 directories and a backup. Archives of earlier releases never change.
 """
 
+import contextlib
 import json
 import shutil
 import sys
@@ -11,6 +12,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
+import pymysql
 import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, Cluster, query
@@ -38,6 +40,9 @@ INSERT INTO towns VALUES ('Åre', 7), ('Ystad', 900), ('Arboga', 8);
 CREATE TABLE stock (id INT PRIMARY KEY, amount INT);
 INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30);
 ALTER TABLE stock MODIFY id BIGINT;
+CREATE TABLE tags (name VARCHAR(20) COLLATE utf8mb4_unicode_ci PRIMARY KEY,
+  alias VARCHAR(20) COLLATE utf8mb4_general_ci UNIQUE, label VARCHAR(20), KEY (label));
+INSERT INTO tags VALUES ('søl', 'Ȁb', '₿'), ('🍕', 'ƀ', 'pizza'), ('🍣', 'é', 'sushi');
 CREATE TABLE loaded (id INT PRIMARY KEY, a INT, b INT, c INT, d INT, e INT, f INT, g INT, h INT)
 """
 ADD_USER = (
@@ -58,6 +63,9 @@ QUERIES = [
     "SELECT * FROM towns ORDER BY name",
     "SELECT code FROM towns WHERE name = 'åre'",
     "SELECT amount FROM stock WHERE id = 2",
+    "SELECT label FROM tags WHERE name = 'SØL '",
+    "SELECT label FROM tags WHERE alias IN ('ab', 'E') ORDER BY alias",
+    "SELECT alias FROM tags WHERE label LIKE 'piz%'",
     "SELECT COUNT(*), SUM(a), MAX(id) FROM loaded",
 ]
 # Enough for LOAD DATA to ingest sorted runs.
@@ -75,10 +83,9 @@ def add_users(cluster, numbers):
             query(connection, ADD_USER, {"n": number})
 
 
-@pytest.mark.parametrize(
-    "archive_path", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda p: p.name
-)
-def test_release_data_opens(archive_path):
+@contextlib.contextmanager
+def open_archive(archive_path):
+    """Yields a running cluster with the data of the archive, and its directory."""
     with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
         directory = Path(directory_name)
         with tarfile.open(archive_path) as archive:
@@ -87,13 +94,49 @@ def test_release_data_opens(archive_path):
         port = FIRST_PORT + 100
         (directory / "cluster.json").write_text(json.dumps({**layout, "base_port": port}))
         with Cluster(directory, port, aggregators=1) as cluster:
-            expected_answers = json.loads((directory / "answers.json").read_text())
-            assert read_answers(cluster, expected_answers) == expected_answers
-            add_users(cluster, [1000])
+            yield cluster, directory
+
+
+@pytest.mark.parametrize(
+    "archive_path", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda p: p.name
+)
+def test_release_data_opens(archive_path):
+    with open_archive(archive_path) as (cluster, directory):
+        expected_answers = json.loads((directory / "answers.json").read_text())
+        assert read_answers(cluster, expected_answers) == expected_answers
+        add_users(cluster, [1000])
         # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
         # what a later release has stored.
         versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
         assert versions == {(2).to_bytes(4, "little")}
+
+
+def test_legacy_collations_keep_their_weights_until_they_are_converted():
+    list_columns = (
+        "SELECT column_name FROM information_schema.LEGACY_COLLATION_COLUMNS "
+        "WHERE table_name = 'tags'"
+    )
+    convert = "ALTER TABLE tags CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci"
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        assert sorted(query(connection, list_columns)) == [("alias",), ("label",), ("name",)]
+        assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]
+        query(connection, "CREATE TABLE dishes (label VARCHAR(20) PRIMARY KEY)")
+        query(connection, "INSERT INTO dishes VALUES ('Pizza'), ('Sushi'), ('Soup')")
+        assert query(connection, "SELECT COUNT(*) FROM dishes JOIN tags USING (label)") == [(2,)]
+
+        with pytest.raises(pymysql.IntegrityError, match="Duplicate entry"):
+            query(connection, convert)
+        assert query(connection, "SELECT COUNT(*) FROM tags") == [(3,)]
+        query(connection, "DELETE FROM tags WHERE name = '🍣'")
+        query(connection, convert)
+        assert query(connection, list_columns) == []
+        query(connection, "INSERT INTO tags (name) VALUES ('sol')")
+        assert query(connection, "SELECT label FROM tags WHERE name = 'SØL'") == [("₿",)]
+        assert query(connection, "SELECT label FROM tags WHERE name = '🍣'") == [("pizza",)]
+        assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
 
 
 def write_archive(version):

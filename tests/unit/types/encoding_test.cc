@@ -7,6 +7,7 @@
 #include "types/format.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
+#include "types/utf8.h"
 
 namespace twinleaf {
 namespace {
@@ -39,10 +40,11 @@ std::vector<OrderedValues> GetOrderedValues() {
        {"-838:59:59", "-00:00:00.1", "00:00:00", "838:59:59"}},
       {DataType::Varchar(300, Collation::kBinary),
        {"", "\0"s, "\0\0"s, "\1", "\1\1", "\2", "A", "a", "a\0"s, std::string(200, 'b'), "\xff"}},
-      {DataType::Varchar(9), {"", " ", "_", "9", "a", "a ", "Áb", "B", "z", "я", "日"}},
+      {DataType::Varchar(9, Collation::kLegacyUtf8mb4AiCi),
+       {"", " ", "_", "9", "a", "a ", "Áb", "B", "z", "я", "日"}},
       {DataType::Varchar(9, Collation::kUtf8mb4Bin),
        {"\t", "", "A", "a\t", "a \t", "a", "a  x", "a x", "ab"}},
-      {DataType::Varchar(9, Collation::kUtf8mb4GeneralCi), {"", "9", "a", "Éa", "eb", "_"}},
+      {DataType::Varchar(9, Collation::kLegacyUtf8mb4GeneralCi), {"", "9", "a", "Éa", "eb", "_"}},
       {DataType::Enum({"z", "a", "m"}), {"z", "a", "m"}},
       {DataType::Set({"z", "a"}), {"", "z", "a", "z,a"}},
       {DataType::Json(),
@@ -138,6 +140,20 @@ TEST(StoredFormatTest, KeysRowsAndHashesAreUnchanged) {
   EXPECT_EQ(FormatHex(MakeKey(Value::Int(256), DataType::BigInt())), "820100");
   EXPECT_EQ(HashShardKey(keys), 4362410298440905566U);
   EXPECT_EQ(HashShardKey(rows), 11208244248757990517U);
+}
+
+TEST(StoredFormatTest, WeightsOfAllCharactersAreUnchanged) {
+  std::string text;
+  for (char32_t character = 0; character < kInvalidCharacterBase; ++character) {
+    if (character < 0xd800 || character > 0xdfff) AppendCharacter(character, &text);
+  }
+  std::string keys;
+  using enum Collation;
+  for (const Collation collation :
+       {kUtf8mb4AsCs, kUtf8mb4UnicodeCi, kUtf8mb4Unicode520Ci, kUtf8mb4GeneralCi}) {
+    AppendSortKey(text, collation, &keys);
+  }
+  EXPECT_EQ(HashShardKey(keys), 8157850598224115859U);
 }
 
 TEST(RowEncodingTest, SelectedValuesRoundTripAndTruncationIsDetected) {
