@@ -6,6 +6,7 @@
 
 #include "execution/errors.h"
 #include "execution/program_kinds.h"
+#include "execution/sequence_allocators.h"
 #include "execution/write/row_writer.h"
 #include "execution/write/write_graph.h"
 
@@ -175,6 +176,19 @@ StatusOr<bool> HasRows(access::DataClient& client, const catalog::TablePointer& 
     });
   }()));
   return has_rows;
+}
+
+StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
+                                                    const catalog::Table& table) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position.has_value()) return AutoIncrementValue{table.auto_increment_start};
+  // The read changes nothing, so no fence needs to refuse it.
+  catalog::Table unfenced_table = table;
+  unfenced_table.version = UINT64_MAX;
+  TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary,
+                      SequenceAllocators(client, {unfenced_table, *position}).RaiseAll(0));
+  return AutoIncrementValue{std::max(table.auto_increment_start, summary.highest),
+                            summary.lease_count.has_value()};
 }
 
 StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,

@@ -25,6 +25,16 @@ KeyRange GetStorageRange(catalog::StorageId id);
 // Returns whether any partition has a row of `table`.
 StatusOr<bool> HasRows(access::DataClient& client, const catalog::TablePointer& table);
 
+struct AutoIncrementValue {
+  // Above every value that was generated or inserted before, as far as the available allocators
+  // know.
+  uint64_t next = 1;
+  bool has_all_allocators = true;
+};
+// Returns `table.auto_increment_start` if the table has no AUTO_INCREMENT column.
+StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
+                                                    const catalog::Table& table);
+
 // The progress of a pass over the rows of a table. A job can store it and resume from it. A batch
 // stays within one partition.
 struct TablePosition {

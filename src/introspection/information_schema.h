@@ -53,6 +53,10 @@ class SessionSource {
   virtual bool IsVisible(std::string_view database, std::string_view table) const = 0;
 
   virtual TimeZone GetTimeZone() const = 0;
+
+  // Returns a value above those that the AUTO_INCREMENT column of `table` has had. May suspend the
+  // fiber.
+  virtual StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) = 0;
 };
 
 class MetadataSource;

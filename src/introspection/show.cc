@@ -158,7 +158,7 @@ StatusOr<sql::QueryPointer> BuildConstantQuery(
 
 StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                              const catalog::Database& database,
-                                             const std::string& name, TimeZone time_zone) {
+                                             const std::string& name, SessionSource& session) {
   if (show.kind == Kind::kCreateDatabase) {
     return BuildConstantQuery(
         {{"Database", database.name},
@@ -172,8 +172,11 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                {"collation_connection", collation.name}});
   }
   if (show.kind == Kind::kCreateView) return ddl::MakeWrongKindError({database.name, name}, "VIEW");
+  // A table that is restored from a dump must not generate the values of deleted rows again.
+  catalog::Table table = *database.tables.at(name);
+  TL_ASSIGN_OR_RETURN(table.auto_increment_start, session.ReadAutoIncrementValue(table));
   return BuildConstantQuery(
-      {{"Table", name}, {"Create Table", FormatCreateTable(*database.tables.at(name), time_zone)}});
+      {{"Table", name}, {"Create Table", FormatCreateTable(table, session.GetTimeZone())}});
 }
 
 }  // namespace
@@ -206,7 +209,7 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
                      object.name);
   }
   if (show.kind >= Kind::kCreateDatabase && show.kind <= Kind::kCreateView) {
-    return BuildCreateQuery(show, *found, object.name, source.session().GetTimeZone());
+    return BuildCreateQuery(show, *found, object.name, source.session());
   }
   source.RestrictTo(object);
   return BuildFilteredQuery(show, GetProjection(show, object.database));

@@ -297,3 +297,16 @@ def test_restore_is_rolled_back_if_its_aggregator_dies(start_cluster):
         wait_until(lambda: query(observer, restore_jobs, "failed"), "the rollback")
         assert query(observer, "SHOW DATABASES LIKE 'copy%'") == []
         query(observer, "CREATE DATABASE copy")
+
+
+def test_restore_and_dump_do_not_reuse_the_ids_of_deleted_rows(start_cluster):
+    with start_cluster(threads=1, partitions=8).connect(0) as connection:
+        query(connection, "CREATE DATABASE source")
+        query(connection, "CREATE TABLE source.orders (id INT PRIMARY KEY AUTO_INCREMENT)")
+        query(connection, "INSERT INTO source.orders VALUES (), (), (), (), ()")
+        query(connection, "DELETE FROM source.orders WHERE id > 2")
+        assert " AUTO_INCREMENT=6 " in query(connection, "SHOW CREATE TABLE source.orders")[0][1]
+        query(connection, "BACKUP DATABASE source TO 'ids'")
+        query(connection, "RESTORE DATABASE restored FROM 'ids'")
+        query(connection, "INSERT INTO restored.orders VALUES ()")
+        assert query(connection, "SELECT LAST_INSERT_ID()")[0][0] == 6

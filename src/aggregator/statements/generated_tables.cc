@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "execution/schema_change.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -135,6 +136,12 @@ StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {
       break;
   }
   return ListProcesses(*session_);
+}
+
+StatusOr<uint64_t> GeneratedTableReader::ReadAutoIncrementValue(const catalog::Table& table) {
+  TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
+                      execution::ReadAutoIncrementValue(session_->thread().data_client(), table));
+  return value.next;
 }
 
 bool GeneratedTableReader::IsVisible(std::string_view database, std::string_view table) const {

@@ -28,6 +28,7 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   StatusOr<std::vector<Row>> ListRows(introspection::SessionTable table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
+  StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) override;
 
   Session* session_;
   std::optional<introspection::InformationSchema> schema_;

@@ -9,6 +9,8 @@
 #include "ddl/backup/task_attempt.h"
 #include "ddl/parallel.h"
 #include "execution/backup_scan.h"
+#include "execution/schema_change.h"
+#include "execution/sequence_allocators.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -85,14 +87,10 @@ class BackupWriter {
   Status Plan(const std::string& name, ChangeBuilder& builder) {
     builder.DescribeJob("BACKUP DATABASE", {name});
     TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name));
-    catalog::CatalogEditor entries(builder.catalog());
-    entries.PutDatabase(*database);
-    for (const auto& [view_name, view] : database->views) entries.PutView(view);
     for (const auto& [table_name, table] : database->tables) {
       TL_RETURN_IF_ERROR(builder.LockTable(*table));
-      entries.PutTable(*table);
     }
-    *manifest_.mutable_catalog_entries() = entries.change().puts();
+    database_ = *database;
     context_ = MakeTaskContext(files_, *database);
     context_.set_change_log_id(builder.AllocateId());
     builder.job().add_steps()->set_is_reversible(true);
@@ -114,7 +112,28 @@ class BackupWriter {
     for (const PartitionContents& partition : manifest_.partitions()) {
       row_count_ += partition.changes().entry_count();
     }
+    TL_RETURN_IF_ERROR(RunWithRetries(
+        clock_, check_job, [this](bool& /*has_progressed*/) { return CopyDefinitions(); }));
     return files_.WriteManifest(manifest_);
+  }
+
+  // Runs after the snapshot, so a restored table generates no value that was in use before it, even
+  // if that row has been deleted.
+  Status CopyDefinitions() {
+    const catalog::Catalog empty_catalog;
+    catalog::CatalogEditor entries(empty_catalog);
+    entries.PutDatabase(database_);
+    for (const auto& [name, view] : database_.views) entries.PutView(view);
+    for (const auto& [name, source] : database_.tables) {
+      TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
+                          execution::ReadAutoIncrementValue(client_, *source));
+      if (!value.has_all_allocators) return execution::MakeAllocatorsUnavailableError();
+      catalog::Table table = *source;
+      table.auto_increment_start = value.next;
+      entries.PutTable(table);
+    }
+    *manifest_.mutable_catalog_entries() = entries.change().puts();
+    return OkStatus();
   }
 
   Status CopyPartitions() {
@@ -167,6 +186,7 @@ class BackupWriter {
   TaskService& task_service_;
   access::DataClient& client_;
   const io::Clock& clock_;
+  catalog::Database database_;
   TaskContext context_;
   Manifest manifest_;
   uint64_t row_count_ = 0;
