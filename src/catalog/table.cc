@@ -22,6 +22,7 @@ void EncodeColumn(const Column& column, stored::Column& output) {
   if (column.default_expression) output.set_default_expression(*column.default_expression);
   if (column.on_update_expression) output.set_on_update_expression(*column.on_update_expression);
   if (column.generation_expression) output.set_generation_expression(*column.generation_expression);
+  output.set_generation_mode(static_cast<uint32_t>(column.generation_mode));
   output.set_initial_value(column.initial_value);
   output.set_comment(column.comment);
 }
@@ -33,6 +34,7 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .type = ReadDataType(type_reader),
                 .is_hidden = input.is_hidden(),
                 .sequence_id = input.sequence_id(),
+                .generation_mode = static_cast<GenerationMode>(input.generation_mode()),
                 .initial_value = input.initial_value(),
                 .comment = input.comment()};
   if (!type_reader.ok()) {
@@ -222,6 +224,12 @@ std::string EncodeTable(const Table& table) {
   output.set_collation(table.collation);
   output.set_comment(table.comment);
   output.set_load_state(static_cast<uint32_t>(table.load_state));
+  if (const std::optional<ChangeSettings>& settings = table.change_settings) {
+    stored::ChangeSettings& stored_settings = *output.mutable_change_settings();
+    stored_settings.set_time_zone(std::string(settings->time_zone.GetName()));
+    stored_settings.set_statement_time_nanoseconds(
+        settings->statement_time.time_since_epoch().count());
+  }
   return SerializeEntry(output);
 }
 
@@ -251,6 +259,11 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->collation = input.collation();
   table->comment = input.comment();
   table->load_state = static_cast<LoadState>(input.load_state());
+  if (input.has_change_settings()) {
+    const stored::ChangeSettings& settings = input.change_settings();
+    TL_ASSIGN_OR_RETURN(const TimeZone time_zone, TimeZone::Find(settings.time_zone()));
+    table->change_settings = {time_zone, WallTime(Duration(settings.statement_time_nanoseconds()))};
+  }
   if (!HasValidPositions(*table)) {
     return MakeError(errors::kCorruption, "Table '{}' has an invalid key definition", table->name);
   }

@@ -10,7 +10,9 @@
 
 #include "base/identifiers.h"
 #include "base/status.h"
+#include "base/time.h"
 #include "types/data_type.h"
+#include "types/time_zone.h"
 
 // Table definitions. A column is referred to by its position in Table::columns. Expressions are
 // SQL text, which the planner binds.
@@ -34,6 +36,19 @@ using StorageId = uint32_t;
 // enforce, an element from kWriteOnly on, and delete its entries from kDeleteOnly on.
 enum class SchemaState : uint8_t { kPublic, kWriteOnly, kDeleteOnly };
 
+// How a writer maintains a column that a schema change has hidden, with its generation expression.
+enum class GenerationMode : uint8_t {
+  kEveryWrite,
+  // An update keeps the value, which a writer with the new definition may have assigned.
+  kInsertion,
+  // The expression is the column that replaces this one. A value that converts to that column's is
+  // kept, and otherwise replaced by the nearest one.
+  kInverse,
+  // The same while writers with the old definition still convert this column: a write is refused
+  // if they would get another value.
+  kExactInverse,
+};
+
 struct Column {
   ColumnId id = 0;
   std::string name;
@@ -45,6 +60,7 @@ struct Column {
   std::optional<std::string> default_expression;
   std::optional<std::string> on_update_expression;
   std::optional<std::string> generation_expression;
+  GenerationMode generation_mode = GenerationMode::kEveryWrite;
   // The value of the column in rows that were stored before it was added, in the format of
   // WriteValue(). Empty means NULL.
   std::string initial_value;
@@ -118,6 +134,13 @@ enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
 // Internal: plan the statement again when the table has a new version.
 inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
 
+// The settings of the session that started a schema change. Whoever computes a value or tests a
+// condition for the change uses these, so the result does not depend on who writes a row.
+struct ChangeSettings {
+  TimeZone time_zone;
+  WallTime statement_time;
+};
+
 struct Table {
   // Fails with kTableIsLoading unless `load_state` permits the access.
   Status CheckLoadState(bool is_write) const;
@@ -164,6 +187,8 @@ struct Table {
   std::string collation;
   std::string comment;
   LoadState load_state = LoadState::kOpen;
+  // Set in the intermediate versions of a schema change.
+  std::optional<ChangeSettings> change_settings;
 };
 
 using TablePointer = std::shared_ptr<const Table>;

@@ -370,12 +370,6 @@ class Alteration {
           column.type.WithNullable(true) != old_column.type.WithNullable(true);
       if (has_new_key_members || !CanChangeInPlace(old_column.name, old_column.type, column.type,
                                                    transition_.conditions)) {
-        // The job converts in UTC, which is right only if the session would too.
-        if ((column.type.id == TypeId::kTimestamp) != (old_column.type.id == TypeId::kTimestamp) &&
-            !builder_.session().time_zone.is_utc()) {
-          return MakeUnsupportedError(
-              "converting a column to or from TIMESTAMP unless time_zone is SYSTEM");
-        }
         column.id = table_.next_column_id++;
         column.initial_value.clear();
         transition_.converted_columns[column.id] = old_column.id;

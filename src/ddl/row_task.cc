@@ -11,6 +11,7 @@
 #include "ddl/column_definition.h"
 #include "ddl/job.h"
 #include "execution/schema_change.h"
+#include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
 #include "types/conversion.h"
 
@@ -31,11 +32,9 @@ class Batch {
         table_(table),
         task_(task),
         max_row_count_(max_row_count),
-        position_(position) {
-    evaluation_.statement_time = resources.environment.clock->GetWallTime();
-    evaluation_.random_state = (*resources.environment.random)();
-    evaluation_.allow_zero_dates = evaluation_.allow_zero_date_parts = true;
-  }
+        position_(position),
+        evaluation_(execution::MakeChangeContext(*table, resources.environment.clock->GetWallTime(),
+                                                 (*resources.environment.random)())) {}
 
   Status Run(const catalog::Catalog& catalog) {
     switch (task_.kind()) {
@@ -75,12 +74,10 @@ class Batch {
       const std::optional<uint32_t> position = table_->FindColumnById(id);
       if (!position.has_value()) return MakeMismatchError();
       const catalog::Column& column = table_->columns[*position];
-      const std::string text =
-          column.generation_expression.value_or(column.default_expression.value_or("NULL"));
+      const std::string text = column.generation_expression.value_or("NULL");
       TL_ASSIGN_OR_RETURN(expression::ExpressionPtr value, BindStoredExpression(text, *table_));
       assignments.emplace_back(*position, std::move(value));
     }
-    evaluation_.strict = true;
     const DataType sequence_type = DataType::BigInt(/*is_unsigned=*/true);
     uint64_t row_number = position_.row_count;
     const auto update = [&](std::span<Value> row) -> Status {
@@ -138,6 +135,7 @@ class Batch {
     if (check == nullptr) return MakeMismatchError();
     TL_ASSIGN_OR_RETURN(const auto violation,
                         BindStoredExpression(fmt::format("not ({})", check->expression), *table_));
+    evaluation_.strict = false;
     return VisitRows([&](RowView row) -> Status {
       TL_ASSIGN_OR_RETURN(const bool is_violated, violation->EvaluateCondition(row, evaluation_));
       return is_violated ? DecodeStatus(task_.failure()) : OkStatus();

@@ -14,6 +14,7 @@ namespace twinleaf::ddl {
 namespace {
 
 using catalog::Column;
+using catalog::GenerationMode;
 using catalog::Index;
 using catalog::SchemaState;
 using catalog::Table;
@@ -129,7 +130,8 @@ class TransitionPlanner {
         old_(*transition.old_table),
         new_(transition.new_table),
         builder_(builder),
-        job_(builder.job()) {}
+        job_(builder.job()),
+        settings_{builder.evaluation().time_zone, builder.evaluation().statement_time} {}
 
   Status Plan() {
     TL_RETURN_IF_ERROR(AddPreparationStep());
@@ -149,6 +151,7 @@ class TransitionPlanner {
 
   StatusOr<Table> MergeNewParts(SchemaState index_state) const {
     Table merged = MergeHiddenParts(old_, new_, index_state);
+    merged.change_settings = settings_;
     for (const auto& [new_id, old_id] : transition_.converted_columns) {
       GetColumn(merged, new_id).generation_expression =
           sql::QuoteIdentifier(GetColumn(merged, old_id).name);
@@ -158,11 +161,13 @@ class TransitionPlanner {
       Column& hidden = GetColumn(merged, id);
       hidden.sequence_id = column.sequence_id;
       if (column.sequence_id != 0) continue;
-      TL_ASSIGN_OR_RETURN(hidden.default_expression,
+      TL_ASSIGN_OR_RETURN(const std::string value,
                           TranslateExpression(*column.default_expression, merged));
-      // An update can move a row to a key that the rewrite has passed.
-      hidden.generation_expression = fmt::format(
-          "coalesce({}, {})", sql::QuoteIdentifier(hidden.name), *hidden.default_expression);
+      hidden.generation_expression =
+          fmt::format("coalesce({}, {})", sql::QuoteIdentifier(hidden.name), value);
+      // During the rewrite, an update can move a row to a key that the rewrite has passed.
+      if (index_state != SchemaState::kDeleteOnly)
+        hidden.generation_mode = GenerationMode::kInsertion;
     }
     return merged;
   }
@@ -265,7 +270,8 @@ class TransitionPlanner {
     }
     AddForeignKeys(merged, step);
     AddSequenceTask(step);
-    if (step.tasks().empty()) return OkStatus();
+    // The first version would replace a NULL that a writer with the new definition has assigned.
+    if (step.tasks().empty() && transition_.computed_columns.empty()) return OkStatus();
     AddDefinition(merged, step);
     AddParentVersions(step);
     *job_.add_steps() = std::move(step);
@@ -316,8 +322,11 @@ class TransitionPlanner {
     const auto merge_old_parts = [&](SchemaState state) {
       Table merged = MergeDiscardedParts(new_, old_, state);
       for (const auto& [new_id, old_id] : transition_.converted_columns) {
-        GetColumn(merged, old_id).generation_expression =
-            sql::QuoteIdentifier(GetColumn(merged, new_id).name);
+        Column& column = GetColumn(merged, old_id);
+        column.generation_expression = sql::QuoteIdentifier(GetColumn(merged, new_id).name);
+        column.generation_mode = state == SchemaState::kWriteOnly ? GenerationMode::kExactInverse
+                                                                  : GenerationMode::kInverse;
+        merged.change_settings = settings_;
       }
       return merged;
     };
@@ -342,6 +351,7 @@ class TransitionPlanner {
   const Table& new_;
   ChangeBuilder& builder_;
   Job& job_;
+  const catalog::ChangeSettings settings_;
 };
 
 bool CanChangeValuesInPlace(const std::string& name, const DataType& old_type,

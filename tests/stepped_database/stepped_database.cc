@@ -78,7 +78,9 @@ StatusOr<std::vector<std::string>> SteppedDatabase::RunWith(const catalog::Catal
   TL_ASSIGN_OR_RETURN(const auto compiled, execution::CompileStatement(plan.statement, catalog));
   const std::unique_ptr<access::DataSession> session = data_.CreateSession();
   expression::EvaluationContext evaluation;
-  evaluation.strict = !std::holds_alternative<plan::Query>(plan.statement.body);
+  evaluation.time_zone = session_.time_zone;
+  evaluation.strict =
+      session_.plan_settings.is_strict && !std::holds_alternative<plan::Query>(plan.statement.body);
   evaluation.random_state = random_();
   execution::StatementContext context{&data_, session.get(), &sequences_, &evaluation};
   context.check_interrupt = [check_count = 0]() mutable {

@@ -35,6 +35,10 @@ class SteppedDatabase {
   StatusOr<std::vector<std::string>> RunWith(const catalog::Catalog& catalog,
                                              std::string_view text);
 
+  // These apply to later statements and schema changes.
+  void SetTimeZone(std::string_view name) { session_.time_zone = *TimeZone::Find(name); }
+  void SetStrictMode(bool is_strict) { session_.plan_settings.is_strict = is_strict; }
+
   // Publishes the first step of a schema change.
   Status StartJob(std::string_view text);
   // Returns null once the job has ended.

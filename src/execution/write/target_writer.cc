@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "execution/errors.h"
+#include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
 
 namespace twinleaf::execution {
@@ -48,11 +49,31 @@ Status TargetWriter::Assign(std::span<const plan::Assignment> assignments, uint6
   return OkStatus();
 }
 
-StatusOr<bool> TargetWriter::CompleteRow(uint64_t row_number) {
-  TL_RETURN_IF_ERROR(Assign(target_.generated_columns, row_number));
-  for (const plan::Check& check : target_.checks) {
+StatusOr<bool> TargetWriter::CompleteRow(uint64_t row_number, bool is_insertion) {
+  const std::span<const plan::Check> checks = target_.checks;
+  // The conditions of a schema change follow the public constraints.
+  const auto condition_count = std::min<size_t>(
+      checks.size(), std::ranges::count(target_.table->checks, catalog::SchemaState::kWriteOnly,
+                                        &catalog::CheckConstraint::state));
+  TL_ASSIGN_OR_RETURN(const bool is_valid, TestChecks(checks.first(checks.size() - condition_count),
+                                                      frame_.evaluation()));
+  if (!is_valid || (condition_count == 0 && target_.generated_columns.empty())) return is_valid;
+
+  expression::EvaluationContext& session = frame_.evaluation();
+  expression::EvaluationContext context =
+      MakeChangeContext(*target_.table, session.statement_time, session.random_state);
+  TL_RETURN_IF_ERROR(
+      ComputeTransitionalColumns(target_, is_insertion, row_number, context, frame_));
+  session.random_state = context.random_state;
+  context.strict = false;
+  return TestChecks(checks.last(condition_count), context);
+}
+
+StatusOr<bool> TargetWriter::TestChecks(std::span<const plan::Check> checks,
+                                        expression::EvaluationContext& context) {
+  for (const plan::Check& check : checks) {
     Value truth;
-    TL_RETURN_IF_ERROR(frame_.Evaluate(check.condition, &truth));
+    TL_RETURN_IF_ERROR(check.condition->Evaluate(frame_.slots(), context, &truth));
     if (!truth.is_null() && ConvertToDouble(truth) == 0) {
       return IgnoreViolation(
           MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name));
@@ -107,7 +128,7 @@ Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
     return OkStatus();
   }
   TL_RETURN_IF_ERROR(Assign(target_.automatic_assignments, row_number));
-  TL_ASSIGN_OR_RETURN(const bool is_valid, CompleteRow(row_number));
+  TL_ASSIGN_OR_RETURN(const bool is_valid, CompleteRow(row_number, /*is_insertion=*/false));
   if (!is_valid) return OkStatus();
   const Row new_row = LoadRow();
   if (is_ignore_) {

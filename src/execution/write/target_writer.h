@@ -51,7 +51,7 @@ class TargetWriter {
 
   // Computes the generated columns of the row in the slots, and tests the CHECK constraints.
   // Returns false if the row is ignored.
-  StatusOr<bool> CompleteRow(uint64_t row_number);
+  StatusOr<bool> CompleteRow(uint64_t row_number, bool is_insertion = true);
 
   // Copy a row from and to the slots.
   Row LoadRow();
@@ -66,6 +66,9 @@ class TargetWriter {
 
  private:
   Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
+  // Returns false if IGNORE skips the row.
+  StatusOr<bool> TestChecks(std::span<const plan::Check> checks,
+                            expression::EvaluationContext& context);
   bool IsRowInSlots(RowView row);
 
   // Under IGNORE, turns a constraint violation into a warning and returns false.
