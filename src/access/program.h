@@ -141,6 +141,12 @@ class ProgramContext {
   // Long computations call it regularly, at points at which the output may be cut, so that they can
   // yield and be cancelled. `row_count` leaves out the rows of cursors.
   virtual Status CountComputedRows(size_t /*row_count*/) { return FlushOutputIfFull(); }
+  // Runs `step`, which cannot yield, takes milliseconds or more and needs `memory_size` bytes,
+  // where it delays no other request. `step` must not use this context. On an error it has not run.
+  virtual Status RunLongStep(size_t /*memory_size*/, absl::FunctionRef<void()> step) {
+    step();
+    return OkStatus();
+  }
 };
 
 // Immutable, so several threads and fibers can run it at once.

@@ -92,6 +92,8 @@ Status ClientChannel::ReadMessage(std::string* message) {
 }
 
 Status ClientChannel::WaitForOutputSpace() {
+  MemoryReservation output_memory;
+  output_memory.ForceResize(stream_->GetPendingOutputSize());
   is_awaiting_space_ = true;
   while (IsOutputFull() && !is_closed_) event_.Wait();
   is_awaiting_space_ = false;

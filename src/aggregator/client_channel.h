@@ -86,6 +86,7 @@ class ClientChannel final : public io::StreamHandler {
 
  private:
   static constexpr size_t kMaxLoginMessageSize = 65535;
+  static constexpr size_t kUncountedInputSize = size_t{16} << 10;
   static constexpr size_t kMaxPendingOutputSize = size_t{256} << 10;
 
   // A client reads an answer only once it has sent its whole message, so an oversized one is
@@ -99,7 +100,7 @@ class ClientChannel final : public io::StreamHandler {
   std::string message_;
   std::string* awaited_message_ = nullptr;
   size_t max_message_size_ = kMaxLoginMessageSize;
-  MessageMemory memory_;
+  MessageMemory memory_{kUncountedInputSize};
   Status oversize_error_;
   uint32_t undiscarded_size_ = 0;
   bool is_discarding_last_packet_ = false;

@@ -288,8 +288,9 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
   TL_RETURN_IF_ERROR(statements_.Reserve(text.size(), thread_->options()));
   PreparedStatement statement{.database = std::string(session_->GetDatabase()),
                               .has_converted_text = !storage.empty()};
-  TL_ASSIGN_OR_RETURN(statement.prepared,
-                      thread_->statements().Prepare(text, session_->settings().dialect));
+  TL_ASSIGN_OR_RETURN(
+      statement.prepared,
+      thread_->statements().Prepare(text, session_->settings().dialect, session_->compiler()));
   const uint32_t parameter_count = statement.prepared->parameter_count;
   if (parameter_count > UINT16_MAX) {
     return MakeError(kTooManyPlaceholders, "Prepared statement contains more than {} placeholders",

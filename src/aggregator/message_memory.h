@@ -2,51 +2,45 @@
 #define TWINLEAF_AGGREGATOR_MESSAGE_MEMORY_H_
 
 #include <cstddef>
-#include <memory>
 
-#include "base/errors.h"
-#include "execution/memory_budget.h"
+#include "base/node_memory.h"
+#include "base/status.h"
 
 namespace twinleaf::aggregator {
 
-// Counts the bytes that a connection holds of messages from or to its client against the process's
-// execution memory limit. Small amounts are not counted, so ordinary statements are never refused.
+// Counts the bytes that a connection holds of messages from or to its client against the node's
+// memory budget, of which it gets at most half. Small amounts are not counted, so ordinary
+// statements are never refused.
 class MessageMemory {
  public:
-  // Fails with errors::kOutOfMemory if `size` bytes exceed the limit.
+  static constexpr size_t kMaxShortSize = size_t{256} << 10;
+
+  explicit MessageMemory(size_t uncounted_size = kMaxShortSize) : uncounted_size_(uncounted_size) {}
+
+  // Fails with errors::kOutOfMemory if `size` bytes exceed a limit.
   Status Resize(size_t size) {
-    if (size <= kUncountedSize) [[likely]] {
+    if (size <= uncounted_size_) [[likely]] {
       Release();
-      size_ = size;
-      return OkStatus();
+    } else if (size > GetMemoryBudget() / 2 ||
+               !reservation_.TryResize(
+                   size, size <= kMaxShortSize ? MemoryPriority::kShort : MemoryPriority::kLong)) {
+      return MakeMemoryError("The connection, which gets at most half of the memory,", size);
     }
-    if (!account_) account_ = std::make_unique<Account>();
-    if (account_->charge.Resize(size).ok()) {
-      size_ = size;
-      return OkStatus();
-    }
-    return MakeError(errors::kOutOfMemory,
-                     "The aggregator's memory limit does not allow {} bytes of client messages now",
-                     size);
+    size_ = size;
+    return OkStatus();
   }
 
   void Release() {
-    account_.reset();
+    if (is_counted()) reservation_.ForceResize(0);
     size_ = 0;
   }
 
   size_t size() const { return size_; }
-  bool is_counted() const { return account_ != nullptr; }
+  bool is_counted() const { return reservation_.size() != 0; }
 
  private:
-  static constexpr size_t kUncountedSize = size_t{256} << 10;
-
-  struct Account {
-    execution::MemoryBudget budget;
-    execution::MemoryCharge charge{&budget};
-  };
-
-  std::unique_ptr<Account> account_;
+  MemoryReservation reservation_;
+  size_t uncounted_size_;
   size_t size_ = 0;
 };
 

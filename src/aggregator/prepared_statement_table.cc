@@ -63,7 +63,8 @@ void PreparedStatementTable::ClearLongData(Statement& statement) {
 }
 
 Status PreparedStatementTable::ResizeMemory(size_t added_size) {
-  return statement_memory_.Resize(text_size_ + long_data_size_ + added_size);
+  return statement_memory_.Resize(text_size_ + statements_.size() * kPreparedStatementOverhead +
+                                  long_data_size_ + added_size);
 }
 
 }  // namespace twinleaf::aggregator

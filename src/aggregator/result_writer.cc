@@ -55,6 +55,12 @@ void ResultWriter::BeginRows(const ResultColumns* columns, uint16_t status_flags
 
 Status ResultWriter::AddRow(const execution::ResultRow& row) {
   if (row_count_ == max_row_count_) return OkStatus();
+  if (const size_t size = row.GetHeapSize(); size > execution::kMaxUnreservedRowSize) [[unlikely]] {
+    // The channel takes over the reservation when it waits for the client.
+    MemoryReservation memory;
+    TL_RETURN_IF_ERROR(io::WaitForMemory("A row of the result", 2 * size, memory));
+    io::YieldFiber();
+  }
   ++row_count_;
   if (!has_sent_columns_) SendColumns();
   const auto write_row = [&](mysql::MessageWriter& message) {

@@ -11,8 +11,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-// How long a statement computes before the other connections of its thread get a turn.
-constexpr Duration kTimeSlice = std::chrono::microseconds(500);
 constexpr int kMaxRetryCount = 100;
 constexpr Duration kLoadPollPeriod = std::chrono::milliseconds(2);
 constexpr Duration kLoadDeadlockTimeout = std::chrono::milliseconds(500);
@@ -57,7 +55,8 @@ WallTime Session::GetStatementTime() const {
 void Session::BeginStatement() {
   PinMetadata();
   set_shape(nullptr, StatementClass::kOther);
-  start_time_ = yield_time_ = thread_->GetTime();
+  start_time_ = thread_->GetTime();
+  time_slice_ = {};
   deadline_ = MonotonicTime::max();
   is_interrupted_ = false;
   has_assigned_insert_id_ = false;
@@ -82,6 +81,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
     last_error_ = status;
   }
   statement_text_ = {};
+  compiler_.EndStatement();
   metadata_.reset();
 }
 
@@ -127,11 +127,7 @@ void Session::Interrupt() {
 }
 
 Status Session::CheckInterrupt() {
-  MonotonicTime now = thread_->GetTime();
-  if (now - yield_time_ > kTimeSlice) {
-    io::YieldFiber();
-    now = yield_time_ = thread_->GetTime();
-  }
+  const MonotonicTime now = time_slice_.YieldIfExpired(thread_->long_work());
   if (is_interrupted_) return MakeError(errors::kInterrupted, "Query execution was interrupted");
   if (now < deadline_) return OkStatus();
   return MakeError(errors::kStatementTimeout,
@@ -254,7 +250,7 @@ bool Session::PrepareRetry(int retry_count, Status* error) {
 
 Value Session::FindComputedVariable(std::string_view name) const {
   const ServerOptions& options = thread_->options();
-  const topology::ClusterSettings& cluster = thread_->control().GetMap()->state().settings();
+  const topology::ClusterSettings& cluster = compiler_.GetMap().state().settings();
   if (name == "auto_master_election") return Value::Bool(!cluster.is_election_manual());
   if (name == "spare_delay_seconds") return Value::Uint(cluster.spare_delay_seconds());
   if (name == "connect_timeout")
@@ -276,7 +272,7 @@ Value Session::FindComputedVariable(std::string_view name) const {
     return Value::Uint(std::strtoul(address.c_str() + address.rfind(':') + 1, nullptr, 10));
   }
   if (name == "hostname") {
-    const topology::Node* node = thread_->FindLocalNode();
+    const topology::Node* node = compiler_.GetMap().FindNode(thread_->control().GetNodeId());
     return Value::String(node == nullptr ? "" : node->name());
   }
   if (name != "character_set_database" && name != "collation_database") return Value::Null();

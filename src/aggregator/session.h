@@ -7,7 +7,9 @@
 #include <string>
 #include <string_view>
 
+#include "aggregator/message_memory.h"
 #include "aggregator/sql_thread.h"
+#include "aggregator/statement_compiler.h"
 #include "aggregator/transaction_control.h"
 #include "expression/evaluation_context.h"
 #include "io/fiber.h"
@@ -33,6 +35,7 @@ struct NamedStatements {
 
   std::map<std::string, Entry> entries;
   size_t text_size = 0;
+  MessageMemory memory;
 };
 
 // The SQL state of one logged-in client. Statements run on a fiber, one at a time, between
@@ -49,6 +52,7 @@ class Session final : public expression::SessionAccess,
   const SessionSettings& settings() const { return variables_.settings(); }
   NamedStatements& named_statements() { return named_statements_; }
   TransactionControl& transaction() { return transaction_; }
+  StatementCompiler& compiler() { return compiler_; }
   expression::EvaluationContext& evaluation() { return evaluation_; }
   // The error of the last statement that cleared the diagnostics.
   const Status& last_error() const { return last_error_; }
@@ -64,6 +68,7 @@ class Session final : public expression::SessionAccess,
   Status RunCommand(Command command) {
     BeginStatement();
     Status status = command();
+    compiler_.EndStatement();
     metadata_.reset();
     return status;
   }
@@ -157,6 +162,7 @@ class Session final : public expression::SessionAccess,
   std::map<std::string, UserVariable, std::less<>> user_variables_;
   UserLocks user_locks_{this};
   NamedStatements named_statements_;
+  StatementCompiler compiler_{thread_};
   expression::EvaluationContext evaluation_;
   Status last_error_;
   uint64_t previous_warning_count_ = 0;
@@ -172,7 +178,7 @@ class Session final : public expression::SessionAccess,
   StatementShape* shape_ = nullptr;
   StatementClass statement_class_ = StatementClass::kOther;
   MonotonicTime start_time_;
-  MonotonicTime yield_time_;
+  io::TimeSlice time_slice_;
   MonotonicTime deadline_;
   io::FiberEvent* sleep_event_ = nullptr;
   bool is_interrupted_ = false;

@@ -13,6 +13,7 @@
 #include "aggregator/user_locks.h"
 #include "ddl/load_stage_client.h"
 #include "ddl/schema_service.h"
+#include "io/long_work.h"
 #include "sql/normalizer.h"
 #include "topology/copy_checker.h"
 
@@ -31,6 +32,7 @@ class SqlThread {
   topology::ControlClient& control() const { return *resources_.control_client; }
   ServerStatistics& statistics() const { return *statistics_; }
   StatementCache& statements() { return statements_; }
+  io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
   UserLockTable& user_locks() { return user_locks_; }
   PeerService& peers() { return peers_; }
@@ -76,7 +78,8 @@ class SqlThread {
   ServerStatistics* statistics_;
   uint64_t catalog_version_ = 0;
   MetadataPointer metadata_;
-  StatementCache statements_;
+  StatementCache statements_{server_->threads.size()};
+  io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;
   UserLockTable user_locks_;
   PeerService peers_;

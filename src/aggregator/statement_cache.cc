@@ -1,11 +1,13 @@
 #include "aggregator/statement_cache.h"
 
+#include "aggregator/statement_compiler.h"
 #include "sql/lexer.h"
 #include "sql/parser.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
+constexpr size_t kMaxPlanCacheSize = size_t{64} << 20;
 constexpr size_t kMaxPreparedTextSize = size_t{1} << 20;
 constexpr size_t kMaxShapeCount = 1000;
 constexpr size_t kMaxShapeSize = 1024;
@@ -41,8 +43,12 @@ StatusOr<sql::Statement> PreparedText::Parse() const {
   return sql::ParseStatement(text(), {.dialect = dialect, .allows_parameters = true});
 }
 
+StatementCache::StatementCache(size_t thread_count)
+    : plans_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 8 / thread_count)) {}
+
 StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::string_view text,
-                                                                      sql::Dialect dialect) {
+                                                                      sql::Dialect dialect,
+                                                                      StatementCompiler& compiler) {
   // No normalized key starts with these bytes, so both kinds of key share the plan cache.
   key_.assign(1, static_cast<char>(dialect.ansi_quotes | dialect.no_backslash_escapes << 1 |
                                    dialect.pipes_as_concat << 2));
@@ -53,17 +59,16 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
   auto prepared = std::make_shared<PreparedText>();
   prepared->key = std::move(key_);
   prepared->dialect = dialect;
-  TL_ASSIGN_OR_RETURN(const sql::Statement statement, prepared->Parse());
-  prepared->parameter_count = statement.parameter_count;
-  prepared->is_data_statement =
-      std::visit([]<typename Node>(const Node&) { return kIsDataStatement<Node>; }, statement.node);
+  TL_ASSIGN_OR_RETURN(const auto statement, compiler.Parse(*prepared));
+  prepared->parameter_count = statement->parameter_count;
+  prepared->is_data_statement = std::visit(
+      []<typename Node>(const Node&) { return kIsDataStatement<Node>; }, statement->node);
   if (text.size() > kMaxPreparedTextSize / 8) return prepared;
   if (prepared_text_size_ + text.size() > kMaxPreparedTextSize) {
     prepared_texts_.clear();
     prepared_text_size_ = 0;
   }
-  prepared_text_size_ += text.size();
-  prepared_texts_.emplace(prepared->key, prepared);
+  if (prepared_texts_.emplace(prepared->key, prepared).second) prepared_text_size_ += text.size();
   return prepared;
 }
 

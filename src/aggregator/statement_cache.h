@@ -57,14 +57,22 @@ struct PreparedText {
   bool is_data_statement = false;
 };
 
+// The memory of a prepared statement beside its text.
+inline constexpr size_t kPreparedStatementOverhead = 256;
+
+class StatementCompiler;
+
 // What one SQL thread remembers about the statements that it has seen. Its size is bounded.
 class StatementCache {
  public:
+  // The plans of `thread_count` such caches take at most an eighth of the node's memory budget.
+  explicit StatementCache(size_t thread_count);
+
   planner::PlanCache<ExecutablePlan>& plans() { return plans_; }
 
   // Checks the syntax of `text`, which may have parameter markers, unless it has done so before.
-  StatusOr<std::shared_ptr<const PreparedText>> Prepare(std::string_view text,
-                                                        sql::Dialect dialect);
+  StatusOr<std::shared_ptr<const PreparedText>> Prepare(std::string_view text, sql::Dialect dialect,
+                                                        StatementCompiler& compiler);
 
   // Returns the totals for statements like `text`, which live as long as this object. The stored
   // text has no literals. Past a limit, new shapes share one entry without text.

@@ -19,9 +19,9 @@
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "cli/memory_configuration.h"
 #include "cli/status_service.h"
 #include "execution/leaf_program.h"
-#include "execution/memory_budget.h"
 #include "execution/write/increment_update.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/huge_pages.h"
@@ -111,12 +111,15 @@ class Node {
 
   Status Open() {
     ApplyDefaults();
-    // The rest is for caches, transactions and connections.
-    execution::SetExecutionMemoryLimit(options_.memory_limit / (is_leaf() ? 4 : 2));
+
     TL_RETURN_IF_ERROR(LoadSecret());
     const io::Environment environment = runtime_.CreateLoop("control", Priority::kNormal);
     TL_RETURN_IF_ERROR(LockDataDirectory(*environment.disk));
     TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.control));
+    ConfigureMemoryBudget(is_leaf()
+                              ? GetLeafMemoryBudget(options_.memory_limit, agent_->GetShardCount())
+                              : GetAggregatorMemoryBudget(options_.memory_limit),
+                          environment.compute_workers);
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());

@@ -6,6 +6,7 @@
 #include "execution/errors.h"
 #include "execution/fragment.h"
 #include "execution/operator_builder.h"
+#include "execution/output_row.h"
 #include "execution/program_kinds.h"
 #include "execution/write/increment_update.h"
 #include "execution/write/modification.h"
@@ -72,8 +73,16 @@ class FragmentProgram : public access::LoadedProgram {
     access::ProgramContext& context = *frame.program();
     return root_->Run(frame, [&] {
       std::string& output = context.GetOutput();
-      ByteWriter(&output).WriteVarint(kFirstRowHeader + input_row);
-      frame.WriteSlots(fragment_.outputs, &output);
+      const auto write_row = [&] {
+        ByteWriter(&output).WriteVarint(kFirstRowHeader + input_row);
+        frame.WriteSlots(fragment_.outputs, &output);
+      };
+      if (const size_t size = SumHeapSizes(frame.slots(), fragment_.outputs);
+          size > kMaxUnreservedRowSize) [[unlikely]] {
+        TL_RETURN_IF_ERROR(context.RunLongStep(size, write_row));
+      } else {
+        write_row();
+      }
       return context.FlushOutputIfFull();
     });
   }

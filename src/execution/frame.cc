@@ -5,6 +5,7 @@
 
 #include "execution/errors.h"
 #include "io/fiber.h"
+#include "io/long_work.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
 
@@ -13,6 +14,8 @@ namespace {
 
 constexpr size_t kMinimumStackSpace = size_t{128} << 10;
 constexpr uint32_t kMaxSubqueryDepth = 128;
+// The units of expression::StepCost that count as one computed row.
+constexpr uint64_t kWorkPerRow = 16;
 
 struct SubqueryCache : OperatorState {
   Row arguments;
@@ -81,8 +84,19 @@ void Frame::ReadSlots(std::span<const plan::Slot> slots, ByteReader& reader) {
   for (const plan::Slot slot : slots) ReadValue(reader, &slots_[slot]);
 }
 
-Status Frame::CheckInterrupt() {
-  if (program_ != nullptr) return program_->CountComputedRows(kRowsPerInterruptCheck);
+Status Frame::ReportWork(uint64_t work) { return CheckInterrupt(work / kWorkPerRow); }
+
+Status Frame::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+  if (program_ != nullptr) return program_->RunLongStep(memory_size, step);
+  if (statement_->long_work != nullptr) {
+    return statement_->long_work->RunStep("A step of the statement", memory_size, step);
+  }
+  step();
+  return OkStatus();
+}
+
+Status Frame::CheckInterrupt(size_t row_count) {
+  if (program_ != nullptr) return program_->CountComputedRows(row_count);
   return statement_->check_interrupt ? statement_->check_interrupt() : OkStatus();
 }
 

@@ -5,6 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <span>
 #include <string>
@@ -61,7 +62,7 @@ struct OperatorState {
 };
 
 // The state of one run of a statement on an aggregator, or of a fragment on a leaf.
-class Frame final : private expression::SubqueryEvaluator {
+class Frame final : private expression::SubqueryEvaluator, private expression::EvaluationHost {
  public:
   // On an aggregator. With `is_single_call`, the first call of a Remote is the last of the
   // statement.
@@ -72,7 +73,10 @@ class Frame final : private expression::SubqueryEvaluator {
         access::ProgramContext& program, uint32_t partition_count, uint32_t max_recursion_depth);
   Frame(const Frame&) = delete;
   Frame& operator=(const Frame&) = delete;
-  ~Frame() override { evaluation_.subqueries = outer_subqueries_; }
+  ~Frame() override {
+    evaluation_.subqueries = outer_subqueries_;
+    evaluation_.host = outer_host_;
+  }
 
   std::span<Value> slots() { return slots_; }
   Value& operator[](plan::Slot slot) { return slots_[slot]; }
@@ -131,8 +135,11 @@ class Frame final : private expression::SubqueryEvaluator {
     if (++row_count_ % kRowsPerInterruptCheck != 0) [[likely]] {
       return OkStatus();
     }
-    return CheckInterrupt();
+    return CheckInterrupt(kRowsPerInterruptCheck);
   }
+  // Runs `step`, which takes milliseconds or more and does not evaluate expressions, on another
+  // thread.
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
   // For the rows of a cursor, which yields by itself.
   void NoteScannedRows(size_t count) { scanned_row_count_ += count; }
 
@@ -150,11 +157,15 @@ class Frame final : private expression::SubqueryEvaluator {
   Status EvaluateSubquery(uint32_t subquery_index, RowView arguments,
                           expression::EvaluationContext& context, Value* result) override;
   Status RunSubquery(const CompiledSubquery& subquery, Value* result);
-  Status CheckInterrupt();
+  Status CheckInterrupt(size_t row_count);
+  Status ReportWork(uint64_t work) override;
+  std::shared_ptr<void>& GetRunState(const void* owner) override { return run_states_[owner]; }
 
   const FrameLayout& layout_;
   expression::EvaluationContext& evaluation_;
   expression::SubqueryEvaluator* outer_subqueries_;
+  expression::EvaluationHost* outer_host_ =
+      std::exchange(evaluation_.host, static_cast<EvaluationHost*>(this));
   uint32_t partition_count_;
   uint32_t max_recursion_depth_;
   uint64_t row_count_ = 0;
@@ -170,6 +181,7 @@ class Frame final : private expression::SubqueryEvaluator {
   absl::InlinedVector<Value, 48> slots_;
   MemoryBudget memory_;
   std::vector<std::unique_ptr<OperatorState>> states_;
+  std::map<const void*, std::shared_ptr<void>> run_states_;
 };
 
 // Returns errors::kNestingTooDeep if little of the fiber's stack is left.

@@ -3,28 +3,23 @@
 
 #include <cstddef>
 
+#include "base/node_memory.h"
 #include "base/status.h"
 
 namespace twinleaf::execution {
 
-inline constexpr size_t kDefaultExecutionMemoryLimit = size_t{1} << 30;
-
-// Limits the rows that all statements of this process buffer for sorts, joins, groups and writes.
-// One statement gets at most half of it. Beyond that it fails with errors::kOutOfMemory.
-void SetExecutionMemoryLimit(size_t bytes);
-size_t GetExecutionMemoryLimit();
-
 // Returns the bytes that one operator should keep at most of rows that it could read again. It is
-// zero while the buffered rows of all statements take more than half of the limit.
+// zero while more than half of the node's memory budget is in use.
 size_t GetCacheSizeLimit();
 
-// The buffered bytes of one run of a statement or fragment. Not thread-safe.
+// The rows that one run of a statement or fragment buffers for sorts, joins, groups and writes.
+// They get at most half of the node's memory budget; beyond that the run fails with
+// errors::kOutOfMemory. Not thread-safe.
 class MemoryBudget {
  public:
   MemoryBudget() = default;
   MemoryBudget(const MemoryBudget&) = delete;
   MemoryBudget& operator=(const MemoryBudget&) = delete;
-  ~MemoryBudget();
 
  private:
   friend class MemoryCharge;
@@ -35,7 +30,7 @@ class MemoryBudget {
   Status Reserve();
 
   size_t used_ = 0;
-  size_t reserved_ = 0;
+  MemoryReservation reservation_;
 };
 
 // The part of a budget that one buffer uses.
@@ -49,7 +44,7 @@ class MemoryCharge {
   Status Resize(size_t size) {
     budget_->used_ += size - size_;
     size_ = size;
-    if (budget_->used_ <= budget_->reserved_ + MemoryBudget::kStepSize) return OkStatus();
+    if (budget_->used_ <= budget_->reservation_.size() + MemoryBudget::kStepSize) return OkStatus();
     return budget_->Reserve();
   }
   Status Add(size_t size) { return Resize(size_ + size); }

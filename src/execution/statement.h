@@ -11,8 +11,10 @@
 #include "access/data_session.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
+#include "execution/output_row.h"
 #include "execution/sequence_cache.h"
 #include "expression/evaluation_context.h"
+#include "io/long_work.h"
 #include "plan/statement.h"
 #include "types/value.h"
 
@@ -25,6 +27,7 @@ class ResultRow {
   ResultRow(RowView values, std::span<const plan::Slot> slots) : values_(values), slots_(slots) {}
 
   size_t size() const { return slots_.size(); }
+  size_t GetHeapSize() const { return SumHeapSizes(values_, slots_); }
   const Value& operator[](size_t index) const { return values_[slots_[index]]; }
 
  private:
@@ -63,7 +66,8 @@ class BulkWriter {
   virtual ~BulkWriter() = default;
 
   // Calls `convert`, which reads and converts the rows. With `is_self_contained` it may run on
-  // another thread, if StatementContext::check_interrupt is null. Ids are generated afterwards.
+  // another thread, if StatementContext::check_interrupt and `long_work` are null. Ids are
+  // generated afterwards.
   virtual Status ConvertRows(bool is_self_contained, absl::FunctionRef<Status()> convert) = 0;
 
   // `values` has all columns of one row after the other.
@@ -81,7 +85,8 @@ struct StatementContext {
   // Optional. Called regularly during long computations that do not use `session`; it may yield
   // the fiber, and returns an error if the statement was killed or has timed out.
   absl::AnyInvocable<Status()> check_interrupt;
-  BulkWriter* bulk_writer = nullptr;  // Optional.
+  io::LongWorkScheduler* long_work = nullptr;  // Optional. Runs the steps that cannot yield.
+  BulkWriter* bulk_writer = nullptr;           // Optional.
   // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
   std::span<const RowInstance> row_instances;
 

@@ -38,6 +38,7 @@ class StreamingAggregate final : public Aggregate {
 
   Status Add(RowView row, EvaluationContext& context, AggregateState& state) const override {
     if (TryAddInline(row, state)) return OkStatus();
+    context.CountWork(operand_->node_count());
     Value scratch;
     const Value& value = operand_->Compute(row, context, scratch);
     if (!context.error.ok()) [[unlikely]] {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "expression/branch_search.h"
 #include "expression/comparand.h"
 #include "expression/function.h"
 #include "types/comparison.h"
@@ -98,6 +99,11 @@ class InNode final : public ComparingNode {
     if (value.is_null()) return value;
     if (!sorted_constants_.empty())
       return SetResult(true, ContainsConstant(value, context), scratch);
+    if (comparands().size() >= kMinIndexedBranchCount) [[unlikely]] {
+      if (const auto match = FindEqualComparand(comparands(), value, row, context)) {
+        return match->StoreTruth(comparands().size(), scratch);
+      }
+    }
     bool has_null = false;
     for (const Comparand& item : comparands()) {
       const int order = item.Compare(value, row, context);

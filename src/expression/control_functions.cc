@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "expression/branch_search.h"
 #include "expression/comparand.h"
 #include "expression/function.h"
 
@@ -21,6 +22,11 @@ class JunctionNode final : public Expression {
   }
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
+    if (Decisive && operands_.size() >= kMinIndexedBranchCount) [[unlikely]] {
+      if (const auto match = FindTrueCondition(operands_, row, context)) {
+        return match->StoreTruth(operands_.size(), scratch);
+      }
+    }
     bool has_null = false;
     for (const ExpressionPtr& operand : operands_) {
       const Value& value = operand->Compute(row, context, scratch);
@@ -122,12 +128,19 @@ class CaseNode final : public Expression {
 
  private:
   size_t FindBranch(RowView row, EvaluationContext& context, Value& scratch) const {
+    if (conditions_.size() >= kMinIndexedBranchCount) [[unlikely]] {
+      if (const auto match = FindTrueCondition(conditions_, row, context)) return match->index;
+    }
     for (size_t i = 0; i < conditions_.size(); ++i) {
       const Value& value = conditions_[i]->Compute(row, context, scratch);
       if (!value.is_null() && IsTrue(value)) return i;
     }
     if (!comparands_.empty()) {
       const Value& value = arguments()[0]->Compute(row, context, scratch);
+      if (comparands_.size() >= kMinIndexedBranchCount && !value.is_null()) [[unlikely]] {
+        if (const auto match = FindEqualComparand(comparands_, value, row, context))
+          return match->index;
+      }
       for (size_t i = 0; i < comparands_.size() && !value.is_null(); ++i) {
         if (comparands_[i].Compare(value, row, context) == 0) return i;
       }

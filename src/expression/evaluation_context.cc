@@ -13,7 +13,26 @@ enum SettingFlag : uint8_t {
 
 constinit const Value kNull;
 
+// About 2 ms, against which the switch to another thread is cheap.
+constexpr uint64_t kMinLongStepWork = 256 << 10;
+
 }  // namespace
+
+void EvaluationContext::CheckInterrupt() {
+  const uint64_t work = std::exchange(unchecked_work, 0);
+  if (host != nullptr && error.ok()) Fail(host->ReportWork(work));
+}
+
+void EvaluationContext::RunStep(StepCost cost, absl::FunctionRef<void()> step) {
+  if (host == nullptr || cost.work < kMinLongStepWork) {
+    step();
+    return CountWork(cost.work);
+  }
+  EvaluationHost* const own_host = std::exchange(host, nullptr);
+  Fail(own_host->RunLongStep(cost.memory_size, step));
+  host = own_host;
+  CheckInterrupt();
+}
 
 void EvaluationContext::WriteSettings(ByteWriter& writer) const {
   writer.WriteFixed<uint8_t>((strict ? kStrict : 0) | (allow_zero_dates ? kAllowZeroDates : 0) |

@@ -2,9 +2,11 @@
 #define TWINLEAF_EXPRESSION_EVALUATION_CONTEXT_H_
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <utility>
 
+#include "absl/functional/function_ref.h"
 #include "base/bytes.h"
 #include "base/status.h"
 #include "types/conversion.h"
@@ -23,6 +25,27 @@ class SubqueryEvaluator {
   // values `arguments`.
   virtual Status EvaluateSubquery(uint32_t subquery_index, RowView arguments,
                                   EvaluationContext& context, Value* result) = 0;
+};
+
+// Lets long evaluations share their thread, and keeps what nodes have derived from the parameters
+// of one run. The execution layer implements it.
+class EvaluationHost {
+ public:
+  virtual ~EvaluationHost() = default;
+  // Follows `work` units of StepCost. May suspend the fiber. Returns an error if the run must end.
+  virtual Status ReportWork(uint64_t work) = 0;
+  // Runs `step`, which needs `memory_size` bytes, on another thread if this one has other work. On
+  // an error it has not run.
+  virtual Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) = 0;
+  // Returns the state of `owner`, which starts as null. The reference lives as long as the run.
+  virtual std::shared_ptr<void>& GetRunState(const void* owner) = 0;
+};
+
+// An estimate for a step that cannot yield. A unit of work is the evaluation of one simple node,
+// about 8 ns.
+struct StepCost {
+  uint64_t work = 0;
+  size_t memory_size = 0;
 };
 
 class UserLockAccess;
@@ -61,6 +84,8 @@ struct EvaluationContext : ConversionContext {
   // Values of kOuterReference nodes.
   RowView outer_values;
   SubqueryEvaluator* subqueries = nullptr;
+  EvaluationHost* host =
+      nullptr;  // Without one, only subqueries and the session suspend the fiber.
   SessionAccess* session = nullptr;
   // The state of RAND() and UUID(). Seed it for each statement, and add the partition number on a
   // leaf so that partitions draw different numbers.
@@ -72,6 +97,21 @@ struct EvaluationContext : ConversionContext {
   // Records `status` unless it is OK or an error is recorded already. Returns NULL.
   const Value& Fail(Status status);
   Status TakeError() { return std::exchange(error, OkStatus()); }
+
+  // Calls the host after each kWorkPerInterruptCheck units, and records its error.
+  void CountWork(uint64_t work) {
+    unchecked_work += work;
+    if (unchecked_work >= kWorkPerInterruptCheck) [[unlikely]] {
+      CheckInterrupt();
+    }
+  }
+  // Runs `step`, through the host if `cost` is high, and records the host's error. `step` must not
+  // evaluate subqueries or use the session.
+  void RunStep(StepCost cost, absl::FunctionRef<void()> step);
+  void CheckInterrupt();
+
+  static constexpr uint64_t kWorkPerInterruptCheck = 4096;
+  uint64_t unchecked_work = 0;
 };
 
 }  // namespace twinleaf::expression

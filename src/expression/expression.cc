@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "expression/call_coercion.h"
+#include "expression/call_cost.h"
 #include "expression/function.h"
 #include "expression/operand.h"
 
@@ -91,8 +92,10 @@ class CastNode final : public Expression {
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Expression& operand = *arguments()[0];
     scratch = (special_operand_ ? *special_operand_ : operand).Compute(row, context, scratch);
-    Status status = special_operand_ ? CastValue(GetLiteralType(scratch), type(), context, &scratch)
-                                     : CastValue(operand.type(), type(), context, &scratch);
+    Status status = RunConversion(scratch, type(), context, [&] {
+      return special_operand_ ? CastValue(GetLiteralType(scratch), type(), context, &scratch)
+                              : CastValue(operand.type(), type(), context, &scratch);
+    });
     return status.ok() ? scratch : context.Fail(std::move(status));
   }
 
@@ -130,7 +133,8 @@ Expression::Expression(Definition definition)
     : definition_(std::move(definition)), properties_(GetOwnProperties(definition_)) {
   for (const ExpressionPtr& argument : arguments()) {
     properties_ |= argument->properties_;
-    depth_ = std::max(depth_, argument->depth_ + 1);
+    depth_ = std::max<uint16_t>(depth_, argument->depth_ + 1);
+    node_count_ = std::min<uint64_t>(uint64_t{node_count_} + argument->node_count_, UINT32_MAX);
   }
 }
 
@@ -139,6 +143,7 @@ std::string_view Expression::GetFunctionName() const {
 }
 
 Status Expression::Evaluate(RowView row, EvaluationContext& context, Value* result) const {
+  context.CountWork(node_count_);
   Value scratch;
   const Value& value = Compute(row, context, scratch);
   if (!context.error.ok()) [[unlikely]] {
@@ -158,16 +163,20 @@ Status Expression::Evaluate(RowView row, EvaluationContext& context, Value* resu
 Status Expression::EvaluateForColumn(RowView row, const DataType& column,
                                      const AssignmentTarget& target, EvaluationContext& context,
                                      Value* result) const {
+  context.CountWork(node_count_);
   Value scratch;
   *result = Compute(row, context, scratch);
   TL_RETURN_IF_ERROR(context.TakeError());
   // A text column gets every digit of a quotient too.
   const bool is_decimal = result->kind() == ValueKind::kDecimal && column.IsString();
-  return AssignToColumn(is_decimal ? GetLiteralType(*result) : type(), column, target, context,
-                        result);
+  return RunConversion(*result, column, context, [&] {
+    return AssignToColumn(is_decimal ? GetLiteralType(*result) : type(), column, target, context,
+                          result);
+  });
 }
 
 StatusOr<bool> Expression::EvaluateCondition(RowView row, EvaluationContext& context) const {
+  context.CountWork(node_count_);
   Value scratch;
   const Value* value = &Compute(row, context, scratch);
   if (value->kind() > ValueKind::kDecimal) [[unlikely]] {

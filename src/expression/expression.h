@@ -82,6 +82,8 @@ class Expression {
   const std::string& label() const { return definition_.label; }
   const Definition& definition() const { return definition_; }
   int depth() const { return depth_; }
+  // Counts a shared subtree once for each use, and saturates.
+  uint32_t node_count() const { return node_count_; }
 
   // Returns the canonical lower-case name of a kCall, and "" for other kinds.
   std::string_view GetFunctionName() const;
@@ -111,7 +113,8 @@ class Expression {
  private:
   Definition definition_;
   uint8_t properties_ = 0;
-  int depth_ = 1;
+  uint16_t depth_ = 1;
+  uint32_t node_count_ = 1;
 };
 
 ExpressionPtr MakeConstant(Value value);  // Of type GetLiteralType(value).

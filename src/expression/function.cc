@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "expression/call_cost.h"
 #include "types/errors.h"
 #include "types/utf8.h"
 
@@ -77,7 +78,8 @@ class KernelNode final : public Expression {
       : Expression(std::move(definition)),
         operands_(std::move(operands)),
         kernel_(kernel),
-        collation_(collation) {}
+        collation_(collation),
+        cost_model_(GetCostModel(GetFunctionName())) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const unsigned flags = definition().function->flags;
@@ -86,20 +88,33 @@ class KernelNode final : public Expression {
           MakeUnsupportedError(fmt::format("{}() in this position", GetFunctionName())));
     }
     absl::InlinedVector<Value, 3> values;
+    size_t heap_size = 0;
     for (const ExpressionPtr& operand : operands_) {
       const Value& value = operand->Compute(row, context, scratch);
       if (value.is_null() && (flags & Function::kAcceptsNull) == 0) return value;
       values.push_back(value);
+      heap_size += value.GetHeapSize();
     }
     if (!context.error.ok()) return context.Fail(OkStatus());
-    scratch = kernel_({values, collation_, *this, context});
-    return scratch;
+    const auto call = [&] { scratch = kernel_({values, collation_, *this, context}); };
+    if ((cost_model_ == CostModel::kLinear && heap_size < kMinCountedSize) ||
+        (flags & kNeedsSession) != 0) {
+      call();
+      return scratch;
+    }
+    context.RunStep(EstimateCallCost(cost_model_, values), call);
+    CheckResultMemory(scratch, context);
+    return context.error.ok() ? scratch : context.Fail(OkStatus());
   }
 
  private:
+  // The node count of the tree covers a call with smaller arguments.
+  static constexpr size_t kMinCountedSize = 256;
+
   ExpressionList operands_;
   Function::Kernel kernel_;
   Collation collation_;
+  CostModel cost_model_;
 };
 
 }  // namespace

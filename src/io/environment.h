@@ -24,6 +24,8 @@ struct Environment {
   WorkerPool* workers = nullptr;
   // For this loop only. Seeded by the operating system, or by the simulator. Not for secrets.
   std::mt19937_64* random = nullptr;
+  // For long computations. They have a low priority, and cannot delay the tasks of `workers`.
+  WorkerPool* compute_workers = nullptr;
 };
 
 // The threads of one node: LinuxRuntime in production, a simulated process in the simulator.

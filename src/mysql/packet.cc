@@ -53,13 +53,19 @@ void MessageWriter::WriteMultiByteInteger(uint64_t value) {
 }
 
 void MessageWriter::SplitIntoPackets() {
-  const std::string payload = output()->substr(header_offset_ + kPacketHeaderSize);
-  output()->resize(header_offset_);
-  for (size_t offset = 0; offset <= payload.size(); offset += kMaxPayloadSize) {
-    const std::string_view part = std::string_view(payload).substr(offset, kMaxPayloadSize);
-    WriteFixed<uint32_t>(part.size() | uint32_t{(*sequence_)++} << 24);
-    WriteRaw(part);
+  std::string& buffer = *output();
+  const size_t payload_size = buffer.size() - header_offset_ - kPacketHeaderSize;
+  const size_t packet_count = payload_size / kMaxPayloadSize + 1;
+  buffer.resize(buffer.size() + (packet_count - 1) * kPacketHeaderSize);
+  char* const start = buffer.data() + header_offset_;
+  for (size_t i = packet_count; i-- > 0;) {
+    const size_t size = std::min(kMaxPayloadSize, payload_size - i * kMaxPayloadSize);
+    char* const packet = start + i * (kPacketHeaderSize + kMaxPayloadSize);
+    std::memmove(packet + kPacketHeaderSize, start + kPacketHeaderSize + i * kMaxPayloadSize, size);
+    const uint32_t header = size | (*sequence_ + i) << 24;
+    std::memcpy(packet, &header, sizeof(header));
   }
+  *sequence_ += packet_count;
 }
 
 uint64_t MessageReader::ReadLengthEncodedInteger() {

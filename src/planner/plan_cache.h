@@ -26,11 +26,11 @@ void BuildPlanKey(std::string_view text, const PlanContext& context, std::string
 template <typename Plan>
 class PlanCache {
  public:
-  // The size of a plan is estimated from the size of its text.
   explicit PlanCache(size_t capacity_bytes = size_t{32} << 20) : capacity_bytes_(capacity_bytes) {}
 
   // Returns null on a miss. A new catalog version empties the cache.
   std::shared_ptr<const Plan> Find(std::string_view text, const PlanContext& context) {
+    if (!IsCacheable(EstimateSize(text))) return nullptr;
     PrepareKey(text, context);
     const auto found = index_.find(key_);
     if (found == index_.end()) return nullptr;
@@ -38,16 +38,19 @@ class PlanCache {
     return found->second->plan;
   }
 
-  // Only for a plan that is_cacheable. Ignores one that would take over an eighth of the capacity.
-  void Insert(std::string_view text, const PlanContext& context, std::shared_ptr<const Plan> plan) {
-    if (EstimateSize(text) > capacity_bytes_ / 8) return;
+  // Only for a plan that is_cacheable. Its size is estimated from that of `text`, and is at least
+  // `min_size`. Ignores a plan that would take over a quarter of the capacity.
+  void Insert(std::string_view text, const PlanContext& context, std::shared_ptr<const Plan> plan,
+              size_t min_size = 0) {
+    const size_t size = std::max(min_size, EstimateSize(text));
+    if (!IsCacheable(size)) return;
     PrepareKey(text, context);
     if (index_.contains(key_)) return;
-    entries_.push_front({key_, std::move(plan)});
+    entries_.push_front({key_, std::move(plan), size});
     index_.emplace(entries_.front().key, entries_.begin());
-    size_bytes_ += EstimateSize(key_);
+    size_bytes_ += size;
     while (size_bytes_ > capacity_bytes_) {
-      size_bytes_ -= EstimateSize(entries_.back().key);
+      size_bytes_ -= entries_.back().size;
       index_.erase(entries_.back().key);
       entries_.pop_back();
     }
@@ -59,8 +62,10 @@ class PlanCache {
   struct Entry {
     std::string key;
     std::shared_ptr<const Plan> plan;
+    size_t size = 0;
   };
 
+  bool IsCacheable(size_t size) const { return size <= capacity_bytes_ / 4; }
   static size_t EstimateSize(std::string_view text) { return 4096 + 64 * text.size(); }
 
   void PrepareKey(std::string_view text, const PlanContext& context) {

@@ -3,7 +3,15 @@
 #include <new>
 #include <string>
 
+#include "base/node_memory.h"
+
 namespace twinleaf {
+namespace {
+
+// Buffers from this capacity count against the node's memory budget.
+constexpr size_t kMinCountedCapacity = size_t{32} << 10;
+
+}  // namespace
 
 void Value::SetBytes(ValueKind kind, std::string_view bytes) {
   if (bytes.size() > kInlineCapacity) {
@@ -30,6 +38,7 @@ void Value::StoreInBuffer(ValueKind kind, std::string_view bytes) {
       (sizeof(Buffer) + bytes.size() + kAllocationUnit - 1) & -kAllocationUnit;
   auto* const new_buffer = new (::operator new(allocation_size))
       Buffer{1, allocation_size - sizeof(Buffer), bytes.size()};
+  if (new_buffer->capacity >= kMinCountedCapacity) AddReservedMemory(new_buffer->capacity);
   std::memcpy(new_buffer->data(), bytes.data(), bytes.size());
   SetScalar(kind, new_buffer);
   storage_.size = kBufferMarker;
@@ -39,6 +48,7 @@ void Value::ReleaseBuffer(Buffer* buffer) {
   // A sole owner skips the atomic update: nobody else can add a reference.
   if (buffer->reference_count.load(std::memory_order_acquire) == 1 ||
       buffer->reference_count.fetch_sub(1, std::memory_order_acq_rel) == 1) {
+    if (buffer->capacity >= kMinCountedCapacity) SubtractReservedMemory(buffer->capacity);
     ::operator delete(buffer);
   }
 }

@@ -76,7 +76,8 @@ Status FillTable(const sql::InsertStatement& insert, const Request& request) {
   Status status = session.RunWithCurrentMetadata([&]() -> Status {
     planner::PlanContext context = MakePlanContext(session, request.parameters);
     context.visibility = nullptr;
-    TL_ASSIGN_OR_RETURN(const std::shared_ptr<ExecutablePlan> plan, BuildPlan({insert}, context));
+    TL_ASSIGN_OR_RETURN(const std::shared_ptr<ExecutablePlan> plan,
+                        request.session.compiler().Plan({insert}, context));
     TL_RETURN_IF_ERROR(session.transaction().PrepareStatement(true));
     std::erase(plan->table_uses, planner::TableUse{insert.table.database, insert.table.name,
                                                    planner::TableOperation::kInsert});

@@ -12,9 +12,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-// The thread's normalizer keeps its buffers only for statements up to this size.
-constexpr size_t kMaxRetainedTextSize = size_t{1} << 20;
-
 Status ExecuteStatement(const sql::EmptyStatement& /*statement*/, const Request& /*request*/) {
   return OkStatus();
 }
@@ -82,11 +79,15 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
                                         sql::Dialect dialect, std::string_view key,
                                         const planner::PlanContext& context, Session& session) {
   session.thread().statistics().planned_statement_count.Add();
-  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan, BuildPlan(statement, context));
+  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan,
+                      session.compiler().Plan(statement, context));
   StatementCache& cache = session.thread().statements();
   plan->shape = cache.FindShape(context.database, text, dialect);
   plan->is_cacheable &= statement.parameter_count == context.parameters.size();
-  if (plan->is_cacheable) cache.plans().Insert(key, context, plan);
+  // A plan for an older catalog would empty the cache.
+  if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
+    cache.plans().Insert(key, context, plan, session.compiler().EstimatePlanSize());
+  }
   return plan;
 }
 
@@ -97,10 +98,15 @@ StatusOr<PlanPointer> FindTextPlan(std::string_view text,
   if (PlanPointer plan = session.thread().statements().plans().Find(normalized.key, context)) {
     return plan;
   }
-  TL_ASSIGN_OR_RETURN(const sql::Statement statement,
-                      sql::ParseNormalized(text, session.settings().dialect, normalized));
-  return BuildAndCachePlan(statement, text, session.settings().dialect, normalized.key, context,
-                           session);
+  // Other statements use the thread's object while this one waits for a worker.
+  std::optional<sql::NormalizedStatement> copy;
+  const sql::NormalizedStatement& own =
+      &normalized == &session.thread().normalized() ? copy.emplace(normalized) : normalized;
+  const sql::Dialect dialect = session.settings().dialect;
+  TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(text, dialect, [&] {
+    return sql::ParseNormalized(text, dialect, own);
+  }));
+  return BuildAndCachePlan(*statement, text, dialect, own.key, context, session);
 }
 
 // Returns null after an error, whose text would refer to the reduced statement.
@@ -122,33 +128,81 @@ StatusOr<PlanPointer> FindPreparedPlan(const PreparedText& prepared, std::string
   if (PlanPointer plan = session.thread().statements().plans().Find(prepared.key, context)) {
     return plan;
   }
-  TL_ASSIGN_OR_RETURN(const sql::Statement statement, prepared.Parse());
-  return BuildAndCachePlan(statement, prepared.text(), prepared.dialect, prepared.key, context,
+  TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
+  return BuildAndCachePlan(*statement, prepared.text(), prepared.dialect, prepared.key, context,
                            session);
 }
 
-Status ExecuteNormalized(std::string_view text, Session& session, ResultWriter& result,
-                         Row& literals) {
-  sql::NormalizedStatement& normalized = session.thread().normalized();
-  session.ClearDiagnostics();
-  TL_RETURN_IF_ERROR(ConvertLiterals(normalized, literals));
-  bool is_first_attempt = true;
-  return session.RunWithCurrentMetadata([&]() -> Status {
-    if (!std::exchange(is_first_attempt, false)) {
-      sql::Normalize(text, session.settings().dialect, &normalized);
+// The first statement of a text, with its literals extracted.
+class NormalizedText {
+ public:
+  NormalizedText(Session& session, Row& literals)
+      : session_(session),
+        dialect_(session.settings().dialect),
+        normalized_(&session.thread().normalized()),
+        literals_(literals) {}
+
+  // Returns false if the statement has no cache key, or if others follow it without
+  // `allows_multiple`.
+  StatusOr<bool> Normalize(std::string_view all_text, bool allows_multiple) {
+    Status status;
+    const auto normalize = [&] {
+      if (!sql::Normalize(all_text, dialect_, normalized_) ||
+          (!allows_multiple && normalized_->end_offset != all_text.size())) {
+        return;
+      }
+      text_ = all_text.substr(0, normalized_->end_offset);
+      status = ConvertLiterals(*normalized_, literals_);
+      if (status.ok()) reduced_ = ReduceInsert(text_, dialect_, *normalized_, literals_);
+    };
+    if (StatementCompiler::IsLongToNormalize(all_text, dialect_)) [[unlikely]] {
+      KeepPrivately({});
+      TL_RETURN_IF_ERROR(session_.compiler().RunNormalizer(all_text, dialect_, [&] {
+        normalize();
+        std::vector<char>().swap(normalized_->decoded_bytes);
+      }));
+    } else {
+      normalize();
+      if (reduced_) KeepPrivately(*normalized_);
     }
-    const std::optional<ReducedInsert> reduced =
-        ReduceInsert(text, session.settings().dialect, normalized, literals);
-    const PlanPointer reduced_plan = reduced ? FindReducedPlan(*reduced, session) : nullptr;
-    const StatusOr<PlanPointer> plan =
-        reduced_plan ? reduced_plan : FindTextPlan(text, normalized, literals, session);
-    if (text.size() > kMaxRetainedTextSize) normalized = {};
-    if (!plan.ok()) return plan.status();
-    Request request{session, result, literals};
-    if (reduced_plan) request.row_instances = reduced->rows;
-    return ExecutePlanForClient(**plan, request);
-  });
-}
+    TL_RETURN_IF_ERROR(status);
+    return !text_.empty();
+  }
+
+  std::string_view text() const { return text_; }
+
+  // Must follow Normalize() without a wait.
+  Status Execute(ResultWriter& result) {
+    bool is_first_attempt = true;
+    return session_.RunWithCurrentMetadata([&]() -> Status {
+      if (!std::exchange(is_first_attempt, false) && private_normalized_ == nullptr) {
+        sql::Normalize(text_, dialect_, normalized_);
+      }
+      const PlanPointer reduced_plan = reduced_ ? FindReducedPlan(*reduced_, session_) : nullptr;
+      const StatusOr<PlanPointer> plan =
+          reduced_plan ? reduced_plan : FindTextPlan(text_, *normalized_, literals_, session_);
+      if (!plan.ok()) return plan.status();
+      Request request{session_, result, literals_};
+      if (reduced_ && reduced_plan) request.row_instances = reduced_->rows;
+      return ExecutePlanForClient(**plan, request);
+    });
+  }
+
+ private:
+  void KeepPrivately(sql::NormalizedStatement normalized) {
+    private_normalized_ = std::make_unique<sql::NormalizedStatement>(std::move(normalized));
+    normalized_ = private_normalized_.get();
+  }
+
+  Session& session_;
+  const sql::Dialect dialect_;
+  // The thread's scratch object, unless it must outlast a wait.
+  sql::NormalizedStatement* normalized_;
+  std::unique_ptr<sql::NormalizedStatement> private_normalized_;
+  Row& literals_;
+  std::string_view text_;
+  std::optional<ReducedInsert> reduced_;
+};
 
 }  // namespace
 
@@ -156,23 +210,26 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
                    ResultWriter& result, Row& literals) {
   const std::string_view all_text = std::exchange(*text, {});
   const sql::Dialect dialect = session.settings().dialect;
-  sql::NormalizedStatement& normalized = session.thread().normalized();
-  if (sql::Normalize(all_text, dialect, &normalized) &&
-      (allows_multiple || normalized.end_offset == all_text.size())) [[likely]] {
-    *text = all_text.substr(normalized.end_offset);
-    session.set_statement_text(all_text.substr(0, normalized.end_offset));
-    return ExecuteNormalized(session.statement_text(), session, result, literals);
+  NormalizedText normalized(session, literals);
+  const StatusOr<bool> is_normalized = normalized.Normalize(all_text, allows_multiple);
+  if (is_normalized.value_or(true)) [[likely]] {
+    session.ClearDiagnostics();
+    TL_RETURN_IF_ERROR(is_normalized.status());
+    *text = all_text.substr(normalized.text().size());
+    session.set_statement_text(normalized.text());
+    return normalized.Execute(result);
   }
   if (allows_multiple) *text = all_text;
-  const StatusOr<sql::Statement> statement = allows_multiple
-                                                 ? sql::ParseNextStatement(text, {dialect})
-                                                 : sql::ParseStatement(all_text, {dialect});
+  const auto statement = session.compiler().Parse(all_text, dialect, [&] {
+    return allows_multiple ? sql::ParseNextStatement(text, {dialect})
+                           : sql::ParseStatement(all_text, {dialect});
+  });
   if (!statement.ok()) {
     session.ClearDiagnostics();
     return statement.status();
   }
   session.set_statement_text(all_text.substr(0, all_text.size() - text->size()));
-  return ExecuteParsed(*statement, {session, result, {}});
+  return ExecuteParsed(**statement, {session, result, {}});
 }
 
 StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session) {
@@ -192,8 +249,8 @@ Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
   Session& session = request.session;
   session.set_statement_text(prepared.text());
   if (!prepared.is_data_statement) {
-    TL_ASSIGN_OR_RETURN(const sql::Statement statement, prepared.Parse());
-    return ExecuteParsed(statement, request);
+    TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
+    return ExecuteParsed(*statement, request);
   }
   session.ClearDiagnostics();
   return session.RunWithCurrentMetadata([&]() -> Status {

@@ -210,6 +210,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.evaluation = &session.evaluation();
   context.row_instances = request.row_instances;
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
+  context.long_work = &session.thread().long_work();
   context.lock_wait_timeout = std::chrono::seconds(settings.lock_wait_timeout_seconds);
   context.foreign_key_checks = settings.checks_foreign_keys;
   context.no_auto_value_on_zero = !settings.generates_id_for_zero;
@@ -269,7 +270,8 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
 Status ExecuteUncached(const sql::Statement& statement, const Request& request) {
   return request.session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        BuildPlan(statement, MakePlanContext(request.session, request.parameters)));
+                        request.session.compiler().Plan(
+                            statement, MakePlanContext(request.session, request.parameters)));
     return ExecutePlanForClient(*plan, request);
   });
 }
@@ -281,7 +283,8 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
   Row values;
   TL_RETURN_IF_ERROR(request.session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        BuildPlan(statement, MakePlanContext(request.session, request.parameters)));
+                        request.session.compiler().Plan(
+                            statement, MakePlanContext(request.session, request.parameters)));
     TL_ASSIGN_OR_RETURN(values, FetchSingleRow(*plan, request));
     if (types != nullptr) *types = plan->columns.types();
     return OkStatus();

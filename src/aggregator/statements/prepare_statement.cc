@@ -26,16 +26,19 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   const std::string_view text = values[0].GetString();
   TL_RETURN_IF_ERROR(CheckPreparedLimits(named.entries.size(), named.text_size + text.size(),
                                          session.thread().options()));
-  TL_ASSIGN_OR_RETURN(std::shared_ptr<const PreparedText> prepared,
-                      session.thread().statements().Prepare(text, session.settings().dialect));
+  TL_ASSIGN_OR_RETURN(
+      std::shared_ptr<const PreparedText> prepared,
+      session.thread().statements().Prepare(text, session.settings().dialect, session.compiler()));
   if (!prepared->is_data_statement) {
-    TL_ASSIGN_OR_RETURN(const sql::Statement parsed, prepared->Parse());
-    if (std::holds_alternative<sql::PrepareStatement>(parsed.node)) {
+    TL_ASSIGN_OR_RETURN(const auto parsed, session.compiler().Parse(*prepared));
+    if (std::holds_alternative<sql::PrepareStatement>(parsed->node)) {
       return MakeError(kUnsupportedInPrepare,
                        "This command is not supported in the prepared statement protocol yet");
     }
   }
   TL_RETURN_IF_ERROR(DescribePrepared(*prepared, session).status());
+  TL_RETURN_IF_ERROR(named.memory.Resize(named.text_size + text.size() +
+                                         named.entries.size() * kPreparedStatementOverhead));
   named.text_size += prepared->text().size();
   named.entries[statement.name] = {std::move(prepared), std::string(session.GetDatabase())};
   return OkStatus();
@@ -71,6 +74,8 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {
     named.text_size -= prepared.text().size();
     named.entries.erase(found);
+    named.memory.Resize(named.text_size + named.entries.size() * kPreparedStatementOverhead)
+        .IgnoreError();
     return OkStatus();
   }
   if (statement.arguments.size() != prepared.parameter_count) {

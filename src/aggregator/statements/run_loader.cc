@@ -7,9 +7,9 @@
 
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "ddl/bulk_load.h"
 #include "ddl/parallel.h"
-#include "execution/memory_budget.h"
 #include "io/fiber.h"
 
 namespace twinleaf::aggregator {
@@ -85,6 +85,7 @@ class RunPipeline {
         return convert();
       }
       context_.check_interrupt = nullptr;
+      context_.long_work = nullptr;
       pipeline_.RunOnWorker([&] { status = convert(); });
       EnterIdSection();
       return status;
@@ -195,8 +196,8 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     if (const auto column = current->FindAutoIncrementColumn()) {
       session.thread().server().sequences.DiscardBlock({*current, *column});
     }
-    const size_t max_batch_size = execution::GetExecutionMemoryLimit() / kMemoryPerBatchByte /
-                                  GetConcurrentBatchCount(session.thread());
+    const size_t max_batch_size =
+        GetMemoryBudget() / kMemoryPerBatchByte / GetConcurrentBatchCount(session.thread());
     batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
     TL_ASSIGN_OR_RETURN(total,
                         RunPipeline(*plan, *current, load_id, batches, request, report).Run());

@@ -22,7 +22,9 @@ class FoldableExpression {
     std::unique_ptr<OperatorState>& state = frame.GetState(state_index_);
     if (state == nullptr) [[unlikely]] {
       auto folded = std::make_unique<Folded>();
-      folded->expression = FoldInvariants(expression_, frame.evaluation());
+      folded->expression = expression_->node_count() > kMaxNodeCount
+                               ? expression_
+                               : FoldInvariants(expression_, frame.evaluation());
       state = std::move(folded);
     }
     return static_cast<const Folded&>(*state).expression;
@@ -34,6 +36,8 @@ class FoldableExpression {
   };
 
   static constexpr uint64_t kMinRowCount = 32;
+  // The copy of a larger tree costs too much time and memory. Its long lists index themselves.
+  static constexpr uint32_t kMaxNodeCount = 1024;
 
   plan::Expression expression_;
   uint32_t state_index_;

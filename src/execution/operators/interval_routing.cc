@@ -53,26 +53,51 @@ bool IsEqualityOfKeys(const DataType& column, const DataType& operand) {
          (column.IsString() && operand.IsString() && !column.HasMembers());
 }
 
-// Returns whether `conjunct` is an IN list that every entry in the ranges of `scan` satisfies.
-bool IsImpliedByRanges(const expression::Expression& conjunct, const plan::Scan& scan) {
-  if (!conjunct.IsCall("in")) return false;
-  const expression::Expression& tested = *conjunct.arguments()[0];
+// Returns the value that `range` of `scan` requires `tested` to equal in full, or null.
+const expression::Expression* FindKeyValue(const expression::Expression& tested,
+                                           const plan::IndexRange& range, const plan::Scan& scan) {
   const auto column = std::ranges::find(scan.columns, tested.index(), &plan::ColumnSlot::slot);
   if (tested.kind() != expression::ExpressionKind::kColumn || column == scan.columns.end()) {
-    return false;
+    return nullptr;
   }
-  const auto& parts = scan.table->indexes[scan.index].columns;
+  const auto parts = std::span(scan.table->indexes[scan.index].columns).first(range.prefix.size());
   const auto part = std::ranges::find(parts, column->column, &catalog::IndexColumn::position);
-  if (part == parts.end() || part->prefix_length != 0) return false;
-  const size_t part_index = part - parts.begin();
-  absl::flat_hash_set<plan::Expression> items;
-  for (const plan::Expression& item : std::span(conjunct.arguments()).subspan(1)) {
-    if (!IsEqualityOfKeys(tested.type(), item->type())) return false;
-    items.insert(item);
+  if (part == parts.end() || part->prefix_length != 0) return nullptr;
+  const plan::KeyValue& key = range.prefix[part - parts.begin()];
+  return !key.matches_null && IsEqualityOfKeys(tested.type(), key.value->type()) ? key.value.get()
+                                                                                 : nullptr;
+}
+
+// Returns whether `condition` consists of the equalities that `range` was derived from.
+bool IsImpliedByRange(const expression::Expression& condition, const plan::IndexRange& range,
+                      const plan::Scan& scan) {
+  const expression::ExpressionList& arguments = condition.arguments();
+  if (condition.IsCall("and")) {
+    return std::ranges::all_of(
+        arguments, [&](const auto& term) { return IsImpliedByRange(*term, range, scan); });
+  }
+  return condition.IsCall("=") && (FindKeyValue(*arguments[0], range, scan) == arguments[1].get() ||
+                                   FindKeyValue(*arguments[1], range, scan) == arguments[0].get());
+}
+
+// Returns whether `conjunct` is a list of keys, with IN or OR, that every entry in the ranges of
+// `scan` satisfies.
+bool IsImpliedByRanges(const expression::Expression& conjunct, const plan::Scan& scan) {
+  const expression::ExpressionList& arguments = conjunct.arguments();
+  if (conjunct.IsCall("or")) {
+    return std::ranges::equal(arguments, scan.ranges,
+                              [&](const auto& term, const plan::IndexRange& range) {
+                                return IsImpliedByRange(*term, range, scan);
+                              });
+  }
+  if (!conjunct.IsCall("in")) return false;
+  absl::flat_hash_set<const expression::Expression*> items;
+  for (const plan::Expression& item : std::span(arguments).subspan(1)) {
+    if (!IsEqualityOfKeys(arguments[0]->type(), item->type())) return false;
+    items.insert(item.get());
   }
   return std::ranges::all_of(scan.ranges, [&](const plan::IndexRange& range) {
-    return part_index < range.prefix.size() && !range.prefix[part_index].matches_null &&
-           items.contains(range.prefix[part_index].value);
+    return items.contains(FindKeyValue(*arguments[0], range, scan));
   });
 }
 

@@ -11,6 +11,7 @@ namespace {
 // A bounded integer shard key is enumerated up to this many values for each partition of the
 // cluster. Beyond that, a seek in every partition costs less than the lookups.
 constexpr size_t kMaxEnumeratedValuesPerPartition = 2;
+constexpr size_t kMaxInlineIntervalCount = 8192;
 
 // Returns the index of the part that holds `column` among the first `part_count` of the index of
 // `codec`, or `part_count`.
@@ -229,6 +230,17 @@ void NormalizeIntervals(const IndexCodec& codec, KeyIntervals& intervals, bool i
   intervals = std::move(result);
 }
 
+// Calls NormalizeIntervals(), on another thread for a long list.
+Status RunNormalization(const IndexCodec& codec, KeyIntervals& intervals, bool is_by_partition,
+                        Frame& frame) {
+  const auto normalize = [&] { NormalizeIntervals(codec, intervals, is_by_partition); };
+  if (intervals.size() > kMaxInlineIntervalCount) [[unlikely]] {
+    return frame.RunLongStep(/*memory_size=*/0, normalize);
+  }
+  normalize();
+  return OkStatus();
+}
+
 }  // namespace
 
 StatusOr<KeyMatch> EvaluateKeyValue(const plan::Expression& operand, const DataType& type,
@@ -247,8 +259,7 @@ Status EvaluateRanges(const IndexCodec& codec, std::span<const plan::IndexRange>
   for (const plan::IndexRange& range : ranges) {
     TL_RETURN_IF_ERROR(builder.AddRange(range, /*should_find_partition=*/ranges.size() > 1));
   }
-  NormalizeIntervals(codec, *intervals, /*is_by_partition=*/false);
-  return OkStatus();
+  return RunNormalization(codec, *intervals, /*is_by_partition=*/false, frame);
 }
 
 bool CanRouteRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges) {
@@ -271,7 +282,7 @@ StatusOr<bool> EvaluateRoutedRanges(const IndexCodec& codec,
     TL_ASSIGN_OR_RETURN(const bool is_routed, builder.AddRoutedRange(range));
     if (!is_routed) return false;
   }
-  NormalizeIntervals(codec, *intervals, /*is_by_partition=*/true);
+  TL_RETURN_IF_ERROR(RunNormalization(codec, *intervals, /*is_by_partition=*/true, frame));
   return true;
 }
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <limits>
 
+#include "absl/cleanup/cleanup.h"
 #include "execution/operators/key_intervals.h"
 #include "types/conversion.h"
 #include "types/row_encoding.h"
@@ -266,6 +267,11 @@ StatusOr<bool> IncrementUpdate::TryIncrement(Frame& frame) const {
   if (!changes_row) return false;
   return frame.partition()->TryIncrement(
       intervals[0].range.begin, increments, [&](std::string_view row) {
+        // Without its host, an evaluation does not suspend the fiber.
+        const absl::Cleanup restore_host =
+            [&, host = std::exchange(frame.evaluation().host, nullptr)] {
+              frame.evaluation().host = host;
+            };
         return decoder_.Decode(row, frame.slots()).ok() &&
                std::ranges::all_of(stable_conditions_,
                                    [&](const plan::Expression& condition) {

@@ -17,6 +17,7 @@ namespace twinleaf::io {
 namespace {
 
 constexpr size_t kMaxWorkerCount = 16;
+constexpr size_t kMaxComputeWorkerCount = 8;
 constexpr size_t kMaxThreadNameSize = 15;
 constexpr int kBackgroundNiceness = 10;
 
@@ -39,7 +40,9 @@ struct LinuxRuntime::LoopThread {
   std::thread thread;
 };
 
-LinuxRuntime::LinuxRuntime() : workers_(kMaxWorkerCount) {}
+LinuxRuntime::LinuxRuntime()
+    : workers_(kMaxWorkerCount),
+      compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness) {}
 
 LinuxRuntime::~LinuxRuntime() { Stop(); }
 
@@ -48,7 +51,8 @@ Environment LinuxRuntime::CreateLoop(std::string_view name, Priority priority) {
   LoopThread& created = *loops_.emplace_back(std::make_unique<LoopThread>(clock, &workers_));
   created.name = name.substr(0, kMaxThreadNameSize);
   created.priority = priority;
-  return {this, clock, &created.loop, &created.network, &disk_, &workers_, &created.random};
+  return {this,   clock,     &created.loop,   &created.network,
+          &disk_, &workers_, &created.random, &compute_workers_};
 }
 
 void LinuxRuntime::Terminate(const Status& reason) {
@@ -75,6 +79,7 @@ void LinuxRuntime::Stop() {
     entry->thread.join();
   }
   workers_.Stop();
+  compute_workers_.Stop();
   for (const auto& entry : loops_) entry->loop.DropTasks();
 }
 

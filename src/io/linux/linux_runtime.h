@@ -33,6 +33,7 @@ class LinuxRuntime final : public Runtime, private Clock {
 
   LinuxDisk disk_;
   ThreadPool workers_;
+  ThreadPool compute_workers_;
   std::vector<std::unique_ptr<LoopThread>> loops_;
 };
 

@@ -1,7 +1,9 @@
 #include "io/linux/thread_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
+#include <tuple>
 #include <utility>
 
 namespace twinleaf::io {
@@ -29,7 +31,8 @@ void ThreadPool::Stop() {
 }
 
 void ThreadPool::RunTasks() {
-  pthread_setname_np(pthread_self(), "worker");
+  pthread_setname_np(pthread_self(), thread_name_);
+  std::ignore = nice(niceness_);
   for (;;) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;

@@ -14,7 +14,8 @@ namespace twinleaf::io {
 // Starts a thread whenever a task finds none idle, up to `max_thread_count`.
 class ThreadPool final : public WorkerPool {
  public:
-  explicit ThreadPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  explicit ThreadPool(size_t max_thread_count, const char* thread_name = "worker", int niceness = 0)
+      : max_thread_count_(max_thread_count), thread_name_(thread_name), niceness_(niceness) {}
   ~ThreadPool() override { Stop(); }
 
   void Submit(Task task) override;
@@ -26,6 +27,8 @@ class ThreadPool final : public WorkerPool {
   void RunTasks();
 
   const size_t max_thread_count_;
+  const char* const thread_name_;
+  const int niceness_;
   std::mutex mutex_;
   std::condition_variable condition_;
   std::deque<Task> tasks_;

@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "sql/statement_size.h"
 
 namespace twinleaf::sql {
 namespace {
 
 constexpr size_t kQuotedTextSize = 80;
+constexpr size_t kInitialTokenCapacity = 16;
 
 }  // namespace
 
@@ -24,14 +26,15 @@ TokenStream::TokenStream(std::string_view text, const ParseOptions& options,
     : text_(text), options_(options), extracted_literals_(extracted_literals) {
   Lexer lexer(text, options.dialect);
   std::vector<uint32_t> open_indexes;
+  tokens_.reserve(kInitialTokenCapacity);
+  closing_indexes_.reserve(kInitialTokenCapacity);
   while (tokens_.empty() || tokens_.back().kind != TokenKind::kEnd) {
     Token token = lexer.ReadToken();
     const auto index = static_cast<uint32_t>(tokens_.size());
     if (token.kind == TokenKind::kInvalid) {
       Fail(MakeSyntaxError(text, token.text.data() - text.data()));
     } else if (index > kMaxTokenCount) {
-      Fail(MakeError(errors::kStatementTooLarge, "The statement has more than {} tokens",
-                     kMaxTokenCount));
+      Fail(MakeTokenLimitError());
     } else if (token.text == "(") {
       open_indexes.push_back(index);
       CheckHeight(static_cast<int>(open_indexes.size()));

@@ -1,6 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
-#include "execution/memory_budget.h"
+#include "base/node_memory.h"
 #include "mysql/constants.h"
 #include "tests/unit/aggregator/server_fixture.h"
 
@@ -13,9 +13,8 @@ using ConnectionTest = ServerFixture;
 
 // The returned object restores the default when it is destroyed.
 auto OverrideMemoryLimit(size_t limit) {
-  execution::SetExecutionMemoryLimit(limit);
-  return absl::Cleanup(
-      [] { execution::SetExecutionMemoryLimit(execution::kDefaultExecutionMemoryLimit); });
+  SetMemoryBudget(limit);
+  return absl::Cleanup([] { SetMemoryBudget(kDefaultMemoryBudget); });
 }
 
 TEST_F(ConnectionTest, ChecksThePasswordAndTheDatabase) {

@@ -3,7 +3,7 @@
 
 #include <tuple>
 
-#include "execution/memory_budget.h"
+#include "base/node_memory.h"
 #include "tests/unit/execution/test_database.h"
 
 namespace twinleaf::execution {
@@ -172,21 +172,21 @@ TEST_P(QueryTest, LimitsRecursion) {
 
 TEST_P(QueryTest, RefusesToBufferMoreThanTheMemoryLimit) {
   InsertSeries(7, 500);
-  SetExecutionMemoryLimit(size_t{2} << 20);
+  SetMemoryBudget(size_t{2} << 20);
   EXPECT_EQ(Execute("SELECT a.id FROM t a, t b ORDER BY a.id * b.id"), "error 1041");
   EXPECT_EQ(Execute("SELECT COUNT(DISTINCT a.id * 1000 + b.id) FROM t a, t b"), "error 1041");
   EXPECT_EQ(Execute("SELECT a.id FROM t a, t b ORDER BY a.id * b.id DESC LIMIT 1"), "500");
-  SetExecutionMemoryLimit(kDefaultExecutionMemoryLimit);
+  SetMemoryBudget(kDefaultMemoryBudget);
 }
 
 TEST_P(QueryTest, PartialGroupsAndCachedLookupsKeepToTheMemoryLimit) {
   InsertSeries(7, 30000);
   ASSERT_EQ(Execute("INSERT INTO u SELECT id, 7 + id % 20000 FROM t WHERE id >= 7"), "ok 29994");
-  SetExecutionMemoryLimit(size_t{4} << 20);
+  SetMemoryBudget(size_t{4} << 20);
   EXPECT_EQ(Execute("SELECT COUNT(*), SUM(u.id), MIN(u.id) FROM u JOIN t ON t.id = u.t_id"),
             "29998,450014990,1");
   EXPECT_EQ(Execute("SELECT COUNT(*) FROM (SELECT DISTINCT t_id % 5000 FROM u) d"), "5001");
-  SetExecutionMemoryLimit(kDefaultExecutionMemoryLimit);
+  SetMemoryBudget(kDefaultMemoryBudget);
 }
 
 TEST_P(QueryTest, LockingReadSkipsOrRefusesLockedRows) {

@@ -1,0 +1,20 @@
+#ifndef TWINLEAF_CLI_MEMORY_CONFIGURATION_H_
+#define TWINLEAF_CLI_MEMORY_CONFIGURATION_H_
+
+#include <cstddef>
+
+#include "io/event_loop.h"
+
+namespace twinleaf::cli {
+
+// Return the part of a node's `memory_limit` that its statements share (base/node_memory.h). The
+// rest is for the program, caches, connections and the allocator's fragmentation.
+size_t GetLeafMemoryBudget(size_t memory_limit, size_t shard_count);
+size_t GetAggregatorMemoryBudget(size_t memory_limit);
+
+// Sets the budget, and lets `workers` return what statements have released to the system.
+void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers);
+
+}  // namespace twinleaf::cli
+
+#endif  // TWINLEAF_CLI_MEMORY_CONFIGURATION_H_

@@ -1,0 +1,79 @@
+#include "expression/call_cost.h"
+
+#include <algorithm>
+#include <initializer_list>
+
+#include "base/node_memory.h"
+#include "types/conversion.h"
+
+namespace twinleaf::expression {
+namespace {
+
+constexpr uint64_t kBytesPerWorkUnit = 4;
+constexpr uint64_t kRegexCallWork = 4096;
+// A function builds its result in a string, which can have spare capacity, and copies it.
+constexpr size_t kMemoryPerByte = 2;
+constexpr size_t kRegexMemoryPerByte = 6;
+constexpr size_t kJsonMemoryPerByte = 12;
+constexpr uint64_t kJsonWorkPerByte = 4;
+constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
+constexpr size_t kMaxShortResultSize = size_t{256} << 10;
+
+uint64_t GetTextSize(const Value& value) {
+  const bool has_text = value.kind() == ValueKind::kString || value.kind() == ValueKind::kJson;
+  return has_text ? value.GetString().size() : 0;
+}
+
+// Returns the size of the result of SPACE(count), REPEAT(text, count) or LPAD(text, count, unit).
+uint64_t GetRepeatedSize(RowView arguments) {
+  const int64_t count = arguments[arguments.size() == 1 ? 0 : 1].GetInt();
+  const uint64_t unit_size = arguments.size() == 2 ? GetTextSize(arguments[0]) : 1;
+  const uint64_t size = std::clamp<int64_t>(count, 0, kMaxStringSize + 1) * unit_size;
+  return size > kMaxStringSize ? 0 : size;
+}
+
+}  // namespace
+
+CostModel GetCostModel(std::string_view function_name) {
+  const auto is_one_of = [&](std::initializer_list<std::string_view> names) {
+    return std::ranges::find(names, function_name) != names.end();
+  };
+  if (function_name.starts_with("regexp_")) return CostModel::kRegex;
+  if (is_one_of({"json_contains", "json_overlaps"})) return CostModel::kJsonSearch;
+  if (function_name.starts_with("json_") || function_name == "member_of") return CostModel::kJson;
+  if (is_one_of({"repeat", "space", "lpad", "rpad"})) return CostModel::kRepetition;
+  if (is_one_of({"like", "locate", "instr", "replace", "substring_index", "find_in_set"})) {
+    return CostModel::kSearch;
+  }
+  return CostModel::kLinear;
+}
+
+StepCost EstimateCallCost(CostModel model, RowView arguments) {
+  uint64_t size = model == CostModel::kRepetition ? GetRepeatedSize(arguments) : 0;
+  for (const Value& argument : arguments) size += GetTextSize(argument);
+  StepCost cost{size / kBytesPerWorkUnit, size * kMemoryPerByte};
+  if (model == CostModel::kRegex) cost = {kRegexCallWork + size, size * kRegexMemoryPerByte};
+  if (model == CostModel::kJson || model == CostModel::kJsonSearch) {
+    cost = {size * kJsonWorkPerByte, size * kJsonMemoryPerByte};
+  }
+  if (model == CostModel::kSearch || model == CostModel::kJsonSearch) {
+    cost.work += GetTextSize(arguments[0]) * GetTextSize(arguments[1]) / kBytesPerWorkUnit;
+  }
+  return cost;
+}
+
+StepCost EstimateConversionCost(const Value& value, const DataType& target) {
+  if (target.id == TypeId::kJson) return EstimateCallCost(CostModel::kJson, {&value, 1});
+  return {.work = GetTextSize(value) / kBytesPerWorkUnit};
+}
+
+void CheckResultMemory(const Value& result, EvaluationContext& context) {
+  const size_t size = result.GetHeapSize();
+  if (size >= kMinCheckedResultSize &&
+      IsMemoryBudgetExceeded(size <= kMaxShortResultSize ? MemoryPriority::kShort
+                                                         : MemoryPriority::kLong)) {
+    context.Fail(MakeMemoryError("The result of a function", size));
+  }
+}
+
+}  // namespace twinleaf::expression

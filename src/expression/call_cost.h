@@ -1,0 +1,47 @@
+#ifndef TWINLEAF_EXPRESSION_CALL_COST_H_
+#define TWINLEAF_EXPRESSION_CALL_COST_H_
+
+#include <cstddef>
+#include <cstdint>
+#include <string_view>
+
+#include "expression/evaluation_context.h"
+#include "types/value.h"
+
+namespace twinleaf::expression {
+
+// Estimates the steps whose duration depends on the size of their values. Internal to this library.
+
+// How the work of a function grows with its arguments.
+enum class CostModel : uint8_t {
+  kLinear,
+  kSearch,      // With the product of the sizes of its first two arguments.
+  kRegex,       // Backtracking makes even a short call expensive.
+  kRepetition,  // With its integer argument.
+  kJson,        // Linear, but it builds a tree.
+  kJsonSearch,
+};
+
+// `function_name` is a canonical name.
+CostModel GetCostModel(std::string_view function_name);
+StepCost EstimateCallCost(CostModel model, RowView arguments);
+StepCost EstimateConversionCost(const Value& value, const DataType& target);
+
+// Returns the result of `convert`, which converts `value` to `target`, and counts its work.
+template <typename Convert>
+Status RunConversion(const Value& value, const DataType& target, EvaluationContext& context,
+                     Convert convert) {
+  constexpr size_t kMinCountedSize = 1024;
+  if (value.GetHeapSize() < kMinCountedSize) [[likely]] {
+    return convert();
+  }
+  context.RunStep(EstimateConversionCost(value, target), [&] { context.Fail(convert()); });
+  return context.TakeError();
+}
+
+// Records an error in `context` if `result` is large and the node's memory budget is exceeded.
+void CheckResultMemory(const Value& result, EvaluationContext& context);
+
+}  // namespace twinleaf::expression
+
+#endif  // TWINLEAF_EXPRESSION_CALL_COST_H_

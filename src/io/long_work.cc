@@ -1,0 +1,66 @@
+#include "io/long_work.h"
+
+#include <chrono>
+
+namespace twinleaf::io {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kSliceDuration = 500us;
+constexpr size_t kSlicesPerIteration = 2;
+
+constexpr Duration kMemoryPollPeriod = 5ms;
+constexpr int kProgressCheckPollCount = 1s / kMemoryPollPeriod;
+constexpr int kMaxPollCount = 30s / kMemoryPollPeriod;
+
+}  // namespace
+
+void LongWorkScheduler::Yield() {
+  FiberEvent event;
+  if (waiters_.empty()) environment_.loop->Post([this] { ResumeFibers(); });
+  waiters_.push_back(&event);
+  event.Wait();
+}
+
+void LongWorkScheduler::ResumeFibers() {
+  for (size_t i = 0; i < kSlicesPerIteration && !waiters_.empty(); ++i) {
+    waiters_.front()->Notify();
+    waiters_.pop_front();
+  }
+  if (!waiters_.empty()) environment_.loop->Post([this] { ResumeFibers(); });
+}
+
+Status LongWorkScheduler::RunStep(std::string_view subject, size_t memory_size,
+                                  absl::FunctionRef<void()> step) const {
+  MemoryReservation memory;
+  TL_RETURN_IF_ERROR(WaitForMemory(subject, memory_size, memory));
+  RunOnWorker(*environment_.compute_workers, step);
+  return OkStatus();
+}
+
+MonotonicTime TimeSlice::YieldIfExpired(LongWorkScheduler& scheduler) {
+  const MonotonicTime now = scheduler.GetTime();
+  if (!start_time_) start_time_ = now;
+  if (now - *start_time_ < kSliceDuration) return now;
+  scheduler.Yield();
+  return start_time_.emplace(scheduler.GetTime());
+}
+
+Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation) {
+  uint64_t released_size = GetReleasedMemory();
+  for (int poll_count = 1; !reservation.TryResize(size); ++poll_count) {
+    if (size > GetMemoryBudget() || poll_count == kMaxPollCount)
+      return MakeMemoryError(subject, size);
+    if (poll_count % kProgressCheckPollCount == 0) {
+      const uint64_t previous_size = std::exchange(released_size, GetReleasedMemory());
+      if (released_size - previous_size < (size - reservation.size()) / 2) {
+        return MakeMemoryError(subject, size);
+      }
+    }
+    SleepFiber(kMemoryPollPeriod);
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::io
