@@ -280,9 +280,20 @@ size_t FindSubstring(std::string_view text, std::string_view needle, Collation c
   constexpr size_t kMaxComparedSize = 1 << 20;
   const bool is_affordable =
       needle.size() <= kMaxWindowSize || needle.size() * text.size() <= kMaxComparedSize;
-  if (weighting >= kGeneral && is_affordable && !(IsAscii(text) && IsAscii(needle))) {
+  const auto has_short_weights = [&table = WeightTable::GetLevels(weighting)[0]](
+                                     std::string_view source) {
+    return std::ranges::all_of(source, [&](char byte) { return table.GetShortWeight(byte) != 0; });
+  };
+  if (weighting >= kGeneral && is_affordable &&
+      !(has_short_weights(text) && has_short_weights(needle))) {
     for (size_t offset = 0; offset + needle.size() <= text.size(); DecodeCharacter(text, &offset)) {
-      if (CompareWeights(text.substr(offset, needle.size()), needle, weighting,
+      std::string_view window = text.substr(offset, needle.size());
+      // MySQL's Unicode collations ignore an incomplete last character.
+      while (weighting >= kUca400 && !window.empty() && window.end() != text.end() &&
+             (text[offset + window.size()] & 0xc0) == 0x80) {
+        window.remove_suffix(1);
+      }
+      if (CompareWeights(window, needle, weighting,
                          /*pads_with_spaces=*/false) == 0)
         return offset;
     }

@@ -23,7 +23,7 @@ QUERIES = [
     # MySQL's default plan hashes some equal texts differently.
     "SELECT SQL_BIG_RESULT MIN(id), COUNT(*) FROM texts GROUP BY value ORDER BY 1",
     # MySQL cuts a result that has more bytes than its argument.
-    "SELECT id, LEFT(UPPER(RPAD(value, 20, ' ')), 5), LEFT(LOWER(RPAD(value, 20, ' ')), 5) "
+    "SELECT id, RTRIM(UPPER(RPAD(value, 20, ' '))), RTRIM(LOWER(RPAD(value, 20, ' '))) "
     "FROM texts ORDER BY id",
     "SELECT id FROM texts WHERE value LIKE 'a%' ORDER BY id",
     "SELECT id, value = previous, value LIKE previous, value LIKE CONCAT('%', previous, '%'), "
