@@ -238,8 +238,8 @@ struct Rollback {
   TL_ENCODED_FIELDS(transaction, first_call_number)
 };
 
-// Logs the branches on `partitions`. The transaction is committed once all participants are
-// durably prepared; one without other participants commits at once.
+// Logs the branches on `partitions`; each record is a vote. The transaction is committed once all
+// participants have votes that will not be withdrawn. A sole participant commits at once.
 struct Prepare {
   static constexpr MessageType kType = MessageType::kPrepare;
   uint64_t request_id = 0;
@@ -252,8 +252,11 @@ struct Prepare {
   List<PartitionId> participants;
   // The calls up to this one were followed by another than an insertion or an increment.
   uint64_t last_dependent_call_number = 0;
+  // The transaction has no writes. The branches log nothing and stay open: the reply confirms,
+  // under the lease, that they still have their locks.
+  bool is_read_only = false;
   TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
-                    last_dependent_call_number)
+                    last_dependent_call_number, is_read_only)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.
@@ -263,6 +266,11 @@ struct Resolve {
     kQuery,
     // Like kQuery, and makes an anchor that is prepared find the outcome.
     kQueryAnchor,
+    // Like kQuery, but a prepared branch first logs that its vote is counted, or that it is
+    // withdrawn, which aborts it. The first of these requests wins; kPrepared means "counted".
+    // Only the anchor asks to count, and only the coordinator asks to withdraw.
+    kCountVote,
+    kWithdrawVote,
     kCommit,
     kAbort,
   };
@@ -271,7 +279,7 @@ struct Resolve {
   uint64_t operation_id = 0;
   Action action = Action::kQuery;
   TransactionId transaction;
-  // The commit timestamp for kCommit; for kQuery, a lower bound of it.
+  // The commit timestamp for kCommit; for a query, a lower bound of it.
   Timestamp timestamp = 0;
   List<PartitionEpoch> partitions;
   TL_ENCODED_FIELDS(operation_id, action, transaction, timestamp, partitions)

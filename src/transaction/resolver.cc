@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/check.h"
+
 namespace twinleaf::transaction {
 namespace {
 
@@ -13,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr Epoch kAnswered = std::numeric_limits<Epoch>::max();
 
 bool IsQuery(Resolve::Action action) {
-  return action == Resolve::Action::kQuery || action == Resolve::Action::kQueryAnchor;
+  return action != Resolve::Action::kCommit && action != Resolve::Action::kAbort;
 }
 
 }  // namespace
@@ -27,6 +29,7 @@ Resolver::Resolver(const io::Environment& environment, topology::ControlClient* 
 
 void Resolver::Start(Resolve::Action action, TransactionId transaction, Timestamp timestamp,
                      std::span<const PartitionId> partitions, Duration timeout, Callback callback) {
+  TL_CHECK(!partitions.empty());
   const uint64_t id = next_operation_id_++;
   Operation& operation = operations_[id];
   operation.action = action;

@@ -31,6 +31,8 @@ class Resolver {
   using Sender = absl::AnyInvocable<void(rpc::Endpoint, const Resolve&)>;
   using Callback = absl::AnyInvocable<void(Resolution, std::span<const PartitionId>)>;
 
+  static constexpr Duration kNoTimeout = std::chrono::years(1);
+
   Resolver(const io::Environment& environment, topology::ControlClient* control, Sender send);
 
   // Runs `callback` with `partitions`, later and once: when all of them have answered, when one

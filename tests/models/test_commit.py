@@ -9,6 +9,26 @@ def test_commit_is_atomic(tmp_path: Path) -> None:
     assert count_violations("commit.pml", tmp_path) == 0
 
 
-@pytest.mark.parametrize("safeguard", ["FENCING", "RETENTION", "EXPIRY_MARK", "DURABLE_VOTE"])
+def test_survivors_of_a_lost_pair_end_the_transaction(tmp_path: Path) -> None:
+    assert count_violations("commit.pml", tmp_path, "LOST_PAIR") == 0
+
+
+@pytest.mark.parametrize(
+    "safeguard",
+    [
+        "FENCING",
+        "RETENTION",
+        "EXPIRY_MARK",
+        "DURABLE_VOTE",
+        "DURABLE_COUNT",
+        "DURABLE_WITHDRAWAL",
+        "VOTE_RESET",
+    ],
+)
 def test_each_safeguard_is_needed(tmp_path: Path, safeguard: str) -> None:
     assert count_violations("commit.pml", tmp_path, f"WITHOUT_{safeguard}") > 0
+
+
+@pytest.mark.parametrize("mechanism", ["WITHDRAWAL", "POLL"])
+def test_lost_pair_blocks_survivors_without(tmp_path: Path, mechanism: str) -> None:
+    assert count_violations("commit.pml", tmp_path, "LOST_PAIR", f"WITHOUT_{mechanism}") > 0

@@ -1,17 +1,21 @@
 #include "transaction/client/open_transaction.h"
 
 #include <algorithm>
-#include <memory>
-#include <optional>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
+#include "transaction/client/commit_decision.h"
 
 namespace twinleaf::transaction {
 namespace {
 
-// Twice the time that a failover may take, and well below the retention of outcomes.
-constexpr Duration kResolutionTimeout = std::chrono::seconds(20);
+Status MakeFailedLeafError(PartitionId partition) {
+  return MakeError(errors::kRetryable,
+                   "the transaction was rolled back: the leaf of partition {} has failed or does "
+                   "not answer; try again",
+                   partition);
+}
 
 }  // namespace
 
@@ -53,11 +57,7 @@ Status OpenTransaction::CheckLinks() const {
   for (const UsedLink& used : links_) {
     if (used.link->generation == used.generation && !used.link->is_suspected) continue;
     for (const auto& [partition, link] : branch_links_) {
-      if (link != used.link) continue;
-      return MakeError(errors::kRetryable,
-                       "the transaction was rolled back: the leaf of partition {} has failed or "
-                       "does not answer; try again",
-                       partition);
+      if (link == used.link) return MakeFailedLeafError(partition);
     }
   }
   return OkStatus();
@@ -78,6 +78,7 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
     router_->StartRequest(request);
     Prepare message{request.id, start_timestamp_, clock, request.target_indexes, GetAnchor()};
     message.last_dependent_call_number = last_dependent_call_number;
+    message.is_read_only = !has_writes_;
     if (message.partitions[0] == message.anchor) {
       message.participants.assign(participants.begin(), participants.end());
     }
@@ -87,101 +88,61 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
 
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
   TL_RETURN_IF_ERROR(CheckLinks());
-  if (!has_writes_) return OkStatus();
-  // Branches that only hold locks take part too: their vote shows that they still hold them.
+  // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
+  // confirmed them, a failover could pass them on before the writes are prepared.
   absl::InlinedVector<PartitionId, 4> participants;
   for (const auto& [partition, link] : branch_links_) participants.push_back(partition);
   const Timestamp clock = router_->clock().CreateTimestamp();
   RequestBatch batch(router_, waiter);
   SendPrepares(participants, clock, batch);
-  return FinishCommit(participants, clock, batch);
+  return has_writes_ ? FinishCommit(participants, clock, batch) : ConfirmLocks(batch);
+}
+
+Status OpenTransaction::ConfirmLocks(RequestBatch& batch) const {
+  const Request* failed = batch.Wait(
+      false, [](const Request& request) { return request.is_in_flight(); },
+      [this](const Request& request) {
+        return NeedsRerouting(request) || !request.status.ok() || IsInDoubt(*router_, request);
+      });
+  if (failed == nullptr) return OkStatus();
+  if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
+  return MakeFailedLeafError(failed->target_indexes[0]);
 }
 
 Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
                                      RequestBatch& batch) {
-  // From here on, only a participant that can never be prepared allows a rollback.
-  auto links = links_;
-  links_.clear();
+  TL_CHECK(!participants.empty() && clock >= start_timestamp_);
+  // From here on, only a participant that will never have a vote allows a rollback.
+  auto links = std::exchange(links_, {});
   if (const Request* refusal = batch.Wait(
           false, [](const Request& request) { return request.is_in_flight(); },
           [](const Request& request) {
             return !request.status.ok() && !HasErrorCode(request.status, kInDoubt);
           })) {
     links_ = std::move(links);
+    AnnounceAbort(*router_, start_timestamp_, participants);
     return refusal->status;
   }
-  Timestamp timestamp = 0;
-  List<PartitionId> doubtful;
+  DoubtfulCommit commit{.transaction = start_timestamp_, .clock = clock};
   for (const Request& request : batch.requests()) {
     if (IsInDoubt(*router_, request)) {
-      doubtful.insert(doubtful.end(), request.target_indexes.begin(), request.target_indexes.end());
+      commit.missing_votes.insert(commit.missing_votes.end(), request.target_indexes.begin(),
+                                  request.target_indexes.end());
     } else {
-      timestamp = std::max(timestamp, request.timestamp);
+      commit.vote_timestamp = std::max(commit.vote_timestamp, request.timestamp);
     }
   }
-  if (!doubtful.empty()) {
-    const Resolution resolution = ResolveCommit(*router_, start_timestamp_, clock, doubtful);
-    if (resolution.state == TransactionState::kAborted) {
-      links_ = std::move(links);
-      return MakeError(errors::kRetryable,
-                       "the transaction was rolled back: the primary of partition {} failed before "
-                       "it was prepared; try again",
-                       doubtful[0]);
-    }
-    if (resolution.state != TransactionState::kPrepared &&
-        resolution.state != TransactionState::kCommitted) {
-      return MakeOutcomeUnknownError(resolution.state, doubtful[0]);
-    }
-    timestamp = std::max(timestamp, resolution.timestamp);
-  }
-  if (participants.size() == 1) {
-    ForgetOutcome(*router_, start_timestamp_, participants[0]);
+  if (commit.missing_votes.empty()) {
+    AnnounceCommit(*router_, start_timestamp_, commit.vote_timestamp, participants);
     return OkStatus();
   }
-  router_->resolver().Start(
-      Resolve::Action::kCommit, {router_->coordinator_id(), start_timestamp_}, timestamp,
-      participants, kResolutionTimeout,
-      [router = router_, transaction = start_timestamp_](const Resolution& resolution,
-                                                         std::span<const PartitionId> partitions) {
-        if (resolution.state != TransactionState::kCommitted) return;
-        for (const PartitionId id : partitions) ForgetOutcome(*router, transaction, id);
-      });
-  return OkStatus();
-}
-
-bool IsInDoubt(const Router& router, const Request& request) {
-  if (!request.status.ok()) return HasErrorCode(request.status, kInDoubt);
-  return std::ranges::any_of(request.partitions, [&](PartitionId partition) {
-    return router.FindLink(partition) != request.link;
-  });
-}
-
-Resolution ResolveCommit(Router& router, Timestamp transaction, Timestamp clock,
-                         std::span<const PartitionId> partitions) {
-  // The fiber can be destroyed with its connection while the resolver goes on.
-  struct Result {
-    io::FiberEvent event;
-    Resolution resolution;
-  };
-  const auto result = std::make_shared<Result>();
-  router.resolver().Start(Resolve::Action::kQuery, {router.coordinator_id(), transaction}, clock,
-                          partitions, kResolutionTimeout, [result](Resolution resolution, auto) {
-                            result->resolution = std::move(resolution);
-                            result->event.Notify();
-                          });
-  result->event.Wait();
-  return std::move(result->resolution);
-}
-
-Status MakeOutcomeUnknownError(TransactionState state, PartitionId partition) {
-  return MakeError(errors::kOutcomeUnknown,
-                   "the transaction may or may not be committed: partition {} {}", partition,
-                   state == TransactionState::kExpired ? "no longer has its outcome"
-                                                       : "did not get a primary in time");
-}
-
-void ForgetOutcome(Router& router, Timestamp transaction, PartitionId partition) {
-  if (Link* link = router.FindLink(partition)) router.Defer(*link, Forget{partition, transaction});
+  commit.participants.assign(participants.begin(), participants.end());
+  const PartitionId failed_partition = commit.missing_votes[0];
+  const TransactionState state = ResolveCommit(*router_, std::move(commit)).state;
+  if (state == TransactionState::kCommitted) return OkStatus();
+  if (state != TransactionState::kAborted) return MakeOutcomeUnknownError(state, failed_partition);
+  links_ = std::move(links);
+  return MakeFailedLeafError(failed_partition);
 }
 
 }  // namespace twinleaf::transaction

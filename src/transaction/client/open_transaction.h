@@ -37,8 +37,8 @@ class OpenTransaction {
 
   void UndoCalls(uint64_t first_call_number);
 
-  // Returns OK, errors::kRetryable if nothing was applied, or errors::kOutcomeUnknown. Call it
-  // once.
+  // Returns OK, errors::kRetryable if nothing was applied, or errors::kOutcomeUnknown. OK means
+  // that the transaction has kept all its locks until this call. Call it once.
   Status Commit(StatementWaiter* waiter);
 
   // Ends the commit of the sorted `participants`, whose requests to prepare were sent with `batch`
@@ -64,6 +64,8 @@ class OpenTransaction {
 
   void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                     RequestBatch& batch);
+  // Waits for the read-only votes of `batch`.
+  Status ConfirmLocks(RequestBatch& batch) const;
 
   Router* router_;
   const Timestamp start_timestamp_;
@@ -71,21 +73,6 @@ class OpenTransaction {
   absl::btree_map<PartitionId, Link*> branch_links_;
   bool has_writes_ = false;
 };
-
-// Returns whether the commit that `request` asked for may or may not have happened. That includes
-// an acknowledgement from a primary that is known to have been replaced.
-bool IsInDoubt(const Router& router, const Request& request);
-
-// Asks the present primaries of `partitions` about a commit that was requested when the
-// coordinator's clock was `clock`, and waits. After kAborted, it can never be applied.
-Resolution ResolveCommit(Router& router, Timestamp transaction, Timestamp clock,
-                         std::span<const PartitionId> partitions);
-
-// Returns errors::kOutcomeUnknown for kUnavailable or kExpired.
-Status MakeOutcomeUnknownError(TransactionState state, PartitionId partition);
-
-// Lets the partition delete the outcome of `transaction`.
-void ForgetOutcome(Router& router, Timestamp transaction, PartitionId partition);
 
 }  // namespace twinleaf::transaction
 

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/client/commit_decision.h"
 #include "transaction/client/session.h"
 
 namespace twinleaf::transaction {
@@ -236,10 +237,12 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
       WaitForWrites(batch).IgnoreError();
       if (IsInDoubt(*router_, request)) {
-        Resolution resolution = ResolveCommit(*router_, transaction, transaction, {&partition, 1});
+        Resolution resolution = ResolveCommit(*router_, {.transaction = transaction,
+                                                         .clock = transaction,
+                                                         .participants = {partition},
+                                                         .missing_votes = {partition}});
         if (resolution.state == TransactionState::kCommitted) {
           *output = std::move(resolution.output);
-          ForgetOutcome(*router_, transaction, partition);
           return OkStatus();
         }
         if (resolution.state != TransactionState::kAborted) {

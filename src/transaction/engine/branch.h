@@ -100,6 +100,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   std::shared_ptr<WriteSet> write_set;
   PartitionId anchor = 0;
   List<PartitionId> participants;
+  // A change of `vote` takes effect when the record `vote_lsn` is committed.
+  Vote vote = Vote::kRevocable;
+  Lsn vote_lsn = 0;
   // Empty while an attempt at a resolution is in progress.
   std::optional<int> ticks_until_resolution;
 

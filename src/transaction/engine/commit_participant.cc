@@ -41,6 +41,25 @@ Lsn ProvePrimacy(Partition& partition, TransactionId id) {
   return partition.Append({}, {}, id.start_timestamp, Urgency::kImmediate);
 }
 
+// Settles the vote of a prepared branch if `action` asks for that. Returns whether the answer to
+// `action` may be kPrepared.
+bool SettleVote(Branch& branch, Action action) {
+  if (action != Action::kCountVote && action != Action::kWithdrawVote) {
+    return branch.vote != Vote::kWithdrawn;
+  }
+  if (branch.vote == Vote::kRevocable) {
+    branch.vote = action == Action::kCountVote ? Vote::kCounted : Vote::kWithdrawn;
+    std::string metadata;
+    PutMetadata(MetadataKey(MetadataKind::kVote, branch.id), branch.vote, &metadata);
+    branch.vote_lsn = branch.partition->Append({}, metadata, 0, Urgency::kImmediate);
+  }
+  return branch.vote == Vote::kCounted && branch.partition->CanAnswer(branch.vote_lsn);
+}
+
+bool HasWithdrawnVote(const Branch& branch) {
+  return branch.vote == Vote::kWithdrawn && branch.partition->CanAnswer(branch.vote_lsn);
+}
+
 }  // namespace
 
 void CommitParticipant::SendToLeaf(rpc::Endpoint receiver, const auto& message) {
@@ -138,6 +157,8 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     partition->escrow().RestoreIncrements(branch->escrow, branch->write_set->increments);
     branch->anchor = value.anchor;
     branch->participants = value.participants;
+    branch->vote = FindMetadata<Vote>(partition->metadata(), MetadataKey(MetadataKind::kVote, id))
+                       .value_or(Vote::kRevocable);
     branch->ticks_until_resolution = 1;
     shard_->branches.ChargeMemory(*branch, value.batch.size()).IgnoreError();
     partition->AddWriteSet(branch->write_set);
@@ -162,10 +183,27 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   // `peer` and `request` are valid until the first wait.
   fibers_.Start([&] {
-    PrepareBranches(Operation(shard_, peer, request.request_id),
-                    {peer.coordinator_id, request.transaction}, Prepare(request),
-                    /*allows_handover=*/true);
+    const Operation operation(shard_, peer, request.request_id);
+    const TransactionId transaction{peer.coordinator_id, request.transaction};
+    if (request.is_read_only) return ConfirmLocks(operation, transaction, Prepare(request));
+    PrepareBranches(operation, transaction, Prepare(request), /*allows_handover=*/true);
   });
+}
+
+void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId transaction,
+                                     const Prepare& request) {
+  Reply reply;
+  for (const PartitionId id : request.partitions) {
+    const BranchPointer branch = shard_->branches.FindBranch(transaction, id);
+    if (branch == nullptr || branch->is_decided()) {
+      return operation.SendStatus(MakeLostBranchError(id));
+    }
+    if (!branch->partition->WaitUntilCanAnswer(0)) {
+      return operation.SendStatus(branch->partition->MakeUnavailableError(errors::kRetryable));
+    }
+    reply.partitions.push_back(branch->partition->DescribePosition());
+  }
+  operation.SendReply(reply);
 }
 
 void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
@@ -265,6 +303,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
 // before its record is. Later records of the partition follow that one in the log.
 void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp timestamp) {
   if (branch->is_decided() || !branch->is_prepared() || !LoadIncrementedValues(*branch)) return;
+  TL_CHECK(!HasWithdrawnVote(*branch), "partition {}", branch->partition->id());
   shard_->clock.ObserveTimestamp(timestamp);
   branch->write_set->Commit(timestamp);
   ScheduleEnd(branch);
@@ -322,7 +361,11 @@ void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
   if (branch.has_ended() || (branch.is_prepared() && !partition.is_writable())) return;
   if (const std::shared_ptr<WriteSet>& write_set = branch.write_set) {
     std::string metadata;
+    TL_CHECK(write_set->IsFinal(), "partition {}", partition.id());
     DeleteMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), &metadata);
+    if (branch.vote != Vote::kRevocable) {
+      DeleteMetadata(MetadataKey(MetadataKind::kVote, branch.id), &metadata);
+    }
     if (branch.escrow.has_increments()) {
       DeleteMetadata(MetadataKey(MetadataKind::kIncrements, branch.id), &metadata);
     }
@@ -404,6 +447,9 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
     if (branch->state() == State::kPreparePending) return reply;
     if (!branch->is_prepared()) {
       AbortBranch(branch);
+    } else if (branch->write_set->state() == WriteSet::State::kPrepared &&
+               !SettleVote(*branch, request.action)) {
+      return reply;
     } else if (request.action == Action::kQueryAnchor && branch->anchor == partition.id()) {
       LimitResolutionDelay(*branch, 0);
     }
@@ -467,27 +513,33 @@ bool CommitParticipant::Tick() {
   for (const BranchPointer& branch : branches) {
     // It may be waiting for a failover, and then abort.
     branch->offers_handover = false;
+    if (HasWithdrawnVote(*branch)) AbortBranch(branch);
     std::optional<int>& tick_count = branch->ticks_until_resolution;
     if (!tick_count || branch->is_decided() || --*tick_count > 0) continue;
     tick_count.reset();
-    branch->anchor == branch->partition->id() ? ResolveAsAnchor(branch) : AskAnchor(branch);
+    branch->anchor == branch->partition->id() ? ResolveAsAnchor(branch, Action::kQuery)
+                                              : AskAnchor(branch);
   }
   return !branches.empty() || !acknowledgements_.empty();
 }
 
 // An outcome is deleted only after every participant has logged it. So if a participant has none
 // for that reason, the abort that follows finds no branch anywhere.
-void CommitParticipant::ResolveAsAnchor(const BranchPointer& branch) {
-  const auto decide = [this, branch](const Resolution& resolution,
-                                     std::span<const PartitionId> participants) {
+// A counted vote cannot be withdrawn, so none is counted while a participant does not answer.
+void CommitParticipant::ResolveAsAnchor(const BranchPointer& branch, Action action) {
+  const auto decide = [this, branch, action](const Resolution& resolution,
+                                             std::span<const PartitionId> participants) {
     if (resolution.state == TransactionState::kUnavailable) return ScheduleNextAttempt(*branch);
+    if (resolution.state == TransactionState::kPrepared && action == Action::kQuery) {
+      return ResolveAsAnchor(branch, Action::kCountVote);
+    }
     const bool is_committed = resolution.state == TransactionState::kPrepared ||
                               resolution.state == TransactionState::kCommitted;
     resolver_.Start(is_committed ? Action::kCommit : Action::kAbort, branch->id,
                     resolution.timestamp, participants, kResolutionTimeout,
                     [branch](const Resolution&, auto) { ScheduleNextAttempt(*branch); });
   };
-  resolver_.Start(Action::kQuery, branch->id, 0, branch->participants, kResolutionTimeout, decide);
+  resolver_.Start(action, branch->id, 0, branch->participants, kResolutionTimeout, decide);
 }
 
 void CommitParticipant::AskAnchor(const BranchPointer& branch) {

@@ -14,7 +14,7 @@
 
 namespace twinleaf::transaction {
 
-// A shard's part of atomic commit: it logs prepares and outcomes, answers questions about them,
+// A shard's part of two-phase commit: it logs prepares and outcomes, answers questions about them,
 // and decides prepared transactions whose coordinator is gone. See docs/transactions.md.
 class CommitParticipant {
  public:
@@ -66,6 +66,8 @@ class CommitParticipant {
                    std::string metadata, Partition::Urgency urgency);
   // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
   bool LoadIncrementedValues(const Branch& branch);
+  // Answers a Prepare with `is_read_only`, on the current fiber.
+  void ConfirmLocks(const Operation& operation, TransactionId transaction, const Prepare& request);
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
   void AbortBranch(const BranchPointer& branch);
@@ -82,7 +84,8 @@ class CommitParticipant {
   void SendAcknowledgements();
   void SendToLeaf(rpc::Endpoint receiver, const auto& message);
 
-  void ResolveAsAnchor(const BranchPointer& branch);
+  // Asks all participants with `action`, which is kQuery and then kCountVote.
+  void ResolveAsAnchor(const BranchPointer& branch, Resolve::Action action);
   void AskAnchor(const BranchPointer& branch);
 
   // Deletes the outcomes that have been there since the previous sweep and that no participant

@@ -21,7 +21,15 @@ enum class MetadataKind : char {
   kChangeLog = 'l',   // By table id: Fence::ChangeLog.
   kPrepared = 'p',    // By transaction id: PreparedValue.
   kIncrements = 'i',  // By the id of a prepared transaction: the result of EncodeIncrements().
+  kVote = 'v',        // By the id of a prepared transaction: a Vote other than kRevocable.
   kOutcome = 'o',     // By transaction id: OutcomeValue. Aborted transactions have none.
+};
+
+// The state of a prepared branch's vote. It changes at most once.
+enum class Vote : uint8_t {
+  kRevocable = 0,  // Only the coordinator can have committed on it.
+  kCounted = 1,    // The anchor may have committed on it.
+  kWithdrawn = 2,  // The transaction is aborted.
 };
 
 struct PreparedValue {

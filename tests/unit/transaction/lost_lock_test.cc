@@ -1,0 +1,69 @@
+#include <gtest/gtest.h>
+
+#include "tests/unit/transaction/scripted_cluster.h"
+
+// A transaction that has lost a lock does not commit, even if it has written nothing.
+namespace twinleaf::transaction {
+namespace {
+
+using PendingRecords = ScriptedCluster::PendingRecords;
+using namespace std::chrono_literals;
+
+const NodeId kHolderAggregator = ScriptedCluster::GetAggregatorId(0);
+const test_support::Step kLockStep{test_support::Step::Kind::kGetForUpdate, 0, "lock"};
+
+class LostLockTest : public testing::Test {
+ protected:
+  LostLockTest() {
+    holder.Begin();
+    EXPECT_EQ(Describe(holder.Run({kLockStep})), "");
+  }
+
+  ScriptedCluster cluster;
+  ScriptedClient holder{&cluster, 0};
+  ScriptedClient successor{&cluster, 1};
+};
+
+TEST_F(LostLockTest, ConfirmationLogsNothing) {
+  const uint64_t sync_count = cluster.sync_count();
+  EXPECT_EQ(Describe(holder.Commit()), "ok");
+  EXPECT_EQ(Describe(successor.Wait(successor.Start({kLockStep}), 20ms)), "");
+  EXPECT_EQ(cluster.sync_count(), sync_count);
+}
+
+TEST_F(LostLockTest, CommitFailsAfterAMove) {
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(3s);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
+  EXPECT_EQ(Describe(holder.Commit()), "error 1213");
+}
+
+TEST_F(LostLockTest, CommitFailsAtAReplacedPrimaryThatStillHasTheBranch) {
+  cluster.SetMapWithheld(kHolderAggregator, true);
+  cluster.SetMapWithheld(ScriptedCluster::GetLeafId(0), true);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
+  EXPECT_EQ(Describe(holder.Commit()), "error 1213");
+}
+
+TEST_F(LostLockTest, CommitFailsAtAReplacedPrimaryThatStillHasItsLease) {
+  cluster.FailOverWithinLease(0, 2);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
+  EXPECT_EQ(Describe(holder.Commit()), "error 1213");
+}
+
+TEST_F(LostLockTest, LockOutlastsAFailoverWhileAWriteElsewhereIsBeingPrepared) {
+  ASSERT_EQ(Describe(holder.Run({Put(1, "a", "1")})), "");
+  cluster.HoldMessages(kHolderAggregator, ScriptedCluster::GetLeafId(1), MessageType::kPrepare);
+  const auto commit = holder.StartCommit();
+  cluster.simulator().RunFor(20ms);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  successor.Begin();
+  ASSERT_EQ(Describe(successor.Run({kLockStep})), "");
+  ASSERT_EQ(Describe(successor.Run({Get(1, "a")})), "");
+  cluster.ReleaseMessages(kHolderAggregator, ScriptedCluster::GetLeafId(1));
+  EXPECT_EQ(Describe(holder.Wait(commit)), "error 1213");
+}
+
+}  // namespace
+}  // namespace twinleaf::transaction
