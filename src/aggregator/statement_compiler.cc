@@ -14,8 +14,8 @@ constexpr size_t kMaxInlineParsedSize = size_t{2} << 10;
 
 // Upper bounds of the measurements in journal/heavy-clients.md.
 constexpr size_t kLiteralBytesPerNode = 112;
-constexpr size_t kTreeBytesPerNode = 1024;
-constexpr size_t kPlanBytesPerNode = 512;
+constexpr size_t kTreeBytesPerNode = 544;
+constexpr size_t kTreeBytesPerListNode = 1152;
 constexpr size_t kLiteralBytesPerTextByte = 2;
 constexpr size_t kTreeBytesPerTextByte = 1;
 
@@ -58,10 +58,12 @@ StatusOr<StatementCompiler::StatementPointer> StatementCompiler::Parse(std::stri
     LongStatement& long_statement = GetLongStatement();
     // The results of an earlier attempt.
     if (!long_statement.results.empty()) RunStage([&] { long_statement.results.clear(); });
-    long_statement.node_count = size.node_count;
-    TL_RETURN_IF_ERROR(io::WaitForMemory(
-        kSubject, size.node_count * kTreeBytesPerNode + size.text_size * kTreeBytesPerTextByte,
-        long_statement.tree_memory));
+
+    TL_RETURN_IF_ERROR(io::WaitForMemory(kSubject,
+                                         size.node_count * kTreeBytesPerNode +
+                                             size.list_node_count * kTreeBytesPerListNode +
+                                             size.text_size * kTreeBytesPerTextByte,
+                                         long_statement.tree_memory));
     RunStage(run_parser);
     long_statement.results.push_back(statement);
   }
@@ -79,7 +81,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
 }
 
 size_t StatementCompiler::EstimatePlanSize() const {
-  return long_statement_ == nullptr ? 0 : long_statement_->node_count * kPlanBytesPerNode;
+  return long_statement_ == nullptr ? 0 : long_statement_->tree_memory.size() / 2;
 }
 
 const topology::ClusterMap& StatementCompiler::GetMap() const {

@@ -66,7 +66,7 @@ class StatementCompiler {
   struct LongStatement {
     MemoryReservation literal_memory;
     MemoryReservation tree_memory;
-    size_t node_count = 0;  // Of the last parsed text.
+
     std::vector<std::shared_ptr<const void>> results;
   };
 

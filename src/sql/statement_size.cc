@@ -1,5 +1,6 @@
 #include "sql/statement_size.h"
 
+#include "absl/strings/match.h"
 #include "base/errors.h"
 #include "sql/lexer.h"
 
@@ -8,6 +9,8 @@ namespace twinleaf::sql {
 StatementSize MeasureStatement(std::string_view text, Dialect dialect) {
   StatementSize size;
   Lexer lexer(text, dialect);
+  bool follows_in = false;
+  size_t list_depth = 0;
   for (size_t token_count = 0; token_count <= kMaxTokenCount; ++token_count) {
     const Token token = lexer.ReadToken();
     if (token.kind == TokenKind::kEnd || token.kind == TokenKind::kInvalid) return size;
@@ -17,7 +20,16 @@ StatementSize MeasureStatement(std::string_view text, Dialect dialect) {
       return size;
     }
     size.text_size += token.text.size();
-    if (symbol != ',' && symbol != '(' && symbol != ')') ++size.node_count;
+    if (symbol == '(') {
+      if (follows_in || list_depth > 0) ++list_depth;
+    } else if (symbol == ')') {
+      if (list_depth > 0) --list_depth;
+    } else if (symbol != ',') {
+      ++size.node_count;
+      if (list_depth > 0) ++size.list_node_count;
+    }
+    follows_in = token.kind == TokenKind::kWord &&
+                 absl::EqualsIgnoreCase({token.text.data(), token.text.size()}, "in");
   }
   size.has_too_many_tokens = true;
   return size;

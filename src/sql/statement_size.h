@@ -14,6 +14,8 @@ struct StatementSize {
   size_t text_size = 0;  // Without white space and comments.
   // The tokens other than commas and parentheses. Each becomes about one node.
   size_t node_count = 0;
+  // Those of them in IN lists, which also become comparisons and key ranges.
+  size_t list_node_count = 0;
   bool ends_with_semicolon = false;
   bool has_too_many_tokens = false;  // See kMaxTokenCount. The other fields are then incomplete.
 };
