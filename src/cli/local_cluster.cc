@@ -66,7 +66,7 @@ Status CompleteLayout(ClusterLayout& layout) {
   if (layout.partition_count == 0) {
     layout.partition_count = kDefaultPartitionsPerLeaf * layout.leaf_count;
   }
-  if (layout.memory_limit == 0) layout.memory_limit = io::GetPhysicalMemorySize() / 2 / node_count;
+  if (layout.memory_limit == 0) layout.memory_limit = io::GetAvailableMemorySize() / 2 / node_count;
   return OkStatus();
 }
 

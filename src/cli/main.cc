@@ -96,7 +96,8 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
       ->add_option("--threads", control.shard_count,
                    "Default: one per core, up to 8. A leaf keeps the count of its first start")
       ->check(CLI::Range(1U, kMaxThreadCount));
-  AddMemoryLimitOption(*command, options.memory_limit, "Default: half of the machine's memory");
+  AddMemoryLimitOption(*command, options.memory_limit,
+                       "Default: half of the memory of the machine or cgroup");
   command->add_option("--secret-file", options.secret_file,
                       "The cluster secret, which authenticates and encrypts node-to-node traffic");
   command->add_option("--http-listen", control.http_address, "HOST:PORT for monitoring");

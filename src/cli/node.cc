@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/prctl.h>
@@ -13,7 +12,6 @@
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
-#include <thread>
 #include <utility>
 #include <vector>
 
@@ -23,6 +21,7 @@
 #include "cli/status_service.h"
 #include "execution/leaf_program.h"
 #include "execution/write/increment_update.h"
+#include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/huge_pages.h"
 #include "io/linux/linux_runtime.h"
@@ -52,16 +51,16 @@ using Priority = io::Runtime::Priority;
 // Below this memory limit, the rounding to huge pages wastes too large a share.
 constexpr size_t kMinHugePageMemoryLimit = size_t{1} << 30;
 constexpr size_t kMinSecretSize = 16;
-constexpr uint32_t kMaxDefaultThreadCount = 8;
+constexpr size_t kMaxDefaultThreadCount = 8;
+constexpr size_t kMinDescriptorLimit = 256;
 
 // Returns the scan loops for each shard: enough to use the cores that the process may run on, as
 // far as `memory_limit` allows for their buffers.
 uint32_t ChooseScanParallelism(uint32_t shard_count, size_t memory_limit) {
   constexpr size_t kMemoryPerScanLoop = size_t{512} << 20;
   constexpr size_t kMaxScanParallelism = 4;
-  cpu_set_t cores;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return 1;
-  const size_t loop_count = std::min<size_t>(CPU_COUNT(&cores), memory_limit / kMemoryPerScanLoop);
+  const size_t loop_count =
+      std::min(io::GetAvailableCoreCount(), memory_limit / kMemoryPerScanLoop);
   return std::clamp<size_t>(loop_count / shard_count, 1, kMaxScanParallelism);
 }
 
@@ -80,10 +79,27 @@ StatusOr<std::string> ReadCredentialFile(const std::string& path, size_t min_siz
 // Fails if `address` is beyond loopback although `requirement` is not met.
 Status CheckListenAddress(const std::string& address, bool is_met, std::string_view requirement) {
   if (address.empty()) return OkStatus();
-  TL_ASSIGN_OR_RETURN(const auto resolved, io::SocketAddress::Resolve(address, true));
-  if (is_met || resolved.IsLoopback()) return OkStatus();
+  TL_ASSIGN_OR_RETURN(const auto resolved, io::SocketAddress::LookUp(address));
+  if (is_met || std::ranges::all_of(resolved, &io::SocketAddress::IsLoopback)) return OkStatus();
   return MakeError(errors::kAccessDenied, "listening on {}, beyond loopback, needs {}", address,
                    requirement);
+}
+
+// A node that lacked one of these would fail only after it has joined and received partitions.
+Status CheckPlatform() {
+  TL_RETURN_IF_ERROR(io::EpollLoop::CheckKernelSupport());
+  if (io::GetDescriptorLimit() >= kMinDescriptorLimit) return OkStatus();
+  return MakeError(errors::kInvalidArgument, "RLIMIT_NOFILE is {}, expected {} or more",
+                   io::GetDescriptorLimit(), kMinDescriptorLimit);
+}
+
+// Clients leave a quarter of the file descriptors for links to other nodes and for files.
+void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
+  const size_t max_count = io::GetDescriptorLimit() / 4 * 3;
+  if (server.max_connections <= max_count) return;
+  spdlog::warn("max_connections is {} instead of {}, because RLIMIT_NOFILE is {}", max_count,
+               server.max_connections, io::GetDescriptorLimit());
+  server.max_connections = max_count;
 }
 
 std::string GetShardDirectory(const std::string& data_directory, uint32_t shard) {
@@ -115,6 +131,9 @@ class Node {
     TL_RETURN_IF_ERROR(LoadSecret());
     const io::Environment environment = runtime_.CreateLoop("control", Priority::kNormal);
     TL_RETURN_IF_ERROR(LockDataDirectory(*environment.disk));
+    if (is_leaf()) {
+      TL_RETURN_IF_ERROR(io::LinuxDisk::CheckDirectWrites(options_.control.data_directory));
+    }
     TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.control));
     ConfigureMemoryBudget(is_leaf()
                               ? GetLeafMemoryBudget(options_.memory_limit, agent_->GetShardCount())
@@ -165,15 +184,14 @@ class Node {
 
   void ApplyDefaults() {
     auto& control = options_.control;
-    if (options_.memory_limit == 0) options_.memory_limit = io::GetPhysicalMemorySize() / 2;
+    if (options_.memory_limit == 0) options_.memory_limit = io::GetAvailableMemorySize() / 2;
     // The code is shared by all nodes of a machine, so it gets huge pages under any limit.
     prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
     io::MapProgramWithHugePages();
     prctl(PR_SET_THP_DISABLE, options_.memory_limit < kMinHugePageMemoryLimit ? 1 : 0, 0, 0, 0);
     const bool has_shards = std::filesystem::exists(GetShardDirectory(control.data_directory, 0));
     if (control.shard_count == 0 && !has_shards) {
-      control.shard_count =
-          std::clamp(std::thread::hardware_concurrency(), 1U, kMaxDefaultThreadCount);
+      control.shard_count = std::min(io::GetAvailableCoreCount(), kMaxDefaultThreadCount);
     }
     control.mysql_address = options_.server.listen_address;
     if (options_.server.backup_directory.empty()) {
@@ -262,6 +280,7 @@ class Node {
                            !aggregator::HasRootWithoutPassword(agent_->GetMap()->state().catalog()),
                            "a root password: twinleaf init --root-password-file, or ALTER USER"));
     TL_RETURN_IF_ERROR(LoadClientCertificate());
+    FitConnectionsToDescriptorLimit(options_.server);
     std::vector<aggregator::SqlThreadResources> threads(agent_->GetShardCount());
     for (size_t i = 0; i < threads.size(); ++i) {
       auto& thread = threads[i];
@@ -308,6 +327,7 @@ Status InitializeCluster(const InitOptions& options) {
 Status RunNode(NodeOptions options) {
   TL_RETURN_IF_ERROR(VerifyCollationWeights());
   io::PrepareProcessForConnections();
+  TL_RETURN_IF_ERROR(CheckPlatform());
   // Blocked before any thread starts, so that only sigwait() receives them.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);

@@ -26,7 +26,7 @@ struct NodeOptions {
   // A shard count of zero selects the default.
   membership::ControlAgent::Options control;
   aggregator::ServerOptions server;
-  // Zero selects half of the machine's memory.
+  // Zero selects half of the memory of the machine or cgroup.
   size_t memory_limit = 0;
   std::string secret_file;
   // PEM files for client connections.

@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <future>
 #include <mutex>
 #include <optional>
@@ -19,6 +20,7 @@ namespace twinleaf::monitoring {
 namespace {
 
 constexpr size_t kThreadCount = 4;
+constexpr size_t kMaxConnectionCount = 16;
 constexpr Duration kLoopTimeout = std::chrono::seconds(3);
 // However many pages are open, the other nodes are asked no more often than this.
 constexpr Duration kStatusLifetime = std::chrono::milliseconds(500);
@@ -29,11 +31,34 @@ void Refuse(httplib::Response& response, const std::string& reason) {
   response.set_content(reason + "\n", "text/plain");
 }
 
+// Blocks the listener while it is full, so that further connections take no file descriptors.
+class BoundedThreadPool final : public httplib::ThreadPool {
+ public:
+  BoundedThreadPool() : ThreadPool(kThreadCount) {}
+
+  void enqueue(std::function<void()> task) override {
+    std::unique_lock lock(count_mutex_);
+    count_decreased_.wait(lock, [this] { return task_count_ < kMaxConnectionCount; });
+    ++task_count_;
+    ThreadPool::enqueue([this, task = std::move(task)] {
+      task();
+      const std::lock_guard count_lock(count_mutex_);
+      --task_count_;
+      count_decreased_.notify_one();
+    });
+  }
+
+ private:
+  std::mutex count_mutex_;
+  std::condition_variable count_decreased_;
+  size_t task_count_ = 0;
+};
+
 class ThreadedHttpServer final : public HttpServer {
  public:
   explicit ThreadedHttpServer(const NodeSources& sources)
       : sources_(sources), node_id_(sources.control->GetNodeId()) {
-    server_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
+    server_.new_task_queue = [] { return new BoundedThreadPool; };
     // The library's default, SO_REUSEPORT, would let two nodes share a port unnoticed.
     server_.set_socket_options([this](int socket) {
       socket_ = socket;

@@ -1,6 +1,7 @@
 #include "io/linux/durable_writer.h"
 
 #include <liburing.h>
+#include <spdlog/spdlog.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -9,6 +10,8 @@
 
 #include "base/check.h"
 #include "io/disk.h"
+#include "io/linux/epoll_loop.h"
+#include "io/linux/thread_pool.h"
 
 namespace twinleaf::io {
 namespace {
@@ -16,62 +19,103 @@ namespace {
 constexpr unsigned kRingSize = 32;
 
 struct PendingWrite {
+  PendingWrite(uint64_t offset, std::string_view data, StatusCallback finished)
+      : buffer(std::aligned_alloc(kBlockSize, data.size()), std::free),
+        size(data.size()),
+        callback(std::move(finished)) {
+    TL_CHECK(offset % kBlockSize == 0 && size % kBlockSize == 0, "offset {}, size {}", offset,
+             size);
+    std::memcpy(buffer.get(), data.data(), size);
+  }
+
+  // `result` is the written size or a negated error number.
+  void Finish(ssize_t result) {
+    callback(std::cmp_equal(result, size)
+                 ? OkStatus()
+                 : MakeSystemError(result < 0 ? -result : ENOSPC, "durable write"));
+  }
+
   std::unique_ptr<void, decltype(&std::free)> buffer;
   size_t size;
   StatusCallback callback;
 };
 
-std::unique_ptr<PendingWrite> TakeWrite(io_uring* ring, io_uring_cqe* completion) {
-  std::unique_ptr<PendingWrite> write(
-      static_cast<PendingWrite*>(io_uring_cqe_get_data(completion)));
-  io_uring_cqe_seen(ring, completion);
-  return write;
-}
+class IoUringWriter final : public DurableWriter {
+ public:
+  IoUringWriter(const io_uring& ring, EpollLoop* loop) : ring_(ring) {
+    loop->Watch(ring_.ring_fd, nullptr);
+  }
+
+  ~IoUringWriter() override {
+    while (in_flight_count_ > 0) {
+      io_uring_cqe* completion = nullptr;
+      if (io_uring_wait_cqe(&ring_, &completion) == 0) TakeWrite(completion);
+    }
+    io_uring_queue_exit(&ring_);
+  }
+
+  void Submit(int descriptor, uint64_t offset, std::string_view data,
+              StatusCallback callback) override {
+    auto* write = new PendingWrite(offset, data, std::move(callback));
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    io_uring_prep_write(entry, descriptor, write->buffer.get(), data.size(), offset);
+    io_uring_sqe_set_data(entry, write);
+    const int result = io_uring_submit(&ring_);
+    TL_CHECK(result == 1, "io_uring_submit returned {}", result);
+    ++in_flight_count_;
+  }
+
+  void RunCompletions() override {
+    io_uring_cqe* completion = nullptr;
+    while (in_flight_count_ > 0 && io_uring_peek_cqe(&ring_, &completion) == 0) {
+      const int result = completion->res;
+      TakeWrite(completion)->Finish(result);
+    }
+  }
+
+ private:
+  std::unique_ptr<PendingWrite> TakeWrite(io_uring_cqe* completion) {
+    std::unique_ptr<PendingWrite> write(
+        static_cast<PendingWrite*>(io_uring_cqe_get_data(completion)));
+    io_uring_cqe_seen(&ring_, completion);
+    --in_flight_count_;
+    return write;
+  }
+
+  io_uring ring_;
+  size_t in_flight_count_ = 0;
+};
+
+// The shared workers can all be busy with cache misses, so they do not take these writes.
+class ThreadWriter final : public DurableWriter {
+ public:
+  explicit ThreadWriter(EventLoop* loop) : loop_(loop) {}
+
+  void Submit(int descriptor, uint64_t offset, std::string_view data,
+              StatusCallback callback) override {
+    thread_.Submit([loop = loop_, descriptor, offset,
+                    write = PendingWrite(offset, data, std::move(callback))]() mutable {
+      const ssize_t size = pwrite(descriptor, write.buffer.get(), write.size, offset);
+      loop->Post([result = size < 0 ? -errno : size, write = std::move(write)]() mutable {
+        write.Finish(result);
+      });
+    });
+  }
+
+ private:
+  EventLoop* loop_;
+  ThreadPool thread_{1, "log-writer"};
+};
 
 }  // namespace
 
-DurableWriter::DurableWriter() : ring_(std::make_unique<io_uring>()) {
-  const int result = io_uring_queue_init(kRingSize, ring_.get(), 0);
-  TL_CHECK(result == 0, "{}", GetMessage(MakeSystemError(-result, "the log needs io_uring")));
-}
-
-DurableWriter::~DurableWriter() {
-  while (in_flight_count_ > 0) {
-    io_uring_cqe* completion = nullptr;
-    if (io_uring_wait_cqe(ring_.get(), &completion) != 0) continue;
-    TakeWrite(ring_.get(), completion);
-    --in_flight_count_;
-  }
-  io_uring_queue_exit(ring_.get());
-}
-
-int DurableWriter::descriptor() const { return ring_->ring_fd; }
-
-void DurableWriter::Submit(int descriptor, uint64_t offset, std::string_view data,
-                           StatusCallback callback) {
-  TL_CHECK(offset % kBlockSize == 0 && data.size() % kBlockSize == 0, "offset {}, size {}", offset,
-           data.size());
-  void* buffer = std::aligned_alloc(kBlockSize, data.size());
-  std::memcpy(buffer, data.data(), data.size());
-  io_uring_sqe* entry = io_uring_get_sqe(ring_.get());
-  io_uring_prep_write(entry, descriptor, buffer, data.size(), offset);
-  io_uring_sqe_set_data(entry,
-                        new PendingWrite{{buffer, std::free}, data.size(), std::move(callback)});
-  const int result = io_uring_submit(ring_.get());
-  TL_CHECK(result == 1, "io_uring_submit returned {}", result);
-  ++in_flight_count_;
-}
-
-void DurableWriter::RunCompletions() {
-  io_uring_cqe* completion = nullptr;
-  while (in_flight_count_ > 0 && io_uring_peek_cqe(ring_.get(), &completion) == 0) {
-    const int result = completion->res;
-    const std::unique_ptr<PendingWrite> write = TakeWrite(ring_.get(), completion);
-    --in_flight_count_;
-    write->callback(std::cmp_equal(result, write->size)
-                        ? OkStatus()
-                        : MakeSystemError(result < 0 ? -result : ENOSPC, "durable write"));
-  }
+std::unique_ptr<DurableWriter> DurableWriter::Create(EpollLoop* loop) {
+  io_uring ring{};
+  const int result = io_uring_queue_init(kRingSize, &ring, 0);
+  if (result == 0) return std::make_unique<IoUringWriter>(ring, loop);
+  spdlog::info("{}; a thread performs durable writes instead",
+               GetMessage(MakeSystemError(-result, "io_uring is unavailable")));
+  return std::make_unique<ThreadWriter>(loop);
 }
 
 }  // namespace twinleaf::io

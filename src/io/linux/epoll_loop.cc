@@ -19,6 +19,14 @@ constexpr Duration kMaxTimerDelay = std::chrono::hours(24 * 365 * 100);
 
 }  // namespace
 
+Status EpollLoop::CheckKernelSupport() {
+  const FileDescriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{};
+  const timespec timeout{};
+  if (epoll_pwait2(epoll.get(), &event, 1, &timeout, nullptr) == 0) return OkStatus();
+  return MakeSystemError(errno, "cannot use epoll_pwait2, which needs Linux 5.11 or later");
+}
+
 EpollLoop::EpollLoop(const Clock* clock)
     : clock_(clock),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
@@ -89,10 +97,7 @@ void EpollLoop::Unwatch(int descriptor) {
 }
 
 DurableWriter& EpollLoop::GetDurableWriter() {
-  if (!durable_writer_) {
-    durable_writer_ = std::make_unique<DurableWriter>();
-    Watch(durable_writer_->descriptor(), nullptr);
-  }
+  if (!durable_writer_) durable_writer_ = DurableWriter::Create(this);
   return *durable_writer_;
 }
 

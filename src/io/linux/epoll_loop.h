@@ -29,6 +29,9 @@ class EpollLoop final : public PhasedLoop {
     virtual void HandleEvents(uint32_t events) = 0;
   };
 
+  // Fails if the kernel or a seccomp filter refuses a system call that loops need.
+  static Status CheckKernelSupport();
+
   explicit EpollLoop(const Clock* clock);
   ~EpollLoop() override;
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
 
@@ -30,6 +31,12 @@ Status SyncDirectory(const std::string& path) {
 
 Status SyncParentDirectory(const std::string& path) {
   return SyncDirectory(filesystem::absolute(path).parent_path());
+}
+
+// The file may have been renamed since it was opened.
+FileDescriptor ReopenForDirectWrites(const FileDescriptor& file) {
+  const std::string link = fmt::format("/proc/self/fd/{}", file.get());
+  return FileDescriptor(open(link.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
 }
 
 class LinuxFile final : public File {
@@ -76,12 +83,7 @@ class LinuxFile final : public File {
 
   void WriteDurably(uint64_t offset, std::string_view data, EventLoop& loop,
                     StatusCallback callback) override {
-    if (!direct_descriptor_.is_valid()) {
-      // The file may have been renamed since it was opened.
-      const std::string link = fmt::format("/proc/self/fd/{}", descriptor_.get());
-      direct_descriptor_ =
-          FileDescriptor(open(link.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
-    }
+    if (!direct_descriptor_.is_valid()) direct_descriptor_ = ReopenForDirectWrites(descriptor_);
     if (!direct_descriptor_.is_valid()) {
       loop.Defer([status = MakeFileError("use direct I/O on", path_),
                   callback = std::move(callback)]() mutable { callback(status); });
@@ -98,6 +100,18 @@ class LinuxFile final : public File {
 };
 
 }  // namespace
+
+Status LinuxDisk::CheckDirectWrites(const std::string& directory) {
+  const std::string path = directory + "/direct-write-check";
+  const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_valid() || unlink(path.c_str()) != 0) return MakeFileError("create", path);
+  const FileDescriptor direct_file = ReopenForDirectWrites(file);
+  alignas(kBlockSize) const std::array<char, kBlockSize> block{};
+  if (!direct_file.is_valid() || pwrite(direct_file.get(), block.data(), block.size(), 0) < 0) {
+    return MakeFileError("use direct I/O in", directory);
+  }
+  return OkStatus();
+}
 
 StatusOr<std::unique_ptr<File>> LinuxDisk::OpenFile(const std::string& path, OpenMode mode) {
   const bool may_create = mode == OpenMode::kCreateIfMissing;

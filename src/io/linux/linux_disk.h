@@ -9,6 +9,9 @@ namespace twinleaf::io {
 // LinuxRuntime and a file system with direct I/O.
 class LinuxDisk final : public Disk {
  public:
+  // Fails if File::WriteDurably() would fail for files in `directory`. Blocks.
+  static Status CheckDirectWrites(const std::string& directory);
+
   StatusOr<std::unique_ptr<File>> OpenFile(const std::string& path, OpenMode mode) override;
   Status CreateDirectories(const std::string& path) override;
   StatusOr<std::vector<std::string>> ListDirectory(const std::string& path) override;

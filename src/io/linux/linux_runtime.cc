@@ -30,7 +30,8 @@ std::mt19937_64 CreateRandomGenerator() {
 }  // namespace
 
 struct LinuxRuntime::LoopThread {
-  LoopThread(const Clock* clock, WorkerPool* workers) : loop(clock), network(&loop, workers) {}
+  LoopThread(const Clock* clock, NameResolver* resolver, Duration peer_timeout)
+      : loop(clock), network(&loop, resolver, peer_timeout) {}
 
   std::string name;
   Priority priority = Priority::kNormal;
@@ -40,15 +41,18 @@ struct LinuxRuntime::LoopThread {
   std::thread thread;
 };
 
-LinuxRuntime::LinuxRuntime()
+LinuxRuntime::LinuxRuntime(NetworkOptions options)
     : workers_(kMaxWorkerCount),
-      compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness) {}
+      compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness),
+      resolver_(this, std::move(options.look_up)),
+      peer_timeout_(options.peer_timeout) {}
 
 LinuxRuntime::~LinuxRuntime() { Stop(); }
 
 Environment LinuxRuntime::CreateLoop(std::string_view name, Priority priority) {
   Clock* clock = this;
-  LoopThread& created = *loops_.emplace_back(std::make_unique<LoopThread>(clock, &workers_));
+  LoopThread& created =
+      *loops_.emplace_back(std::make_unique<LoopThread>(clock, &resolver_, peer_timeout_));
   created.name = name.substr(0, kMaxThreadNameSize);
   created.priority = priority;
   return {this,   clock,     &created.loop,   &created.network,
@@ -80,6 +84,7 @@ void LinuxRuntime::Stop() {
   }
   workers_.Stop();
   compute_workers_.Stop();
+  resolver_.Stop();
   for (const auto& entry : loops_) entry->loop.DropTasks();
 }
 

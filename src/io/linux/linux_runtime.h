@@ -6,14 +6,21 @@
 
 #include "io/environment.h"
 #include "io/linux/linux_disk.h"
+#include "io/linux/name_resolver.h"
 #include "io/linux/thread_pool.h"
 
 namespace twinleaf::io {
 
+struct NetworkOptions {
+  // A connection is closed once its peer's machine has answered nothing for about this long.
+  Duration peer_timeout = std::chrono::seconds(30);
+  NameResolver::LookupFunction look_up = &SocketAddress::LookUp;
+};
+
 // The production runtime: CLOCK_BOOTTIME, epoll, TCP and the machine's file system.
 class LinuxRuntime final : public Runtime, private Clock {
  public:
-  LinuxRuntime();
+  explicit LinuxRuntime(NetworkOptions options = {});
   ~LinuxRuntime() override;
 
   Environment CreateLoop(std::string_view name, Priority priority) override;
@@ -34,6 +41,8 @@ class LinuxRuntime final : public Runtime, private Clock {
   LinuxDisk disk_;
   ThreadPool workers_;
   ThreadPool compute_workers_;
+  NameResolver resolver_;
+  const Duration peer_timeout_;
   std::vector<std::unique_ptr<LoopThread>> loops_;
 };
 

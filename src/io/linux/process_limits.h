@@ -1,25 +1,28 @@
 #ifndef TWINLEAF_IO_LINUX_PROCESS_LIMITS_H_
 #define TWINLEAF_IO_LINUX_PROCESS_LIMITS_H_
 
-#include <sys/resource.h>
-#include <unistd.h>
-
-#include <csignal>
 #include <cstddef>
+#include <string>
+
+#include "base/status.h"
 
 namespace twinleaf::io {
 
 // Raises the limit of open files to its maximum, and makes writes to closed sockets fail instead
 // of ending the process.
-inline void PrepareProcessForConnections() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  std::signal(SIGPIPE, SIG_IGN);
-}
+void PrepareProcessForConnections();
 
-inline size_t GetPhysicalMemorySize() { return sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE); }
+// Returns how many file descriptors the process may have open.
+size_t GetDescriptorLimit();
+
+// Fails if a socket must not keep `descriptor`. The highest descriptors are reserved for files,
+// because a node that cannot open a file terminates.
+Status CheckSocketDescriptor(int descriptor);
+
+// These return what the process may use: the resources of the machine, or the lowest limit of its
+// cgroups (version 1 or 2) and their ancestors. `root_directory` contains /proc and /sys.
+size_t GetAvailableMemorySize(const std::string& root_directory = "");
+size_t GetAvailableCoreCount(const std::string& root_directory = "");
 
 }  // namespace twinleaf::io
 

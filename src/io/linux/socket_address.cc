@@ -9,8 +9,9 @@
 #include "base/errors.h"
 
 namespace twinleaf::io {
+namespace {
 
-StatusOr<SocketAddress> SocketAddress::Resolve(const std::string& address, bool may_look_up_name) {
+StatusOr<std::vector<SocketAddress>> GetAddresses(const std::string& address, int flags) {
   const size_t separator = address.rfind(':');
   uint32_t port = 0;
   if (separator == std::string::npos || !absl::SimpleAtoi(address.substr(separator + 1), &port) ||
@@ -20,16 +21,28 @@ StatusOr<SocketAddress> SocketAddress::Resolve(const std::string& address, bool 
   }
   std::string host = address.substr(0, separator);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const addrinfo hints{.ai_flags = AI_NUMERICSERV | (may_look_up_name ? 0 : AI_NUMERICHOST),
-                       .ai_socktype = SOCK_STREAM};
+  const addrinfo hints{.ai_flags = AI_NUMERICSERV | flags, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &results)) {
     return MakeError(errors::kNetwork, "cannot resolve '{}': {}", address, gai_strerror(error));
   }
-  SocketAddress result{.size = results->ai_addrlen};
-  std::memcpy(&result.storage, results->ai_addr, results->ai_addrlen);
+  std::vector<SocketAddress> addresses;
+  for (const addrinfo* result = results; result != nullptr; result = result->ai_next) {
+    addresses.push_back({.size = result->ai_addrlen});
+    std::memcpy(&addresses.back().storage, result->ai_addr, result->ai_addrlen);
+  }
   freeaddrinfo(results);
-  return result;
+  return addresses;
+}
+
+}  // namespace
+
+StatusOr<std::vector<SocketAddress>> SocketAddress::LookUp(const std::string& address) {
+  return GetAddresses(address, 0);
+}
+
+StatusOr<std::vector<SocketAddress>> SocketAddress::Parse(const std::string& address) {
+  return GetAddresses(address, AI_NUMERICHOST);
 }
 
 bool SocketAddress::IsLoopback() const {

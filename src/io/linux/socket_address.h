@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -11,9 +12,10 @@ namespace twinleaf::io {
 
 // An IPv4 or IPv6 address with a port.
 struct SocketAddress {
-  // Resolves "HOST:PORT" or "[HOST]:PORT". Blocks for a host name, and fails for one unless
-  // `may_look_up_name` is true.
-  static StatusOr<SocketAddress> Resolve(const std::string& address, bool may_look_up_name);
+  // Returns the addresses of "HOST:PORT" or "[HOST]:PORT", at least one. Blocks for a host name.
+  static StatusOr<std::vector<SocketAddress>> LookUp(const std::string& address);
+  // Like LookUp(), but fails for a host name.
+  static StatusOr<std::vector<SocketAddress>> Parse(const std::string& address);
 
   bool IsLoopback() const;
   std::string Format() const;

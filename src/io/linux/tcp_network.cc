@@ -1,7 +1,5 @@
 #include "io/linux/tcp_network.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
@@ -13,7 +11,9 @@
 
 #include "base/errors.h"
 #include "io/buffered_stream.h"
-#include "io/linux/socket_address.h"
+#include "io/linux/process_limits.h"
+#include "io/linux/tcp_connector.h"
+#include "io/linux/tcp_socket.h"
 
 namespace twinleaf::io {
 namespace {
@@ -23,29 +23,31 @@ constexpr size_t kMaxSpareBufferCapacity = size_t{32} << 10;
 constexpr int kListenBacklog = 65535;
 constexpr int kMaxAcceptsPerIteration = 64;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
-
-// Keep-alive probes close the connection to a machine that has vanished after about a minute.
-StatusOr<FileDescriptor> CreateSocket(const SocketAddress& address) {
-  FileDescriptor descriptor(
-      socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!descriptor.is_valid()) return MakeSystemError(errno, "cannot create a socket");
-  const auto set_option = [&](int level, int name, int value) {
-    setsockopt(descriptor.get(), level, name, &value, sizeof(value));
-  };
-  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 3);
-  return descriptor;
-}
+constexpr int kLivenessChecksPerTimeout = 10;
 
 // accept(2) also reports the pending error of the new connection; the listener is unaffected.
 bool IsErrorOfNewConnection(int error_number) {
   constexpr std::array kErrors{ECONNABORTED, ENETDOWN,     EPROTO,     ENOPROTOOPT, EHOSTDOWN,
                                ENONET,       EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
   return std::ranges::find(kErrors, error_number) != kErrors.end();
+}
+
+// Uses the first address of the name that this machine has.
+StatusOr<FileDescriptor> CreateListeningSocket(const std::string& address, Duration peer_timeout) {
+  TL_ASSIGN_OR_RETURN(const auto candidates, SocketAddress::LookUp(address));
+  StatusOr<FileDescriptor> result;
+  for (const SocketAddress& candidate : candidates) {
+    result = CreateTcpSocket(candidate, peer_timeout);
+    if (!result.ok()) continue;
+    if (bind(result->get(), candidate.data(), candidate.size) == 0 &&
+        listen(result->get(), kListenBacklog) == 0) {
+      break;
+    }
+    const int error_number = errno;
+    result = MakeSystemError(error_number, fmt::format("cannot listen on {}", address));
+    if (error_number != EADDRNOTAVAIL) break;
+  }
+  return result;
 }
 
 struct TcpSocket final : Socket {
@@ -74,9 +76,7 @@ class TcpListener final : public Listener, private EpollLoop::Watcher {
       FileDescriptor accepted(
           accept4(descriptor_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (accepted.is_valid()) {
-        auto socket = std::make_unique<TcpSocket>();
-        socket->descriptor = std::move(accepted);
-        callback_(std::move(socket));
+        DeliverConnection(std::move(accepted));
       } else if (errno == EAGAIN) {
         return;
       } else if (!IsErrorOfNewConnection(errno)) {
@@ -88,9 +88,22 @@ class TcpListener final : public Listener, private EpollLoop::Watcher {
     retry_timer_.Start(delay, [this] { AcceptConnections(); });
   }
 
+  void DeliverConnection(FileDescriptor accepted) {
+    const Status status = CheckSocketDescriptor(accepted.get());
+    const bool was_refusing = std::exchange(is_refusing_, !status.ok());
+    if (is_refusing_) {
+      if (!was_refusing) spdlog::warn("closing new connections: {}", GetMessage(status));
+      return;
+    }
+    auto socket = std::make_unique<TcpSocket>();
+    socket->descriptor = std::move(accepted);
+    callback_(std::move(socket));
+  }
+
   EpollLoop* loop_;
   FileDescriptor descriptor_;
   Network::AcceptCallback callback_;
+  bool is_refusing_ = false;
   Timer retry_timer_;
 };
 
@@ -99,9 +112,12 @@ class TcpListener final : public Listener, private EpollLoop::Watcher {
 class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Watcher {
  public:
   TcpStream(TcpNetwork* network, std::string unconsumed_input)
-      : BufferedStream(network->loop_, std::move(unconsumed_input)), network_(network) {}
+      : BufferedStream(network->loop_, std::move(unconsumed_input)), network_(network) {
+    network_->streams_.insert(this);
+  }
 
   ~TcpStream() override {
+    network_->streams_.erase(this);
     if (!descriptor_.is_valid()) return;
     if (GetPendingOutputSize() > 0) SendPendingOutput();
     network_->loop_->Unwatch(descriptor_.get());
@@ -113,17 +129,21 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   }
 
   void StartConnecting(const std::string& address) {
-    if (auto numeric = SocketAddress::Resolve(address, false); numeric.ok()) {
-      ConnectTo(numeric);
-      return;
-    }
-    // The weak pointer only moves through the worker; it is used on the loop alone.
-    network_->workers_->Submit(
-        [address, loop = network_->loop_, self = GetWeakPointer()]() mutable {
-          loop->Post([self = std::move(self), resolved = SocketAddress::Resolve(address, true)] {
-            if (self) static_cast<TcpStream*>(self.get())->ConnectTo(resolved);
-          });
+    connector_ = std::make_unique<TcpConnector>(
+        network_->loop_, *network_->resolver_, address, network_->peer_timeout_,
+        [this](StatusOr<FileDescriptor> result) {
+          connector_.reset();
+          result.ok() ? Adopt(*std::move(result)) : DeliverClose(result.status());
         });
+  }
+
+  // Keep-alive probes do not run while there is output, and the kernel would retransmit that for
+  // 15 minutes. A stream that has had input since the last call costs no system call.
+  void CheckLiveness() {
+    if (std::exchange(has_received_input_, false) || !may_have_unacknowledged_output_) return;
+    const OutputState state = GetOutputState(descriptor_.get(), network_->peer_timeout_);
+    may_have_unacknowledged_output_ = state == OutputState::kPending;
+    if (state == OutputState::kTimedOut) shutdown(descriptor_.get(), SHUT_RDWR);
   }
 
   std::unique_ptr<Socket> ReleaseSocket() {
@@ -155,22 +175,6 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   }
 
  private:
-  void ConnectTo(const StatusOr<SocketAddress>& address) {
-    const Status status = [&] {
-      TL_RETURN_IF_ERROR(address.status());
-      TL_ASSIGN_OR_RETURN(FileDescriptor descriptor, CreateSocket(*address));
-      if (connect(descriptor.get(), address->data(), address->size) != 0 && errno != EINPROGRESS) {
-        return MakeSystemError(errno, "cannot connect");
-      }
-      Adopt(std::move(descriptor));
-      return OkStatus();
-    }();
-    if (status.ok()) return;
-    network_->loop_->Post([self = GetWeakPointer(), status] {
-      if (self) static_cast<TcpStream*>(self.get())->DeliverClose(status);
-    });
-  }
-
   void HandleEvents(uint32_t events) override {
     if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) may_be_shut_down_ = true;
     if ((events & EPOLLOUT) != 0 && is_output_blocked_) GetOutputBuffer();
@@ -200,6 +204,7 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
       }
       return;
     }
+    has_received_input_ = true;
     may_have_input_ = may_be_shut_down_ || std::cmp_equal(size, kInputBufferSize);
     if (DeliverInput({buffer, static_cast<size_t>(size)}) && may_have_input_) {
       network_->loop_->Post(BindWeakly<TcpStream, &TcpStream::ReceiveInput>());
@@ -212,6 +217,7 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
         send(descriptor_.get(), output_.data() + sent_size_, GetPendingOutputSize(), MSG_NOSIGNAL);
     if (size < 0) return errno == EAGAIN;
     sent_size_ += size;
+    may_have_unacknowledged_output_ = true;
     return true;
   }
 
@@ -251,17 +257,21 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
   bool is_output_blocked_ = false;
   bool may_have_input_ = false;
   bool may_be_shut_down_ = false;
+  bool has_received_input_ = false;
+  bool may_have_unacknowledged_output_ = false;
+  std::unique_ptr<TcpConnector> connector_;
 };
+
+TcpNetwork::TcpNetwork(EpollLoop* loop, NameResolver* resolver, Duration peer_timeout)
+    : loop_(loop), resolver_(resolver), peer_timeout_(peer_timeout), liveness_timer_(loop) {
+  liveness_timer_.StartPeriodic(peer_timeout / kLivenessChecksPerTimeout, [this] {
+    for (TcpStream* stream : streams_) stream->CheckLiveness();
+  });
+}
 
 StatusOr<std::unique_ptr<Listener>> TcpNetwork::Listen(const std::string& address,
                                                        AcceptCallback callback) {
-  TL_ASSIGN_OR_RETURN(const SocketAddress resolved, SocketAddress::Resolve(address, true));
-  TL_ASSIGN_OR_RETURN(FileDescriptor descriptor, CreateSocket(resolved));
-  if (bind(descriptor.get(), resolved.data(), resolved.size) != 0 ||
-      listen(descriptor.get(), kListenBacklog) != 0) {
-    const int error_number = errno;
-    return MakeSystemError(error_number, fmt::format("cannot listen on {}", address));
-  }
+  TL_ASSIGN_OR_RETURN(FileDescriptor descriptor, CreateListeningSocket(address, peer_timeout_));
   return std::make_unique<TcpListener>(loop_, std::move(descriptor), std::move(callback));
 }
 

@@ -1,11 +1,14 @@
 #ifndef TWINLEAF_IO_LINUX_TCP_NETWORK_H_
 #define TWINLEAF_IO_LINUX_TCP_NETWORK_H_
 
+#include <absl/container/flat_hash_set.h>
+
 #include <string>
 #include <vector>
 
 #include "io/event_loop.h"
 #include "io/linux/epoll_loop.h"
+#include "io/linux/name_resolver.h"
 #include "io/network.h"
 
 namespace twinleaf::io {
@@ -13,8 +16,8 @@ namespace twinleaf::io {
 // TCP for one EpollLoop. Its streams share one input buffer and a pool of output buffers.
 class TcpNetwork final : public Network {
  public:
-  // Host names are resolved in `workers`.
-  TcpNetwork(EpollLoop* loop, WorkerPool* workers) : loop_(loop), workers_(workers) {}
+  // A stream is closed once its peer's machine has answered nothing for about `peer_timeout`.
+  TcpNetwork(EpollLoop* loop, NameResolver* resolver, Duration peer_timeout);
 
   StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                              AcceptCallback callback) override;
@@ -28,7 +31,10 @@ class TcpNetwork final : public Network {
   static constexpr size_t kInputBufferSize = size_t{256} << 10;
 
   EpollLoop* loop_;
-  WorkerPool* workers_;
+  NameResolver* resolver_;
+  const Duration peer_timeout_;
+  absl::flat_hash_set<TcpStream*> streams_;
+  Timer liveness_timer_;
   std::unique_ptr<char[]> input_buffer_ = std::make_unique_for_overwrite<char[]>(kInputBufferSize);
   std::vector<std::string> spare_output_buffers_;
 };
