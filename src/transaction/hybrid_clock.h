@@ -22,20 +22,16 @@ class HybridClock {
   Timestamp CreateTimestamp() {
     const int64_t wall_time =
         clock_->GetWallTime().time_since_epoch() / std::chrono::microseconds(1);
-    wall_timestamp_ = std::max<int64_t>(wall_time, 0);
-    latest_ = std::max(latest_ + 1, wall_timestamp_);
+    latest_ = std::max<Timestamp>(latest_ + 1, std::max<int64_t>(wall_time, 0));
     return latest_;
   }
 
   void ObserveTimestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
   Timestamp latest() const { return latest_; }
-  // The wall clock at the last CreateTimestamp().
-  Timestamp wall_timestamp() const { return wall_timestamp_; }
 
  private:
   const io::Clock* clock_;
   Timestamp latest_ = 0;
-  Timestamp wall_timestamp_ = 0;
 };
 
 }  // namespace twinleaf::transaction

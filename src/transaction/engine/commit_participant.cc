@@ -151,7 +151,6 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
                                        MetadataKey(MetadataKind::kIncrements, id))
             .value_or("");
     branch->write_set->field_codec = shard_->field_codec;
-    branch->write_set->is_recovered = true;
     branch->SetState(State::kPreparePending);
     branch->SetState(State::kPrepared);
     partition->escrow().RestoreIncrements(branch->escrow, branch->write_set->increments);
@@ -249,13 +248,11 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
     } else {
       reply.timestamp = shard_->clock.CreateTimestamp();
       lsns.push_back(PrepareBranch(*branch, request, reply.timestamp));
-      branch->write_set->has_unprepared_sibling = true;
     }
   }
   if (!status.ok()) return operation.SendStatus(status);
   for (const BranchPointer& branch : branches) {
     if (!branch->is_prepared()) continue;
-    branch->write_set->has_unprepared_sibling = false;
     // A large branch keeps its locks after its outcome is known.
     if (allows_handover && branch->size <= shard_->options.max_small_branch_size) {
       branch->partition->locks().OfferHandover(*branch);
@@ -305,7 +302,7 @@ void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp ti
   if (branch->is_decided() || !branch->is_prepared() || !LoadIncrementedValues(*branch)) return;
   TL_CHECK(!HasWithdrawnVote(*branch), "partition {}", branch->partition->id());
   shard_->clock.ObserveTimestamp(timestamp);
-  branch->write_set->Commit(timestamp);
+  branch->partition->CommitWriteSet(*branch->write_set, timestamp);
   ScheduleEnd(branch);
 }
 

@@ -47,9 +47,7 @@ void Engine::NotifyWhenIdle(Task callback) {
 void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   HandlePrimaryStopped(id);
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
-  if (shard_.options.safeguards.restores_timestamp_ceiling) {
-    shard_.clock.ObserveTimestamp(partition->committed_ceiling());
-  }
+  partition->start_time = shard_.environment.clock->GetMonotonicTime();
   participant_.RecoverBranches(partition);
   shard_.partitions[id] = std::move(partition);
   ScheduleTick();

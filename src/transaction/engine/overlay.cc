@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::transaction {
@@ -13,6 +14,8 @@ void WriteSet::SetState(State state) {
 }
 
 void WriteSet::Commit(Timestamp commit_timestamp) {
+  TL_CHECK(commit_timestamp >= timestamp(), "commit_timestamp is {}, but the prepare has {}",
+           commit_timestamp, timestamp());
   timestamp_.store(commit_timestamp, std::memory_order_relaxed);
   SetState(State::kCommitted);
 }
@@ -25,15 +28,14 @@ void WriteSet::AddWaiter(Task waiter) {
   }
 }
 
-void Overlay::Add(WriteSet* write_set, bool may_precede_reader, bool may_lack_siblings) {
+void Overlay::Add(WriteSet* write_set, bool may_precede_reader) {
   storage::VisitMutations(write_set->batch(), [&](const storage::Mutation& mutation) {
-    Version version{std::nullopt, write_set, may_precede_reader, may_lack_siblings};
+    Version version{std::nullopt, write_set, may_precede_reader};
     if (mutation.kind == storage::Mutation::Kind::kPut) version.value = mutation.value;
     versions_.insert({mutation.key, version});
   });
   storage::VisitMutations(write_set->increments, [&](const storage::Mutation& mutation) {
-    versions_.insert(
-        {mutation.key, {mutation.value, write_set, may_precede_reader, may_lack_siblings, true}});
+    versions_.insert({mutation.key, {mutation.value, write_set, may_precede_reader, true}});
   });
 }
 

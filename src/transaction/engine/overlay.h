@@ -54,10 +54,6 @@ class WriteSet {
   const TransactionId transaction;
   // A snapshot has waited for the outcome in vain, so the next ones do not.
   bool is_overdue = false;
-  // Another branch of the transaction on this shard has not been prepared yet.
-  bool has_unprepared_sibling = false;
-  // An earlier primary has prepared it, so its siblings on this shard may be prepared later.
-  bool is_recovered = false;
   // Of the record of a set that was created as kPending.
   Lsn lsn = 0;
   // The result of EncodeIncrements(), and what applies it. Set before the set is published.
@@ -81,15 +77,13 @@ class Overlay {
     WriteSet* write_set = nullptr;
     // A client may have seen the transaction commit before the reader began.
     bool may_precede_reader = false;
-    // The reader's snapshot may lack the transaction's writes in its other partitions.
-    bool may_lack_siblings = false;
     // `value` is an operand that applies to the preceding version.
     bool is_increment = false;
   };
   // The versions of one key are in log order, except among successive increments.
   using Versions = absl::btree_multimap<std::string_view, Version>;
 
-  void Add(WriteSet* write_set, bool may_precede_reader = false, bool may_lack_siblings = false);
+  void Add(WriteSet* write_set, bool may_precede_reader = false);
   void Remove(const WriteSet* write_set);
 
   const Versions& versions() const { return versions_; }

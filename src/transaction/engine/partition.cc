@@ -12,10 +12,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How far a new ceiling is above the wall clock and above the timestamp in use. A new primary
-// starts at the ceiling, so the second lead is small, or successive moves would add up.
-constexpr Timestamp kWallClockLead = 8'000'000;
-constexpr Timestamp kLogicalLead = 200'000;
+// Only reads at a new timestamp gain from a long lead. Without one in the last 10 s, the ceiling
+// leads by less than a failover takes anyway.
+constexpr Timestamp kLongLead = kMaxCeilingLead / 1us;
+constexpr Timestamp kShortLead = 30ms / 1us;
+constexpr Timestamp kLongLeadPeriod = 10s / 1us;
 // Longer than the removal of a failed replica takes, so that it causes a delay and no errors.
 constexpr int kMaxStalledTickCount = CountTicks(5s);
 constexpr int kMaxDeletionTickCount = CountTicks(5s);
@@ -83,12 +84,18 @@ void Partition::RemoveWriteSet(const WriteSet& write_set) {
   write_sets_.erase(write_set.position);
 }
 
+void Partition::CommitWriteSet(WriteSet& write_set, Timestamp timestamp) {
+  max_decided_timestamp_ = std::max(max_decided_timestamp_, timestamp);
+  write_set.Commit(timestamp);
+}
+
 Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestamp timestamp,
                       Urgency urgency, std::shared_ptr<WriteSet> write_set) {
   TL_CHECK(is_writable_, "partition {}", id_);
+  max_appended_timestamp_ = std::max(max_appended_timestamp_, timestamp);
   const bool raises_ceiling = timestamp != 0 && IsNearCeiling(timestamp);
   if (raises_ceiling) {
-    ceiling_ = std::max(clock_->wall_timestamp() + kWallClockLead, timestamp + kLogicalLead);
+    ceiling_ = std::max(clock_->latest(), timestamp) + GetCeilingLead(timestamp);
     PutMetadata(MetadataKey(MetadataKind::kCeiling), ceiling_, &next_record_);
   }
   TL_CHECK(timestamp <= ceiling_, "partition {}: {} is above {}", id_, timestamp, ceiling_);
@@ -113,19 +120,25 @@ void Partition::ExpediteRecord(Lsn lsn) {
   }
 }
 
+Timestamp Partition::GetCeilingLead(Timestamp timestamp) const {
+  return timestamp < max_read_timestamp_ + kLongLeadPeriod ? kLongLead : kShortLead;
+}
+
 bool Partition::IsNearCeiling(Timestamp timestamp) const {
-  return std::max(clock_->wall_timestamp() + kWallClockLead / 2, timestamp + kLogicalLead / 2) >
-         ceiling_;
+  return timestamp + GetCeilingLead(timestamp) / 2 > ceiling_;
 }
 
 void Partition::RaiseCeiling(Timestamp timestamp) {
-  if (!is_writable_ || !IsNearCeiling(timestamp)) return;
-  Append({}, {}, timestamp, timestamp > ceiling_ ? Urgency::kImmediate : Urgency::kLazy);
+  if (!is_writable_) return;
+  max_read_timestamp_ = std::max(max_read_timestamp_, timestamp);
+  if (IsNearCeiling(timestamp)) Append({}, {}, timestamp, Urgency::kLazy);
+  if (timestamp + GetCeilingLead(timestamp) / 4 > committed_ceiling_) ExpediteRecord(ceiling_lsn_);
 }
 
 bool Partition::WaitForCeiling(Timestamp timestamp) {
+  if (timestamp <= committed_ceiling_) return true;
   RaiseCeiling(timestamp);
-  if (timestamp > committed_ceiling_) WaitUntilCanAnswer(ceiling_lsn_);
+  WaitUntilCanAnswer(ceiling_lsn_);
   return timestamp <= committed_ceiling_;
 }
 
@@ -164,7 +177,7 @@ void Partition::HandleCommitted(Lsn lsn) {
   for (; !pending_records_.empty() && pending_records_.front().lsn <= lsn;
        pending_records_.pop_front()) {
     PendingRecord& record = pending_records_.front();
-    committed_ceiling_ = record.ceiling;
+    committed_ceiling_ = std::min(record.ceiling, ceiling_);
     if (record.write_set == nullptr) continue;
     if (!record.is_prepare) {
       record.write_set->SetState(WriteSet::State::kCommitted);
@@ -199,6 +212,14 @@ void Partition::WakeWaiters(Lsn lsn) {
 }
 
 void Partition::StopWriting() {
+  const Timestamp last_timestamp =
+      std::max({clock_->latest(), max_appended_timestamp_, inherited_ceiling_});
+  if (is_writable_ && last_timestamp < ceiling_) {
+    ceiling_ = last_timestamp;
+    committed_ceiling_ = std::min(committed_ceiling_, ceiling_);
+    PutMetadata(MetadataKey(MetadataKind::kCeiling), ceiling_, &next_record_);
+    Append({}, {}, 0, Urgency::kImmediate);
+  }
   ExpediteRecord(last_lsn_);
   is_writable_ = false;
 }

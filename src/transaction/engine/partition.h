@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
+#include <chrono>
 #include <deque>
 #include <list>
 #include <memory>
@@ -25,6 +27,10 @@ namespace twinleaf::transaction {
 // The minimum version of each fenced table.
 using Fences = absl::btree_map<TableId, uint64_t>;
 using WriteSetList = std::list<std::shared_ptr<WriteSet>>;
+
+// How far a new timestamp ceiling can be ahead of the clock. A failover can take this much longer,
+// and a read at a timestamp needs a record first if the partition has had none for this long.
+inline constexpr Duration kMaxCeilingLead = std::chrono::milliseconds(200);
 
 // One term of a shard as the primary of a partition: the log records in flight and the state that
 // is derived from them. A later term is a new object; operations in progress keep a stopped one.
@@ -49,6 +55,8 @@ class Partition {
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);
   void RemoveWriteSet(const WriteSet& write_set);
+  // Makes the prepared `write_set` visible, before its commit record is appended.
+  void CommitWriteSet(WriteSet& write_set, Timestamp timestamp);
 
   // Appends a record of `rows` and `metadata` that uses `timestamp`. Once it is committed,
   // `write_set` becomes kPrepared if it is kPreparing, and otherwise is committed and removed.
@@ -62,7 +70,7 @@ class Partition {
   // Ends the delay of record `lsn` if it is lazy.
   void ExpediteRecord(Lsn lsn);
 
-  // Logs a higher timestamp ceiling if `timestamp` is close to the present one.
+  // Logs a higher timestamp ceiling if that of a read is close to the present one.
   void RaiseCeiling(Timestamp timestamp);
 
   // Waits until no later primary can use a timestamp at or below `timestamp`. Returns false if
@@ -91,6 +99,7 @@ class Partition {
   void HandleEpochChanged(Epoch epoch) { epoch_ = epoch; }
   void HandleCommitted(Lsn lsn);
   void HandleLeaseRestored() { WakeWaiters(committed_lsn_); }
+  // Also lowers the ceiling to the timestamps in use, so that the next primary need not wait.
   void StopWriting();
   void Stop();
 
@@ -113,12 +122,17 @@ class Partition {
   const std::deque<std::shared_ptr<WriteSet>>& history() const { return history_; }
   Timestamp history_start() const { return history_start_; }
   Timestamp max_applied_timestamp() const { return max_applied_timestamp_; }
+  // At or above the timestamp of every write that is applied or known to be committed.
+  Timestamp max_commit_timestamp() const {
+    return std::max(max_applied_timestamp_, max_decided_timestamp_);
+  }
   const Overlay& overlay() const { return overlay_; }
   LockTable& locks() { return locks_; }
   EscrowTable& escrow() { return escrow_; }
 
   // The lists of the unsealed snapshots, to which AddWriteSet() appends.
   std::vector<std::vector<std::shared_ptr<WriteSet>>*> write_set_subscribers;
+  MonotonicTime start_time;
   // The calls that it has accepted.
   uint64_t request_count = 0;
   // During a drain, transactions that started after this are refused. Zero otherwise.
@@ -136,6 +150,7 @@ class Partition {
     bool is_prepare = false;
   };
 
+  Timestamp GetCeilingLead(Timestamp timestamp) const;
   bool IsNearCeiling(Timestamp timestamp) const;
   void WakeWaiters(Lsn lsn);
   void AddToHistory(std::shared_ptr<WriteSet> write_set);
@@ -164,6 +179,8 @@ class Partition {
   Timestamp ceiling_ = 0;
   Timestamp inherited_ceiling_ = 0;
   Timestamp committed_ceiling_ = 0;
+  Timestamp max_appended_timestamp_ = 0;
+  Timestamp max_read_timestamp_ = 0;
   Lsn ceiling_lsn_ = 0;
   std::shared_ptr<const Fences> fences_;
   ChangeLogs change_logs_;
@@ -173,6 +190,7 @@ class Partition {
   std::deque<std::shared_ptr<WriteSet>> history_;
   Timestamp history_start_ = 0;
   Timestamp max_applied_timestamp_ = 0;
+  Timestamp max_decided_timestamp_ = 0;
   LockTable locks_;
   EscrowTable escrow_;
 };

@@ -24,13 +24,17 @@ constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
 
 constexpr ErrorCode kTableDefinitionChanged{1412, "HY000"};
 
-Visibility MakeLiveVisibility(const ShardState& shard, const Call& call) {
-  if (call.read_timestamp != 0) {
-    return shard.MakeVisibility(Visibility::Kind::kTimestamp, call.read_timestamp);
+// Returns the timestamp for a read of the present state that `snapshot` has pinned. It includes all
+// known commits. Beyond those it is as late as the ceilings allow without a wait, so that the
+// prepared transactions are likely to commit below it.
+Timestamp ChoosePresentTimestamp(const Snapshot& snapshot, HybridClock& clock) {
+  Timestamp minimum = 0;
+  Timestamp preferred = clock.CreateTimestamp();
+  for (const auto& [id, pinned] : snapshot.partitions()) {
+    minimum = std::max(minimum, pinned.partition->max_commit_timestamp());
+    preferred = std::min(preferred, pinned.partition->committed_ceiling());
   }
-  return shard.MakeVisibility(call.targets.size() == 1
-                                  ? Visibility::Kind::kAcknowledged
-                                  : Visibility::Kind::kAcknowledgedAcrossPartitions);
+  return std::max(minimum, preferred);
 }
 
 // Returns the writes that the caller's transaction has buffered for `target`, or null.
@@ -83,23 +87,14 @@ class ReadExecutor::Read final : public Operation {
         program_(std::move(program)) {}
 
   void Execute(Thread thread) {
-    const Status status = [&] {
-      TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : OpenSnapshot());
-      for (const Call::Target& target : call_->targets) {
-        ++snapshot_->partitions().at(target.partition.id).partition->request_count;
-      }
-      if (thread == Thread::kShardLoop) {
-        if (std::optional<Status> result = RunBounded(&thread)) return *std::move(result);
-      }
-      // A stream cannot start again after its first chunk, and a long run should not be wasted.
-      const bool can_stream = !snapshot_->can_conflict();
-      if (thread == Thread::kWorker || (!can_stream && program_->kind != Program::Kind::kScan)) {
-        thread = Thread::kWorker;
-        if (std::optional<Status> result = RunBounded(&thread)) return *std::move(result);
-      }
-      if (can_stream) return RunOnScanLoop();
-      return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
-    }();
+    const bool reads_present_state = call_->snapshot_id == 0 && call_->read_timestamp == 0;
+    waits_for_outcomes_ = reads_present_state && thread == Thread::kScanLoop;
+    Status status = RunAttempt(&thread);
+    if (HasErrorCode(status, errors::kRestartStatement) && reads_present_state &&
+        signals_ == nullptr) {
+      waits_for_outcomes_ = true;
+      status = RunAttempt(&thread);
+    }
     if (HasErrorCode(status, kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
     } else if (!status.ok()) {
@@ -128,47 +123,71 @@ class ReadExecutor::Read final : public Operation {
     return MakeErrorFromText(kNotServing, "");
   }
 
-  Status PinPresentState() {
-    const bool can_share = call_->targets.size() == 1 && call_->read_timestamp == 0;
-    for (bool is_ready = false; !is_ready;) {
-      for (const Call::Target& target : call_->targets) {
-        // A copy, because the shard's table can change during the wait.
-        std::shared_ptr<Partition> partition = shard_.FindServingPartition(target.partition);
-        if (partition == nullptr) return Refuse(target.partition.id);
-        if (partition->WaitUntilCanAnswer(0) &&
-            (call_->read_timestamp == 0 || partition->WaitForCeiling(call_->read_timestamp))) {
-          continue;
-        }
-        if (!partition->is_writable()) return Refuse(target.partition.id);
-        return partition->MakeUnavailableError(errors::kRetryable);
-      }
-      snapshot_ = can_share ? executor_.FindSharedSnapshot(call_->targets[0].partition) : nullptr;
-      if (snapshot_ == nullptr) snapshot_ = std::make_shared<Snapshot>(*shard_.store);
-      is_ready = true;
-      for (const Call::Target& target : call_->targets) {
-        const auto& partition = shard_.FindServingPartition(target.partition);
-        if (partition == nullptr) return Refuse(target.partition.id);
-        TL_RETURN_IF_ERROR(partition->CheckFences(program_->tables));
-        const Timestamp timestamp = call_->read_timestamp;
-        if (timestamp != 0 && timestamp < partition->history_start()) {
-          return MakeError(errors::kRestartStatement,
-                           "partition {} has changed during the statement", partition->id());
-        }
-        timestamp == 0 ? snapshot_->Pin(partition) : snapshot_->Pin(partition, timestamp);
-        is_ready =
-            is_ready && partition->CanAnswer(0) && timestamp <= partition->committed_ceiling();
-      }
+  // Updates `*thread` as the run moves on.
+  Status RunAttempt(Thread* thread) {
+    TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
+    TL_RETURN_IF_ERROR(OpenPartitions());
+    if (*thread == Thread::kShardLoop) {
+      if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
-    if (!snapshot_->is_sealed()) {
-      snapshot_->Seal(MakeLiveVisibility(shard_, *call_));
-      if (can_share) executor_.ShareSnapshot(snapshot_);
+    // A stream cannot start again after its first chunk, and a long run should not be wasted.
+    const bool can_stream =
+        !snapshot_->can_conflict() || call_->snapshot_id != 0 || waits_for_outcomes_;
+    if (*thread == Thread::kWorker || (!can_stream && program_->kind != Program::Kind::kScan)) {
+      *thread = Thread::kWorker;
+      if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
-    return CollectOwnWrites();
+    if (can_stream) return RunOnScanLoop();
+    return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
   }
 
-  // The lease was checked at the pin. From then on the ceiling protects the snapshot, even after
-  // the partition has moved.
-  Status OpenSnapshot() {
+  // On success, every target is served under a lease until the fiber waits again.
+  Status WaitForTargets() {
+    const auto is_ready = [&](const Call::Target& target) {
+      const auto& partition = shard_.FindServingPartition(target.partition);
+      return partition != nullptr && partition->CanAnswer(0) && shard_.HasClockReached(*partition);
+    };
+    for (;;) {
+      const auto target = std::ranges::find_if_not(call_->targets, is_ready);
+      if (target == call_->targets.end()) return OkStatus();
+      // A copy, because the shard's table can change during the wait.
+      std::shared_ptr<Partition> partition = shard_.FindServingPartition(target->partition);
+      if (partition == nullptr) return Refuse(target->partition.id);
+      shard_.WaitForClock(*partition);
+      if (partition->WaitUntilCanAnswer(0)) continue;
+      if (!partition->is_writable()) return Refuse(partition->id());
+      return partition->MakeUnavailableError(errors::kRetryable);
+    }
+  }
+
+  Status PinPresentState() {
+    TL_RETURN_IF_ERROR(WaitForTargets());
+    const Timestamp timestamp = call_->read_timestamp;
+    const bool can_share = call_->targets.size() == 1 && timestamp == 0 && !waits_for_outcomes_;
+    snapshot_ = can_share ? executor_.FindSharedSnapshot(call_->targets[0].partition) : nullptr;
+    if (snapshot_ != nullptr) return OkStatus();
+    snapshot_ = std::make_shared<Snapshot>(*shard_.store);
+    for (const Call::Target& target : call_->targets) {
+      const auto& partition = shard_.FindServingPartition(target.partition);
+      if (timestamp != 0 && timestamp < partition->history_start()) {
+        return MakeError(errors::kRestartStatement, "partition {} has changed during the statement",
+                         partition->id());
+      }
+      timestamp == 0 ? snapshot_->Pin(partition) : snapshot_->Pin(partition, timestamp);
+    }
+    if (timestamp != 0) {
+      snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kTimestamp, timestamp));
+      return OkStatus();
+    }
+    if (waits_for_outcomes_) executor_.WaitForPreparedTransactions(*snapshot_);
+    snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot,
+                                          ChoosePresentTimestamp(*snapshot_, shard_.clock)),
+                    /*is_partial=*/true);
+    if (can_share) executor_.ShareSnapshot(snapshot_);
+    return OkStatus();
+  }
+
+  Status FindSealedSnapshot() {
     auto& snapshots = FindPeer()->snapshots;
     const auto entry = snapshots.find(call_->snapshot_id);
     if (entry == snapshots.end() || !entry->second->is_sealed()) {
@@ -176,7 +195,20 @@ class ReadExecutor::Read final : public Operation {
     }
     snapshot_ = entry->second;
     if (call_->HasFlag(Call::kReleasesSnapshot)) snapshots.erase(entry);
+    return OkStatus();
+  }
+
+  // The lease was checked at the pin. From then on the ceiling protects the snapshot, even after
+  // the partition has moved.
+  Status OpenPartitions() {
     TL_RETURN_IF_ERROR(CollectOwnWrites());
+    // All before the first wait, so that one sync commits them.
+    for (const auto& [id, pinned] : snapshot_->partitions()) {
+      if (call_->read_timestamp != 0 ||
+          snapshot_->timestamp() > pinned.partition->committed_ceiling()) {
+        pinned.partition->RaiseCeiling(snapshot_->timestamp());
+      }
+    }
     for (const Call::Target& target : call_->targets) {
       const auto pinned = snapshot_->partitions().find(target.partition.id);
       if (pinned == snapshot_->partitions().end() ||
@@ -187,6 +219,7 @@ class ReadExecutor::Read final : public Operation {
       if (call_->HasFlag(Call::kHasNewerCatalog)) {
         TL_RETURN_IF_ERROR(CheckSchemaAge(pinned->second, *program_));
       }
+      ++pinned->second.partition->request_count;
     }
     return OkStatus();
   }
@@ -194,6 +227,7 @@ class ReadExecutor::Read final : public Operation {
   Status CollectOwnWrites() {
     const Peer* peer = FindPeer();
     if (peer == nullptr || is_cancelled()) return MakeCancelledError();
+    own_writes_.clear();
     for (const Call::Target& target : call_->targets) {
       TL_ASSIGN_OR_RETURN(own_writes_.emplace_back(), FindOwnWrites(shard_, *peer, *call_, target));
     }
@@ -291,6 +325,8 @@ class ReadExecutor::Read final : public Operation {
   // Shared with the waiter lists of write sets, which can outlive the read.
   const std::shared_ptr<io::FiberEvent> event_ = std::make_shared<io::FiberEvent>();
   std::shared_ptr<Snapshot> snapshot_;
+  // The timestamp of the present state is chosen after the prepared transactions have ended.
+  bool waits_for_outcomes_ = false;
   List<std::shared_ptr<const WriteBuffer>> own_writes_;  // By target.
   std::string output_;
   PartitionId refused_id_ = 0;
@@ -348,24 +384,32 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, cons
                                                                 const CachedProgram& program) {
   BoundedRun run(&call, &inline_output_, shard_->options.max_inline_step_count);
   absl::InlinedVector<Partition*, 16> partitions;
+  // The present state is read at the earliest timestamp that includes all known commits, which
+  // leaves out nearly all records in flight.
+  Timestamp timestamp = call.read_timestamp;
   for (const Call::Target& target : call.targets) {
     Partition* partition = shard_->FindServingPartition(target.partition).get();
     if (partition == nullptr || !partition->CheckFences(program.tables).ok())
       return Thread::kShardLoop;
-    if (call.read_timestamp != 0) {
-      partition->RaiseCeiling(call.read_timestamp);
-      if (call.read_timestamp < partition->max_applied_timestamp() ||
-          call.read_timestamp > partition->committed_ceiling()) {
-        return Thread::kShardLoop;
-      }
+    if (call.read_timestamp == 0) {
+      timestamp = std::max(timestamp, partition->max_commit_timestamp());
+    } else {
+      partition->RaiseCeiling(timestamp);
     }
-    const auto own_writes = FindOwnWrites(*shard_, peer, call, target);
-    if (!own_writes.ok()) return Thread::kShardLoop;
-    run.AddView({{partition->id(), shard_->store, ReadMode::kCacheOnly, &partition->overlay(),
-                  own_writes->get()},
-                 MakeLiveVisibility(*shard_, call),
-                 &run});
     partitions.push_back(partition);
+  }
+  if (partitions.size() > 1 && timestamp > shard_->clock.latest()) return Thread::kShardLoop;
+  for (size_t i = 0; i < partitions.size(); ++i) {
+    const Partition& partition = *partitions[i];
+    const auto own_writes = FindOwnWrites(*shard_, peer, call, call.targets[i]);
+    if (!own_writes.ok() || timestamp < partition.max_applied_timestamp() ||
+        timestamp > partition.committed_ceiling()) {
+      return Thread::kShardLoop;
+    }
+    run.AddView({{partition.id(), shard_->store, ReadMode::kCacheOnly, &partition.overlay(),
+                  own_writes->get()},
+                 shard_->MakeVisibility(Visibility::Kind::kTimestamp, timestamp),
+                 &run});
   }
   Reply reply{call.request_id, (*program.code)->Run(run)};
   if (!reply.status.ok()) {
@@ -393,6 +437,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   const Operation operation(shard_, peer, request.request_id);
   for (const PartitionEpoch target : request.partitions) {
     if (std::shared_ptr<Partition> partition = shard_->FindServingPartition(target)) {
+      shard_->WaitForClock(*partition);
       partition->WaitUntilCanAnswer(0);
     }
   }
@@ -402,7 +447,10 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   Reply reply;
   for (const PartitionEpoch target : request.partitions) {
     const auto& partition = shard_->FindServingPartition(target);
-    if (partition == nullptr || !partition->accepts_pins || !partition->CanAnswer(0)) continue;
+    if (partition == nullptr || !partition->accepts_pins || !partition->CanAnswer(0) ||
+        !shard_->HasClockReached(*partition)) {
+      continue;
+    }
     snapshot->Pin(partition);
     partition->RaiseCeiling(timestamp);
     reply.partitions.push_back({target.id});

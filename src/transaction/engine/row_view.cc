@@ -178,13 +178,13 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
   WriteSet& write_set = *version.write_set;
   if (&write_set == visibility_.assumed_set) return visibility_.is_assumed_visible;
   const Kind kind = visibility_.kind;
-  const bool has_timestamp = kind == Kind::kSnapshot || kind == Kind::kTimestamp;
+  const bool has_timestamp = kind != Kind::kLatest;
   for (;;) {
     const State state = write_set.state();
     const bool is_later = has_timestamp && write_set.timestamp() > visibility_.timestamp;
     switch (state) {
       case State::kCommitted:
-        if (!is_later && !version.may_lack_siblings) return true;
+        if (!is_later) return true;
         if (kind == Kind::kSnapshot && !version.may_precede_reader) return false;
         return MakeError(errors::kRestartStatement,
                          "a transaction in partition {} may have committed before the snapshot",
@@ -199,7 +199,7 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
         if (kind == Kind::kLatest) dependency_lsn_ = std::max(dependency_lsn_, write_set.lsn);
         return kind == Kind::kLatest;
       case State::kPreparing:
-        if (kind == Kind::kAcknowledged || kind == Kind::kLatest || is_later) return false;
+        if (kind == Kind::kLatest || is_later) return false;
         [[fallthrough]];
       case State::kPrepared:
         if (!visibility_.waits_for_prepared_rows) return false;

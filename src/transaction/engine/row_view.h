@@ -12,14 +12,10 @@
 
 namespace twinleaf::transaction {
 
-// Which versions of an overlay a reader sees.
+// Which versions of an overlay a reader sees. Every plain read sees the transactions up to some
+// commit timestamp, so no two reads see two commits in opposite orders.
 struct Visibility {
   enum class Kind : uint8_t {
-    // What a client may have seen committed. For reads of one partition.
-    kAcknowledged,
-    // The same, and it also waits for prepare records in flight, because the transaction may be
-    // committed on another partition of the same read.
-    kAcknowledgedAcrossPartitions,
     // The transactions that commit at or below `timestamp`.
     kSnapshot,
     // The same, without a pinned state: a version above `timestamp` that a client may have seen
@@ -30,7 +26,7 @@ struct Visibility {
     kLatest,
   };
 
-  Kind kind = Kind::kAcknowledged;
+  Kind kind = Kind::kSnapshot;
   Timestamp timestamp = 0;
   bool waits_for_prepared_rows = true;  // See Safeguards.
   // With kLatest: a set that counts as visible or not, whatever its state.

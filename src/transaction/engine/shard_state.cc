@@ -87,6 +87,17 @@ Status ShardState::SettlePreviousWriter(Branch& branch) {
   return status;
 }
 
+void ShardState::AdvanceClock(const Partition& partition) {
+  const Timestamp ceiling = partition.inherited_ceiling();
+  const Timestamp now = clock.CreateTimestamp();
+  if (now >= ceiling) return;
+  const Duration delay = std::min<Duration>(
+      std::chrono::microseconds(ceiling - now),
+      partition.start_time + kMaxCeilingLead - environment.clock->GetMonotonicTime());
+  if (delay > Duration::zero()) io::SleepFiber(delay);
+  clock.ObserveTimestamp(ceiling);
+}
+
 Status MakeLostBranchError(PartitionId partition) {
   return MakeError(errors::kRetryable,
                    "the transaction lost its locks and writes in partition {}: the primary or the "

@@ -110,6 +110,17 @@ struct ShardState : EngineDependencies {
   // on writes whose partition has stopped.
   Status SettlePreviousWriter(Branch& branch);
 
+  // Brings the clock to the ceiling that `partition` has inherited, which must precede its first
+  // write or pin. Waits for the wall clock to get there, at most for the first kMaxCeilingLead of
+  // the term: a clock that ran ahead would order commits after later ones on other leaves.
+  void WaitForClock(const Partition& partition) {
+    if (!HasClockReached(partition)) AdvanceClock(partition);
+  }
+  bool HasClockReached(const Partition& partition) const {
+    return clock.latest() >= partition.inherited_ceiling() ||
+           !options.safeguards.restores_timestamp_ceiling;
+  }
+
   Visibility MakeVisibility(Visibility::Kind kind, Timestamp timestamp = 0) const {
     return {kind, timestamp, options.safeguards.waits_for_prepared_rows};
   }
@@ -121,6 +132,9 @@ struct ShardState : EngineDependencies {
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
   LoadMonitor load_monitor;
   RequestStatistics statistics;
+
+ private:
+  void AdvanceClock(const Partition& partition);
 };
 
 // The error of a statement whose branch has been lost with its primary or its link.

@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
+
 namespace twinleaf::transaction {
 namespace {
 
-// Returns whether a reader with `visibility` can ever see `write_set`. A set that a read of the
-// present state would skip must stay invisible when it commits during the read.
+// Returns whether a reader with `visibility` can ever see `write_set`. A set that it would skip now
+// must stay invisible when it commits during the read.
 bool CanBecomeVisible(const WriteSet& write_set, Visibility visibility) {
   switch (visibility.kind) {
     case Visibility::Kind::kSnapshot:
@@ -15,10 +17,6 @@ bool CanBecomeVisible(const WriteSet& write_set, Visibility visibility) {
     case Visibility::Kind::kTimestamp:
       return write_set.timestamp() <= visibility.timestamp ||
              write_set.state() >= WriteSet::State::kPrepared;
-    case Visibility::Kind::kAcknowledgedAcrossPartitions:
-      return write_set.state() != WriteSet::State::kPending && !write_set.has_unprepared_sibling;
-    case Visibility::Kind::kAcknowledged:
-      return write_set.state() >= WriteSet::State::kPrepared;
     case Visibility::Kind::kLatest:
       return write_set.state() != WriteSet::State::kPreparing ||
              &write_set == visibility.assumed_set;
@@ -35,11 +33,13 @@ bool CanCommitAbove(const WriteSet& write_set, Timestamp timestamp) {
 }  // namespace
 
 void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp history_start) {
+  TL_CHECK(!is_sealed_);
   const auto [entry, is_new] = partitions_.try_emplace(partition->id());
   if (!is_new) return;
   PinnedPartition& pinned = entry->second;
   pinned.partition = partition;
   pinned.fences = partition->fences();
+  pinned.max_applied_timestamp = partition->max_applied_timestamp();
   if (partition->max_applied_timestamp() > history_start) {
     std::ranges::copy_if(
         partition->history(), std::back_inserter(pinned.write_sets),
@@ -55,10 +55,17 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
 }
 
 void Snapshot::Seal(Visibility visibility, bool is_partial) {
+  TL_CHECK(!is_sealed_);
   Unsubscribe();
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
+    // The pinned rows cannot be hidden. The inherited ceiling only bounds their timestamps.
+    TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot ||
+                 pinned.max_applied_timestamp <=
+                     std::max(visibility.timestamp, pinned.partition->inherited_ceiling()),
+             "partition {} has rows of timestamp {}, above the snapshot's {}", id,
+             pinned.max_applied_timestamp, visibility.timestamp);
     // Both lists are in the same order.
     auto next_prepared = pinned.prepared_sets.begin();
     for (const auto& write_set : pinned.write_sets) {
@@ -67,11 +74,8 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
       if (was_prepared) ++next_prepared;
       const bool may_precede_reader = is_partial && was_prepared;
       if (may_precede_reader || CanBecomeVisible(*write_set, visibility)) {
-        const bool may_lack_siblings =
-            was_prepared && write_set->is_recovered &&
-            visibility.kind == Visibility::Kind::kAcknowledgedAcrossPartitions;
-        pinned.overlay.Add(write_set.get(), may_precede_reader, may_lack_siblings);
-        can_conflict_ |= visibility.kind == Visibility::Kind::kTimestamp &&
+        pinned.overlay.Add(write_set.get(), may_precede_reader);
+        can_conflict_ |= (may_precede_reader || visibility.kind == Visibility::Kind::kTimestamp) &&
                          CanCommitAbove(*write_set, visibility.timestamp);
       }
     }
@@ -80,6 +84,7 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
 
 RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
                              const WriteBuffer* own_writes, ReadController* controller) const {
+  TL_CHECK(is_sealed_);
   return {{partition, rows_.get(), mode, &partitions_.at(partition).overlay, own_writes},
           visibility_,
           controller};

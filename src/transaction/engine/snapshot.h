@@ -20,6 +20,7 @@ class Snapshot {
   struct PinnedPartition {
     std::shared_ptr<Partition> partition;
     std::shared_ptr<const Fences> fences;  // As of Pin().
+    Timestamp max_applied_timestamp = 0;   // As of Pin().
     std::vector<std::shared_ptr<WriteSet>> write_sets;
     // The members of `write_sets` that were kPrepared at Pin().
     std::vector<WriteSet*> prepared_sets;
@@ -44,8 +45,8 @@ class Snapshot {
   RowView CreateView(PartitionId partition, storage::ReadMode mode, const WriteBuffer* own_writes,
                      ReadController* controller) const;
 
-  // Returns whether a read of the sealed snapshot with Visibility::Kind::kTimestamp could meet a
-  // version above its timestamp, and fail.
+  // Returns whether a read of the sealed snapshot could meet a version above its timestamp that a
+  // client may have seen committed, and fail.
   bool can_conflict() const { return can_conflict_; }
 
   storage::RowReader& rows() const { return *rows_; }

@@ -104,7 +104,8 @@ class WriteExecutor::Write final : public Operation {
     Run& run = runs_[index];
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
-    Status status = context.Run(program_);
+    shard_.WaitForClock(*branch.partition);
+    Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
     if (branch.is_decided()) return status;
     branch.SetState(Branch::State::kIdle);

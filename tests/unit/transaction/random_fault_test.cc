@@ -4,6 +4,7 @@
 
 #include "tests/unit/transaction/scripted_cluster.h"
 #include "tests/workloads/list_workload.h"
+#include "tests/workloads/order_workload.h"
 #include "tests/workloads/transfer_workload.h"
 
 // The workloads under random faults. Failovers are instant here, so they come far more often than
@@ -15,7 +16,7 @@ using Cluster = ScriptedCluster;
 using namespace std::chrono_literals;
 
 // Injects one fault and schedules its end.
-void InjectFault(Cluster& cluster) {
+void InjectFault(Cluster& cluster, bool shifts_clocks) {
   simulated_io::Simulator& simulator = cluster.simulator();
   std::mt19937_64& random = simulator.random();
   const PartitionId partition = random() % Cluster::kPartitionCount;
@@ -48,6 +49,7 @@ void InjectFault(Cluster& cluster) {
     case 7:
       return toggle([=, &cluster](bool is_on) { cluster.SetMapWithheld(node, is_on); });
     case 8:
+      if (!shifts_clocks) return;
       return cluster.GetHost(node).ShiftWallClock(simulator.DrawDuration(0s, 200s) - 100s);
     default:
       const MessageType types[] = {MessageType::kPrepare, MessageType::kResolve,
@@ -78,7 +80,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   }
   for (int i = 0; i < 60; ++i) {
     simulator.RunFor(simulator.DrawDuration(0ms, 150ms));
-    InjectFault(cluster);
+    InjectFault(cluster, /*shifts_clocks=*/true);
   }
   for (const auto& workload : workloads) workload->Stop();
   simulator.RunFor(15s);
@@ -97,6 +99,31 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   return OkStatus();
 }
 
+Status RunOrderSeed(uint64_t seed) {
+  const bool shifts_clocks = seed % 2 == 0;
+  EngineOptions options{.increment_training_count = 0};
+  if (seed % 3 == 0) options.max_inline_step_count = 0;
+  std::optional<workloads::OrderWorkload> workload;
+  Cluster cluster(seed, options);
+  simulated_io::Simulator& simulator = cluster.simulator();
+  workload.emplace(&simulator, 4ms, [=] { return !shifts_clocks; });
+  for (int i = 0; i < 8; ++i) {
+    const int aggregator = i % Cluster::kAggregatorCount;
+    cluster.StartFiber(
+        aggregator, [&, aggregator] { workload->RunClient(cluster.GetCoordinator(aggregator)); });
+  }
+  for (int i = 0; i < 30; ++i) {
+    simulator.RunFor(simulator.DrawDuration(0ms, 150ms));
+    InjectFault(cluster, shifts_clocks);
+  }
+  workload->Stop();
+  simulator.RunFor(15s);
+  EXPECT_GT(workload->statistics().success_count, 0) << "seed " << seed;
+  ScriptedClient checker(&cluster);
+  return checker.Wait(
+      checker.StartTask([&](auto&) { return workload->Check(cluster.GetCoordinator(0)); }));
+}
+
 // Returns whether a checker finds a wrong result. Errors and timeouts do not count.
 bool FindsViolation(const Safeguards& safeguards) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {
@@ -110,14 +137,20 @@ uint64_t GetSetting(const char* variable, uint64_t default_value) {
   return value == nullptr ? default_value : std::stoul(value);
 }
 
-TEST(RandomFaultTest, HistoriesAreCorrect) {
+void CheckSeeds(absl::FunctionRef<Status(uint64_t)> run_seed) {
   const uint64_t first_seed = GetSetting("TWINLEAF_FIRST_SEED", 1);
   const uint64_t seed_count = GetSetting("TWINLEAF_SEED_COUNT", 30);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const Status status = RunSeed(seed);
+    const Status status = run_seed(seed);
     EXPECT_TRUE(status.ok()) << "seed " << seed << ": " << status;
   }
 }
+
+TEST(RandomFaultTest, HistoriesAreCorrect) {
+  CheckSeeds([](uint64_t seed) { return RunSeed(seed); });
+}
+
+TEST(RandomFaultTest, ReadsAgreeOnTheOrderOfCommits) { CheckSeeds(RunOrderSeed); }
 
 TEST(RandomFaultTest, CheckerDetectsRemovalOfOutcomeLookup) {
   EXPECT_TRUE(FindsViolation({.looks_up_outcomes = false}));

@@ -79,6 +79,62 @@ TEST_F(SnapshotWithoutSafeguardsTest, ReadAcrossFailoverIsTorn) {
   EXPECT_EQ(ReadAcrossFailover(), "b=1");
 }
 
+// The first transaction is prepared in partition 0 when a read begins there, but commits after the
+// second one. The read must not see the first without the second.
+TEST_F(SnapshotTest, ReadThatWaitsForAnOutcomeSeesTheCommitsBeforeIt) {
+  ScriptedClient second_writer(&cluster, 0);
+  writer.Begin();
+  ASSERT_EQ(Describe(writer.Run({Put(0, "x", "1"), Put(1, "other", "1")})), "");
+  cluster.HoldMessages(kWriter, kLeaves[1], MessageType::kPrepare);
+  const auto commit = writer.StartCommit();
+  cluster.simulator().RunFor(20ms);
+  const auto read = reader.Start({Scan(0)});
+  cluster.simulator().RunFor(40ms);
+  ASSERT_EQ(Describe(second_writer.Run({Put(0, "y", "1")})), "");
+  second_writer.Begin(access::Isolation::kRepeatableRead);
+  ASSERT_EQ(second_writer.Wait(second_writer.StartTask(
+                std::mem_fn(&access::DataSession::AcquireTransactionSnapshot))),
+            OkStatus());
+  cluster.ReleaseMessages(kWriter, kLeaves[1]);
+  EXPECT_EQ(Describe(writer.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(second_writer.Run({Scan(0)})), "y=1");
+  EXPECT_EQ(Describe(reader.Wait(read)), "x=1 y=1");
+}
+
+// Only the reader's aggregator hears from the new primary, so only the wall clocks order the
+// writes.
+TEST_F(SnapshotTest, WritesAfterAFailoverKeepTheirRealTimeOrder) {
+  ScriptedClient first_writer(&cluster, 0);
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "0"), Put(1, "b", "0")})), "");
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "a=0 b=0");
+  cluster.simulator().RunFor(10ms);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  ASSERT_EQ(Describe(first_writer.Run({Put(0, "a", "0")})), "");
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kCall);
+  const auto read = reader.Start({Get(0, "a"), Get(1, "b")});
+  cluster.simulator().RunFor(20ms);
+  ASSERT_EQ(Describe(first_writer.Run({Put(0, "a", "1")})), "");
+  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "1")})), "");
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(reader.Wait(read)), "a=1 b=1");
+}
+
+TEST_F(SnapshotTest, NewPrimaryWaitsBrieflyForAFastClockOfItsPredecessor) {
+  cluster.GetHost(kLeaves[0]).ShiftWallClock(1h);
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "0")})), "");
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  EXPECT_EQ(Describe(reader.Wait(reader.Start({Put(0, "a", "1")}), 250ms)), "");
+}
+
+TEST_F(SnapshotTest, TargetOfAMoveDoesNotWaitForItsClock) {
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "0")})), "");
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "a=0");
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(20ms);
+  ASSERT_EQ(cluster.GetPrimary(0), 2);
+  EXPECT_EQ(Describe(writer.Wait(writer.Start({Put(0, "a", "1")}), 20ms)), "");
+}
+
 TEST_F(SnapshotTest, ReadWaitsForPreparedRow) { EXPECT_EQ(ReadAfterAcknowledgement(), "a=1 b=1"); }
 
 TEST_F(SnapshotWithoutSafeguardsTest, ReadAfterAcknowledgementIsTorn) {
