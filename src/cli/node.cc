@@ -29,6 +29,7 @@
 #include "io/linux/socket_address.h"
 #include "leaf/shard.h"
 #include "monitoring/http_server.h"
+#include "replication/witness_server.h"
 #include "storage/rocksdb_row_store.h"
 #include "transaction/coordinator.h"
 #include "types/collation.h"
@@ -141,6 +142,9 @@ class Node {
                           environment.compute_workers);
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
+    TL_ASSIGN_OR_RETURN(witness_,
+                        replication::WitnessServer::Open(runtime_, agent_->GetMessenger(),
+                                                         options_.control.data_directory));
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());
     if (options_.control.http_address.empty()) return OkStatus();
     TL_ASSIGN_OR_RETURN(http_server_,
@@ -301,6 +305,7 @@ class Node {
   std::unique_ptr<io::TlsContext> node_tls_;
   std::unique_ptr<io::TlsContext> client_tls_;
   std::unique_ptr<membership::ControlAgent> agent_;
+  std::unique_ptr<replication::WitnessServer> witness_;
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;
   std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;

@@ -26,6 +26,7 @@ class Acceptor {
   void HandleLinkFailure(NodeId node_id);
 
   const Value& accepted() const { return state_.accepted(); }
+  bool is_verified() const { return is_verified_; }
 
  private:
   bool IsFollowingOtherLeader(NodeId candidate_id) const;

@@ -14,10 +14,6 @@ constexpr int kPromiseTickCount = 30;
 // A forced election skips this many indexes, so that it outranks whatever the lost voters hold.
 constexpr uint64_t kForcedIndexGap = 1'000'000;
 
-bool IsNewer(const Value& left, const Value& right) {
-  return std::pair(left.index(), left.term()) > std::pair(right.index(), right.term());
-}
-
 }  // namespace
 
 Election::Election(const io::Environment& environment, rpc::Transport* transport, ElectionMode mode,

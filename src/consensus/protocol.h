@@ -29,6 +29,8 @@ inline uint64_t CreateNextTerm(uint64_t term, std::mt19937_64& random) {
   return GetFirstTerm(GetTermNumber(term) + 1) | (random() >> 32);
 }
 
+bool IsNewer(const Value& left, const Value& right);
+
 // The nodes that have agreed, each with whether it is verified.
 using Votes = std::map<NodeId, bool>;
 
@@ -36,6 +38,10 @@ using Votes = std::map<NodeId, bool>;
 // all voters. A voter that has restarted may have an old disk, so it is unverified until a leader
 // has brought it up to date.
 bool IsQuorum(const Value& value, const Votes& votes);
+
+// Returns whether some node of `votes` has accepted each value that the voters of `value` have
+// committed, provided that at most one of them has an old disk.
+bool IsReadQuorum(const Value& value, const Votes& votes);
 
 // Returns the members of both voter sets of `value`.
 std::set<NodeId> GetAllVoters(const Value& value);

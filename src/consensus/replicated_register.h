@@ -39,6 +39,7 @@ class ReplicatedRegister {
 
   // Returns null unless this node has committed a value in its own term and has not been deposed.
   Leader* leader() const { return is_established_ ? leader_.get() : nullptr; }
+  const Acceptor& acceptor() const { return acceptor_; }
   bool is_electing() const { return static_cast<bool>(election_callback_); }
 
  private:

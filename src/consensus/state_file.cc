@@ -9,16 +9,18 @@
 namespace twinleaf::consensus {
 namespace {
 
-// Version 2 adds fields and record kinds, in the whole data directory, that a reader of version 1
-// would ignore. A file of version 1 is valid as version 2.
-constexpr uint32_t kFormatVersion = 2;
-constexpr uint32_t kPreviousFormatVersion = 1;
+// Each version adds fields and record kinds, in the whole data directory, that a reader of an
+// earlier one would ignore. A file of an earlier version is valid as the present one.
+constexpr uint32_t kFormatVersion = 3;
 
 StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
   StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);
   if (!HasErrorCode(contents.status(), errors::kUnsupported)) return contents;
-  StatusOr<std::string> old_contents = io::ReadCheckedFile(disk, path, kPreviousFormatVersion);
-  return old_contents.ok() ? old_contents : contents;
+  for (uint32_t version = 1; version < kFormatVersion; ++version) {
+    StatusOr<std::string> old_contents = io::ReadCheckedFile(disk, path, version);
+    if (old_contents.ok()) return old_contents;
+  }
+  return contents;
 }
 
 }  // namespace

@@ -18,7 +18,8 @@
 namespace twinleaf::leaf {
 
 // One single-threaded part of a leaf: the pair protocol and the transaction engine over one row
-// store. It handles the services kReplication, kCatchUp, kRequest, kResolution and kLoadStage.
+// store. It handles the services kReplication, kCatchUp, kWitness, kRequest, kResolution and
+// kLoadStage.
 class Shard {
  public:
   // Everything that is pointed to must outlive the shard.

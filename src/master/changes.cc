@@ -1,12 +1,15 @@
 #include "master/changes.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
+#include "master/data_loss.h"
 #include "master/pairing.h"
 
 namespace twinleaf::master {
@@ -119,51 +122,6 @@ Status RemoveNode(MapEditor& editor, Node& node) {
   return OkStatus();
 }
 
-// Returns the copy that has most likely lost the fewest writes, or null.
-const Copy* FindSurvivingCopy(const ClusterState& state, const Partition& partition) {
-  const Copy* survivor = nullptr;
-  for (const Copy& copy : partition.copies()) {
-    if (MakeLeafLookup(state)(copy.node_id()).is_down) continue;
-    // A copy without a boot id has never been in sync.
-    const auto rank = [](const Copy& ranked) {
-      return std::pair(ranked.in_sync(), ranked.boot_id() != 0);
-    };
-    if (survivor == nullptr || rank(copy) > rank(*survivor)) survivor = &copy;
-  }
-  return survivor;
-}
-
-Status AbandonCopies(MapEditor& editor, const Node& leaf) {
-  ClusterState& state = editor.state();
-  if (!leaf.is_down()) {
-    return MakeError(errors::kInvalidArgument, "'{}' is running, so FORCE does not apply",
-                     leaf.name());
-  }
-  int partition_count = 0;
-  for (int id = 0; id < state.partitions_size(); ++id) {
-    Partition& partition = *state.mutable_partitions(id);
-    if (partition.primary_node_id() != leaf.id()) continue;
-    const Copy* survivor = FindSurvivingCopy(state, partition);
-    if (survivor == nullptr) {
-      return MakeError(errors::kInvalidArgument, "no running leaf has a copy of partition {}", id);
-    }
-    AcceptDataLoss(survivor->node_id(), MakeLeafLookup(state), &partition);
-    ++partition_count;
-  }
-  if (partition_count == 0) return OkStatus();
-  // A primary without a replica needs no lease, so only the map keeps aggregators away from it.
-  for (const Node& node : state.nodes()) {
-    if (node.role() != Node::AGGREGATOR || !node.is_down()) continue;
-    return MakeError(
-        errors::kInvalidArgument,
-        "aggregator '{}' is down and might still use leaf '{}'; start it, or make sure "
-        "that it is stopped and remove it",
-        node.name(), leaf.name());
-  }
-  editor.AddEvent("data_loss_accepted", leaf.name(), fmt::format("{} partitions", partition_count));
-  return OkStatus();
-}
-
 Status ChangeAssignment(MapEditor& editor, Node& leaf, Node::Assignment assignment,
                         std::string_view event_kind) {
   if (leaf.assignment() == assignment) return OkStatus();
@@ -173,12 +131,15 @@ Status ChangeAssignment(MapEditor& editor, Node& leaf, Node::Assignment assignme
 }
 
 Status ChangeNode(MapEditor& editor, const NodeChange& change, const std::string& text) {
-  Node* node = FindNamedNode(editor.state(), text, change.accepts_data_loss());
+  const bool abandons_leaf = change.accepts_data_loss() && change.action() != NodeChange::ATTACH;
+  Node* node = FindNamedNode(editor.state(), text, abandons_leaf);
   if (node == nullptr) {
     if (change.action() == NodeChange::ADD) return RestoreRemovedLeaf(editor, text);
     return MakeError(errors::kInvalidArgument, "no node has the name or address '{}'", text);
   }
-  if (change.accepts_data_loss()) TL_RETURN_IF_ERROR(AbandonCopies(editor, *node));
+  if (change.accepts_data_loss()) {
+    TL_RETURN_IF_ERROR(abandons_leaf ? AbandonCopies(editor, *node) : ForceCopies(editor, *node));
+  }
   if (change.action() == NodeChange::REMOVE) return RemoveNode(editor, *node);
   if (node->role() != Node::LEAF) {
     return MakeError(errors::kInvalidArgument, "'{}' is not a leaf", text);
@@ -247,6 +208,30 @@ Status RestoreRedundancy(MapEditor& editor) {
                    unrestored->name());
 }
 
+// Applies a leaf's `request`, and adds an event for each kind of refusal that it newly reports.
+void ApplyLeafRequest(MapEditor& editor, const topology::PartitionChanges& request) {
+  ClusterState& state = editor.state();
+  std::map<Partition::Refusal, std::vector<int>> reported_ids;
+  for (const topology::PartitionChange& change : request.changes()) {
+    const auto id = static_cast<int>(change.partition_id());
+    if (change.kind() == topology::PartitionChange::REPORT_REFUSAL &&
+        std::cmp_less(change.partition_id(), state.partitions_size()) &&
+        state.partitions(id).refusal() != change.refusal()) {
+      reported_ids[change.refusal()].push_back(id);
+    }
+  }
+  ApplyPartitionChanges(request, MakeLeafLookup(state), state.mutable_partitions());
+  for (auto& [refusal, ids] : reported_ids) {
+    std::erase_if(ids, [&, reported = refusal](int id) {
+      return state.partitions(id).refusal() != reported;
+    });
+    if (ids.empty()) continue;
+    editor.AddEvent(
+        "service_refused", editor.FindNode(request.requester_node_id())->name(),
+        fmt::format("partitions {}: {}", fmt::join(ids, ", "), DescribeRefusal(refusal)));
+  }
+}
+
 void ApplySettingsChange(const topology::SettingsChange& change,
                          topology::ClusterSettings& settings) {
   if (change.has_is_election_manual()) settings.set_is_election_manual(change.is_election_manual());
@@ -275,7 +260,7 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
       ApplySettingsChange(change.settings(), *state.mutable_settings());
       return OkStatus();
     case topology::MapChange::kPartitions:
-      ApplyPartitionChanges(change.partitions(), MakeLeafLookup(state), state.mutable_partitions());
+      ApplyLeafRequest(editor, change.partitions());
       return OkStatus();
     case topology::MapChange::CHANGE_NOT_SET:
       break;

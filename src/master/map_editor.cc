@@ -24,6 +24,11 @@ void MapEditor::AddEvent(std::string_view kind, std::string_view node_name, std:
   if (state_->events_size() > kMaxEventCount) state_->mutable_events()->DeleteSubrange(0, 1);
 }
 
+void MapEditor::RecordEndOfBoot(const Node& node) {
+  if (node.role() != Node::AGGREGATOR || node.boot_id() == 0) return;
+  state_->set_aggregator_restart_version(state_->version() + 1);
+}
+
 void MapEditor::PairLeaves(Node& first, Node& second) {
   UnpairLeaf(first);
   UnpairLeaf(second);

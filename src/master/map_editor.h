@@ -25,6 +25,9 @@ class MapEditor {
   // Appends to the history, from which the oldest events are dropped.
   void AddEvent(std::string_view kind, std::string_view node_name, std::string detail = {});
 
+  // Call it before the map forgets the present boot of `node`.
+  void RecordEndOfBoot(const topology::Node& node);
+
   // Makes `first` and `second` partners, and leaves their former partners without one.
   void PairLeaves(topology::Node& first, topology::Node& second);
   void UnpairLeaf(topology::Node& leaf);

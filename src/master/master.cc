@@ -20,6 +20,7 @@ namespace {
 
 using std::chrono::milliseconds;
 using topology::Node;
+using topology::PartitionChange;
 
 constexpr Duration kTickPeriod = milliseconds(50);
 // Policies that depend on time are evaluated at least this often.
@@ -34,10 +35,15 @@ constexpr Duration kFailbackDelay = milliseconds(1000);
 constexpr Duration kJoinPause = milliseconds(1000);
 constexpr Duration kVoterReplacementDelay = milliseconds(3000);
 
-// Returns whether a partition cannot commit until the master has applied `change`.
-bool IsUrgent(const topology::MapChange& change) {
-  return std::ranges::count(change.partitions().changes(), topology::PartitionChange::DROP_COPY,
-                            &topology::PartitionChange::kind) != 0;
+// Returns whether a partition may be unable to commit until the master has applied `change`.
+bool IsUrgent(const topology::MapChange& change, const topology::ClusterState& state) {
+  return std::ranges::any_of(change.partitions().changes(), [&](const PartitionChange& part) {
+    if (part.kind() == PartitionChange::DROP_COPY) return true;
+    return part.kind() == PartitionChange::SET_WITNESSES &&
+           std::cmp_less(part.partition_id(), state.partitions_size()) &&
+           CountAvailableCopies(state.partitions(static_cast<int>(part.partition_id())),
+                                MakeLeafLookup(state)) == 1;
+  });
 }
 
 // After a forced election, leaves and aggregators may know numbers from versions that are lost.
@@ -129,7 +135,7 @@ void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
     Request& confirmed = unproposed_requests_.at(number);
     if (confirmed.message.has_change()) {
       confirmed.is_confirmed = true;
-      ScheduleStep(IsUrgent(confirmed.message.change()));
+      ScheduleStep(IsUrgent(confirmed.message.change(), state_));
       return;
     }
     SendChangeReply(*transport_, confirmed.requester.node_id, confirmed.message.id(), OkStatus(),

@@ -89,7 +89,10 @@ void RegisterNode(MapEditor& editor, const Node& description) {
   node.set_http_address(description.http_address());
   node.set_failure_domain(description.failure_domain());
   node.set_shard_count(description.shard_count());
-  if (node.boot_id() != description.boot_id()) node.clear_is_stopping();
+  if (node.boot_id() != description.boot_id()) {
+    editor.RecordEndOfBoot(node);
+    node.clear_is_stopping();
+  }
   node.set_boot_id(description.boot_id());
 
   const Node* namesake = FindNamesake(state, description);
@@ -138,6 +141,7 @@ void DeleteRemovedNodes(MapEditor& editor) {
       continue;
     }
     editor.AddEvent("node_removed", node.name());
+    editor.RecordEndOfBoot(node);
     *state.add_removed_nodes() = node;
     if (state.removed_nodes_size() > kMaxRemovedNodeCount) {
       state.mutable_removed_nodes()->DeleteSubrange(0, 1);

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "consensus/state_file.h"
 #include "master/messages.h"
+#include "membership/epoch_poller.h"
 #include "membership/map_distributor.h"
 #include "membership/master_host.h"
 #include "membership/master_link.h"
@@ -75,6 +76,7 @@ class Agent final : public ControlAgent {
         host_(environment, transport_, &distributor_, &link_, &description_),
         collector_(environment, transport_, &distributor_),
         version_poller_(environment, transport_, &distributor_),
+        epoch_poller_(transport_, &distributor_),
         stop_sequence_(identity.node_id(), &distributor_, &link_, &host_),
         tick_timer_(environment.loop) {}
 
@@ -103,7 +105,8 @@ class Agent final : public ControlAgent {
 
   topology::ControlClient* CreateClient(const io::Environment& environment) override {
     const ShardClient::Services services = {
-        environment_.loop, &distributor_, &link_, &host_, &prober_, &collector_, &version_poller_};
+        environment_.loop, &distributor_, &link_,           &host_,
+        &prober_,          &collector_,   &version_poller_, &epoch_poller_};
     return clients_.emplace_back(std::make_unique<ShardClient>(environment, GetNodeId(), services))
         .get();
   }
@@ -129,6 +132,7 @@ class Agent final : public ControlAgent {
     prober_.HandleTick();
     link_.HandleTick(CreateHeartbeat());
     host_.HandleTick();
+    epoch_poller_.HandleTick();
     stop_sequence_.HandleTick();
   }
 
@@ -221,6 +225,10 @@ class Agent final : public ControlAgent {
       version_poller_.HandleQuery(sender_id, message.version_query_id());
     } else if (message.has_version_reply()) {
       version_poller_.HandleReply(sender_id, message.version_reply());
+    } else if (message.has_epoch_query()) {
+      epoch_poller_.HandleQuery(sender_id, received.sender_boot_id, host_.acceptor());
+    } else if (message.has_epoch_reply()) {
+      epoch_poller_.HandleReply(sender_id, message.epoch_reply());
     }
   }
 
@@ -256,6 +264,7 @@ class Agent final : public ControlAgent {
   MasterHost host_;
   StatusCollector collector_;
   VersionPoller version_poller_;
+  EpochPoller epoch_poller_;
   StopSequence stop_sequence_;
   std::vector<std::unique_ptr<ShardClient>> clients_;
   int stalled_tick_count_ = 0;

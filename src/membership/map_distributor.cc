@@ -52,7 +52,11 @@ void MapDistributor::Publish(ClusterState state) {
 }
 
 void MapDistributor::FetchVersion(NodeId node_id, uint64_t version) {
-  if (version <= map_->version() || fetch_timer_.is_pending() || is_saving_identity_) return;
+  if (version <= map_->version() || is_saving_identity_) return;
+  // A master that freezes just after it has published a version must not delay the other sources.
+  const bool is_master = node_id == map_->state().master_id();
+  if (fetch_timer_.is_pending() && (is_master || !is_fetching_from_master_)) return;
+  is_fetching_from_master_ = is_master;
   fetch_timer_.Start(kFetchTimeout, [] {});
   MembershipMessage message;
   message.set_fetch_after_version(map_->version());

@@ -57,6 +57,7 @@ class MapDistributor {
   size_t history_size_ = 0;
   // Pending while a fetch is outstanding.
   io::Timer fetch_timer_;
+  bool is_fetching_from_master_ = false;
   io::Timer save_timer_;
   consensus::StateFileWriter identity_writer_;
   consensus::StateFileWriter map_writer_;

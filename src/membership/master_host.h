@@ -45,6 +45,7 @@ class MasterHost {
   // Returns whether the node is the master and another aggregator could take over.
   bool CanHandOver() const;
 
+  const consensus::Acceptor& acceptor() const { return register_->acceptor(); }
   bool IsMaster() const { return master_ != nullptr && master_->HasQuorum(); }
 
  private:

@@ -48,6 +48,12 @@ void ShardClient::FetchMapFromPeers(Task callback) {
   });
 }
 
+void ShardClient::QueryEpochs(EpochCallback callback) {
+  services_.loop->Post([this, callback = BindToShard(std::move(callback))]() mutable {
+    services_.epoch_poller->QueryEpochs(std::move(callback));
+  });
+}
+
 void ShardClient::SubmitChange(topology::MapChange change, StatusCallback callback) {
   services_.loop->Post(
       [this, change = std::move(change), callback = BindToShard(std::move(callback))]() mutable {

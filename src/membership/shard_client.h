@@ -9,6 +9,7 @@
 #include <map>
 
 #include "io/environment.h"
+#include "membership/epoch_poller.h"
 #include "membership/map_distributor.h"
 #include "membership/master_host.h"
 #include "membership/master_link.h"
@@ -32,6 +33,7 @@ class ShardClient final : public topology::ControlClient {
     Prober* prober = nullptr;
     StatusCollector* collector = nullptr;
     VersionPoller* version_poller = nullptr;
+    EpochPoller* epoch_poller = nullptr;
   };
 
   ShardClient(const io::Environment& environment, NodeId node_id, Services services);
@@ -43,6 +45,7 @@ class ShardClient final : public topology::ControlClient {
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(Task callback) override;
+  void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override;
   void ReportShardProgress(const topology::ShardProgress& progress) override;

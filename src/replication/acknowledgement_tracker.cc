@@ -15,6 +15,9 @@ void AcknowledgementTracker::HandleQuery(const rpc::Message& message) {
   wire::AcknowledgementReply reply;
   if (!ParsePayload(message.payload, reply.mutable_query())) return;
   control_->ReportNewerMap(message.sender.node_id, reply.query().map_version());
+  for (const auto& endpoint : reply.query().fenced_endpoints()) {
+    transport_->CloseLink(DecodeEndpoint(endpoint));
+  }
   reply.set_leaf_boot_id(message.sender_boot_id);
   reply.set_map_version(control_->GetMap()->version());
   for (const PartitionId partition : reply.query().partition_ids()) {

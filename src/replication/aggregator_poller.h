@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <span>
 
 #include "io/environment.h"
 #include "replication/messages.pb.h"
@@ -17,30 +18,27 @@ namespace twinleaf::replication {
 // disk whether that disk is old.
 class AggregatorPoller {
  public:
-  // Handles the service kCatchUp of `transport`. `handler` runs when Poll() may have a new result.
+  // Handles the service kCatchUp of `transport`. `handler` runs when a poll may have a new result.
   AggregatorPoller(const io::Environment& environment, rpc::Transport* transport,
                    topology::ControlClient* control, Task handler);
   AggregatorPoller(const AggregatorPoller&) = delete;
   AggregatorPoller& operator=(const AggregatorPoller&) = delete;
 
-  // Returns whether all aggregators that are up have answered a query sent at `since` or later, and
-  // this shard's map is as new as theirs. Repeats the query for those that have not.
-  bool Poll(MonotonicTime since);
+  // Returns whether the aggregators that are up have answered a query sent at `since` or later, and
+  // this shard's map is as new as theirs. Asks those that have not. After kVetoTimeout one answer
+  // suffices. A leaf that reaches no aggregator has no clients either.
+  bool PollWithTimeout(MonotonicTime since);
 
-  // Like Poll(), but stops waiting for silent aggregators kAggregatorQueryTimeout after `since`,
-  // once one has answered. A leaf that reaches none has no clients either.
-  bool PollBriefly(MonotonicTime since);
+  // Returns whether every aggregator boot of the map, also one that is down, has closed its links
+  // to `fenced_endpoints` and then answered, at `since` or later. Asks those that have not.
+  bool PollEveryBoot(MonotonicTime since, std::span<const rpc::Endpoint> fenced_endpoints);
 
   // Returns whether every aggregator, also one that is down, routes by `map_version` or a later map
   // according to its answer to a query sent at `since` or later. Asks those that have not said so.
   bool PollRouting(MonotonicTime since, uint64_t map_version);
 
-  // Returns whether a log that ends at `last` lacks a record that an aggregator has acknowledged.
-  // Records from before an operator accepted a loss do not count.
-  bool IsLogStale(PartitionId id, LogPosition last) const;
-
-  // Adds evidence from another source that `position` has been committed.
-  void RecordPosition(PartitionId id, LogPosition position);
+  // Returns the highest position that any answer has held for the partition `id`.
+  LogPosition GetAcknowledgedPosition(PartitionId id) const;
 
  private:
   struct Aggregator {
@@ -49,14 +47,21 @@ class AggregatorPoller {
     // Of the latest answer.
     BootId boot_id = 0;
     uint64_t map_version = 0;
+    // By leaf shard, the time of the last answered query that fenced it.
+    std::map<rpc::Endpoint, MonotonicTime> fence_times;
+  };
+  struct Poll {
+    MonotonicTime since;
+    bool includes_down_nodes = false;
+    std::span<const rpc::Endpoint> fenced_endpoints;
   };
 
-  // Queries the shards of the aggregators that are up, unless they have answered since `since` and
-  // satisfy `is_accepted`. Returns whether all have.
+  // Queries the aggregator shards, unless they have answered since `poll.since` and satisfy
+  // `is_accepted`. Returns whether all have.
   bool PollAggregators(
-      MonotonicTime since,
+      const Poll& poll,
       absl::FunctionRef<bool(const topology::Node&, const Aggregator&)> is_accepted);
-  wire::AcknowledgementQuery BuildQuery(MonotonicTime now) const;
+  wire::AcknowledgementQuery BuildQuery(const Poll& poll, MonotonicTime now) const;
   void HandleReply(const rpc::Message& message);
 
   const io::Environment environment_;

@@ -19,7 +19,7 @@ struct Safeguards {
   bool checks_epoch = true;
   // A record commits only after every in-sync replica has stored it.
   bool waits_for_replicas = true;
-  // A restarted copy compares its log with its partner's and the aggregators' before it serves.
+  // A restarted copy needs evidence that its log is complete before it serves.
   bool verifies_restart = true;
 };
 

@@ -53,6 +53,8 @@ void PartitionLog::TruncateAfter(Lsn lsn) {
   if (lsn >= last_.lsn) [[likely]] {
     return;
   }
+  TL_CHECK(lsn >= committed_.lsn, "partition {}: lsn is {}, committed {}", id_, lsn,
+           committed_.lsn);
   records_.resize(records_.size() - (last_.lsn - lsn));
   last_ = {lsn == committed_.lsn ? committed_.epoch : records_.back().epoch, lsn};
   durable_lsn_ = std::min(durable_lsn_, lsn);
@@ -90,11 +92,12 @@ Status PartitionLog::Commit(Lsn lsn) {
     cached_size_ += record->batch.size() + kRecordOverhead;
   }
   TrimCache();
+  CheckInvariants();
   return OkStatus();
 }
 
 void PartitionLog::Reset(LogPosition applied) {
-  committed_ = last_ = applied;
+  base_ = committed_ = last_ = applied;
   durable_lsn_ = applied.lsn;
   records_.clear();
   cached_size_ = 0;
@@ -114,6 +117,15 @@ void PartitionLog::TrimCache() {
     cached_size_ -= records_.front().batch.size() + kRecordOverhead;
     records_.pop_front();
   }
+}
+
+void PartitionLog::CheckInvariants() const {
+  TL_CHECK(GetFirstCachedLsn() <= committed_.lsn + 1 && committed_.lsn <= durable_lsn_ &&
+               durable_lsn_ <= last_.lsn && committed_.epoch <= last_.epoch,
+           "partition {}: the first cached LSN is {}, committed {} of epoch {}, durable {}, last "
+           "{} of epoch {}",
+           id_, GetFirstCachedLsn(), committed_.lsn, committed_.epoch, durable_lsn_, last_.lsn,
+           last_.epoch);
 }
 
 storage::LogRecord PartitionLog::GetRecord(Lsn lsn) const {
@@ -144,6 +156,10 @@ Lsn PartitionLog::FindCommonLsn(std::span<const LogPosition> epoch_ends) const {
 
 bool PartitionLog::Contains(LogPosition position) const {
   return FindCommonLsn({&position, 1}) == position.lsn;
+}
+
+bool PartitionLog::IsKnownToLack(LogPosition position) const {
+  return position.epoch >= base_.epoch ? !Contains(position) : position.lsn >= base_.lsn;
 }
 
 std::optional<storage::FrameNumber> PartitionLog::FindFrame(Lsn lsn) const {

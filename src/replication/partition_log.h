@@ -69,6 +69,10 @@ class PartitionLog {
   // Returns whether a record at `position`, read from the write-ahead log, has not been replaced.
   bool Contains(LogPosition position) const;
 
+  // Returns whether `position` is certainly not in this log. Epochs before the checkpoint from
+  // which the log was recovered are unknown.
+  bool IsKnownToLack(LogPosition position) const;
+
   // Returns a frame that is not after that of `lsn`, if one is known.
   std::optional<storage::FrameNumber> FindFrame(Lsn lsn) const;
   void ForgetFramesBefore(storage::FrameNumber frame);
@@ -87,6 +91,7 @@ class PartitionLog {
   void AddRecord(LogPosition position, std::string_view batch, storage::FrameNumber frame);
   void TruncateAfter(Lsn lsn);
   void TrimCache();
+  void CheckInvariants() const;
 
   const PartitionId id_;
   storage::RowStore* store_;
@@ -94,6 +99,7 @@ class PartitionLog {
   LogPosition committed_;
   Lsn durable_lsn_ = 0;
   LogPosition last_;
+  LogPosition base_;  // That of the last Reset().
   std::deque<Record> records_;
   Lsn cache_start_ = kNoLsn;
   size_t max_cached_size_ = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
 
@@ -18,6 +19,7 @@ Primary::Primary(ShardContext* context, CopyState* copy)
       primary_epoch_(context->GetPartition(log_.id()).primary_epoch()),
       start_time_(context->GetTime()),
       start_map_version_(context->control->GetMap()->version()),
+      witnesses_(context->witnesses, log_.id()),
       lease_timer_(context->environment.loop) {
   FollowMap(context_->GetPartition(log_.id()));
   if (!is_boot_confirmed_) {
@@ -34,10 +36,18 @@ void Primary::Stop() {
 }
 
 Lsn Primary::Append(std::string_view batch, Urgency urgency) {
+  TL_CHECK(phase_ >= Phase::kCommittingTail && epoch_ >= log_.last().epoch,
+           "partition {}: the phase is {}, the epoch {}, that of the log {}", log_.id(),
+           static_cast<int>(phase_), epoch_, log_.last().epoch);
   const storage::LogRecord record{log_.id(), {epoch_, log_.last().lsn + 1}, 0, batch};
   log_.Append(record.position, batch, *context_->log_writer, urgency);
   for (const auto& stream : streams_) stream->QueueNewRecord(record, urgency);
   return record.position.lsn;
+}
+
+void Primary::RunWhenWitnessed(Task task) {
+  PublishPosition(log_.committed());
+  witnesses_.RunWhenWitnessed(log_.committed(), std::move(task));
 }
 
 bool Primary::IsLeaseValid() const {
@@ -75,8 +85,11 @@ void Primary::HandleSection(const Peer& sender, const Section& section) {
     copy_->grant_expiries.erase(stream->node_id());
     if (verifier_) {
       verifier_->CompareLogs(stream->node_id(), *reply);
-    } else {
-      stream->StartStreaming(*reply);
+    } else if (phase_ != Phase::kDiverged && !stream->StartStreaming(*reply)) {
+      spdlog::error(
+          "partition {}: service stops, because node {:016x} has records that this primary lacks",
+          log_.id(), stream->node_id());
+      StopForDivergence();
     }
     context_->schedule_advance();
   }
@@ -94,8 +107,17 @@ void Primary::HandleLinkFailure(rpc::Endpoint endpoint) {
   }
 }
 
+void Primary::HandleLogSynced() { verifier_ ? context_->schedule_advance() : AdvanceCommit(); }
+
+void Primary::HandleWitnessAnswer() {
+  if (is_only_copy_) AdvanceCommit();
+  witnesses_.RunWitnessedTasks();
+}
+
 void Primary::HandleTick() {
   for (const auto& stream : streams_) stream->HandleTick();
+  witnesses_.HandleTick();
+  if (IsStarted() && context_->witnesses->IsRefreshTick()) PublishPosition(log_.committed());
 }
 
 void Primary::UpdateBlockedState() {
@@ -103,7 +125,8 @@ void Primary::UpdateBlockedState() {
     return stream->is_required() && (stream->peer().IsUnresponsive() || stream->IsObstructing());
   };
   const bool is_blocked =
-      !context_->control->HasMaster() && std::ranges::any_of(streams_, blocks_commits);
+      !context_->control->HasMaster() &&
+      (std::ranges::any_of(streams_, blocks_commits) || (is_only_copy_ && witnesses_.IsStalled()));
   if (std::exchange(is_blocked_, is_blocked) != is_blocked) {
     context_->observer->HandleBlockedChanged(log_.id(), is_blocked);
   }
@@ -121,6 +144,7 @@ void Primary::AdvanceCommit() {
   }
   log_.LimitCache(needed_lsn, context_->max_cached_size_per_copy);
   const Lsn old_lsn = log_.committed().lsn;
+  if (is_only_copy_ && lsn > old_lsn) lsn = WitnessStoredRecords(lsn);
   if (lsn <= old_lsn || !context_->RequireSuccess(log_.Commit(lsn))) return;
   lsn = log_.committed().lsn;
   if (lsn == old_lsn) return;
@@ -128,16 +152,74 @@ void Primary::AdvanceCommit() {
   if (IsStarted()) context_->observer->HandleCommitted(log_.id(), lsn);
 }
 
+void Primary::PublishPosition(LogPosition position) {
+  TL_CHECK(position.lsn <= log_.durable_lsn(), "partition {}: LSN {} is published, durable is {}",
+           log_.id(), position.lsn, log_.durable_lsn());
+  // Before the start, a former primary may have acknowledged records after `position`.
+  const topology::ClusterState& state = context_->control->GetMap()->state();
+  witnesses_.PublishState({position, IsStarted() ? state.aggregator_restart_version() : 0});
+}
+
+// Publishes `stored_lsn`, which is not committed, and returns the LSN that the witnesses cover.
+Lsn Primary::WitnessStoredRecords(Lsn stored_lsn) {
+  const LogPosition stored = log_.GetRecord(stored_lsn).position;
+  PublishPosition(stored);
+  const LogPosition witnessed = std::min(stored, witnesses_.GetWitnessedPosition());
+  return log_.Contains(witnessed) ? witnessed.lsn : 0;
+}
+
+void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
+  if (phase_ < Phase::kCommittingTail) return;
+  const WitnessState& published = witnesses_.published_state();
+  const topology::ClusterState& state = context_->control->GetMap()->state();
+  if (IsStarted() &&
+      !published.Covers({{log_.committed().epoch, 0}, state.aggregator_restart_version()})) {
+    PublishPosition(log_.committed());
+  }
+  witnesses_.RenewRequests();
+  // An only copy cannot start without witnesses, and any record of its tail may be committed.
+  if (!is_boot_confirmed_ || (!IsStarted() && !is_only_copy_)) return;
+  const std::span<const NodeId> witness_ids = witnesses_.ProposeWitnesses(
+      IsStarted() ? std::min(published.position, log_.committed()) : log_.last());
+  if (witness_ids.empty()) return;
+  PartitionChange* change =
+      AddChange(*context_, log_.id(), PartitionChange::SET_WITNESSES, 0, request);
+  change->mutable_witness_ids()->Add(witness_ids.begin(), witness_ids.end());
+  change->set_witness_version(context_->GetPartition(log_.id()).witness_version());
+}
+
+void Primary::StopForDivergence() {
+  Stop();
+  phase_ = Phase::kDiverged;
+  verifier_.reset();
+  move_ = nullptr;
+  for (const auto& stream : streams_) stream->CloseSession();
+}
+
+void Primary::ReportRefusal(topology::Partition::Refusal refusal,
+                            topology::PartitionChanges* request) {
+  if (refusal == topology::Partition::NO_REFUSAL ||
+      refusal == context_->GetPartition(log_.id()).refusal()) {
+    return;
+  }
+  AddChange(*context_, log_.id(), PartitionChange::REPORT_REFUSAL, 0, request)
+      ->set_refusal(refusal);
+}
+
 void Primary::Advance(topology::PartitionChanges* request) {
   const topology::Partition& partition = context_->GetPartition(log_.id());
+  if (partition.refusal() == topology::Partition::DIVERGED_COPY) StopForDivergence();
+  if (phase_ == Phase::kDiverged) return ReportRefusal(topology::Partition::DIVERGED_COPY, request);
   FollowMap(partition);
   AdvanceCommit();
-  AdvanceStart(request);
+  if (phase_ == Phase::kVerifying) AdvanceVerification(request);
+  AdvanceStart();
   if (phase_ > Phase::kVerifying &&
       (!is_boot_confirmed_ || (IsStarted() && !partition.is_primary_started()))) {
     AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request);
   }
   for (const auto& stream : streams_) AdvanceStream(*stream, request);
+  AdvanceWitnesses(request);
   AdvanceMove(request);
   if (IsStarted()) UpdateBlockedState();
   ReportRestoredLease();
@@ -145,7 +227,12 @@ void Primary::Advance(topology::PartitionChanges* request) {
 
 void Primary::FollowMap(const topology::Partition& partition) {
   const bool is_new_epoch = partition.epoch() != epoch_;
+  TL_CHECK(partition.epoch() >= epoch_ && partition.primary_node_id() == context_->local.node_id,
+           "partition {}: the map has epoch {}, its primary {}", log_.id(), partition.epoch(),
+           epoch_);
   epoch_ = partition.epoch();
+  is_only_copy_ = !context_->HasOtherInSyncCopy(partition);
+  witnesses_.FollowMap(partition);
   is_boot_confirmed_ =
       topology::FindCopy(partition, context_->local.node_id)->boot_id() == context_->boot_id;
   std::erase_if(streams_, [&](const auto& stream) {
@@ -160,10 +247,7 @@ void Primary::FollowMap(const topology::Partition& partition) {
           streams_.emplace_back(std::make_unique<ReplicaStream>(context_, copy_, GetEndpoint(copy)))
               .get();
     }
-    // The comparison may have used an older map, in which the copy was not in sync.
-    if (verifier_ && copy.in_sync() && verifier_->ForgetUnusedReply(copy.node_id())) {
-      stream->CloseSession();
-    }
+    if (verifier_ && verifier_->ForgetUnusedReply(copy)) stream->CloseSession();
     // An earlier boot may have asked for the admission of any copy. Only a new epoch cancels that,
     // or a request of this boot.
     stream->SetRequired(copy.in_sync() || !is_boot_confirmed_ ||
@@ -175,27 +259,31 @@ void Primary::FollowMap(const topology::Partition& partition) {
   }
 }
 
-void Primary::AdvanceStart(topology::PartitionChanges* request) {
-  if (phase_ == Phase::kVerifying) {
-    // Without a comparison, new records could take the positions of ones that this boot has lost,
-    // so they need the new epoch that the confirmation begins.
-    switch (is_boot_confirmed_ ? RestartVerifier::Verdict::kCurrent
-                               : verifier_->GetVerdict(GetGrantExpiry())) {
-      case RestartVerifier::Verdict::kUndecided:
-        return;
-      case RestartVerifier::Verdict::kStale:
-        AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, context_->local.node_id,
-                  request);
-        return;
-      case RestartVerifier::Verdict::kNeedsNewEpoch:
-        AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request);
-        return;
-      case RestartVerifier::Verdict::kCurrent:
-        verifier_.reset();
-        for (const auto& stream : streams_) stream->CloseSession();
-        phase_ = Phase::kAwaitingLeases;
-    }
+void Primary::AdvanceVerification(topology::PartitionChanges* request) {
+  using Verdict = RestartVerifier::Verdict;
+  const Verdict verdict =
+      is_boot_confirmed_ ? Verdict::kCurrent : verifier_->GetVerdict(GetGrantExpiry());
+  switch (verdict) {
+    case Verdict::kUndecided:
+      return ReportRefusal(verifier_->refusal(), request);
+    case Verdict::kStale:
+      AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, context_->local.node_id, request);
+      return;
+    // New records could take the positions of ones that this boot has lost, so they need the new
+    // epoch that the confirmation begins.
+    case Verdict::kComplete:
+    case Verdict::kUncompared:
+      AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request)
+          ->set_is_uncompared(verdict == Verdict::kUncompared);
+      return;
+    case Verdict::kCurrent:
+      verifier_.reset();
+      for (const auto& stream : streams_) stream->CloseSession();
+      phase_ = Phase::kAwaitingLeases;
   }
+}
+
+void Primary::AdvanceStart() {
   if (phase_ == Phase::kAwaitingLeases) {
     const MonotonicTime now = context_->GetTime();
     if (const MonotonicTime expiry = GetGrantExpiry(); now < expiry && !AreLeaseHoldersFenced()) {

@@ -8,14 +8,16 @@
 #include "replication/replica_stream.h"
 #include "replication/restart_verifier.h"
 #include "replication/shard_context.h"
+#include "replication/witness_quorum.h"
 
 namespace twinleaf::replication {
 
 // The role of the copy that the map names as primary, for as long as `primary_epoch` is unchanged.
 //
 // Commits and leases need every in-sync copy, and every copy whose admission may be on its way to
-// the master. The primary begins each epoch with an empty record, so the logs remember the epoch
-// and a replaced primary's tail cannot survive.
+// the master. Without an in-sync replica, commits need the witnesses. The primary begins each epoch
+// with an empty record, so the logs remember the epoch and a replaced primary's tail cannot
+// survive.
 class Primary {
  public:
   Primary(ShardContext* context, CopyState* copy);
@@ -32,12 +34,16 @@ class Primary {
   void Stop();
 
   Lsn Append(std::string_view batch, Urgency urgency);
+  // As ReplicatedLog::RunWhenWitnessed().
+  void RunWhenWitnessed(Task task);
   bool HasLease();
   // Tells the observer if a lease that it has missed is back.
   void ReportRestoredLease();
 
   void HandleSection(const Peer& sender, const Section& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
+  void HandleLogSynced();
+  void HandleWitnessAnswer();
   void HandleTick();
 
   // Commits the records that all required copies have stored.
@@ -48,6 +54,7 @@ class Primary {
 
  private:
   enum class Phase {
+    kDiverged,        // A copy has records that this one lacks, and an operator must choose.
     kVerifying,       // The leaf has restarted, and its disk may be old.
     kAwaitingLeases,  // A former primary may still hold a lease from this copy.
     kCommittingTail,  // The records of earlier epochs are being committed.
@@ -60,7 +67,13 @@ class Primary {
   bool IsLeaseValid() const;
   void UpdateBlockedState();
   void FollowMap(const topology::Partition& partition);
-  void AdvanceStart(topology::PartitionChanges* request);
+  void StopForDivergence();
+  void ReportRefusal(topology::Partition::Refusal refusal, topology::PartitionChanges* request);
+  void AdvanceVerification(topology::PartitionChanges* request);
+  void AdvanceStart();
+  void PublishPosition(LogPosition position);
+  Lsn WitnessStoredRecords(Lsn stored_lsn);
+  void AdvanceWitnesses(topology::PartitionChanges* request);
   MonotonicTime GetGrantExpiry() const;
   bool AreLeaseHoldersFenced();
   void AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* request);
@@ -78,9 +91,11 @@ class Primary {
   const uint64_t start_map_version_;
   Epoch epoch_ = 0;
   bool is_boot_confirmed_ = false;  // The map names this boot of the leaf.
+  bool is_only_copy_ = false;       // No replica is in sync.
   Phase phase_ = Phase::kAwaitingLeases;
   std::vector<std::unique_ptr<ReplicaStream>> streams_;
   std::optional<RestartVerifier> verifier_;  // Present in kVerifying.
+  WitnessQuorum witnesses_;
   bool is_lease_awaited_ = false;
   bool is_blocked_ = false;
   io::Timer lease_timer_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -39,9 +40,9 @@ void Replica::HandleSection(const Peer& sender, const Section& section) {
     return;
   }
   received_size_ += section.payload.size();
-  const bool is_snapshot =
-      section.kind == Section::Kind::kSnapshotRows || section.kind == Section::Kind::kSnapshotEnd;
-  if (!(is_snapshot ? HandleSnapshotSection(section) : HandleRecord(section))) CloseSession();
+  const bool is_valid =
+      section.IsPartOfSnapshot() ? HandleSnapshotSection(section) : HandleRecord(section);
+  if (!is_valid) CloseSession();
 }
 
 void Replica::HandleLinkFailure(rpc::Endpoint endpoint) {
@@ -49,12 +50,10 @@ void Replica::HandleLinkFailure(rpc::Endpoint endpoint) {
 }
 
 bool Replica::CanOpenSession() {
-  // An old disk agrees with its old map, so a restarted copy asks the aggregators for a newer one.
   const topology::Partition& partition = context_->GetPartition(log_.id());
   return snapshot_receiver_ == nullptr && partition.primary_epoch() == primary_epoch_ &&
          topology::FindCopy(partition, context_->local.node_id) != nullptr &&
-         !context_->IsMapOlderThan(log_) &&
-         (!IsUnverified() || context_->aggregators->PollBriefly(context_->boot_time));
+         context_->IsEpochCurrent(log_);
 }
 
 void Replica::HandleProbe(const Section& section) {
@@ -111,7 +110,7 @@ bool Replica::HandleSnapshotSection(const Section& section) {
   if (snapshot_receiver_ == nullptr) {
     matched_lsn_ = 0;
     snapshot_receiver_ =
-        std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), session_, [this] {
+        std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section, [this] {
           snapshot_receiver_ = nullptr;
           if (session_ != 0) SendProbeReply(/*includes_tail=*/false);
           context_->schedule_advance();
@@ -123,6 +122,8 @@ bool Replica::HandleSnapshotSection(const Section& section) {
 void Replica::AdvanceCommit() {
   const Lsn stored_lsn = std::min(matched_lsn_, log_.durable_lsn());
   if (stored_lsn > acknowledged_lsn_) {
+    TL_CHECK(session_ != 0, "partition {}: LSN {} is matched without a session", log_.id(),
+             stored_lsn);
     const Section section{Section::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}};
     // A queued section leaves with the next heartbeat at the latest.
     acknowledged_lsn_ < awaited_lsn_ ? peer_->Send(section) : peer_->Queue(section, Urgency::kLazy);

@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
+#include "replication/divergence.h"
 #include "replication/timing.h"
 
 namespace twinleaf::replication {
@@ -83,7 +85,8 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
       if (snapshot_sender_ != nullptr) snapshot_sender_->HandleCredit();
       break;
     case Section::Kind::kProbeReply:
-      if (wire::ProbeReply reply; ParsePayload(section.payload, &reply)) {
+      if (wire::ProbeReply reply;
+          ParsePayload(section.payload, &reply) && !reply.epoch_ends().empty()) {
         state_ = State::kComparing;
         snapshot_sender_ = nullptr;
         stalled_tick_count_ = 0;
@@ -96,24 +99,27 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
   return std::nullopt;
 }
 
-void ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
-  const LogPosition committed = DecodePosition(reply.committed());
-  const Lsn common_lsn = log_.FindCommonLsn(DecodeEpochEnds(reply));
+bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
+  const std::vector<LogPosition> epoch_ends = DecodeEpochEnds(reply);
+  const Divergence divergence = ClassifyDivergence(context_->GetPartition(log_.id()), log_,
+                                                   DecodePosition(reply.committed()), epoch_ends);
+  if (divergence == Divergence::kUnexplained) return false;
+  needs_archive_ = divergence == Divergence::kAccepted;
   acknowledged_lsn_ = 0;
   burst_size_ = 0;
   catch_up_count_ = 0;
   stored_record_count_ = stored_record_size_ = 0;
   is_nearly_caught_up_ = false;
   read_offset_.reset();
-  // After an accepted loss, the copy's rows can reflect records that its log does not show.
-  if (reply.needs_snapshot() || common_lsn < committed.lsn ||
-      committed.epoch < context_->GetPartition(log_.id()).loss_epoch()) {
-    return RequireSnapshot();
+  if (reply.needs_snapshot() || divergence != Divergence::kNone) {
+    RequireSnapshot();
+    return true;
   }
   state_ = State::kStreaming;
-  next_lsn_ = common_lsn + 1;
+  next_lsn_ = log_.FindCommonLsn(epoch_ends) + 1;
   SendCommit();
   SendBacklog();
+  return true;
 }
 
 void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urgency) {
@@ -124,6 +130,8 @@ void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urg
 }
 
 Section ReplicaStream::TakeRecord(const storage::LogRecord& record) {
+  TL_CHECK(record.position.lsn == next_lsn_, "partition {}: the record has LSN {}, expected {}",
+           log_.id(), record.position.lsn, next_lsn_);
   burst_size_ += sizeof(Section) + record.batch.size();
   sent_committed_lsn_ = std::min(log_.committed().lsn, next_lsn_++);
   return {Section::Kind::kRecord, log_.id(),           session_,
@@ -189,9 +197,10 @@ void ReplicaStream::RequireSnapshot() {
 }
 
 void ReplicaStream::StartSnapshot() {
-  // A snapshot erases the copy, so a required one must leave the in-sync set first.
+  // A snapshot erases the copy. So a required one must leave the in-sync set first, and a restarted
+  // primary needs it until the epoch of that drop has a committed record.
   if (is_required_ || context_->outgoing_snapshot_count >= kMaxOutgoingSnapshotCount ||
-      log_.committed().epoch < context_->GetPartition(log_.id()).primary_epoch()) {
+      log_.committed().epoch < context_->GetPartition(log_.id()).epoch()) {
     return;
   }
   spdlog::info("partition {}: sending a snapshot at LSN {} to node {:016x}", log_.id(),
@@ -200,6 +209,7 @@ void ReplicaStream::StartSnapshot() {
   has_sent_snapshot_ = true;
   next_lsn_ = log_.committed().lsn + 1;
   stalled_tick_count_ = 0;
+  if (needs_archive_) peer_->Send({Section::Kind::kArchive, log_.id(), session_});
   snapshot_sender_ = std::make_unique<SnapshotSender>(
       context_, log_, peer_.get(), session_, [this](const Status& status) {
         spdlog::error("partition {}: cannot read a snapshot: {}", log_.id(), GetMessage(status));

@@ -54,7 +54,8 @@ class ReplicaStream {
   // Handles a section from the copy. Returns the reply to a probe, which the caller passes to
   // StartStreaming() unless it only compares logs.
   std::optional<wire::ProbeReply> HandleSection(const Section& section);
-  void StartStreaming(const wire::ProbeReply& reply);
+  // Returns false, and leaves the copy as it is, if it has records that must not be overwritten.
+  [[nodiscard]] bool StartStreaming(const wire::ProbeReply& reply);
 
   // Queues the record that was just appended, if the stream is required and has all before it. It
   // is sent when the local write starts, so both copies sync the same batch at the same time.
@@ -122,6 +123,7 @@ class ReplicaStream {
   uint64_t stored_record_count_ = 0;
   uint64_t stored_record_size_ = 0;
   bool has_sent_snapshot_ = false;  // In this session.
+  bool needs_archive_ = false;  // The copy must save its records before a snapshot replaces them.
   // In the row store. Estimated once per session, because that can read an index block.
   std::optional<uint64_t> partition_size_;
   std::optional<storage::LogOffset> read_offset_;

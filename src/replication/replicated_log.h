@@ -36,8 +36,8 @@ class PrimaryObserver {
   // HasLease() was false for the partition and is true again.
   virtual void HandleLeaseRestored(PartitionId partition) = 0;
 
-  // While a partition is blocked, it needs a replica that does not answer and no master could drop
-  // that replica. New records would not commit. A partition starts unblocked.
+  // While a partition is blocked, it needs a replica or witnesses that do not answer, and no master
+  // could replace them. New records would not commit. A partition starts unblocked.
   virtual void HandleBlockedChanged(PartitionId /*partition*/, bool /*is_blocked*/) {}
 
   // A planned move begins. The observer holds back new transactions, lets open ones end within a
@@ -70,6 +70,12 @@ class ReplicatedLog {
   // Returns the position of the last committed record of a started partition. The reply to a write
   // carries it to the aggregator's AcknowledgementTracker.
   virtual LogPosition GetCommittedPosition(PartitionId partition) const = 0;
+
+  // Runs `task`, perhaps within this call, once the witnesses know the present committed position
+  // of a started partition. Use it to tell another leaf of committed state: no aggregator learns
+  // that position, so a restarted copy could not ask for it. Drops `task` if the partition stops or
+  // its witnesses do not answer.
+  virtual void RunWhenWitnessed(PartitionId partition, Task task) = 0;
 
   // Reports that a read of the partition's rows gave errors::kCorruption. If another copy is in
   // sync, that copy takes over and this one is rebuilt from it.

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "replication/messages.pb.h"
+#include "rpc/transport.h"
 
 namespace twinleaf::replication {
 
@@ -22,6 +23,7 @@ struct Section {
     kRecord,        // `payload` is the batch at `position`. Also sets `committed_lsn`.
     kLazyRecord,    // Like kRecord. It needs no sync or acknowledgement of its own.
     kCommit,        // The logs agree up to `position.lsn`. Also sets `committed_lsn`.
+    kArchive,       // Begins a snapshot. The copy has diverged, and is first saved to a file.
     kSnapshotRows,  // `payload` is a batch of rows.
     kSnapshotEnd,   // `payload` is a batch of the metadata at `position`.
     kChecksum,      // `payload` is a topology::ChecksumRequest for the state after `position.lsn`.
@@ -35,6 +37,7 @@ struct Section {
   };
 
   bool IsFromPrimary() const { return kind < Kind::kProbeReply; }
+  bool IsPartOfSnapshot() const { return kind >= Kind::kArchive && kind <= Kind::kSnapshotEnd; }
 
   Kind kind = Kind::kProbe;
   PartitionId partition = 0;
@@ -72,6 +75,10 @@ inline LogPosition DecodePosition(const wire::Position& position) {
 inline void EncodePosition(LogPosition position, wire::Position* output) {
   output->set_epoch(position.epoch);
   output->set_lsn(position.lsn);
+}
+
+inline rpc::Endpoint DecodeEndpoint(const wire::AcknowledgementQuery::Endpoint& endpoint) {
+  return {endpoint.node_id(), static_cast<ShardIndex>(endpoint.shard())};
 }
 
 template <typename ProtobufMessage>

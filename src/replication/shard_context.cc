@@ -17,6 +17,13 @@ bool ShardContext::IsMapOlderThan(const PartitionLog& log) const {
          std::max(log.last().epoch, log_writer->GetDiscardEpoch(log.id()));
 }
 
+bool ShardContext::IsEpochCurrent(const PartitionLog& log) const {
+  const PartitionId id = log.id();
+  const bool have_voters_agreed =
+      id < epochs_at_boot.size() && GetPartition(id).epoch() >= epochs_at_boot[id];
+  return (have_voters_agreed || IsBootRegistered()) && !IsMapOlderThan(log);
+}
+
 void ShardContext::DiscardLog(PartitionLog& log, Task callback) const {
   const Epoch epoch = std::max(log.last().epoch, GetPartition(log.id()).epoch());
   log.Reset({});

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "io/blocking_tasks.h"
 #include "io/environment.h"
@@ -11,6 +13,7 @@
 #include "replication/partition_log.h"
 #include "replication/peer.h"
 #include "replication/replicated_log.h"
+#include "replication/witness_client.h"
 #include "storage/log_writer.h"
 #include "topology/control_client.h"
 
@@ -31,6 +34,14 @@ struct ShardContext {
   // Returns whether the disk remembers a later epoch than the map has. A restart can bring back an
   // old map, and acting on it could revive a replaced primary.
   bool IsMapOlderThan(const PartitionLog& log) const;
+
+  // Returns whether the map names this boot, and so holds every change from before it.
+  bool IsBootRegistered() const { return control->GetMap()->HasBoot(local.node_id, boot_id); }
+
+  // Returns whether the map is known to have every epoch of the partition that began before this
+  // boot. Until then the copy takes part in nothing: an old disk agrees with its old map, and so
+  // may a partner that was dropped since.
+  bool IsEpochCurrent(const PartitionLog& log) const;
 
   // Empties `log`. `callback` runs once a restart would remember only the epoch, and may then
   // delete the rows.
@@ -60,7 +71,12 @@ struct ShardContext {
   io::BlockingTasks* blocking_tasks = nullptr;
   PeerTable* peers = nullptr;
   AggregatorPoller* aggregators = nullptr;
+  WitnessClient* witnesses = nullptr;
   PrimaryObserver* observer = nullptr;
+  // Holds the files of diverged copies.
+  std::string archive_directory;
+  // The result of ControlClient::QueryEpochs(), once there is one.
+  std::vector<Epoch> epochs_at_boot;
 
   // Makes the shard advance all copies in a later task, and submit their requests to the master.
   Task schedule_advance;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <utility>
 
 #include "base/check.h"
@@ -34,10 +35,13 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
                .blocking_tasks = &blocking_tasks_,
                .peers = &peers_,
                .aggregators = &aggregators_,
+               .witnesses = &witnesses_,
                .schedule_advance = [this] { ScheduleAdvance(); }},
       blocking_tasks_(environment),
       peers_(environment, transport, control),
       aggregators_(environment, transport, control, [this] { ScheduleAdvance(); }),
+      witnesses_(environment, transport, control,
+                 [this](PartitionId id, bool is_first) { HandleWitnessAnswer(id, is_first); }),
       log_catch_up_(&context_, [this] { return ListReadingStreams(); }),
       checksums_(&context_, transport, [this](PartitionId id) { ReportCorruption(id); }),
       tick_timer_(environment.loop) {}
@@ -57,6 +61,7 @@ Status ShardReplicator::Open(const std::string& directory) {
   TL_ASSIGN_OR_RETURN(log_writer_, storage::LogWriter::Open(context_.environment, directory,
                                                             context_.boot_id, log_options, replay));
   context_.log_writer = log_writer_.get();
+  context_.archive_directory = std::filesystem::path(directory).replace_filename("diverged");
 
   log_writer_->SetHandlers([this] { HandleLogWriteStarted(); }, [this] { HandleLogSynced(); });
   transport_->SetHandler(rpc::Service::kReplication,
@@ -75,6 +80,10 @@ Status ShardReplicator::Open(const std::string& directory) {
   context_.boot_time = context_.GetTime();
   context_.environment.loop->Post([this] {
     context_.boot_time = context_.GetTime();
+    context_.control->QueryEpochs([this](std::vector<Epoch> epochs) {
+      context_.epochs_at_boot = std::move(epochs);
+      ScheduleAdvance();
+    });
     HandleMapChanged();
     HandleTick();
     tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
@@ -98,6 +107,10 @@ bool ShardReplicator::HasLease(PartitionId partition) {
 LogPosition ShardReplicator::GetCommittedPosition(PartitionId partition) const {
   const LocalCopy* copy = FindCopy(partition);
   return copy == nullptr ? LogPosition{} : copy->state.log.committed();
+}
+
+void ShardReplicator::RunWhenWitnessed(PartitionId partition, Task task) {
+  GetStartedPrimary(partition).RunWhenWitnessed(std::move(task));
 }
 
 void ShardReplicator::ReportCorruption(PartitionId partition) {
@@ -206,12 +219,19 @@ void ShardReplicator::HandleLogWriteStarted() {
   peers_.SendQueuedSections();
 }
 
+void ShardReplicator::HandleWitnessAnswer(PartitionId id, bool is_first_answer) {
+  LocalCopy* copy = FindCopy(id);
+  if (copy == nullptr || !copy->primary) return;
+  copy->primary->HandleWitnessAnswer();
+  if (is_first_answer || !copy->primary->IsStarted()) ScheduleAdvance();
+}
+
 void ShardReplicator::HandleLogSynced() {
   ++progress_.sync_count;
   progress_.sync_duration += context_.GetTime() - sync_start_time_;
   for (auto& [id, copy] : copies_) {
     if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
-    if (copy.primary) copy.primary->AdvanceCommit();
+    if (copy.primary) copy.primary->HandleLogSynced();
     if (copy.replica) copy.replica->AdvanceCommit();
   }
   FinishCheckpoint();
@@ -227,6 +247,7 @@ void ShardReplicator::HandleTick() {
   last_frame_at_tick_ = log_writer_->GetLastFrame();
 
   peers_.HandleTick();
+  witnesses_.HandleTick();
   for (auto& [id, copy] : copies_) {
     if (copy.primary) copy.primary->HandleTick();
   }
@@ -324,10 +345,8 @@ void ShardReplicator::SubmitChanges(topology::PartitionChanges request) {
 }
 
 void ShardReplicator::ForgetRepairedLoss() {
-  // Only a map that names this boot is known to be recent.
+  if (!context_.IsBootRegistered()) return;
   const topology::ClusterMap& map = *context_.control->GetMap();
-  const topology::Node* node = map.FindNode(context_.local.node_id);
-  if (node == nullptr || node->boot_id() != context_.boot_id) return;
   for (const auto& [id, copy] : copies_) {
     if (id < map.partition_count() && context_.HasLostRecords(id)) return;
   }

@@ -32,6 +32,7 @@ class ShardReplicator final : public ReplicatedLog {
   Lsn AppendLazily(PartitionId partition, std::string_view batch) override;
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
+  void RunWhenWitnessed(PartitionId partition, Task task) override;
   void ReportCorruption(PartitionId partition) override;
 
  private:
@@ -66,6 +67,7 @@ class ShardReplicator final : public ReplicatedLog {
   void HandleForwardedChecksumRequest(const Section& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void HandleLogWriteStarted();
+  void HandleWitnessAnswer(PartitionId id, bool is_first_answer);
   void HandleLogSynced();
   void HandleTick();
 
@@ -89,6 +91,7 @@ class ShardReplicator final : public ReplicatedLog {
   io::BlockingTasks blocking_tasks_;
   PeerTable peers_;
   AggregatorPoller aggregators_;
+  WitnessClient witnesses_;
   LogCatchUp log_catch_up_;
   ChecksumService checksums_;
   std::map<PartitionId, LocalCopy> copies_;

@@ -2,23 +2,35 @@
 
 #include <utility>
 
+#include "replication/copy_archive.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::replication {
 
 SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer,
-                                   SessionId session, Task completion_handler)
+                                   const Section& first_section, Task completion_handler)
     : context_(context),
       copy_(copy),
       peer_(peer),
-      session_(session),
+      session_(first_section.session),
       completion_handler_(std::move(completion_handler)) {
+  if (first_section.kind != Section::Kind::kArchive) {
+    DiscardCopy();
+    return;
+  }
+  ArchiveCopy(context_, copy_->log, [this](const Status& status) {
+    if (context_->RequireSuccess(status)) DiscardCopy();
+  });
+}
+
+void SnapshotReceiver::DiscardCopy() {
   // Recovery must never apply the old copy's records to the new one.
   context_->DiscardLog(copy_->log, [this] { StartLoader(); });
 }
 
 bool SnapshotReceiver::HandleSection(const Section& section) {
   if (position_) return false;
+  if (section.kind == Section::Kind::kArchive) return true;
   if (section.kind == Section::Kind::kSnapshotRows) {
     pending_rows_.emplace_back(section.payload);
   } else {

@@ -16,18 +16,20 @@ class SnapshotReceiver {
  public:
   // `completion_handler` runs once, when no worker uses this object any more: after the
   // installation, or after Cancel(). It may destroy this object, and nothing else may.
-  SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer, SessionId session,
+  SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer, const Section& first_section,
                    Task completion_handler);
   SnapshotReceiver(const SnapshotReceiver&) = delete;
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
 
-  // Takes a kSnapshotRows or kSnapshotEnd. Returns false if it is malformed or unexpected.
+  // Takes any section of the snapshot, also the first. Returns false if it is malformed or
+  // unexpected.
   bool HandleSection(const Section& section);
 
   // May run the completion handler.
   void Cancel();
 
  private:
+  void DiscardCopy();
   void StartLoader();
   void RunNextStep();
   void Install();

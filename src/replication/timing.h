@@ -25,11 +25,18 @@ inline constexpr int kReconnectTickCount = 24;
 // master normally acts earlier.
 inline constexpr int kReplicaTimeoutTickCount = 14;
 
-// A restarted copy that has a partner waits this long for the answers of the aggregators.
-inline constexpr Duration kAggregatorQueryTimeout = std::chrono::milliseconds(300);
-// A restarted copy waits this long for an in-sync partner before it relies on the aggregators
-// alone, since they know nothing after a restart of the whole cluster.
+// A witness that has owed an answer for this long is replaced, and then not chosen for the next.
+inline constexpr int kWitnessTimeoutTickCount = 4;
+inline constexpr int kWitnessSuspicionTickCount = 100;
+// A partition with a replica sends its position to the witnesses with this period.
+inline constexpr int kWitnessRefreshTickCount = 50;
+
+// A restarted primary waits this long for the veto of nodes whose answers it does not need.
+inline constexpr Duration kVetoTimeout = std::chrono::milliseconds(300);
+// It waits this long for its partner before it seeks other evidence, which costs a copy.
 inline constexpr Duration kPartnerRestartTimeout = std::chrono::seconds(3);
+// After this time it reports that evidence is missing.
+inline constexpr Duration kEvidenceReportDelay = std::chrono::seconds(4);
 
 // A drained primary serves again if the master has not completed the move within this time.
 inline constexpr Duration kHandOverTimeout = std::chrono::seconds(1);

@@ -42,6 +42,7 @@ enum class Service : uint8_t {
   kCopyCheck,
   kBackup,
   kLoadStage,
+  kWitness,
   kCount
 };
 

@@ -42,6 +42,13 @@ class ClusterMap {
   // Returns null if there is no such node.
   const Node* FindNode(NodeId node_id) const { return topology::FindNode(state_, node_id); }
 
+  // Returns whether the map names the boot `boot_id` of `node_id`, and so is younger than that
+  // boot.
+  bool HasBoot(NodeId node_id, BootId boot_id) const {
+    const Node* node = FindNode(node_id);
+    return node != nullptr && node->boot_id() == boot_id;
+  }
+
   // Returns nothing if the partition has not been placed.
   std::optional<rpc::Endpoint> FindPrimary(PartitionId id) const {
     const Partition& partition = GetPartition(id);

@@ -4,6 +4,7 @@
 #include <absl/functional/any_invocable.h>
 
 #include <cstdint>
+#include <vector>
 
 #include "base/identifiers.h"
 #include "base/task.h"
@@ -30,6 +31,7 @@ class ControlClient {
  public:
   using StatusProvider = absl::AnyInvocable<void(NodeStatus&)>;
   using ClusterStatusCallback = absl::AnyInvocable<void(ClusterStatus)>;
+  using EpochCallback = absl::AnyInvocable<void(std::vector<Epoch>)>;
 
   virtual ~ControlClient() = default;
 
@@ -55,6 +57,10 @@ class ControlClient {
   // Runs `callback` once GetMap() is as new as the map of every aggregator and voter that answers
   // within a short timeout. Needs no master. The aggregator that acknowledged a change has it.
   virtual void FetchMapFromPeers(Task callback) = 0;
+
+  // Runs `callback` with an epoch for each partition id that is no lower than any that was
+  // committed before this node started. Waits until a master or a quorum of the voters answers.
+  virtual void QueryEpochs(EpochCallback callback) = 0;
 
   // Asks the master for `change`. On success GetMap() includes it. errors::kNoMaster means that
   // nothing changed; errors::kOutcomeUnknown, that the master failed while it held the request.

@@ -21,6 +21,7 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   target.set_version(source.version());
   target.set_master_id(source.master_id());
   target.set_term(source.term());
+  target.set_aggregator_restart_version(source.aggregator_restart_version());
   target.mutable_catalog()->set_version(source.catalog().version());
   *target.mutable_settings() = source.settings();
   *target.mutable_voter_ids() = source.voter_ids();

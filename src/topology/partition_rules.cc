@@ -23,8 +23,21 @@ void AdvanceEpoch(Partition* partition) {
   if (target == nullptr || !target->in_sync()) partition->clear_move_target_node_id();
 }
 
+// AdvanceEpoch() must follow.
+void MarkOutOfSync(Copy* copy, Partition* partition) {
+  if (!copy->in_sync()) return;
+  copy->set_in_sync(false);
+  copy->set_drop_epoch(partition->epoch() + 1);
+  partition->set_drop_epoch(copy->drop_epoch());
+}
+
+void ClearRestartRefusal(Partition* partition) {
+  if (partition->refusal() != Partition::DIVERGED_COPY) partition->clear_refusal();
+}
+
 void SetPrimary(NodeId node_id, Partition* partition) {
   AdvanceEpoch(partition);
+  ClearRestartRefusal(partition);
   partition->set_primary_node_id(node_id);
   partition->set_primary_epoch(partition->epoch());
   partition->clear_is_primary_started();
@@ -49,34 +62,52 @@ bool MarkFailedReplicas(LeafLookup get_leaf, Partition* partition) {
   for (Copy& copy : *partition->mutable_copies()) {
     if (copy.in_sync() && copy.node_id() != partition->primary_node_id() &&
         get_leaf(copy.node_id()).is_down) {
-      copy.set_in_sync(false);
+      MarkOutOfSync(&copy, partition);
       is_changed = true;
     }
   }
   return is_changed;
 }
 
-bool ConfirmPrimary(BootId boot_id, LeafLookup get_leaf, Copy* primary, Partition* partition) {
+bool ConfirmPrimary(BootId boot_id, bool is_uncompared, LeafLookup get_leaf, Copy* primary,
+                    Partition* partition) {
   const bool was_started = partition->is_primary_started();
   partition->set_is_primary_started(true);
   if (primary->boot_id() == boot_id) return !was_started;
   primary->set_boot_id(boot_id);
   MarkFailedReplicas(get_leaf, partition);
   AdvanceEpoch(partition);
+  ClearRestartRefusal(partition);
+  if (is_uncompared) partition->set_uncompared_epoch(partition->epoch());
   return true;
 }
 
 bool DropCopy(LeafLookup get_leaf, Copy* copy, Partition* partition) {
   if (copy->node_id() != partition->primary_node_id()) {
     // Also for a copy that is not in sync, because the new epoch cancels its admission.
-    copy->set_in_sync(false);
+    MarkOutOfSync(copy, partition);
     AdvanceEpoch(partition);
     return true;
   }
   const Copy* successor = FindSuccessor(*partition, get_leaf);
   if (successor == nullptr) return false;
-  copy->set_in_sync(false);
+  MarkOutOfSync(copy, partition);
   SetPrimary(successor->node_id(), partition);
+  return true;
+}
+
+bool SetWitnesses(const PartitionChange& change, Partition* partition) {
+  if (change.witness_version() != partition->witness_version()) return false;
+  *partition->mutable_witness_ids() = change.witness_ids();
+  partition->set_witness_version(partition->witness_version() + 1);
+  return true;
+}
+
+bool SetRefusal(Partition::Refusal refusal, Partition* partition) {
+  if (partition->refusal() == refusal || partition->refusal() == Partition::DIVERGED_COPY) {
+    return false;
+  }
+  partition->set_refusal(refusal);
   return true;
 }
 
@@ -88,10 +119,11 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
   const bool is_confirmed = is_primary && requester->boot_id() == request.requester_boot_id();
   Copy* copy = FindMutableCopy(change.node_id(), partition);
   const bool names_replica = is_confirmed && copy != nullptr && copy != requester;
+  const bool is_latest_boot = get_leaf(requester->node_id()).boot_id == request.requester_boot_id();
   switch (change.kind()) {
     case PartitionChange::CONFIRM_PRIMARY:
-      return is_primary &&
-             ConfirmPrimary(request.requester_boot_id(), get_leaf, requester, partition);
+      return is_primary && ConfirmPrimary(request.requester_boot_id(), change.is_uncompared(),
+                                          get_leaf, requester, partition);
     case PartitionChange::ADMIT_COPY:
       if (!names_replica || get_leaf(copy->node_id()).is_down) return false;
       if (copy->in_sync() && copy->boot_id() == change.boot_id()) return false;
@@ -100,13 +132,17 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
       return true;
     case PartitionChange::DROP_COPY:
       // If the requester has restarted since, the copy may be the only one with a current disk.
-      if (get_leaf(requester->node_id()).boot_id != request.requester_boot_id()) return false;
-      return (names_replica || copy == requester) && DropCopy(get_leaf, copy, partition);
+      return is_latest_boot && (names_replica || copy == requester) &&
+             DropCopy(get_leaf, copy, partition);
     case PartitionChange::HAND_OVER:
       if (!names_replica || copy->node_id() != partition->move_target_node_id()) return false;
       if (!IsCopyAvailable(*copy, get_leaf)) return false;
       SetPrimary(copy->node_id(), partition);
       return true;
+    case PartitionChange::SET_WITNESSES:
+      return is_confirmed && SetWitnesses(change, partition);
+    case PartitionChange::REPORT_REFUSAL:
+      return is_primary && is_latest_boot && SetRefusal(change.refusal(), partition);
     default:
       return false;
   }
@@ -137,7 +173,29 @@ int CountAvailableCopies(const Partition& partition, LeafLookup get_leaf) {
 }
 
 bool IsServing(const Partition& partition, LeafLookup get_leaf) {
-  return partition.is_primary_started() && IsPrimaryAvailable(partition, get_leaf);
+  return partition.is_primary_started() && partition.refusal() == Partition::NO_REFUSAL &&
+         IsPrimaryAvailable(partition, get_leaf);
+}
+
+std::string_view DescribeRefusal(Partition::Refusal refusal) {
+  switch (refusal) {
+    case Partition::NO_PARTNER:
+      return "the leaf has restarted, and neither its partner nor its witnesses together with all "
+             "aggregators show that its disk is current; start the missing nodes";
+    case Partition::NO_WITNESS_QUORUM:
+      return "the leaf has restarted with the only copy, and too few of its witnesses answer; "
+             "start the missing nodes";
+    case Partition::OLD_DISK:
+      return "the leaf's disk is old: other nodes know of later records; start its partner, or "
+             "start it with its current disk";
+    case Partition::DAMAGED_LOG:
+      return "the leaf's log is damaged, and no copy with an intact log answers; start its partner";
+    case Partition::DIVERGED_COPY:
+      return "another copy has committed records that the primary lacks; choose one copy with "
+             "ATTACH LEAF ... FORCE";
+    default:
+      return {};
+  }
 }
 
 void PlacePartition(std::span<const rpc::Endpoint> endpoints, LeafLookup get_leaf,
@@ -192,6 +250,7 @@ bool RemoveCopy(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   const auto copy = std::ranges::find(copies, node_id, &Copy::node_id);
   if (copy == copies.end() || node_id == partition->primary_node_id()) return false;
   if (copy->in_sync() && !IsPrimaryAvailable(*partition, get_leaf)) return false;
+  MarkOutOfSync(&*copy, partition);
   copies.erase(copy);
   AdvanceEpoch(partition);
   return true;
@@ -215,6 +274,8 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   survivor->set_boot_id(leaf.boot_id);
   SetPrimary(node_id, partition);
   partition->set_loss_epoch(partition->epoch());
+  partition->clear_drop_epoch();
+  partition->clear_refusal();
   return true;
 }
 

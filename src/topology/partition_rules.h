@@ -5,6 +5,7 @@
 #include <google/protobuf/repeated_field.h>
 
 #include <span>
+#include <string_view>
 
 #include "base/identifiers.h"
 #include "rpc/transport.h"
@@ -28,8 +29,11 @@ const Copy* FindCopy(const Partition& partition, NodeId node_id);
 bool IsCopyAvailable(const Copy& copy, LeafLookup get_leaf);
 int CountAvailableCopies(const Partition& partition, LeafLookup get_leaf);
 
-// Returns whether the primary is available and has completed its promotion.
+// Returns whether the primary is available, has completed its promotion and reports no refusal.
 bool IsServing(const Partition& partition, LeafLookup get_leaf);
+
+// Returns a sentence for operators, with the cause and the remedy.
+std::string_view DescribeRefusal(Partition::Refusal refusal);
 
 // Gives a partition without copies its first ones, which are empty and in sync. The first of
 // `endpoints`, which are on different leaves, is the primary.

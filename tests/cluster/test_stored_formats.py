@@ -108,7 +108,7 @@ def test_release_data_opens(archive_path):
         # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
         # what a later release has stored.
         versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
-        assert versions == {(2).to_bytes(4, "little")}
+        assert versions == {(3).to_bytes(4, "little")}
 
 
 def test_legacy_collations_keep_their_weights_until_they_are_converted():

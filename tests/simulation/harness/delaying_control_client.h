@@ -39,6 +39,7 @@ class DelayingControlClient final : public topology::ControlClient {
            callback();
          })]() mutable { delayed(OkStatus()); });
   }
+  void QueryEpochs(EpochCallback callback) override { client_->QueryEpochs(std::move(callback)); }
   void SubmitChange(topology::MapChange change, StatusCallback callback) override {
     client_->SubmitChange(std::move(change), Delay(std::move(callback)));
   }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "tests/support/key_value_program.h"
 
 namespace twinleaf::simulation {
 
@@ -40,6 +41,9 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"detach", Effect::kTransient, &FaultInjector::DetachLeaf},
       {"remove", Effect::kTransient, &FaultInjector::RemoveLeaf},
       {"old-disk", Effect::kDiskDamage, &FaultInjector::RestoreOldDisk},
+      {"old-disk-power-all", Effect::kDiskDamage, &FaultInjector::RestoreOldDiskAfterPowerLoss},
+      {"old-disk-kill-pair", Effect::kDiskDamage, &FaultInjector::RestoreOldDiskAfterLossOfPair},
+      {"old-disk-only-copy", Effect::kDiskDamage, &FaultInjector::RestoreOldDiskOfOnlyCopy},
       {"empty-disk", Effect::kDiskDamage, &FaultInjector::EraseDisk},
       {"corrupt-disk", Effect::kDiskDamage, &FaultInjector::CorruptDisk},
   };
@@ -258,9 +262,45 @@ void FaultInjector::RemoveLeaf() {
   }
 }
 
-void FaultInjector::RestoreOldDisk() {
-  SimulatedNode& node = DrawDamagedNode();
-  node.disk().RestoreImage(old_images_.at(node.name()));
+void FaultInjector::RestoreOldDisk() { RestartWithOldDisk(DrawNode()); }
+
+void FaultInjector::RestoreOldDiskAfterPowerLoss() {
+  RestoreOldDisk();
+  CutAllPower();
+}
+
+void FaultInjector::RestoreOldDiskAfterLossOfPair() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  RestartWithOldDisk(leaf);
+  if (SimulatedNode* partner = cluster_->FindPartner(leaf)) {
+    partner->LosePower();
+    RestartLater(*partner);
+  }
+  DisturbAggregators();
+}
+
+// The leaf must refuse service until it has its current disk again.
+void FaultInjector::RestoreOldDiskOfOnlyCopy() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  SimulatedNode* partner = cluster_->FindPartner(leaf);
+  if (partner == nullptr) return;
+  partner->Kill();
+  cluster_->RunFor(seconds(1));
+  const SimulatedDisk::Image old_image =
+      DrawIndex(2) == 0 ? old_images_.at(leaf.name()) : leaf.disk().CaptureImage();
+  const Status status = WriteEveryPartition();
+  RestartLater(*partner);
+  if (!status.ok()) return;
+  leaf.Kill();
+  SimulatedDisk::Image current_image = leaf.disk().CaptureImage();
+  leaf.disk().RestoreImage(old_image);
+  cluster_->StartNode(leaf);
+  DisturbAggregators();
+  EndLater([&leaf, current_image = std::move(current_image)] {
+    leaf.Kill();
+    leaf.disk().RestoreImage(current_image);
+    leaf.Start().IgnoreError();
+  });
 }
 
 void FaultInjector::EraseDisk() {
@@ -309,6 +349,35 @@ SimulatedNode& FaultInjector::DrawDamagedNode() {
   node.Kill();
   RestartLater(node);
   return node;
+}
+
+void FaultInjector::RestartWithOldDisk(SimulatedNode& node) {
+  node.Kill();
+  node.disk().RestoreImage(old_images_.at(node.name()));
+  RestartLater(node);
+}
+
+void FaultInjector::DisturbAggregators() {
+  for (SimulatedNode* node : cluster_->aggregators()) {
+    const size_t kind = DrawIndex(4);
+    if (kind == 0) {
+      node->Kill();
+      cluster_->StartNode(*node);
+    } else if (kind == 1) {
+      node->SetPaused(true);
+      EndLater([node] { node->SetPaused(false); });
+    }
+  }
+}
+
+Status FaultInjector::WriteEveryPartition() {
+  std::vector<test_support::Step> steps;
+  for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+    steps.push_back({test_support::Step::Kind::kDelete, id, "unused"});
+  }
+  return cluster_->RunClient(cluster_->GetAggregator(0), [steps](access::DataClient& client) {
+    return test_support::RunScript(*client.CreateSession(), steps).status();
+  });
 }
 
 void FaultInjector::EndLater(Task undo) {

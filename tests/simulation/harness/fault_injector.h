@@ -15,9 +15,9 @@ namespace twinleaf::simulation {
 // Injects seeded faults in episodes: up to four overlapping faults, which all end.
 //
 // The faults stay within what the cluster promises to survive. A disk is damaged only in a healthy
-// cluster and only one at a time, and its leaf's partner is spared meanwhile. No other node
-// restarts while a disk is empty, since a voter that is gone for good rules out the election by
-// all voters.
+// cluster and only one at a time, and unless it is merely old, its leaf's partner is spared
+// meanwhile. No other node restarts while a disk is empty, since a voter that is gone for good
+// rules out the election by all voters.
 class FaultInjector {
  public:
   // Draws only the faults in `fault_names`, or all if it is empty.
@@ -59,6 +59,9 @@ class FaultInjector {
   void DetachLeaf();
   void RemoveLeaf();
   void RestoreOldDisk();
+  void RestoreOldDiskAfterPowerLoss();
+  void RestoreOldDiskAfterLossOfPair();
+  void RestoreOldDiskOfOnlyCopy();
   void EraseDisk();
   void CorruptDisk();
 
@@ -68,6 +71,10 @@ class FaultInjector {
   SimulatedNode& DrawNode();
   // Kills a node whose disk will be damaged, and spares it and its partner.
   SimulatedNode& DrawDamagedNode();
+  void RestartWithOldDisk(SimulatedNode& node);
+  // Restarts some aggregators and pauses others.
+  void DisturbAggregators();
+  Status WriteEveryPartition();
   // Runs `undo` after a random time.
   void EndLater(Task undo);
   void RestartLater(SimulatedNode& node);

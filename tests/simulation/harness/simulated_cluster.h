@@ -103,6 +103,9 @@ class SimulatedCluster {
   StatusOr<topology::ClusterStatus> QueryStatus(SimulatedNode& node);
   Status RunClient(SimulatedNode& aggregator, absl::AnyInvocable<Status(access::DataClient&)> task);
 
+  // Lets versions of the map repeat, for a test that gives all voters old disks.
+  void ForgetMaps() { map_checker_ = {}; }
+
   // Checkers report broken promises here.
   void ReportViolation(const std::string& description);
   const std::vector<std::string>& violations() const { return violations_; }

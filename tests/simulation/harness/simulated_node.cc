@@ -69,6 +69,8 @@ Status SimulatedNode::OpenNode() {
   TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.agent));
   id_ = agent_->GetNodeId();
   control_ = agent_->CreateClient(environment);
+  TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(*process_, agent_->GetMessenger(),
+                                                                 options_.agent.data_directory));
   const io::Environment scan_environment = process_->CreateLoop("scan", Priority::kBackground);
   for (uint32_t index = 0; index < agent_->GetShardCount(); ++index) {
     TL_RETURN_IF_ERROR(OpenShard(index, scan_environment));
@@ -109,6 +111,7 @@ Status SimulatedNode::OpenShard(ShardIndex index, const io::Environment& scan_en
 void SimulatedNode::DestroyNode() {
   shards_.clear();
   control_ = nullptr;
+  witness_.reset();
   agent_.reset();
   process_.reset();
   is_paused_ = false;

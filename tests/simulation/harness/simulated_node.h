@@ -11,6 +11,7 @@
 #include "io/fiber.h"
 #include "leaf/shard.h"
 #include "membership/control_agent.h"
+#include "replication/witness_server.h"
 #include "tests/simulated_io/simulator.h"
 #include "tests/simulation/harness/delaying_control_client.h"
 #include "transaction/coordinator.h"
@@ -95,6 +96,7 @@ class SimulatedNode {
   bool has_stopped_ = false;
   std::unique_ptr<simulated_io::Process> process_;
   std::unique_ptr<membership::ControlAgent> agent_;
+  std::unique_ptr<replication::WitnessServer> witness_;
   topology::ControlClient* control_ = nullptr;
   std::vector<std::unique_ptr<Shard>> shards_;
 };

@@ -57,6 +57,15 @@ void FakeMaster::ApplyRequest(const topology::PartitionChanges& request) {
   }
 }
 
+void FakeMaster::RegisterBoot(NodeId node_id, BootId boot_id) {
+  topology::Node* node = FindNode(node_id);
+  if (node->role() == topology::Node::AGGREGATOR && node->boot_id() != 0) {
+    state_.set_aggregator_restart_version(state_.version() + 1);
+  }
+  node->set_boot_id(boot_id);
+  Publish();
+}
+
 void FakeMaster::SetDown(NodeId node_id, bool is_down) {
   FindNode(node_id)->set_is_down(is_down);
   Publish();
@@ -136,6 +145,15 @@ void FakeControlClient::ReceiveMap(const topology::ClusterMapPointer& map) {
 
 void FakeControlClient::SynchronizeMap(StatusCallback callback) {
   SubmitChange({}, std::move(callback));
+}
+
+void FakeControlClient::QueryEpochs(EpochCallback callback) {
+  loop_->StartTimer(master_->DrawDelay(), [this, callback = std::move(callback)]() mutable {
+    if (master_->disconnected_node_ids.contains(node_id_)) return QueryEpochs(std::move(callback));
+    std::vector<Epoch> epochs;
+    for (const auto& partition : master_->state_.partitions()) epochs.push_back(partition.epoch());
+    callback(std::move(epochs));
+  });
 }
 
 void FakeControlClient::SubmitChange(topology::MapChange change, StatusCallback callback) {

@@ -35,12 +35,13 @@ class FakeMaster {
   // Applies a rule to one partition and publishes the result. Returns what the rule returns.
   bool ApplyRule(PartitionId id, Rule rule);
   void ApplyRequest(const topology::PartitionChanges& request);
+  void RegisterBoot(NodeId node_id, BootId boot_id);
   void SetDown(NodeId node_id, bool is_down);
 
   // Without a master nothing is detected or changed. Maps still spread.
   bool is_available = true;
   bool detects_failures = true;
-  // These nodes cannot reach the master and get no new map.
+  // These nodes reach neither the master nor the voters, and get no new map.
   std::set<NodeId> disconnected_node_ids;
   // These nodes get no new map.
   std::set<NodeId> uninformed_node_ids;
@@ -80,6 +81,7 @@ class FakeControlClient final : public topology::ControlClient {
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(Task callback) override { loop_->Post(std::move(callback)); }
+  void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override { reported_node_ids.insert(node_id); }
   bool HasMaster() const override { return true; }

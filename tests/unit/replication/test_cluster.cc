@@ -34,12 +34,18 @@ TestNode::TestNode(TestCluster* cluster, NodeId id, topology::ClusterMapPointer 
   }
 }
 
+Status TestNode::OpenWitness() {
+  TL_ASSIGN_OR_RETURN(witness, WitnessServer::Open(process, messenger, "/data"));
+  return OkStatus();
+}
+
 TestLeaf::TestLeaf(TestCluster* cluster, NodeId id, topology::ClusterMapPointer saved_map)
     : TestNode(cluster, id, std::move(saved_map)),
       cluster_(cluster),
       workload_timer_(environment.loop) {}
 
 Status TestLeaf::Open() {
+  TL_RETURN_IF_ERROR(OpenWitness());
   TL_ASSIGN_OR_RETURN(store, simulated_storage::OpenMemoryRowStore("/data/rows", environment));
   TL_ASSIGN_OR_RETURN(log, OpenReplicatedLog(environment, transport, &control, store.get(),
                                              std::string(TestCluster::kLogDirectory),
@@ -127,6 +133,11 @@ TestCluster::TestCluster(const ClusterOptions& cluster_options)
   spdlog::cfg::load_env_levels();
   for (NodeId id = 1; id <= options.leaf_count; ++id) master.AddNode(id, topology::Node::LEAF);
   master.AddNode(kAggregatorId, topology::Node::AGGREGATOR);
+  master.AddNode(kDownAggregatorId, topology::Node::AGGREGATOR);
+  down_aggregator_ = std::make_unique<TestNode>(this, kDownAggregatorId, master.map());
+  down_tracker_.emplace(down_aggregator_->transport, &down_aggregator_->control);
+  master.RegisterBoot(kDownAggregatorId, down_aggregator_->boot_id);
+  master.SetDown(kDownAggregatorId, true);
   RestartAggregator();
   for (NodeId id = 1; id <= options.leaf_count; ++id) {
     saved_maps_[id] = master.map();
@@ -143,6 +154,7 @@ TestCluster::TestCluster(const ClusterOptions& cluster_options)
 TestCluster::~TestCluster() {
   for (NodeId id = 1; id <= options.leaf_count; ++id) KillLeaf(id);
   aggregator_->process.Kill();
+  down_aggregator_->process.Kill();
 }
 
 bool TestCluster::IsInSync(PartitionId id, NodeId node_id) const {
@@ -179,6 +191,8 @@ void TestCluster::RestartAggregator(topology::ClusterMapPointer saved_map) {
   if (aggregator_ != nullptr) aggregator_->process.Kill();
   aggregator_ = nullptr;
   aggregator_ = std::make_unique<TestNode>(this, kAggregatorId, std::move(saved_map));
+  TL_CHECK(aggregator_->OpenWitness().ok());
+  master.RegisterBoot(kAggregatorId, aggregator_->boot_id);
   tracker.emplace(aggregator_->transport, &aggregator_->control);
   copy_checker.emplace(aggregator_->environment, aggregator_->transport, &aggregator_->control);
 }

@@ -11,6 +11,7 @@
 #include "replication/acknowledgement_tracker.h"
 #include "replication/options.h"
 #include "replication/replicated_log.h"
+#include "replication/witness_server.h"
 #include "rpc/messenger.h"
 #include "tests/simulated_io/simulator.h"
 #include "tests/unit/replication/fake_master.h"
@@ -26,12 +27,15 @@ class TestNode {
  public:
   TestNode(TestCluster* cluster, NodeId id, topology::ClusterMapPointer saved_map);
 
+  Status OpenWitness();
+
   simulated_io::Process process;
   io::Environment environment;
   BootId boot_id;
   rpc::Messenger messenger;
   rpc::Transport* transport;
   FakeControlClient control;
+  std::unique_ptr<WitnessServer> witness;
 };
 
 // A leaf that reads and writes every partition that it serves, whatever newer map exists: it acts
@@ -87,10 +91,12 @@ struct ClusterOptions {
                       .max_segment_size = 128 << 10};
 };
 
-// Leaves with the production log and protocol, one aggregator and a fake master.
+// Leaves with the production log and protocol, an aggregator and a fake master.
 class TestCluster {
  public:
   static constexpr NodeId kAggregatorId = 100;
+  // Runs, but is down in the map, so that no promotion can rely on the aggregators' routing.
+  static constexpr NodeId kDownAggregatorId = 101;
   static constexpr std::string_view kLogDirectory = "/data/log";
 
   struct DiskImage {
@@ -117,6 +123,7 @@ class TestCluster {
   void CutPower(NodeId id);
   // Without `saved_map` the aggregator starts with the current one.
   void RestartAggregator(topology::ClusterMapPointer saved_map = nullptr);
+  void SetAggregatorPaused(bool is_paused) { aggregator_->process.SetPaused(is_paused); }
   void SetBlocked(NodeId source, NodeId target, bool is_blocked);
 
   DiskImage CaptureDisk(NodeId id);
@@ -153,6 +160,8 @@ class TestCluster {
   void RemoveTerminatedLeaves();
 
   std::unique_ptr<TestNode> aggregator_;
+  std::unique_ptr<TestNode> down_aggregator_;
+  std::optional<AcknowledgementTracker> down_tracker_;
   std::map<NodeId, std::unique_ptr<TestLeaf>> leaves_;
   std::map<NodeId, topology::ClusterMapPointer> saved_maps_;
 };

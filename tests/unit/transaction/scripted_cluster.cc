@@ -37,6 +37,7 @@ class ScriptedCluster::Control final : public topology::ControlClient {
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback) override {}
   void FetchMapFromPeers(Task) override {}
+  void QueryEpochs(EpochCallback) override {}
   void SubmitChange(topology::MapChange, StatusCallback) override {}
   void ReportUnresponsiveNode(NodeId) override {}
   bool HasMaster() const override { return true; }
@@ -70,6 +71,8 @@ class ScriptedCluster::Log final : public replication::ReplicatedLog {
     const PartitionLog& log = cluster_->logs_[partition];
     return log.primary == leaf_ ? log.has_lease : log.former_primary_with_lease == leaf_;
   }
+  void RunWhenWitnessed(PartitionId, Task task) override { task(); }
+
   LogPosition GetCommittedPosition(PartitionId partition) const override {
     return {1, cluster_->logs_[partition].committed_count};
   }

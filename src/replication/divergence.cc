@@ -1,0 +1,32 @@
+#include "replication/divergence.h"
+
+namespace twinleaf::replication {
+
+// After a crash, a copy's rows can reflect records of its tail. That matters only if an epoch has
+// begun without all committed records.
+bool CanTruncateLog(const topology::Partition& partition, LogPosition committed, LogPosition last,
+                    Lsn common_lsn) {
+  return common_lsn >= committed.lsn &&
+         (common_lsn == last.lsn || committed.epoch >= partition.uncompared_epoch());
+}
+
+Divergence ClassifyDivergence(const topology::Partition& partition, const PartitionLog& primary_log,
+                              LogPosition committed, std::span<const LogPosition> epoch_ends) {
+  const LogPosition last = epoch_ends.back();
+  const Lsn common_lsn = primary_log.FindCommonLsn(epoch_ends);
+  // A replica learns of commits late, so a forced epoch can have given up acknowledged records of
+  // its tail. And the forced copy's rows can reflect records that its damaged log does not show.
+  if (committed.epoch < partition.loss_epoch()) {
+    return common_lsn < last.lsn ? Divergence::kAccepted : Divergence::kUnrelated;
+  }
+  if (primary_log.IsKnownToLack(committed)) {
+    return committed.epoch < partition.uncompared_epoch() ? Divergence::kAccepted
+                                                          : Divergence::kUnexplained;
+  }
+  // Only a later epoch supersedes a tail.
+  if (common_lsn < last.lsn && last.epoch >= partition.epoch()) return Divergence::kUnexplained;
+  return CanTruncateLog(partition, committed, last, common_lsn) ? Divergence::kNone
+                                                                : Divergence::kUnrelated;
+}
+
+}  // namespace twinleaf::replication

@@ -1,0 +1,384 @@
+#include "base/errors.h"
+#include "tests/simulation/control_plane_fixture.h"
+#include "tests/simulation/harness/availability_probe.h"
+#include "tests/support/key_value_program.h"
+
+// Restarts with old disks, with the real control plane, witnesses and aggregators.
+namespace twinleaf::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using test_support::Step;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using topology::NodeChange;
+using topology::Partition;
+using Image = simulated_io::SimulatedDisk::Image;
+
+// Each partition has a counter that equals the number of acknowledged WriteEveryPartition() calls.
+class RestartTest : public ControlPlaneFixture {
+ protected:
+  void StartPair(const ClusterOptions& options = {.aggregator_count = 5, .leaf_count = 2}) {
+    StartCluster(options);
+    leaf_ = &cluster_->GetPrimary(0);
+    partner_ = cluster_->FindPartner(*leaf_);
+    write_count_ = 0;
+    WriteEveryPartition();
+  }
+
+  StatusOr<std::string> RunStep(const Step& step, int aggregator_index = 0) {
+    std::string value;
+    TL_RETURN_IF_ERROR(cluster_->RunClient(
+        cluster_->GetAggregator(aggregator_index), [&](access::DataClient& client) {
+          TL_ASSIGN_OR_RETURN(const auto rows,
+                              test_support::RunScript(*client.CreateSession(), {step}));
+          if (!rows.empty()) value = rows.back().value;
+          return OkStatus();
+        }));
+    return value;
+  }
+
+  void WriteEveryPartition(int aggregator_index = 0) {
+    ++write_count_;
+    for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+      EXPECT_EQ(RunStep({Step::Kind::kAdd, id, "counter", "1"}, aggregator_index).value_or("error"),
+                std::to_string(write_count_));
+    }
+  }
+
+  void ExpectServiceWithin(Duration timeout) {
+    const Duration deadline = cluster_->now() + timeout;
+    for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+      StatusOr<std::string> value;
+      cluster_->WaitUntil(
+          [&] {
+            return (value = RunStep({Step::Kind::kGet, id, "counter"})).ok();
+          },
+          timeout);
+      EXPECT_EQ(value.value_or("error"), std::to_string(write_count_)) << "partition " << id;
+    }
+    EXPECT_LE(cluster_->now(), deadline);
+  }
+
+  // Waits longer than any timeout of the leaves or the master.
+  void ExpectRefusal(Partition::Refusal refusal) {
+    cluster_->RunFor(20s);
+    for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+      EXPECT_EQ(GetErrorCode(RunStep({Step::Kind::kGet, id, "counter"}).status()),
+                errors::kRetryable);
+      EXPECT_EQ(cluster_->GetMap().GetPartition(id).refusal(), refusal) << "partition " << id;
+    }
+    EXPECT_GT(CountEvents("service_refused"), 0);
+  }
+
+  void DropPartner() {
+    partner_->Kill();
+    cluster_->RunFor(5s);
+    WriteEveryPartition();
+  }
+
+  void CutAllPower() {
+    for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+  }
+
+  void StartAllExcept(const SimulatedNode* excluded) {
+    for (SimulatedNode& node : cluster_->nodes()) {
+      if (&node != excluded) cluster_->StartNode(node);
+    }
+  }
+
+  // Returns the disk that `image` replaces.
+  Image RestartWithDisk(SimulatedNode& node, const Image& image) {
+    node.Kill();
+    Image replaced = node.disk().CaptureImage();
+    node.disk().RestoreImage(image);
+    cluster_->StartNode(node);
+    return replaced;
+  }
+
+  Status ForceChange(NodeChange::Action action, const SimulatedNode& leaf) {
+    topology::MapChange change;
+    change.mutable_node()->set_action(action);
+    change.mutable_node()->add_nodes(leaf.name());
+    change.mutable_node()->set_accepts_data_loss(true);
+    return cluster_->SubmitChange(cluster_->GetMaster(), change);
+  }
+
+  std::vector<SimulatedNode*> GetWitnesses() {
+    std::vector<SimulatedNode*> witnesses;
+    for (const NodeId id : GetState().partitions(0).witness_ids()) {
+      witnesses.push_back(cluster_->FindNode(id));
+    }
+    return witnesses;
+  }
+
+  static std::vector<std::string> ReadArchives(SimulatedNode& leaf) {
+    std::vector<std::string> archives;
+    for (const std::string& path : leaf.disk().ListFiles()) {
+      if (path.find("/diverged/") == std::string::npos) continue;
+      const auto file = leaf.disk().OpenFile(path, io::Disk::OpenMode::kExisting).value();
+      archives.push_back(file->Read(0, file->GetSize().value()).value());
+    }
+    return archives;
+  }
+
+  SimulatedNode* leaf_ = nullptr;
+  SimulatedNode* partner_ = nullptr;
+  int write_count_ = 0;
+};
+
+TEST_F(RestartTest, OldDiskWaitsForItsPartnerAfterEverythingLostPower) {
+  StartPair();
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition();
+  CutAllPower();
+  leaf_->disk().RestoreImage(image);
+  StartAllExcept(partner_);
+  ExpectRefusal(Partition::NO_PARTNER);
+  cluster_->StartNode(*partner_);
+  ExpectServiceWithin(3s);
+  ExpectHealthy();
+}
+
+TEST_F(RestartTest, OperatorGivesUpAPartnerThatDoesNotReturn) {
+  for (const bool names_survivor : {false, true}) {
+    StartPair();
+    CutAllPower();
+    StartAllExcept(partner_);
+    ExpectRefusal(Partition::NO_PARTNER);
+    EXPECT_EQ(names_survivor ? ForceChange(NodeChange::ATTACH, *leaf_)
+                             : ForceChange(NodeChange::REMOVE, *partner_),
+              OkStatus());
+    ExpectServiceWithin(1s);
+  }
+}
+
+TEST_F(RestartTest, ForceIsRefusedForALeafThatServes) {
+  StartPair();
+  EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, *leaf_)), errors::kInvalidArgument);
+}
+
+TEST_F(RestartTest, OnlyCopyWithAnOldDiskRefusesWhateverTheAggregatorsRemember) {
+  for (const bool is_paused : {true, false}) {
+    StartPair();
+    DropPartner();
+    const Image image = leaf_->disk().CaptureImage();
+    WriteEveryPartition(/*aggregator_index=*/1);
+    is_paused ? cluster_->GetAggregator(1).SetPaused(true) : CutAllPower();
+    const Image current_image = RestartWithDisk(*leaf_, image);
+    StartAllExcept(partner_);
+    ExpectRefusal(Partition::OLD_DISK);
+    RestartWithDisk(*leaf_, current_image);
+    ExpectServiceWithin(2s);
+  }
+}
+
+TEST_F(RestartTest, OnlyCopyRestartsAfterEverythingLostPower) {
+  for (const int aggregator_count : {1, 2, 5}) {
+    SCOPED_TRACE(aggregator_count);
+    StartPair({.aggregator_count = aggregator_count, .leaf_count = 2});
+    DropPartner();
+    CutAllPower();
+    // With three nodes the partner remains a voter, and an election then needs it.
+    StartAllExcept(aggregator_count == 1 ? nullptr : partner_);
+    ExpectServiceWithin(3s);
+  }
+}
+
+TEST_F(RestartTest, OnlyCopyRestartsWithoutDeadWitnesses) {
+  StartPair({.aggregator_count = 7, .leaf_count = 2});
+  DropPartner();
+  // The first has been replaced at the restart, and the second has not.
+  for (const Duration delay : {5s, 0s}) {
+    std::vector<SimulatedNode*> witnesses = GetWitnesses();
+    std::erase(witnesses, &cluster_->GetAggregator(0));
+    witnesses.front()->LosePower();
+    cluster_->RunFor(delay);
+  }
+  leaf_->LosePower();
+  cluster_->StartNode(*leaf_);
+  ExpectServiceWithin(2s);
+}
+
+TEST_F(RestartTest, OnlyCopyWaitsForAQuorumOfWitnesses) {
+  StartPair({.aggregator_count = 8, .leaf_count = 2});
+  DropPartner();
+  const std::vector<SimulatedNode*> witnesses = GetWitnesses();
+  for (SimulatedNode* node : {leaf_, witnesses[0], witnesses[1]}) node->LosePower();
+  cluster_->StartNode(*leaf_);
+  ExpectRefusal(Partition::NO_WITNESS_QUORUM);
+  cluster_->StartNode(*witnesses[0]);
+  ExpectServiceWithin(4s);
+}
+
+TEST_F(RestartTest, OneLeafOfAPairReturnsWhileTheAggregatorsRun) {
+  StartPair();
+  // The witnesses' position covers what an earlier boot of an aggregator has acknowledged.
+  WriteEveryPartition(/*aggregator_index=*/1);
+  cluster_->GetAggregator(1).Kill();
+  cluster_->StartNode(cluster_->GetAggregator(1));
+  cluster_->RunFor(1s);
+  WriteEveryPartition();
+  for (SimulatedNode* node : {leaf_, partner_}) node->LosePower();
+  cluster_->StartNode(*leaf_);
+  ExpectServiceWithin(4s);
+  WriteEveryPartition();
+  cluster_->StartNode(*partner_);
+  ExpectHealthy();
+  EXPECT_THAT(ReadArchives(*partner_), IsEmpty());
+}
+
+TEST_F(RestartTest, OldDiskWithoutItsPartnerWaitsForAPausedAggregator) {
+  StartPair();
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition(/*aggregator_index=*/1);
+  cluster_->GetAggregator(1).SetPaused(true);
+  partner_->LosePower();
+  RestartWithDisk(*leaf_, image);
+  ExpectRefusal(Partition::NO_PARTNER);
+  cluster_->GetAggregator(1).SetPaused(false);
+  ExpectRefusal(Partition::OLD_DISK);
+  cluster_->StartNode(*partner_);
+  ExpectServiceWithin(3s);
+}
+
+TEST_F(RestartTest, OldDiskAndItsDroppedPartnerDoNotServeByTheirOldMap) {
+  StartPair();
+  SetElectionManual(true);
+  cluster_->RunFor(2s);
+  const Image image = leaf_->disk().CaptureImage();
+  // No node has saved the map of the drop yet, so only the voters' registers hold it.
+  partner_->Kill();
+  cluster_->RunFor(300ms);
+  WriteEveryPartition();
+  CutAllPower();
+  leaf_->disk().RestoreImage(image);
+  for (const SimulatedNode* witness : GetWitnesses()) {
+    cluster_->fabric().SetBlocked(witness->name(), partner_->name(), true);
+  }
+  SimulatedNode& master = cluster_->GetMaster();
+  StartAllExcept(&master);
+  cluster_->RunFor(10s);
+  for (int index = 1; index < cluster_->options().aggregator_count; ++index) {
+    for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+      EXPECT_FALSE(RunStep({Step::Kind::kGet, id, "counter"}, index).ok());
+    }
+  }
+  cluster_->fabric().Heal();
+  cluster_->StartNode(master);
+  ExpectRefusal(Partition::OLD_DISK);
+}
+
+TEST_F(RestartTest, PairRestartsWithoutAMaster) {
+  StartPair();
+  SetElectionManual(true);
+  cluster_->RunFor(2s);
+  CutAllPower();
+  StartAllExcept(&cluster_->GetMaster());
+  cluster_->RunFor(2s);
+  WriteEveryPartition(/*aggregator_index=*/1);
+}
+
+// The leaf dies before, while and after it learns that it has the only copy.
+TEST_F(RestartTest, EverythingLosesPowerAtAnyStepOfADrop) {
+  for (int step = 0; step < 40; ++step) {
+    SCOPED_TRACE(step);
+    StartPair({.seed = 400U + step, .leaf_count = 2, .partition_count = 2});
+    partner_->Kill();
+    cluster_->RunFor(500us * step);
+    CutAllPower();
+    StartAllExcept(nullptr);
+    ExpectServiceWithin(3s);
+  }
+}
+
+TEST_F(RestartTest, ForcedLossSavesTheDivergedCopy) {
+  StartPair();
+  partner_->Kill();
+  cluster_->RunFor(2s);
+  EXPECT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "abandoned value"}).ok());
+  leaf_->Kill();
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(ForceChange(NodeChange::DETACH, *leaf_), OkStatus());
+  ExpectServiceWithin(1s);
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(0));
+  cluster_->StartNode(*leaf_);
+  EXPECT_EQ(cluster_->ChangeNode(NodeChange::ATTACH, *leaf_), OkStatus());
+  ExpectHealthy();
+  EXPECT_THAT(ReadArchives(*leaf_), Contains(HasSubstr("abandoned value")));
+  EXPECT_EQ(probe.GetErrorCount(), 0);
+}
+
+// Every disk but the partner's is old, which no evidence can detect.
+TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
+  StartPair();
+  DropPartner();
+  std::map<SimulatedNode*, Image> images;
+  for (SimulatedNode& node : cluster_->nodes()) images[&node] = node.disk().CaptureImage();
+  images.erase(partner_);
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(500ms);
+  // A replica's log shows a record as committed only through later ones.
+  for (int round = 0; round < 4; ++round) WriteEveryPartition();
+  CutAllPower();
+  for (const auto& [node, image] : images) node->disk().RestoreImage(image);
+  cluster_->ForgetMaps();
+  EXPECT_EQ(partner_->disk().RemoveFile("/data/control/map"), OkStatus());
+  StartAllExcept(partner_);
+  cluster_->RunFor(3s);
+  cluster_->StartNode(*partner_);
+  ExpectRefusal(Partition::DIVERGED_COPY);
+  leaf_->Kill();
+  cluster_->StartNode(*leaf_);
+  ExpectRefusal(Partition::DIVERGED_COPY);
+  EXPECT_EQ(ForceChange(NodeChange::ATTACH, *partner_), OkStatus());
+  ExpectServiceWithin(1s);
+  ExpectHealthy();
+}
+
+using WitnessTest = RestartTest;
+
+TEST_F(WitnessTest, OnlyCopyCommitsWithoutAnyOneAggregatorAndWithoutAMaster) {
+  for (const int aggregator_count : {2, 3}) {
+    StartPair({.aggregator_count = aggregator_count, .leaf_count = 2});
+    SetElectionManual(true);
+    DropPartner();
+    ASSERT_THAT(GetWitnesses(), Contains(&cluster_->GetMaster()));
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->GetMaster().LosePower();
+    cluster_->RunFor(10s);
+    EXPECT_LE(probe.GetLongestOutage(), 100ms);
+  }
+}
+
+TEST_F(WitnessTest, LossOfAnotherPairDoesNotDelayAnOnlyCopy) {
+  StartPair({.leaf_count = 8});
+  DropPartner();
+  SimulatedNode& witness = *GetWitnesses().front();
+  for (SimulatedNode* node : {&witness, cluster_->FindPartner(witness)}) node->LosePower();
+  for (const Duration end_time = cluster_->now() + 3s; cluster_->now() < end_time;) {
+    const Duration start_time = cluster_->now();
+    ASSERT_TRUE(RunStep({Step::Kind::kAdd, 0, "other", "1"}).ok());
+    ASSERT_LE(cluster_->now() - start_time, 30ms);
+  }
+}
+
+TEST_F(WitnessTest, AllWitnessesAreReplacedIfTheirDisksStall) {
+  StartPair({.aggregator_count = 8, .leaf_count = 2});
+  DropPartner();
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition();
+  {
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(0));
+    for (SimulatedNode* witness : GetWitnesses()) witness->disk().SetStalled(true);
+    cluster_->RunFor(30s);
+    EXPECT_LE(probe.GetLongestOutage(), 600ms);
+  }
+  RestartWithDisk(*leaf_, image);
+  ExpectRefusal(Partition::OLD_DISK);
+}
+
+}  // namespace
+}  // namespace twinleaf::simulation
