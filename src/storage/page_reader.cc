@@ -76,6 +76,8 @@ class PageReader::PageCursor final : public BatchCursor {
 
   // Reads the next batch from RocksDB. Returns false after an error.
   bool ReadSource(bool may_fill) {
+    // As at the head of a queue. A page lets later scans pass them in one step.
+    bool has_many_deletions = false;
     if (source_ == nullptr) {
       const StatusOr<RocksDbReader*> database = reader_.GetSource();
       if (!database.ok()) {
@@ -83,7 +85,10 @@ class PageReader::PageCursor final : public BatchCursor {
         return false;
       }
       const bool is_first_miss = !std::exchange(has_missed_, true);
-      if (may_fill && is_first_miss && ShouldReadAhead() && ReadAhead(**database)) return true;
+      if (may_fill && is_first_miss && ShouldReadAhead()) {
+        if (ReadAhead(**database)) return true;
+        has_many_deletions = mode_ == ReadMode::kBlocking;
+      }
       source_ = (*database)->ScanEncodedRange(range_, direction_, mode_);
     }
     const bool is_cacheable = ReadRows(*source_, range_, source_row_limit_, kMaxSourceBatchSize);
@@ -93,9 +98,10 @@ class PageReader::PageCursor final : public BatchCursor {
       return false;
     }
     source_row_limit_ = std::min(2 * source_row_limit_, kMaxBatchRowCount);
-    is_filling_ = may_fill && is_cacheable &&
-                  (is_filling_ || fill_.rows.size() >= Page::kCapacity / 2) &&
-                  reader_.AdmitLongScan(fill_.rows.size());
+    is_filling_ =
+        may_fill && is_cacheable &&
+        (has_many_deletions || ((is_filling_ || fill_.rows.size() >= Page::kCapacity / 2) &&
+                                reader_.AdmitLongScan(fill_.rows.size())));
     if (is_filling_) reader_.OfferFill(fill_);
     TakeRows();
     return true;

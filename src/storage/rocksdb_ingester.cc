@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -146,7 +147,6 @@ class RocksDbIngester::Load {
                                            ? rocksdb::Status::OK()
                                            : owner_.database_->IngestExternalFile(paths_, options);
         is_ingested_ = status.ok();
-        if (is_ingested_) owner_.ingested_file_count_ += paths_.size();
         if (!status.IsInvalidArgument() || options.allow_blocking_flush) {
           return ConvertStatus(status);
         }
@@ -214,9 +214,7 @@ Status RocksDbIngester::FlushWrites(rocksdb::SequenceNumber sequence) {
   const std::lock_guard lock(flush_mutex_);
   if (sequence <= flushed_sequence_) return OkStatus();
   const rocksdb::SequenceNumber latest_sequence = database_->GetLatestSequenceNumber();
-  rocksdb::FlushOptions options;
-  options.allow_write_stall = true;
-  TL_RETURN_IF_ERROR(ConvertStatus(database_->Flush(options)));
+  TL_RETURN_IF_ERROR(FlushMemtables(*database_));
   flushed_sequence_ = latest_sequence;
   return OkStatus();
 }
@@ -237,11 +235,6 @@ void RocksDbIngester::CancelLoads(PartitionId partition, const KeyRange& range) 
     build_threads_.Submit([reference = load] {});
     return true;
   });
-}
-
-size_t RocksDbIngester::EstimateIngestedFileCount(size_t level0_file_count) const {
-  if (ingested_file_count_ > level0_file_count) ingested_file_count_ = level0_file_count;
-  return ingested_file_count_;
 }
 
 }  // namespace twinleaf::storage

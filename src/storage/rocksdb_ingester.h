@@ -3,7 +3,6 @@
 
 #include <rocksdb/db.h>
 
-#include <atomic>
 #include <cstddef>
 #include <map>
 #include <memory>
@@ -44,10 +43,6 @@ class RocksDbIngester {
   // of them changes the database after the return.
   void CancelLoads(PartitionId partition, const KeyRange& range);
 
-  // Returns how many of the `level0_file_count` files may have been ingested. Those do not overlap
-  // each other, so they are no sign that compaction is behind.
-  size_t EstimateIngestedFileCount(size_t level0_file_count) const;
-
  private:
   class Load;
 
@@ -61,7 +56,6 @@ class RocksDbIngester {
   uint64_t load_count_ = 0;
   std::mutex flush_mutex_;
   rocksdb::SequenceNumber flushed_sequence_ = 0;
-  mutable std::atomic<size_t> ingested_file_count_ = 0;
   std::map<std::pair<PartitionId, access::LoadId>, std::shared_ptr<Load>> loads_;
   io::ThreadPool build_threads_;
   // Statements wait for an ingestion, so it does not queue behind the builds of other loads.

@@ -9,6 +9,8 @@ namespace twinleaf::storage {
 namespace {
 
 constexpr uint64_t kMaxSpeculativeSkipCount = 256;
+// About a millisecond. A cache-only read runs on the shard's loop.
+constexpr uint64_t kMaxCacheOnlySkipCount = 4096;
 
 class RocksDbCursor final : public Cursor {
  public:
@@ -79,6 +81,20 @@ Status ConvertStatus(const rocksdb::Status& status) {
                    status.ToString());
 }
 
+uint64_t EstimateRangeSize(rocksdb::DB& database, const KeyRange& range) {
+  const rocksdb::Range slices(range.begin, range.end);
+  uint64_t size = 0;
+  const rocksdb::Status status = database.GetApproximateSizes(
+      {.include_memtables = true}, database.DefaultColumnFamily(), &slices, 1, &size);
+  return status.ok() ? size : 0;
+}
+
+Status FlushMemtables(rocksdb::DB& database) {
+  rocksdb::FlushOptions options;
+  options.allow_write_stall = true;
+  return ConvertStatus(database.Flush(options));
+}
+
 RocksDbReader::~RocksDbReader() {
   if (snapshot_ != nullptr) database_->ReleaseSnapshot(snapshot_);
 }
@@ -99,6 +115,7 @@ std::unique_ptr<Cursor> RocksDbReader::ScanEncodedRange(const KeyRange& range,
                                                         ScanDirection direction, ReadMode mode,
                                                         bool is_speculative) {
   rocksdb::ReadOptions options = MakeReadOptions(mode);
+  if (mode == ReadMode::kCacheOnly) options.max_skippable_internal_keys = kMaxCacheOnlySkipCount;
   if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeSkipCount;
   return std::make_unique<RocksDbCursor>(*database_, options, range.begin, range.end, direction);
 }

@@ -17,7 +17,17 @@ std::string EncodeRocksDbKey(PartitionId partition, std::string_view key);
 // Like EncodeRocksDbKey(), but an empty `end` stands for the end of the partition.
 std::string EncodeRocksDbRangeEnd(PartitionId partition, std::string_view end);
 
+inline KeyRange GetPartitionKeyRange(PartitionId partition) {
+  return {EncodeRocksDbKey(partition, ""), EncodeRocksDbRangeEnd(partition, "")};
+}
+
 Status ConvertStatus(const rocksdb::Status& status);
+
+// Returns about how many stored bytes a bounded range of RocksDB keys takes, or 0. Blocks.
+uint64_t EstimateRangeSize(rocksdb::DB& database, const KeyRange& range);
+
+// Makes the earlier writes durable. Blocks, but does not block writers.
+Status FlushMemtables(rocksdb::DB& database);
 
 // Reads the latest rows of a database, or those of a snapshot that it owns. Thread-safe. The
 // database must have the statistics of CreateBlockLoadMonitor().
@@ -32,8 +42,8 @@ class RocksDbReader {
   StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
                      std::string* value);
 
-  // The bounds of `range` and the keys of the cursor are RocksDB keys. A speculative cursor ends
-  // with errors::kCacheMiss at a long run of deleted or overwritten rows.
+  // The bounds of `range` and the keys of the cursor are RocksDB keys. A speculative or cache-only
+  // cursor ends with errors::kCacheMiss at a long run of deleted or overwritten rows.
   std::unique_ptr<Cursor> ScanEncodedRange(const KeyRange& range, ScanDirection direction,
                                            ReadMode mode, bool is_speculative = false);
 

@@ -3,8 +3,8 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,15 +12,19 @@
 #include <bit>
 #include <cstdarg>
 #include <cstdio>
+#include <set>
 #include <utility>
 #include <vector>
 
 #include "base/errors.h"
 #include "storage/block_load_monitor.h"
 #include "storage/checkpointing_row_store.h"
+#include "storage/compaction_monitor.h"
 #include "storage/rocksdb_ingester.h"
+#include "storage/rocksdb_loader.h"
 #include "storage/rocksdb_reader.h"
 #include "storage/row_cache.h"
+#include "storage/space_reclaimer.h"
 #include "storage/tree_memtable.h"
 
 namespace twinleaf::storage {
@@ -46,7 +50,6 @@ class NodeLogger final : public rocksdb::Logger {
 
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMebibyte = size_t{1} << 20;
-constexpr size_t kLoadFileSize = 64 * kMebibyte;
 // The program, its threads and its buffers, which do not shrink with the memory limit.
 constexpr size_t kFixedMemorySize = 64 * kMebibyte;
 constexpr size_t kMinBlockCacheShardSize = 16 * kMebibyte;
@@ -54,7 +57,9 @@ constexpr size_t kMaxStagedSize = 8 << 10;
 // Beyond these, IsWriteStalled() is true. RocksDB's own limits are far higher, because its write
 // stalls would block the event loop.
 constexpr uint64_t kMaxImmutableMemtableCount = 2;
-constexpr uint64_t kMaxLevel0FileCount = 36;
+constexpr uint64_t kMaxLevel0Depth = 36;
+// A file is compacted at once if half of this many adjacent entries are deletions.
+constexpr size_t kDeletionWindowSize = 8192;
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
 
 size_t GetWriteBufferSize(size_t memory_limit) {
@@ -86,7 +91,7 @@ std::shared_ptr<rocksdb::Cache> CreateBlockCache(size_t capacity) {
 
 // Returns the part of a leaf's `memory_limit` that its stores size themselves by.
 size_t SubtractFixedMemory(size_t memory_limit) {
-  return memory_limit - std::min(kFixedMemorySize, memory_limit / 4);
+  return memory_limit / 8 * 7 - std::min(kFixedMemorySize / 3 * 4, memory_limit / 4);
 }
 
 rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb::Cache>& cache,
@@ -108,6 +113,11 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   options.max_open_files = -1;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.compression = rocksdb::kLZ4Compression;
+  // Any list disables the trivial move of single level-0 files, which in RocksDB 7.8 can overlap a
+  // running compaction and abort the process.
+  options.compression_per_level = {rocksdb::kLZ4Compression};
+  options.table_properties_collector_factories = {
+      rocksdb::NewCompactOnDeletionCollectorFactory(kDeletionWindowSize, kDeletionWindowSize / 2)};
   options.level_compaction_dynamic_level_bytes = true;
   options.write_buffer_size = GetWriteBufferSize(memory_limit);
   options.max_write_buffer_number = 64;
@@ -133,76 +143,21 @@ rocksdb::Options MakeOptions(size_t memory_limit, const std::shared_ptr<rocksdb:
   return options;
 }
 
-// Writes SST files into `path_prefix` + number and ingests them in one atomic step.
-class RocksDbLoader final : public PartitionLoader {
- public:
-  RocksDbLoader(rocksdb::DB* database, PartitionId partition, std::string path_prefix)
-      : database_(database), partition_(partition), path_prefix_(std::move(path_prefix)) {}
-
-  ~RocksDbLoader() override {
-    writer_.reset();
-    for (const std::string& path : paths_)
-      database_->GetEnv()->DeleteFile(path).PermitUncheckedError();
-  }
-
-  Status AddRows(std::string_view batch) override {
-    Status status;
-    const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
-      if (status.ok()) status = AddRow(mutation.key, mutation.value);
-    });
-    if (!is_valid) return MakeError(errors::kCorruption, "a batch of copied rows is malformed");
-    return status;
-  }
-
-  Status Finish(const Metadata& metadata, LogPosition position) override {
-    // The state sorts before the rows, so it needs a file of its own.
-    TL_RETURN_IF_ERROR(FinishFile());
-    TL_RETURN_IF_ERROR(AddRow(CheckpointingRowStore::kStateKey,
-                              CheckpointingRowStore::EncodeState(metadata, position)));
-    TL_RETURN_IF_ERROR(FinishFile());
-    // An ingestion blocks writers while it flushes overlapping memtables, so flush them first.
-    TL_RETURN_IF_ERROR(ConvertStatus(database_->Flush({})));
-    rocksdb::IngestExternalFileOptions options;
-    options.move_files = true;
-    options.write_global_seqno = false;
-    return ConvertStatus(database_->IngestExternalFile(paths_, options));
-  }
-
- private:
-  Status AddRow(std::string_view key, std::string_view value) {
-    if (!writer_) {
-      writer_ =
-          std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), database_->GetOptions());
-      paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
-      TL_RETURN_IF_ERROR(ConvertStatus(writer_->Open(paths_.back())));
-    }
-    TL_RETURN_IF_ERROR(ConvertStatus(writer_->Put(EncodeRocksDbKey(partition_, key), value)));
-    return writer_->FileSize() < kLoadFileSize ? OkStatus() : FinishFile();
-  }
-
-  Status FinishFile() {
-    return writer_ ? ConvertStatus(std::exchange(writer_, nullptr)->Finish()) : OkStatus();
-  }
-
-  rocksdb::DB* database_;
-  const PartitionId partition_;
-  const std::string path_prefix_;
-  std::unique_ptr<rocksdb::SstFileWriter> writer_;
-  std::vector<std::string> paths_;
-};
-
 class RocksDbRowStore final : public CheckpointingRowStore {
  public:
-  RocksDbRowStore(std::unique_ptr<rocksdb::DB> database, std::string load_directory,
+  RocksDbRowStore(std::unique_ptr<rocksdb::DB> database,
+                  const CompactionMonitor* compaction_monitor, std::string load_directory,
                   const io::Environment& environment, RowCache::Capacities cache_capacities)
       : database_(std::move(database)),
+        compaction_monitor_(*compaction_monitor),
         load_directory_(std::move(load_directory)),
         environment_(environment),
         reader_(
             database_.get(), [this] { return WriteStagedMutations(); }, environment,
             cache_capacities),
         ingester_(database_.get(), load_directory_ + "/run-", cache_capacities.pages / 16,
-                  environment.loop) {
+                  environment.loop),
+        reclaimer_(database_.get()) {
     write_options_.disableWAL = true;
   }
 
@@ -236,24 +191,22 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   std::shared_ptr<RowReader> CreateSnapshot() override { return reader_.CreateSnapshot(); }
 
   uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
-    const std::string begin = EncodeRocksDbKey(partition, first_key);
-    const std::string end = EncodeRocksDbKey(partition + 1, {});
-    const rocksdb::Range range(begin, end);
-    uint64_t size = 0;
-    const rocksdb::Status status = database_->GetApproximateSizes(
-        {.include_memtables = true}, database_->DefaultColumnFamily(), &range, 1, &size);
-    return status.ok() ? size : 0;
+    return EstimateRangeSize(
+        *database_, {EncodeRocksDbKey(partition, first_key), EncodeRocksDbRangeEnd(partition, "")});
   }
 
   StatusOr<std::unique_ptr<PartitionLoader>> CreateLoader(PartitionId partition) override {
-    // An abandoned loader may have finished without InstallPartition(), so always delete the rows.
-    InstallPartition(partition, {}, {});
+    // An abandoned loader may have finished, so its rows are deleted like those of a partition.
+    if (!uninstalled_partitions_.insert(partition).second) {
+      CheckpointingRowStore::InstallPartition(partition, {}, {});
+    }
     TL_RETURN_IF_ERROR(DropPartition(partition));
-    return std::make_unique<RocksDbLoader>(database_.get(), partition,
-                                           fmt::format("{}/{}-", load_directory_, ++loader_count_));
+    return CreateRocksDbLoader(database_.get(), partition,
+                               fmt::format("{}/{}-", load_directory_, ++loader_count_));
   }
 
   void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) override {
+    uninstalled_partitions_.erase(partition);
     reader_.InvalidatePartition(partition);
     CheckpointingRowStore::InstallPartition(partition, std::move(metadata), position);
   }
@@ -264,14 +217,12 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     next_stall_check_time_ = now + kStallCheckPeriod;
     uint64_t immutable_count = 0;
     database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &immutable_count);
-    std::string level0_count = "0";
-    database_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + "0", &level0_count);
-    const uint64_t file_count = std::stoull(level0_count);
-    is_write_stalled_ =
-        immutable_count > kMaxImmutableMemtableCount ||
-        file_count > kMaxLevel0FileCount + ingester_.EstimateIngestedFileCount(file_count);
+    is_write_stalled_ = immutable_count > kMaxImmutableMemtableCount ||
+                        compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth;
     return is_write_stalled_;
   }
+
+  Status GetBackgroundError() const override { return compaction_monitor_.GetCompactionError(); }
 
  private:
   void StageMutation(PartitionId partition, const Mutation& mutation) override {
@@ -291,6 +242,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         ingester_.CancelLoads(partition, {std::string(mutation.key), std::string(mutation.value)});
         if (const std::string end = EncodeRocksDbRangeEnd(partition, mutation.value); key < end) {
           staged_status_.Update(ConvertStatus(staged_batch_.DeleteRange(key, end)));
+          staged_range_deletions_.push_back({key, end});
         }
         break;
     }
@@ -311,7 +263,11 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     TL_RETURN_IF_ERROR(staged_status_);
     if (staged_batch_.Count() == 0) return OkStatus();
     staged_status_ = ConvertStatus(database_->Write(write_options_, &staged_batch_));
+    // Clear() keeps the buffer.
+    if (staged_batch_.GetDataSize() > kMebibyte) staged_batch_ = rocksdb::WriteBatch();
     staged_batch_.Clear();
+    for (KeyRange& range : staged_range_deletions_) reclaimer_.ReclaimRange(std::move(range));
+    staged_range_deletions_.clear();
     return staged_status_;
   }
 
@@ -337,14 +293,18 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   const std::unique_ptr<rocksdb::DB> database_;
+  const CompactionMonitor& compaction_monitor_;  // The database owns it.
   const std::string load_directory_;
   const io::Environment environment_;
   RowCache reader_;
   RocksDbIngester ingester_;
+  SpaceReclaimer reclaimer_;
   rocksdb::WriteOptions write_options_;
   rocksdb::WriteBatch staged_batch_;
+  std::vector<KeyRange> staged_range_deletions_;
   Status staged_status_;  // The first error of a write, which all later calls return.
   uint64_t loader_count_ = 0;
+  std::set<PartitionId> uninstalled_partitions_;  // A loader has been created for each.
   mutable MonotonicTime next_stall_check_time_;
   mutable bool is_write_stalled_ = false;
 };
@@ -374,11 +334,13 @@ StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
   const std::string load_directory = directory + "/load";
   TL_RETURN_IF_ERROR(PrepareDirectory(*environment.disk, directory, load_directory));
   rocksdb::DB* database = nullptr;
-  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(
-      MakeOptions(shard_memory_limit_, block_cache_, environment.workers), directory, &database)));
-  auto store =
-      std::make_unique<RocksDbRowStore>(std::unique_ptr<rocksdb::DB>(database), load_directory,
-                                        environment, GetCacheCapacities(shard_memory_limit_));
+  rocksdb::Options options = MakeOptions(shard_memory_limit_, block_cache_, environment.workers);
+  const auto compaction_monitor = std::make_shared<CompactionMonitor>();
+  options.listeners = {compaction_monitor};
+  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory, &database)));
+  auto store = std::make_unique<RocksDbRowStore>(
+      std::unique_ptr<rocksdb::DB>(database), compaction_monitor.get(), load_directory, environment,
+      GetCacheCapacities(shard_memory_limit_));
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }

@@ -115,7 +115,7 @@ void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
 }
 
 void RowCache::InvalidatePartition(PartitionId partition) {
-  pages_.Evict({EncodeRocksDbKey(partition, ""), EncodeRocksDbRangeEnd(partition, "")});
+  pages_.Evict(GetPartitionKeyRange(partition));
   ForgetRecentWrites();
   generations_.erase(partition);
 }

@@ -110,6 +110,9 @@ class RowStore : public RowReader {
 
   // Returns whether compaction is so far behind that new writes should be refused.
   virtual bool IsWriteStalled() const = 0;
+
+  // Returns why compactions fail, as when the disk has no room for one.
+  virtual Status GetBackgroundError() const { return OkStatus(); }
 };
 
 }  // namespace twinleaf::storage

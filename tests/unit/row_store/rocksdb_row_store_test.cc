@@ -101,6 +101,33 @@ class RocksDbRowStoreTest : public testing::Test {
     ASSERT_EQ(store->Apply(partition, {1, ++last_lsn}, batch), OkStatus());
   }
 
+  // Returns a batch of `row_count` rows of 4 KiB that cannot be compressed.
+  static std::string MakeLargeRows(std::string_view key_prefix, int row_count) {
+    std::mt19937 random(1);
+    std::string batch;
+    std::string value(4096, 0);
+    for (int i = 0; i < row_count; ++i) {
+      std::ranges::generate(value, [&] { return static_cast<char>(random()); });
+      batch += MakePut(fmt::format("{}{:06}", key_prefix, i), value);
+    }
+    return batch;
+  }
+
+  // Returns whether the table files shrink to `max_size` bytes within a minute.
+  bool WaitForFileSize(size_t max_size) {
+    for (int attempt = 0; attempt < 6000; ++attempt) {
+      size_t size = 0;
+      for (const auto& file : std::filesystem::directory_iterator(directory)) {
+        std::error_code error;
+        const size_t file_size = file.path().extension() == ".sst" ? file.file_size(error) : 0;
+        size += error ? 0 : file_size;
+      }
+      if (size <= max_size) return true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    }
+    return false;
+  }
+
   ManualLoop loop;
   io::LinuxRuntime runtime;
   io::Environment environment = runtime.CreateLoop("test", io::Runtime::Priority::kNormal);
@@ -168,6 +195,66 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
   Reopen();
   EXPECT_EQ(store->GetAppliedPositions().at(1), (LogPosition{4, 40}));
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"b", "2"}}));
+}
+
+TEST_F(RocksDbRowStoreTest, LoaderReplacesTheRowsOfAnAbandonedLoader) {
+  for (const char* key : {"abandoned", "installed"}) {
+    auto loader = store->CreateLoader(1).value();
+    ASSERT_EQ(loader->AddRows(MakePut(key, "1")), OkStatus());
+    ASSERT_EQ(loader->Finish({}, {4, 40}), OkStatus());
+  }
+  store->InstallPartition(1, {}, {4, 40});
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"installed", "1"}}));
+}
+
+TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesAfterItsLastSnapshot) {
+  Apply(1, MakeLargeRows("dropped", 2000) + MakePut("kept", "1"));
+  Apply(2, MakeLargeRows("moved", 2000));
+  Checkpoint();
+  std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+  std::string deletion;
+  AppendMutation({Mutation::Kind::kDeleteRange, "d", "e"}, &deletion);
+  Apply(1, deletion + MakePut("dropped000007", "new"));
+  ASSERT_EQ(store->DropPartition(2), OkStatus());
+  Checkpoint();
+  EXPECT_EQ(ReadRows(*snapshot, 1).size(), 2001);
+  EXPECT_EQ(ReadRows(*snapshot, 2).size(), 2000);
+  snapshot.reset();
+  EXPECT_TRUE(WaitForFileSize(100'000));
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"dropped000007", "new"}, {"kept", "1"}}));
+  EXPECT_FALSE(store->GetAppliedPositions().contains(2));
+}
+
+TEST_F(RocksDbRowStoreTest, RestartFreesTheFilesOfAnEarlierDeletion) {
+  Apply(2, MakeLargeRows("moved", 2000));
+  Checkpoint();
+  {
+    const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+    ASSERT_EQ(store->DropPartition(2), OkStatus());
+    Checkpoint();
+  }
+  Reopen();
+  EXPECT_TRUE(WaitForFileSize(100'000));
+}
+
+TEST_F(RocksDbRowStoreTest, ScanPassesALongRunOfDeletionsOnlyOnce) {
+  Apply(1, MakePut("z", "1"));
+  Checkpoint();
+  Reopen();
+  // It keeps compactions from dropping the deletions.
+  const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+  std::string deletions;
+  for (int i = 0; i < 10'000; ++i) {
+    AppendMutation({Mutation::Kind::kDelete, fmt::format("job{}", i)}, &deletions);
+  }
+  Apply(1, deletions);
+  const auto has_cached_row = [&] {
+    return store->Scan(1, {}, ScanDirection::kForward, ReadMode::kCacheOnly)->Next();
+  };
+  EXPECT_FALSE(has_cached_row());
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"z", "1"}}));
+  EXPECT_TRUE(has_cached_row());
 }
 
 TEST_F(RocksDbRowStoreTest, LongScanOfASnapshotFillsTheCache) {

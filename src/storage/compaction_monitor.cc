@@ -1,0 +1,51 @@
+#include "storage/compaction_monitor.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "storage/rocksdb_reader.h"
+
+namespace twinleaf::storage {
+
+Status CompactionMonitor::GetCompactionError() const {
+  const std::lock_guard lock(error_mutex_);
+  return compaction_error_;
+}
+
+void CompactionMonitor::OnFlushCompleted(rocksdb::DB* database,
+                                         const rocksdb::FlushJobInfo& /*flush*/) {
+  MeasureLevel0Depth(*database);
+}
+
+void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
+                                              const rocksdb::CompactionJobInfo& compaction) {
+  MeasureLevel0Depth(*database);
+  const bool has_failed = compaction.status.IsIOError() || compaction.status.IsCorruption();
+  if (has_failed || (compaction.status.ok() && compaction.stats.num_input_records > 0)) {
+    const std::lock_guard lock(error_mutex_);
+    compaction_error_ = ConvertStatus(compaction.status);
+  }
+}
+
+void CompactionMonitor::MeasureLevel0Depth(rocksdb::DB& database) {
+  const std::lock_guard lock(measurement_mutex_);
+  rocksdb::ColumnFamilyMetaData metadata;
+  database.GetColumnFamilyMetaData(&metadata);
+  std::vector<std::pair<std::string_view, bool>> bounds;  // A key, and whether a file ends at it.
+  for (const rocksdb::SstFileMetaData& file : metadata.levels[0].files) {
+    bounds.emplace_back(file.smallestkey, false);
+    bounds.emplace_back(file.largestkey, true);
+  }
+  std::ranges::sort(bounds);
+  size_t depth = 0;
+  size_t max_depth = 0;
+  for (const auto& [key, is_end] : bounds) {
+    depth = is_end ? depth - 1 : depth + 1;
+    max_depth = std::max(max_depth, depth);
+  }
+  level0_depth_.store(max_depth, std::memory_order_relaxed);
+}
+
+}  // namespace twinleaf::storage

@@ -1,0 +1,128 @@
+#include "storage/space_reclaimer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "storage/rocksdb_reader.h"
+
+namespace twinleaf::storage {
+namespace {
+
+// Less is not worth a flush and the rewriting of the files that it shares with other rows.
+constexpr uint64_t kMinReclaimedSize = 1 << 20;
+constexpr auto kSnapshotPollPeriod = std::chrono::milliseconds(200);
+
+struct DeadFile {
+  std::string name;
+  KeyRange range;
+};
+
+// Returns the files that satisfy `is_candidate` and whose key range has no row. Files never change,
+// so later readers will not need their rows either.
+template <typename Predicate>
+StatusOr<std::vector<DeadFile>> FindDeadFiles(rocksdb::DB& database, Predicate is_candidate) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  RocksDbReader reader(&database, nullptr);
+  std::vector<DeadFile> dead_files;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    if (!is_candidate(file)) continue;
+    KeyRange range{file.smallestkey, file.largestkey + '\0'};
+    const auto cursor =
+        reader.ScanEncodedRange(range, ScanDirection::kForward, ReadMode::kBlocking);
+    if (cursor->Next()) continue;
+    TL_RETURN_IF_ERROR(cursor->status());
+    dead_files.push_back({file.name, std::move(range)});
+  }
+  return dead_files;
+}
+
+void LogFailure(const Status& status) {
+  if (!status.ok()) spdlog::warn("Cannot free the space of deleted rows: {}", GetMessage(status));
+}
+
+}  // namespace
+
+Status CompactKeyRange(rocksdb::DB& database, const KeyRange& range) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+  const rocksdb::Slice begin(range.begin);
+  const rocksdb::Slice end(range.end);
+  const rocksdb::Status status = database.CompactRange(options, &begin, &end);
+  return status.IsManualCompactionPaused() ? OkStatus() : ConvertStatus(status);
+}
+
+SpaceReclaimer::SpaceReclaimer(rocksdb::DB* database) : database_(*database) {
+  uint64_t size = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+  if (size < kMinReclaimedSize) return;
+  thread_.Submit([this] {
+    const auto files =
+        FindDeadFiles(database_, [](const rocksdb::LiveFileMetaData&) { return true; });
+    if (!files.ok()) return LogFailure(files.status());
+    for (const DeadFile& file : *files) ReclaimRange(file.range);
+  });
+}
+
+SpaceReclaimer::~SpaceReclaimer() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
+  stop_condition_.notify_all();
+  database_.DisableManualCompaction();
+  thread_.Stop();
+}
+
+void SpaceReclaimer::ReclaimRange(KeyRange range) {
+  const std::lock_guard lock(mutex_);
+  pending_ranges_.push_back(std::move(range));
+  if (pending_ranges_.size() == 1) thread_.Submit([this] { LogFailure(ReclaimPendingRanges()); });
+}
+
+Status SpaceReclaimer::ReclaimPendingRanges() {
+  std::unique_lock lock(mutex_);
+  std::vector<KeyRange> ranges = std::exchange(pending_ranges_, {});
+  lock.unlock();
+  std::erase_if(ranges, [this](const KeyRange& range) {
+    return EstimateRangeSize(database_, range) < kMinReclaimedSize;
+  });
+  return ranges.empty() ? OkStatus() : FreeFiles(ranges);
+}
+
+Status SpaceReclaimer::FreeFiles(const std::vector<KeyRange>& ranges) {
+  const auto is_within_ranges = [&](const rocksdb::LiveFileMetaData& file) {
+    return std::ranges::any_of(ranges, [&](const KeyRange& range) {
+      return range.Contains(file.smallestkey) && range.Contains(file.largestkey);
+    });
+  };
+  TL_ASSIGN_OR_RETURN(const auto dead_files, FindDeadFiles(database_, is_within_ranges));
+  // Deleting a file affects snapshots too, and is durable at once.
+  if (!WaitForSnapshots(database_.GetLatestSequenceNumber())) return OkStatus();
+  TL_RETURN_IF_ERROR(FlushMemtables(database_));
+  // This frees the last level without reading it. RocksDB refuses the files of other levels, whose
+  // deletion markers may still hide rows, and those that a compaction has replaced.
+  for (const DeadFile& file : dead_files) database_.DeleteFile(file.name).PermitUncheckedError();
+  for (const KeyRange& range : ranges) TL_RETURN_IF_ERROR(CompactKeyRange(database_, range));
+  return OkStatus();
+}
+
+bool SpaceReclaimer::WaitForSnapshots(rocksdb::SequenceNumber sequence) {
+  for (;;) {
+    uint64_t oldest_sequence = 0;  // Zero if there is no snapshot.
+    database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_sequence);
+    uint64_t snapshot_count = 0;
+    database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
+    if (snapshot_count == 0 || oldest_sequence >= sequence) return true;
+    std::unique_lock lock(mutex_);
+    if (stop_condition_.wait_for(lock, kSnapshotPollPeriod, [this] { return is_stopped_; })) {
+      return false;
+    }
+  }
+}
+
+}  // namespace twinleaf::storage

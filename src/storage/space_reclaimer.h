@@ -1,0 +1,50 @@
+#ifndef TWINLEAF_STORAGE_SPACE_RECLAIMER_H_
+#define TWINLEAF_STORAGE_SPACE_RECLAIMER_H_
+
+#include <rocksdb/db.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <vector>
+
+#include "base/key_range.h"
+#include "base/status.h"
+#include "io/linux/thread_pool.h"
+
+namespace twinleaf::storage {
+
+// Rewrites the files that overlap `range`, a bounded range of RocksDB keys, without the rows and
+// the deletion markers that no snapshot needs. Blocks, but does not block writers.
+Status CompactKeyRange(rocksdb::DB& database, const KeyRange& range);
+
+// Returns the disk space of deleted key ranges, on a thread of its own. RocksDB by itself does so
+// only when later writes cause a compaction of the same keys. Thread-safe.
+class SpaceReclaimer {
+ public:
+  // Starts with the deletions that an earlier process has left. `database` must outlive this
+  // object, and runs no manual compaction after it.
+  explicit SpaceReclaimer(rocksdb::DB* database);
+  ~SpaceReclaimer();
+
+  // `range` is a bounded range of RocksDB keys whose deletion the database has applied. It may get
+  // new rows at any time, and snapshots keep the old ones.
+  void ReclaimRange(KeyRange range);
+
+ private:
+  Status ReclaimPendingRanges();
+  // Frees the files that overlap `ranges`.
+  Status FreeFiles(const std::vector<KeyRange>& ranges);
+  // Waits until no snapshot is older than `sequence`. Returns false if this object is destroyed.
+  bool WaitForSnapshots(rocksdb::SequenceNumber sequence);
+
+  rocksdb::DB& database_;
+  std::mutex mutex_;
+  std::condition_variable stop_condition_;
+  bool is_stopped_ = false;
+  std::vector<KeyRange> pending_ranges_;
+  io::ThreadPool thread_{1};
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_SPACE_RECLAIMER_H_
