@@ -212,19 +212,27 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   bool IsWriteStalled() const override {
-    const MonotonicTime now = environment_.clock->GetMonotonicTime();
-    if (now < next_stall_check_time_) return is_write_stalled_;
-    next_stall_check_time_ = now + kStallCheckPeriod;
-    uint64_t immutable_count = 0;
-    database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &immutable_count);
-    is_write_stalled_ = immutable_count > kMaxImmutableMemtableCount ||
-                        compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth;
-    return is_write_stalled_;
+    return CountImmutableMemtables() > kMaxImmutableMemtableCount ||
+           compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth;
+  }
+
+  bool IsWriteBacklogged() const override {
+    return CountImmutableMemtables() > kMaxImmutableMemtableCount / 2 ||
+           compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth / 2;
   }
 
   Status GetBackgroundError() const override { return compaction_monitor_.GetCompactionError(); }
 
  private:
+  uint64_t CountImmutableMemtables() const {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    if (now >= next_stall_check_time_) {
+      next_stall_check_time_ = now + kStallCheckPeriod;
+      database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &immutable_count_);
+    }
+    return immutable_count_;
+  }
+
   void StageMutation(PartitionId partition, const Mutation& mutation) override {
     const std::string key = EncodeRocksDbKey(partition, mutation.key);
     reader_.HandleMutation(partition, mutation, key);
@@ -306,7 +314,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   uint64_t loader_count_ = 0;
   std::set<PartitionId> uninstalled_partitions_;  // A loader has been created for each.
   mutable MonotonicTime next_stall_check_time_;
-  mutable bool is_write_stalled_ = false;
+  mutable uint64_t immutable_count_ = 0;
 };
 
 // Creates the directories, removes the files of interrupted loads and checks the format version.

@@ -111,6 +111,10 @@ class RowStore : public RowReader {
   // Returns whether compaction is so far behind that new writes should be refused.
   virtual bool IsWriteStalled() const = 0;
 
+  // Returns whether it is half as far behind. Large writes should then wait, so that small ones are
+  // never refused because of them.
+  virtual bool IsWriteBacklogged() const { return false; }
+
   // Returns why compactions fail, as when the disk has no room for one.
   virtual Status GetBackgroundError() const { return OkStatus(); }
 };
