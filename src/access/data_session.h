@@ -51,6 +51,9 @@ struct StatementOptions {
   // Short reads then involve only their targets, and fail with errors::kRestartStatement if they
   // meet a concurrent write or are long. The next attempt should not set this.
   bool is_restartable = false;
+  // If it is false, an autocommit write of one partition does not wait for a failover. It fails
+  // with errors::kOutcomeUnknown as soon as its leaf is suspected.
+  bool needs_outcome = true;
   Duration timeout = Duration::max();
   // With less than kMinDeadlockCheckedWait, a deadlock that includes the statement ends by this
   // timeout, and never at the expense of another transaction.
@@ -82,6 +85,12 @@ class DataSession {
   // Returns a partition that is believed to be available, for data that every partition has.
   // Sends nothing.
   virtual PartitionId ChooseAvailablePartition() = 0;
+
+  // Makes the session depend on a lock that ends if this aggregator is declared down after version
+  // `map_version` of the cluster map; zero removes the dependency. A leaf that knows of such a
+  // declaration refuses the session's commits with errors::kRetryable. The session's reads see all
+  // commits that will ever succeed under the locks that had ended by `map_version`.
+  virtual void SetFencingToken(uint64_t map_version) = 0;
 
   virtual void BeginStatement(const StatementOptions& options) = 0;
 

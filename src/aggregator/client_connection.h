@@ -26,6 +26,10 @@ class ClientConnection final : private ClientChannel::Handler {
 
   void Interrupt();
   void Close() { channel_.Close(); }
+  // Like Close(), and an idle client gets `reason`.
+  void Abort(const Status& reason) {
+    channel_.is_in_exchange() ? channel_.Close() : channel_.CloseWithError(reason);
+  }
 
   // Empty before the login.
   std::string_view GetUser() const;

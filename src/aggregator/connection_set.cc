@@ -1,5 +1,6 @@
 #include "aggregator/connection_set.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "aggregator/connection_id.h"
@@ -20,6 +21,9 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
       fibers_(resources.environment.loop) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
+  });
+  thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
+    if (connections) connections->CloseHoldersOfLostLocks();
   });
 }
 
@@ -62,6 +66,14 @@ void ConnectionSet::Remove(uint32_t id) {
   --thread_.server().threads[index_].assigned_connection_count;
 }
 
+void ConnectionSet::CloseHoldersOfLostLocks() {
+  for (const auto& [name, claim] : thread_.user_locks().claims) {
+    if (!claim.is_granted()) continue;
+    const Status status = CheckUserLockGrant(thread_.FindLocalNode(), claim.map_version());
+    if (!status.ok()) connections_.at(claim.connection_id())->Abort(status);
+  }
+}
+
 PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   const auto is_covered = [&](const ClientConnection& connection) {
     return !request.has_user() || request.user() == connection.GetUser();
@@ -70,8 +82,10 @@ PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   if (request.kind() == PeerRequest::LIST_STATEMENT_SHAPES) {
     thread_.statements().ListShapes(&reply);
   } else if (request.kind() == PeerRequest::FIND_USER_LOCK) {
-    const auto claim = thread_.user_locks().find(request.lock_name());
-    if (claim != thread_.user_locks().end()) *reply.mutable_lock_claim() = claim->second;
+    UserLockTable& table = thread_.user_locks();
+    table.min_map_version = std::max(table.min_map_version, request.map_version());
+    const auto claim = table.claims.find(request.lock_name());
+    if (claim != table.claims.end()) *reply.mutable_lock_claim() = claim->second;
   } else if (request.kind() == PeerRequest::LIST_PROCESSES) {
     for (const auto& [id, connection] : connections_) {
       if (is_covered(*connection)) connection->Describe(reply.add_processes());

@@ -7,6 +7,7 @@
 
 #include "aggregator/client_connection.h"
 #include "aggregator/sql_thread.h"
+#include "base/weak_pointer.h"
 
 namespace twinleaf::aggregator {
 
@@ -23,6 +24,7 @@ class ConnectionSet {
  private:
   uint32_t AllocateId(uint32_t ordinal);
   void Remove(uint32_t id);
+  void CloseHoldersOfLostLocks();
   PeerReply HandlePeerRequest(const PeerRequest& request);
 
   size_t index_;
@@ -31,6 +33,7 @@ class ConnectionSet {
   std::map<uint32_t, std::unique_ptr<ClientConnection>> connections_;
   io::Timer tick_timer_;
   io::FiberGroup fibers_;
+  WeakPointerFactory<ConnectionSet> weak_factory_{this};
 };
 
 }  // namespace twinleaf::aggregator

@@ -41,11 +41,12 @@ StatusOr<uint64_t> JobClient::StartJob(Planner plan, StatementResult* result) {
     for (const auto& [id, job] : snapshot->jobs) {
       if (job.token() == token) return id;
     }
+    // The new map may have ended the session, together with a user-level lock that guards the job.
+    TL_RETURN_IF_ERROR(CheckInterrupt());
     const WallTime now = resources_.environment.clock->GetWallTime();
     ChangeBuilder builder(*snapshot, session_, now);
     Status status = plan(builder);
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
-      TL_RETURN_IF_ERROR(CheckInterrupt());
       store_.WaitForChange(snapshot->catalog->version(), kPollInterval);
       continue;
     }

@@ -79,13 +79,15 @@ StatusOr<Value> IsLockFree(const Invocation& call) {
 
 StatusOr<Value> ReleaseLock(const Invocation& call) {
   TL_ASSIGN_OR_RETURN(const std::string name, GetLockName(call));
-  if (call.context.session->GetUserLocks().Release(name)) return Value::Bool(true);
+  TL_ASSIGN_OR_RETURN(const bool was_held, call.context.session->GetUserLocks().Release(name));
+  if (was_held) return Value::Bool(true);
   TL_ASSIGN_OR_RETURN(const Value owner, FindLockOwner(call));
   return owner.is_null() ? Value::Null() : Value::Bool(false);
 }
 
-Value ReleaseAllLocks(const Invocation& call) {
-  return Value::Uint(call.context.session->GetUserLocks().ReleaseAll());
+StatusOr<Value> ReleaseAllLocks(const Invocation& call) {
+  TL_ASSIGN_OR_RETURN(const uint64_t count, call.context.session->GetUserLocks().ReleaseAll());
+  return Value::Uint(count);
 }
 
 // The type was fixed when the statement was planned, and the variable may have another by now.
@@ -141,7 +143,8 @@ constexpr Function kFunctions[] = {
     {"sleep", "f", InferInteger, Sleep, kEffect | Function::kNeverNull},
     {"get_lock", "xf", InferBoolean, UnwrapResult<AcquireLock>, kEffect},
     {"release_lock", "x", InferBoolean, UnwrapResult<ReleaseLock>, kEffect},
-    {"release_all_locks", "", InferUnsigned, ReleaseAllLocks, kEffect | Function::kNeverNull},
+    {"release_all_locks", "", InferUnsigned, UnwrapResult<ReleaseAllLocks>,
+     kEffect | Function::kNeverNull},
     {"is_free_lock", "x", InferBoolean, UnwrapResult<IsLockFree>, kEffect},
     {"is_used_lock", "x", InferUnsigned, UnwrapResult<FindLockOwner>, kEffect},
     {"get_user_variable", "xv", BindUserVariable, kNeedsSession | Function::kAcceptsNull},

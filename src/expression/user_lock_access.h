@@ -11,7 +11,8 @@
 namespace twinleaf::expression {
 
 // One session's view of the locks of GET_LOCK(). A session can acquire a lock several times, and
-// holds it until it has released it as often.
+// holds it until it has released it as often. A call that would report a lock as held by this
+// session fails if it may have passed to another.
 class UserLockAccess {
  public:
   virtual ~UserLockAccess() = default;
@@ -19,9 +20,9 @@ class UserLockAccess {
   // Returns false if another session still holds the lock after `timeout`.
   virtual StatusOr<bool> Acquire(const std::string& name, Duration timeout) = 0;
   // Returns false unless this session holds the lock.
-  virtual bool Release(const std::string& name) = 0;
+  virtual StatusOr<bool> Release(const std::string& name) = 0;
   // Returns the number of acquisitions that were released.
-  virtual uint64_t ReleaseAll() = 0;
+  virtual StatusOr<uint64_t> ReleaseAll() = 0;
   // Returns the connection id of the session that holds the lock.
   virtual StatusOr<std::optional<uint32_t>> FindOwner(const std::string& name) = 0;
 };

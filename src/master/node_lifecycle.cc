@@ -115,6 +115,7 @@ void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view
     const bool is_down = is_released || failure != failed_nodes.end();
     if (is_down == node.is_down()) continue;
     node.set_is_down(is_down);
+    if (is_down) node.set_failure_map_version(state.version() + 1);
     if (!is_down) {
       editor.AddEvent("node_recovered", node.name());
     } else if (is_released || node.is_stopping()) {

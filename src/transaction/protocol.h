@@ -67,6 +67,7 @@ enum class MessageType : uint8_t {
   kFence,
   kDeadlockProbe,
   kReportShedding,
+  kFencingToken,
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -158,6 +159,14 @@ struct Call {
   TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
                     lock_wait_milliseconds, snapshot_id, read_timestamp, chunk_window,
                     shared_arguments, targets, anchor, participants)
+};
+
+// Precedes each request of a session that has a token. See DataSession::SetFencingToken().
+struct FencingToken {
+  static constexpr MessageType kType = MessageType::kFencingToken;
+  uint64_t request_id = 0;
+  uint64_t map_version = 0;
+  TL_ENCODED_FIELDS(request_id, map_version)
 };
 
 // Answers Call, PinSnapshot, Prepare and Fence.

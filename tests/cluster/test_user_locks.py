@@ -1,3 +1,4 @@
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
@@ -51,3 +52,37 @@ def test_lock_outlasts_a_leaf_but_not_its_aggregator(start_cluster):
         assert query(waiter, "SELECT GET_LOCK('job', 0)") == [(0,)]
         cluster.kill_node("aggregator-1")
         assert query(waiter, "SELECT GET_LOCK('job', 60)") == [(1,)]
+
+
+def test_holders_on_a_paused_aggregator_get_errors_and_change_nothing(start_cluster):
+    cluster = start_cluster(leaves=2)
+    successor = cluster.connect(0)
+    for statement in ("CREATE DATABASE d", "USE d", "CREATE TABLE payouts (id INT PRIMARY KEY)"):
+        query(successor, statement)
+    scripts = [
+        ["INSERT INTO payouts VALUES (1)"],
+        ["BEGIN", "INSERT INTO payouts VALUES (2), (3)", "COMMIT"],
+        ["SELECT RELEASE_LOCK('job2')"],
+        ["SELECT IS_USED_LOCK('job3')"],
+        ["SELECT GET_LOCK('job4', 0)"],
+        ["DROP TABLE payouts"],
+    ]
+    holders = [cluster.connect(1, database="d") for _ in scripts]
+    session_without_lock = cluster.connect(1, database="d")
+    for index, (holder, script) in enumerate(zip(holders, scripts, strict=True)):
+        for statement in [f"DO GET_LOCK('job{index}', 60)", *script[:-1]]:
+            query(holder, statement)
+
+    with ThreadPoolExecutor(len(holders)) as pool:
+        cluster.signal_node("aggregator-1", signal.SIGSTOP)
+        try:
+            results = []
+            for index, holder in enumerate(holders):
+                assert query(successor, f"SELECT GET_LOCK('job{index}', 60)") == [(1,)]
+                results.append(pool.submit(query, holder, scripts[index][-1]))
+        finally:
+            cluster.signal_node("aggregator-1", signal.SIGCONT)
+        for script, result in zip(scripts, results, strict=True):
+            assert isinstance(result.exception(), pymysql.Error), script
+    assert query(successor, "SELECT * FROM payouts") == []
+    assert query(session_without_lock, "SELECT 1") == [(1,)]

@@ -159,6 +159,8 @@ class MemoryDataClient::Session : public access::DataSession {
     return partition;
   }
 
+  void SetFencingToken(uint64_t) override {}
+
   void BeginStatement(const access::StatementOptions& options) override {
     TL_CHECK(!statement_.has_value());
     statement_ = {.savepoint = CreateSavepoint(), .is_single_call = options.is_single_call};

@@ -13,6 +13,8 @@ struct StatementWaiter {
   io::FiberEvent event;
   // Why the statement should end early. Whoever sets it notifies `event`.
   Status interruption;
+  // Of all its requests. See access::DataSession::SetFencingToken().
+  uint64_t fencing_token = 0;
 };
 
 // The requests of one round, one per link. Destruction abandons those in flight.
@@ -31,6 +33,7 @@ class RequestBatch {
       Request& request = requests_.emplace_back();
       request.link = link;
       request.event = &waiter_->event;
+      request.fencing_token = waiter_->fencing_token;
     }
     requests_[link->batch_index].target_indexes.push_back(target_index);
   }

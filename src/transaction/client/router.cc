@@ -156,6 +156,9 @@ void Router::StartRequest(Request& request, Timestamp transaction) {
   slot = {&request, transaction, slot.last_id + kRequestSlotCount};
   request.id = slot.last_id;
   ++request.link->request_count;
+  if (request.fencing_token != 0) {
+    request.link->channel.Defer(FencingToken{request.id, request.fencing_token});
+  }
   ScheduleTick();
 }
 

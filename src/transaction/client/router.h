@@ -52,6 +52,7 @@ struct Request {
   Link* link = nullptr;
   List<uint32_t> target_indexes;  // For the sender's use.
   uint64_t id = 0;
+  uint64_t fencing_token = 0;
   io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
 
   bool has_reply = false;

@@ -52,6 +52,7 @@ PartitionId Session::ChooseAvailablePartition() {
 void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
   reads_.BeginStatement(options);
+  needs_outcome_ = options.needs_outcome;
   is_admitted_ = false;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;

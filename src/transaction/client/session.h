@@ -27,6 +27,7 @@ class Session final : public access::DataSession {
   uint64_t CreateSavepoint() override { return last_call_number_; }
   Status RollbackToSavepoint(uint64_t savepoint) override;
   PartitionId ChooseAvailablePartition() override;
+  void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
   void BeginStatement(const access::StatementOptions& options) override;
   StatusOr<std::unique_ptr<access::CallResult>> Call(
       const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
@@ -64,6 +65,7 @@ class Session final : public access::DataSession {
   io::Timer timeout_timer_;
   bool is_in_transaction_ = false;
   bool is_single_call_ = false;
+  bool needs_outcome_ = true;
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
   uint64_t last_call_number_ = 0;

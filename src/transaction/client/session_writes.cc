@@ -1,3 +1,4 @@
+#include <functional>
 #include <numeric>
 #include <utility>
 
@@ -235,6 +236,12 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       batch.AddTarget(link, 0);
       Request& request = batch.requests()[0];
       state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
+      if (!needs_outcome_) {
+        batch.Wait(true, std::mem_fn(&Request::is_in_flight), NeedsRerouting);
+        if (request.is_in_flight() || IsInDoubt(*router_, request)) {
+          return MakeOutcomeUnknownError(TransactionState::kUnavailable, partition);
+        }
+      }
       WaitForWrites(batch).IgnoreError();
       if (IsInDoubt(*router_, request)) {
         Resolution resolution = ResolveCommit(*router_, {.transaction = transaction,

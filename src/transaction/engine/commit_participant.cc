@@ -236,6 +236,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       io::YieldFiber();
     }
     turn_size += branch->size;
+    status.Update(operation.CheckFencingToken());
     if (branch->is_decided()) {
       status.Update(MakeLostBranchError(branch->partition->id()));
     } else if (!status.ok()) {

@@ -34,7 +34,10 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
     HandleResolutionMessages(message);
   });
   shard_.transport->AddLinkFailureHandler([this](rpc::Endpoint endpoint) { DropPeer(endpoint); });
-  shard_.control->AddMapListener([this] { participant_.resolver().HandleMapChanged(); });
+  shard_.control->AddMapListener([this] {
+    fencing_barrier_.HandleMapChanged();
+    participant_.resolver().HandleMapChanged();
+  });
 }
 
 void Engine::NotifyWhenIdle(Task callback) {
@@ -90,9 +93,9 @@ void Engine::HandleRequests(const rpc::Message& message) {
   const bool is_valid =
       DispatchMessages<Call, Forget, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
                        AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Fence,
-                       DeadlockProbe, ReportShedding>(message.payload, [&](const auto& request) {
-        Handle(FindOrCreatePeer(message), request);
-      });
+                       DeadlockProbe, ReportShedding, FencingToken>(
+          message.payload,
+          [&](const auto& request) { Handle(FindOrCreatePeer(message), request); });
   if (!is_valid) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
 }
@@ -138,6 +141,7 @@ void Engine::Handle(Peer& peer, const Call& message) {
     return shard_.transport->CloseLink(peer.channel.endpoint());
   }
   CountRequest(peer);
+  if (!PassFencingBarrier(peer, message.request_id, message.targets[0].partition.id)) return;
   CachedProgramPointer& program = peer.programs[message.program_slot];
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
@@ -162,6 +166,10 @@ void Engine::Handle(Peer& peer, const Cancel& message) {
 
 void Engine::Handle(Peer& peer, const PinSnapshot& message) {
   CountRequest(peer);
+  if (!message.partitions.empty() &&
+      !PassFencingBarrier(peer, message.request_id, message.partitions[0].id)) {
+    return;
+  }
   reads_.HandlePinSnapshot(peer, message);
 }
 
@@ -196,6 +204,13 @@ void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(s
 
 void Engine::Handle(Peer&, const ReportShedding& message) {
   shard_.statistics.shed_count += message.statement_count;
+}
+
+bool Engine::PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition) {
+  const uint64_t token = peer.GetFencingToken(request_id);
+  if (token == 0 || fencing_barrier_.Admits(token)) return true;
+  shard_.RefuseRequest(peer, request_id, partition);
+  return false;
 }
 
 void Engine::CountRequest(Peer& peer) {

@@ -6,6 +6,7 @@
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
 #include "transaction/engine/commit_participant.h"
+#include "transaction/engine/fencing_barrier.h"
 #include "transaction/engine/options.h"
 #include "transaction/engine/program_cache.h"
 #include "transaction/engine/read_executor.h"
@@ -52,6 +53,10 @@ class Engine final : public replication::PrimaryObserver {
   void Handle(Peer& peer, const Fence& message);
   void Handle(Peer& peer, const DeadlockProbe& message);
   void Handle(Peer& peer, const ReportShedding& message);
+  static void Handle(Peer& peer, const FencingToken& message) { peer.last_token = message; }
+
+  // Refuses the request for `partition`, and returns false, if its fencing token has to wait.
+  bool PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition);
 
   // Adds a request to the measurement of this loop iteration.
   void CountRequest(Peer& peer);
@@ -70,6 +75,7 @@ class Engine final : public replication::PrimaryObserver {
   PeerId next_peer_id_ = 1;
   size_t iteration_request_count_ = 0;
   io::Timer tick_timer_;
+  FencingBarrier fencing_barrier_{&shard_};
   CommitParticipant participant_;
   ReadExecutor reads_;
   WriteExecutor writes_;

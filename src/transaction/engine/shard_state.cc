@@ -16,6 +16,7 @@ Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
     : shard_(shard),
       peer_id_(peer.id),
       request_id_(request_id),
+      fencing_token_(peer.GetFencingToken(request_id)),
       start_time_(shard->environment.clock->GetMonotonicTime()) {
   peer.operations[request_id] = this;
 }
@@ -35,6 +36,18 @@ void Operation::SendReply(Reply& reply) const {
 void Operation::SendStatus(Status status) const {
   Reply reply{.status = std::move(status)};
   SendReply(reply);
+}
+
+Status Operation::CheckFencingToken() const {
+  if (fencing_token_ == 0) return OkStatus();
+  const Peer* peer = FindPeer();
+  const topology::Node* node =
+      peer == nullptr ? nullptr
+                      : shard_->control->GetMap()->FindNode(peer->channel.endpoint().node_id);
+  if (node != nullptr && node->failure_map_version() <= fencing_token_) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "the transaction was rolled back: the session has lost its user-level locks, "
+                   "because its aggregator was declared down");
 }
 
 Peer* ShardState::FindPeer(PeerId id) const {

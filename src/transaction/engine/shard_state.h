@@ -28,12 +28,18 @@ inline constexpr Duration kOutcomeTimeout = std::chrono::seconds(5);
 
 // What a shard holds for one coordinator. A link failure discards all of it.
 struct Peer {
+  // Returns zero if the request has none. Valid while the request's message is handled.
+  uint64_t GetFencingToken(uint64_t request_id) const {
+    return last_token.request_id == request_id ? last_token.map_version : 0;
+  }
+
   PeerId id = 0;
   uint64_t coordinator_id = 0;
   Channel channel;
   std::vector<CachedProgramPointer> programs;                      // By slot.
   absl::btree_map<uint64_t, Operation*> operations;                // By request id.
   absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
+  FencingToken last_token;
   int silent_tick_count = 0;
   bool has_sent_request = false;  // Since the last tick.
 };
@@ -57,12 +63,16 @@ class Operation {
   // Returns null if the link has failed since the request.
   Peer* FindPeer() const;
 
+  // Returns errors::kRetryable if the request has a fencing token that is no longer valid.
+  Status CheckFencingToken() const;
+
   bool is_cancelled() const { return is_cancelled_; }
 
  private:
   ShardState* shard_;
   PeerId peer_id_;
   uint64_t request_id_;
+  uint64_t fencing_token_;
   MonotonicTime start_time_;
   bool is_cancelled_ = false;
 };

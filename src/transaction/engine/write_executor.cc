@@ -109,6 +109,7 @@ class WriteExecutor::Write final : public Operation {
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
     if (branch.is_decided()) return status;
     branch.SetState(Branch::State::kIdle);
+    status.Update(CheckFencingToken());
     run.has_writes = status.ok() && branch.HasWrites();
     Lsn lsn = context.dependency_lsn();
     const bool is_autocommit = call_->HasFlag(Call::kAutocommit);

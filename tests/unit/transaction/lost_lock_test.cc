@@ -65,5 +65,55 @@ TEST_F(LostLockTest, LockOutlastsAFailoverWhileAWriteElsewhereIsBeingPrepared) {
   EXPECT_EQ(Describe(holder.Wait(commit)), "error 1213");
 }
 
+// `holder` has a user-level lock from the first map, which then passes to `successor`.
+class FencingTokenTest : public testing::Test {
+ protected:
+  FencingTokenTest() {
+    holder.session().SetFencingToken(1);
+    EXPECT_EQ(Describe(holder.Run({Put(0, "a", "0"), Put(1, "b", "0")})), "");
+  }
+
+  void PassLock() { successor.session().SetFencingToken(cluster.DeclareDown(kHolderAggregator)); }
+
+  ScriptedCluster cluster;
+  ScriptedClient holder{&cluster, 0};
+  ScriptedClient successor{&cluster, 1};
+};
+
+TEST_F(FencingTokenTest, NoKindOfCommitSucceedsWithASupersededToken) {
+  holder.Begin();
+  ASSERT_EQ(Describe(holder.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
+  cluster.SetMapWithheld(kHolderAggregator, true);
+  PassLock();
+  EXPECT_EQ(Describe(holder.Commit()), "error 1213");
+  EXPECT_EQ(Describe(holder.Run({Put(0, "a", "1")})), "error 1213");
+  EXPECT_EQ(Describe(holder.Run({Put(0, "a", "1"), Put(1, "b", "1")}, {.is_insertion = true})),
+            "error 1213");
+  EXPECT_EQ(Describe(successor.Run({Get(0, "a"), Get(1, "b")})), "a=0 b=0");
+  EXPECT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Add(0, "a", 1)})), "a=1");
+}
+
+TEST_F(FencingTokenTest, SuccessorSeesAWriteThatALeafWithAnOldMapAccepts) {
+  cluster.SetMapWithheld(ScriptedCluster::GetLeafId(0), true);
+  PassLock();
+  const auto read = successor.Start({Scan(0), Scan(1)}, {.is_scan = true});
+  cluster.simulator().RunFor(100ms);
+  ASSERT_EQ(Describe(holder.Run({Put(0, "a", "1")})), "");
+  cluster.SetMapWithheld(ScriptedCluster::GetLeafId(0), false);
+  EXPECT_EQ(Describe(successor.Wait(read)), "a=1 b=0");
+}
+
+TEST_F(FencingTokenTest, SuccessorSeesAWriteWhoseRecordWasInFlight) {
+  cluster.SetLogPaused(0, true);
+  const auto write = holder.Start({Put(0, "a", "1")});
+  cluster.simulator().RunFor(20ms);
+  PassLock();
+  const auto read = successor.Start({Get(0, "a")});
+  cluster.simulator().RunFor(100ms);
+  cluster.SetLogPaused(0, false);
+  ASSERT_EQ(Describe(holder.Wait(write)), "");
+  EXPECT_EQ(Describe(successor.Wait(read)), "a=1");
+}
+
 }  // namespace
 }  // namespace twinleaf::transaction

@@ -337,6 +337,13 @@ void ScriptedCluster::ChangeCatalog() {
   PublishMap();
 }
 
+uint64_t ScriptedCluster::DeclareDown(NodeId aggregator_id) {
+  std::ranges::find(*state_.mutable_nodes(), aggregator_id, &topology::Node::id)
+      ->set_failure_map_version(state_.version() + 1);
+  PublishMap();
+  return state_.version();
+}
+
 void ScriptedCluster::HoldMessages(NodeId sender, NodeId receiver, MessageType type) {
   GetNode(sender).transport.holds[receiver].first_type = type;
 }

@@ -56,6 +56,8 @@ class ScriptedCluster {
   // While a node's map is withheld, it keeps the one that it has.
   void SetMapWithheld(NodeId node_id, bool is_withheld);
   void ChangeCatalog();
+  // Returns the version of the map that declares the aggregator down.
+  uint64_t DeclareDown(NodeId aggregator_id);
 
   // Holds back what `sender` sends to `receiver`, from the first message of `type` on.
   void HoldMessages(NodeId sender, NodeId receiver, MessageType type);
