@@ -61,19 +61,22 @@ std::set<NodeId> ChooseVoters(const ClusterState& state, const std::set<NodeId>&
   const VoterRanking ranking(state, lost_ids);
   const auto node_count = std::ranges::count_if(
       state.nodes(), [](const Node& node) { return node.assignment() != Node::REMOVING; });
-  const size_t target_count = node_count >= 5 ? 5 : node_count >= 3 ? 3 : 1;
+  const auto usable_count = std::ranges::count_if(state.nodes(), [&](const Node& node) {
+    return node.assignment() != Node::REMOVING && !lost_ids.contains(node.id());
+  });
+  // After restarts a quorum needs all voters, so a lost one goes even if no node can replace it.
+  size_t target_count = usable_count >= 5 ? 5 : 3;
+  if (usable_count < 3) target_count = node_count >= 3 ? 2 : 1;
 
   std::set<NodeId> next_ids = voter_ids;
-  if (voter_ids.size() > target_count) {
-    next_ids.erase(ranking.FindWorstVoter(next_ids));
-    next_ids.erase(ranking.FindWorstVoter(next_ids));
-    return next_ids;
+  for (int step = 0; step < 2; ++step) {
+    if (next_ids.size() > target_count) {
+      next_ids.erase(ranking.FindWorstVoter(next_ids));
+    } else if (next_ids.size() < target_count) {
+      next_ids.insert(ranking.FindCandidate(next_ids));
+    }
   }
-  if (voter_ids.size() < target_count) {
-    next_ids.insert(ranking.FindCandidate(next_ids));
-    next_ids.insert(ranking.FindCandidate(next_ids));
-    if (!next_ids.contains(0)) return next_ids;
-  }
+  if (next_ids != voter_ids && !next_ids.contains(0)) return next_ids;
 
   // Unusable voters are replaced before the placement of the others is improved.
   for (const bool is_unusable : {true, false}) {

@@ -175,13 +175,12 @@ TEST_F(RestartTest, OnlyCopyWithAnOldDiskRefusesWhateverTheAggregatorsRemember) 
 }
 
 TEST_F(RestartTest, OnlyCopyRestartsAfterEverythingLostPower) {
-  for (const int aggregator_count : {1, 2, 5}) {
+  for (const int aggregator_count : {1, 2, 3, 5}) {
     SCOPED_TRACE(aggregator_count);
     StartPair({.aggregator_count = aggregator_count, .leaf_count = 2});
     DropPartner();
     CutAllPower();
-    // With three nodes the partner remains a voter, and an election then needs it.
-    StartAllExcept(aggregator_count == 1 ? nullptr : partner_);
+    StartAllExcept(partner_);
     ExpectServiceWithin(3s);
   }
 }

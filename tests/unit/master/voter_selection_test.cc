@@ -58,5 +58,13 @@ TEST_F(VoterSelectionTest, ReplacesOneLostVoterAtATimeAndOnlyWithARunningNode) {
   EXPECT_THAT(ChooseVoters(state_, {2, 3, 4, 5, 7}, {1, 2}), ElementsAre(2, 3, 4, 5, 7));
 }
 
+TEST_F(VoterSelectionTest, LostVoterWithoutAReplacementIsRemovedUntilItReturns) {
+  for (int i = 0; i < 3; ++i) AddNode(Node::AGGREGATOR, "host");
+  EXPECT_THAT(ChooseVoters(state_, {1, 2, 3}, {2}), ElementsAre(1, 3));
+  EXPECT_THAT(ChooseVoters(state_, {1, 3}, {}), ElementsAre(1, 2, 3));
+  for (int i = 0; i < 2; ++i) AddNode(Node::AGGREGATOR, "host");
+  EXPECT_THAT(ChooseVoters(state_, {1, 2, 3, 4, 5}, {2}), ElementsAre(3, 4, 5));
+}
+
 }  // namespace
 }  // namespace twinleaf::master
