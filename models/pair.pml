@@ -10,6 +10,9 @@
  * its writes plus the epoch of its last record. Time is abstract: a lease ends at any moment, and
  * its grantor's wait ends only after that.
  *
+ * Here a restarted primary knows the current map and all acknowledged writes. restart.pml models how
+ * it finds them out.
+ *
  * Each of these macros removes one safeguard, and the verifier must then find a violation:
  * NO_LEASE, NO_EPOCH_CHECK, NO_SYNC, NO_IN_SYNC_RULE, NO_RESTART_CHECK, NO_ADMISSION_RULE,
  * NO_ROUTING_CHECK.

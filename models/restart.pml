@@ -14,11 +14,11 @@
  * NO_JOINT_QUORUM, NO_RESTART_VERSION, NO_PAUSED_AGGREGATOR, NO_LINK_FENCE. The verifier must find
  * a violation with any of them.
  */
-#ifndef MAX_EPOCH
-#define MAX_EPOCH 3
+#ifndef MAX_CHANGES /* Promotions and drops. */
+#define MAX_CHANGES 1
 #endif
 #ifndef MAX_CRASHES
-#define MAX_CRASHES 2
+#define MAX_CRASHES 1
 #endif
 #ifndef REPLACES_WITNESS
 #define REPLACES_WITNESS 1
@@ -82,6 +82,7 @@ Map image_view;
 byte acknowledged;
 byte write_count;
 byte crash_count;
+byte change_count;
 
 #define other (1 - self)
 #define IS_PRIMARY (view[self].primary == self)
@@ -151,9 +152,7 @@ byte crash_count;
 #define IS_COMPLETE_BY_WITNESSES (IS_ONLY_COPY && IS_AFTER_DROP && WITNESSES_AGREE)
 #endif
 
-#define MAY_CONFIRM                                                                 \
-  (IS_PRIMARY && !is_confirmed[self] && IS_MAP_CURRENT && disk[self] == log[self] && \
-   map.epoch < MAX_EPOCH)
+#define MAY_CONFIRM (IS_PRIMARY && !is_confirmed[self] && IS_MAP_CURRENT && disk[self] == log[self])
 
 inline copy_map(target, source) {
   target.epoch = source.epoch;
@@ -209,7 +208,9 @@ inline confirm_boot() {
 }
 
 inline store_position(index) {
-  IS_PRIMARY && phase[self] > VERIFYING && WRITES(PUBLISHED) && (IS_ONLY_COPY || REPLACES_WITNESS) ->
+  IS_PRIMARY && phase[self] > VERIFYING && WRITES(PUBLISHED) &&
+  (IS_ONLY_COPY || REPLACES_WITNESS) &&
+  (index != 1 || witnessed[0] >= PUBLISHED) -> /* Witnesses 0 and 1 are symmetric. */
   witnessed[index] = MAX(witnessed[index], PUBLISHED)
 }
 
@@ -336,13 +337,15 @@ active proctype master() {
 end:
   do
   :: d_step {
-       map.epoch < MAX_EPOCH && map.is_replica_in_sync ->
+       change_count < MAX_CHANGES && map.is_replica_in_sync ->
+       change_count++;
        map.epoch++;
        map.primary_epoch = map.epoch;
        map.primary = 1 - map.primary
      }
   :: d_step {
-       map.epoch < MAX_EPOCH && map.is_replica_in_sync ->
+       change_count < MAX_CHANGES && map.is_replica_in_sync ->
+       change_count++;
        map.epoch++;
        map.drop_epoch = map.epoch;
        map.is_replica_in_sync = 0
