@@ -1,6 +1,4 @@
-twinleaf_add_library(cli
-  twinleaf_aggregator twinleaf_execution twinleaf_leaf twinleaf_membership twinleaf_monitoring
-  twinleaf_transaction nlohmann_json::nlohmann_json)
+twinleaf_add_library(cli twinleaf_monitoring twinleaf_node nlohmann_json::nlohmann_json)
 
 add_executable(twinleaf main.cc)
 target_compile_definitions(twinleaf PRIVATE TWINLEAF_VERSION="${PROJECT_VERSION}")

@@ -7,31 +7,26 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
-#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <utility>
-#include <vector>
 
 #include "base/errors.h"
 #include "base/text_file.h"
 #include "cli/memory_configuration.h"
 #include "cli/status_service.h"
-#include "execution/leaf_program.h"
-#include "execution/write/increment_update.h"
 #include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/huge_pages.h"
 #include "io/linux/linux_runtime.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/socket_address.h"
-#include "leaf/shard.h"
 #include "monitoring/http_server.h"
-#include "replication/witness_server.h"
+#include "node/node.h"
 #include "storage/rocksdb_row_store.h"
-#include "transaction/coordinator.h"
 #include "types/collation.h"
 
 // Read by jemalloc. Lookups in large caches and memtables are dominated by TLB misses.
@@ -41,11 +36,6 @@ const char* malloc_conf = "thp:always,metadata_thp:auto";
 
 namespace twinleaf::cli {
 namespace {
-
-// Of each leaf shard, so that the multi-row statements of a dump fit under any memory limit.
-constexpr size_t kMinTransactionMemory = size_t{32} << 20;
-// Leaves a quarter of the default vm.max_map_count for commits and everything else.
-constexpr size_t kMaxLeafFiberCount = 24000;
 
 using Priority = io::Runtime::Priority;
 
@@ -103,28 +93,45 @@ void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
   server.max_connections = max_count;
 }
 
-std::string GetShardDirectory(const std::string& data_directory, uint32_t shard) {
-  return fmt::format("{}/shard-{}", data_directory, shard);
-}
+class RocksDbPlatform final : public node::Platform {
+ public:
+  RocksDbPlatform(size_t memory_limit, uint32_t shard_count)
+      : memory_limit_(memory_limit), shard_count_(shard_count) {}
 
-constexpr char kQuarantineSuffix[] = ".damaged";
+  StatusOr<std::unique_ptr<storage::RowStore>> OpenRowStore(
+      const std::string& directory, const io::Environment& environment) override {
+    if (!store_factory_) store_factory_.emplace(memory_limit_, shard_count_);
+    return store_factory_->OpenStore(directory, environment);
+  }
 
-// The row store cannot compact a damaged file away. The next start finds the shard empty and
-// rebuilds it from the other copies; the files stay, in case there are none.
-void QuarantineShard(const std::string& directory) {
-  const std::string target = directory + kQuarantineSuffix;
-  std::error_code error;
-  std::filesystem::remove_all(target, error);
-  std::filesystem::rename(directory, target, error);
-  spdlog::error("the row store is damaged: moving {} to {}: {}", directory, target,
-                error.message());
-}
+  // The row store cannot compact a damaged file away. The shard is rebuilt from the other copies;
+  // the files stay, in case there are none.
+  void QuarantineShard(const std::string& directory) override {
+    const std::string target = directory + kQuarantineSuffix;
+    std::error_code error;
+    std::filesystem::remove_all(target, error);
+    std::filesystem::rename(directory, target, error);
+    spdlog::error("the row store is damaged: moving {} to {}: {}", directory, target,
+                  error.message());
+  }
+
+  bool HasQuarantinedShard(const std::string& directory) override {
+    return std::filesystem::exists(directory + kQuarantineSuffix);
+  }
+
+ private:
+  static constexpr char kQuarantineSuffix[] = ".damaged";
+
+  size_t memory_limit_;
+  uint32_t shard_count_;
+  std::optional<storage::RocksDbStoreFactory> store_factory_;  // Only a leaf has one.
+};
 
 // The parts of a running node. It is never destroyed: a node stops by ending its process, so
 // every start exercises crash recovery.
-class Node {
+class Process {
  public:
-  explicit Node(NodeOptions options) : options_(std::move(options)) {}
+  explicit Process(NodeOptions options) : options_(std::move(options)) {}
 
   Status Open() {
     ApplyDefaults();
@@ -142,14 +149,13 @@ class Node {
                           environment.compute_workers);
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
-    TL_ASSIGN_OR_RETURN(witness_,
-                        replication::WitnessServer::Open(runtime_, agent_->GetMessenger(),
-                                                         options_.control.data_directory));
+    platform_.emplace(options_.memory_limit, agent_->GetShardCount());
+    node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory);
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());
     if (options_.control.http_address.empty()) return OkStatus();
     TL_ASSIGN_OR_RETURN(http_server_,
                         monitoring::HttpServer::Start(options_.control.http_address,
-                                                      {environment, control, server_.get()}));
+                                                      {environment, control, node_->server()}));
     return OkStatus();
   }
 
@@ -161,7 +167,7 @@ class Node {
     int signal_number = 0;
     sigwait(&stop_signals, &signal_number);
     if (signal_number == SIGTERM) {
-      agent_->PrepareToStop([this] { ExitWhenShardsAreIdle(); });
+      node_->PrepareToStop([] { ExitProcess(); });
       sigwait(&stop_signals, &signal_number);
     }
     ExitProcess();
@@ -174,16 +180,6 @@ class Node {
     std::_Exit(EXIT_SUCCESS);
   }
 
-  void ExitWhenShardsAreIdle() {
-    if (shards_.empty()) ExitProcess();
-    const auto busy_count = std::make_shared<std::atomic<size_t>>(shards_.size());
-    for (const auto& shard : shards_) {
-      shard->NotifyWhenIdle([busy_count] {
-        if (--*busy_count == 0) ExitProcess();
-      });
-    }
-  }
-
   bool is_leaf() const { return options_.control.role == topology::Node::LEAF; }
 
   void ApplyDefaults() {
@@ -193,7 +189,8 @@ class Node {
     prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
     io::MapProgramWithHugePages();
     prctl(PR_SET_THP_DISABLE, options_.memory_limit < kMinHugePageMemoryLimit ? 1 : 0, 0, 0, 0);
-    const bool has_shards = std::filesystem::exists(GetShardDirectory(control.data_directory, 0));
+    const bool has_shards =
+        std::filesystem::exists(node::GetShardDirectory(control.data_directory, 0));
     if (control.shard_count == 0 && !has_shards) {
       control.shard_count = std::min(io::GetAvailableCoreCount(), kMaxDefaultThreadCount);
     }
@@ -228,45 +225,10 @@ class Node {
 
   Status OpenLeaf() {
     const uint32_t shard_count = agent_->GetShardCount();
-    const storage::RocksDbStoreFactory store_factory(options_.memory_limit, shard_count);
-    leaf::Shard::Options shard_options{.program_loader = &execution::LoadProgram,
-                                       .field_codec = execution::GetRowFieldCodec()};
-    shard_options.engine.max_fiber_count = kMaxLeafFiberCount / shard_count;
-    shard_options.engine.max_total_branch_size =
-        std::max(options_.memory_limit / 4 / shard_count, kMinTransactionMemory);
-    shard_options.replication.FitToMemory(options_.memory_limit / shard_count);
-    const uint32_t scan_parallelism = ChooseScanParallelism(shard_count, options_.memory_limit);
-    shard_options.engine.scan_parallelism = scan_parallelism;
-    for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
-      shard_options.scan_environments.push_back(
-          runtime_.CreateLoop(fmt::format("scan-{}", i), Priority::kBackground));
-    }
-    for (uint32_t i = 0; i < shard_count; ++i) {
-      shard_options.environment =
-          runtime_.CreateLoop(fmt::format("shard-{}", i), Priority::kNormal);
-      shard_options.transport = agent_->GetMessenger().AddShard(i, shard_options.environment);
-      shard_options.control = agent_->CreateClient(shard_options.environment);
-      const std::string directory = GetShardDirectory(options_.control.data_directory, i);
-      const Status status = OpenShard(directory, store_factory, shard_options);
-      if (HasErrorCode(status, errors::kCorruption)) QuarantineShard(directory);
-      TL_RETURN_IF_ERROR(status);
-      // A shard counts only its own scans and prefers its first loop, so each gets another order.
-      auto& scan_environments = shard_options.scan_environments;
-      std::ranges::rotate(scan_environments, scan_environments.begin() + scan_parallelism);
-    }
-    return OkStatus();
-  }
-
-  Status OpenShard(const std::string& directory, const storage::RocksDbStoreFactory& store_factory,
-                   leaf::Shard::Options options) {
-    TL_ASSIGN_OR_RETURN(stores_.emplace_back(),
-                        store_factory.OpenStore(directory + "/rows", options.environment));
-    options.store = stores_.back().get();
-    options.directory = directory + "/log";
-    options.replication.damaged_store_handler = [directory] { QuarantineShard(directory); };
-    options.replication.replaces_lost_log = std::filesystem::exists(directory + kQuarantineSuffix);
-    TL_ASSIGN_OR_RETURN(shards_.emplace_back(), leaf::Shard::Open(options));
-    return OkStatus();
+    leaf::Shard::Options shard_options = node::MakeShardOptions(options_.memory_limit, shard_count);
+    shard_options.engine.scan_parallelism =
+        ChooseScanParallelism(shard_count, options_.memory_limit);
+    return node_->OpenLeaf(std::move(shard_options));
   }
 
   Status LoadClientCertificate() {
@@ -285,18 +247,7 @@ class Node {
                            "a root password: twinleaf init --root-password-file, or ALTER USER"));
     TL_RETURN_IF_ERROR(LoadClientCertificate());
     FitConnectionsToDescriptorLimit(options_.server);
-    std::vector<aggregator::SqlThreadResources> threads(agent_->GetShardCount());
-    for (size_t i = 0; i < threads.size(); ++i) {
-      auto& thread = threads[i];
-      thread.environment = runtime_.CreateLoop(fmt::format("sql-{}", i), Priority::kNormal);
-      thread.transport = agent_->GetMessenger().AddShard(i, thread.environment);
-      thread.control_client = agent_->CreateClient(thread.environment);
-      coordinators_.push_back(transaction::Coordinator::Create(thread.environment, thread.transport,
-                                                               thread.control_client));
-      thread.data_client = coordinators_.back().get();
-    }
-    TL_ASSIGN_OR_RETURN(server_, aggregator::AggregatorServer::Create(options_.server, threads));
-    return OkStatus();
+    return node_->OpenAggregator(options_.server);
   }
 
   NodeOptions options_;
@@ -305,11 +256,8 @@ class Node {
   std::unique_ptr<io::TlsContext> node_tls_;
   std::unique_ptr<io::TlsContext> client_tls_;
   std::unique_ptr<membership::ControlAgent> agent_;
-  std::unique_ptr<replication::WitnessServer> witness_;
-  std::vector<std::unique_ptr<storage::RowStore>> stores_;
-  std::vector<std::unique_ptr<leaf::Shard>> shards_;
-  std::vector<std::unique_ptr<transaction::Coordinator>> coordinators_;
-  std::unique_ptr<aggregator::AggregatorServer> server_;
+  std::optional<RocksDbPlatform> platform_;
+  std::optional<node::Node> node_;
   std::unique_ptr<monitoring::HttpServer> http_server_;
 };
 
@@ -340,9 +288,9 @@ Status RunNode(NodeOptions options) {
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
 
-  static Node* const node = new Node(std::move(options));
-  TL_RETURN_IF_ERROR(node->Open());
-  node->Run(stop_signals);
+  static Process* const process = new Process(std::move(options));
+  TL_RETURN_IF_ERROR(process->Open());
+  process->Run(stop_signals);
 }
 
 }  // namespace twinleaf::cli

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "execution/leaf_program.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 #include "tests/fuzz/targets.h"
@@ -71,7 +72,7 @@ class RecordingProgram : public access::LoadedProgram {
 // A run on one partition that is read-only, and so the same for every input.
 class FixedContext : public access::ProgramContext, private access::PartitionAccess {
  public:
-  using Entries = test_support::MemoryDataClient::Entries;
+  using Entries = simulation::SimulatedPartitions::Entries;
 
   FixedContext(const Entries& entries, std::string_view shared_arguments,
                std::string_view arguments)
@@ -170,7 +171,7 @@ void FuzzLeafProgram(std::string_view input) {
   static const FixedContext::Entries entries = [] {
     SteppedDatabase database(1);
     SetUpTables(database);
-    return database.data().GetCommittedEntries(0);
+    return database.data().ReadCommittedEntries(0);
   }();
   ByteReader reader(input);
   FixedContext context{entries, reader.ReadString(), reader.ReadString()};

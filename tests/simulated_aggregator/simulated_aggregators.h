@@ -1,50 +1,34 @@
 #ifndef TWINLEAF_TESTS_SIMULATED_AGGREGATOR_SIMULATED_AGGREGATORS_H_
 #define TWINLEAF_TESTS_SIMULATED_AGGREGATOR_SIMULATED_AGGREGATORS_H_
 
+#include <cstdint>
 #include <memory>
-#include <vector>
 
 #include "aggregator/aggregator_server.h"
-#include "membership/control_agent.h"
 #include "tests/simulated_aggregator/test_client.h"
-#include "tests/simulated_io/simulator.h"
-#include "tests/support/memory_data_client.h"
+#include "tests/simulation/harness/simulated_cluster.h"
 
 namespace twinleaf::aggregator {
 
-// Aggregators with two SQL threads each and the real control plane, over data in memory. The
-// password of root is "password".
+// A healthy simulated cluster for MySQL clients: one pair of leaves, and two threads on each node.
+// The password of root is "password".
 class SimulatedAggregators {
  public:
-  // Returns once a master is elected. The addresses and the secret in `options` are replaced.
+  // The addresses and the secret in `options` are replaced.
   SimulatedAggregators(int aggregator_count, uint32_t partition_count,
                        const ServerOptions& options = {});
-  ~SimulatedAggregators();
 
   // The client must be destroyed before this object.
   std::unique_ptr<TestClient> Connect(int aggregator_index);
 
-  simulated_io::Simulator& simulator() { return simulator_; }
-  test_support::MemoryDataClient& data() { return data_; }
-  AggregatorServer& GetServer(int aggregator_index) { return *nodes_[aggregator_index].server; }
-  simulated_io::Process& GetProcess(int aggregator_index) {
-    return *nodes_[aggregator_index].process;
+  simulation::SimulatedCluster& cluster() { return cluster_; }
+  simulated_io::Simulator& simulator() { return cluster_.simulator(); }
+  AggregatorServer& GetServer(int aggregator_index) {
+    return cluster_.GetAggregator(aggregator_index).server();
   }
 
  private:
-  struct Node {
-    std::unique_ptr<simulated_io::Process> process;
-    std::unique_ptr<membership::ControlAgent> agent;
-    std::unique_ptr<AggregatorServer> server;
-  };
-
-  void StartAggregator(ServerOptions options);
-
-  simulated_io::Simulator simulator_{1};
-  test_support::MemoryDataClient data_;
-  std::vector<Node> nodes_;
-  simulated_io::Process client_process_{&simulator_.GetHost("10.0.0.9")};
-  io::Environment client_environment_;
+  simulation::SimulatedCluster cluster_;
 };
 
 }  // namespace twinleaf::aggregator

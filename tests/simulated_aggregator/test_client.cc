@@ -35,8 +35,11 @@ std::string FormatRow(const TestClient::TextRow& row) {
 
 }  // namespace
 
-TestClient::TestClient(simulated_io::Simulator* simulator, std::unique_ptr<io::Stream> stream)
-    : simulator_(simulator), stream_(std::move(stream)) {
+TestClient::TestClient(simulated_io::Simulator* simulator, const io::Environment& environment,
+                       const std::string& address)
+    : simulator_(simulator),
+      stream_(environment.network->Connect(address)),
+      timeout_(environment.loop) {
   stream_->SetHandler(this);
 }
 
@@ -85,15 +88,13 @@ std::string TestClient::ReadAnswer() { return DecodeAnswer(ReadMessage()); }
 std::optional<std::string> TestClient::ReadMessage() {
   std::string_view input;
   std::optional<mysql::Frame> frame;
-  simulator_->RunUntil(
-      [&] {
-        input = std::string_view(input_).substr(input_offset_);
-        if (input.size() >= mysql::kPacketHeaderSize) {
-          frame = *mysql::FindFrame(input, input[3], SIZE_MAX);
-        }
-        return frame || is_closed_;
-      },
-      kAnswerTimeout);
+  WaitUntil([&] {
+    input = std::string_view(input_).substr(input_offset_);
+    if (input.size() >= mysql::kPacketHeaderSize) {
+      frame = *mysql::FindFrame(input, input[3], SIZE_MAX);
+    }
+    return frame || is_closed_;
+  });
   if (!frame) return std::nullopt;
   std::string message;
   frame->CopyPayload(input, &message);
@@ -104,7 +105,27 @@ std::optional<std::string> TestClient::ReadMessage() {
 
 size_t TestClient::HandleInput(std::string_view input) {
   input_.append(input);
+  event_.Notify();
   return input.size();
+}
+
+void TestClient::HandleClose(const Status& /*reason*/) {
+  is_closed_ = true;
+  event_.Notify();
+}
+
+void TestClient::WaitUntil(absl::FunctionRef<bool()> condition) {
+  const bool is_on_fiber = io::GetRemainingStackSize() != SIZE_MAX;
+  if (!is_on_fiber) {
+    simulator_->RunUntil(condition, kAnswerTimeout);
+    return;
+  }
+  while (!condition()) {
+    timeout_.Start(kAnswerTimeout, [this] { event_.Notify(); });
+    event_.Wait();
+    if (!timeout_.is_pending()) return;
+    timeout_.Cancel();
+  }
 }
 
 std::string TestClient::DecodeAnswer(const std::optional<std::string>& first_message) {
@@ -116,6 +137,11 @@ std::string TestClient::DecodeAnswer(const std::optional<std::string>& first_mes
     const auto number = reader.ReadFixed<uint16_t>();
     reader.ReadRaw(6);
     return fmt::format("ERROR {}: {}", number, reader.remaining());
+  }
+  if (header == 0xfb) {
+    if (!local_file_.empty()) SendMessage(local_file_);
+    SendMessage("");
+    return ReadAnswer();
   }
   if (header == 0) {
     const uint64_t row_count = reader.ReadLengthEncodedInteger();

@@ -5,23 +5,27 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
-#include "io/network.h"
+#include "io/environment.h"
+#include "io/fiber.h"
 #include "mysql/packet.h"
 #include "tests/simulated_io/simulator.h"
 
 namespace twinleaf::aggregator {
 
-// A minimal MySQL client for the simulator. Its calls run the simulator until the answer is there.
+// A minimal MySQL client for the simulator. Until the answer is there, its calls suspend the
+// current fiber, or run the simulator if there is none.
 //
 // An answer is text: "OK" and the affected rows if there are any; "ERROR number: message"; or the
-// rows, with "," between values and ";" between rows; or "CLOSED".
+// rows, with "," between values and ";" between rows; or "CLOSED" or "TIMEOUT".
 class TestClient final : private io::StreamHandler {
  public:
   using TextRow = std::vector<std::optional<std::string>>;
 
-  TestClient(simulated_io::Simulator* simulator, std::unique_ptr<io::Stream> stream);
+  TestClient(simulated_io::Simulator* simulator, const io::Environment& environment,
+             const std::string& address);
 
   std::string LogIn(std::string_view user, std::string_view password,
                     std::string_view database = "",
@@ -36,6 +40,9 @@ class TestClient final : private io::StreamHandler {
   void SendMessage(std::string_view message);
   void SendBytes(std::string_view bytes) { stream_->GetOutputBuffer().append(bytes); }
 
+  // Sets what the client sends when LOAD DATA LOCAL asks for a file.
+  void SetLocalFile(std::string contents) { local_file_ = std::move(contents); }
+
   std::string ReadAnswer();
   // Returns nothing if the connection closes first.
   std::optional<std::string> ReadMessage();
@@ -47,11 +54,15 @@ class TestClient final : private io::StreamHandler {
 
  private:
   size_t HandleInput(std::string_view input) override;
-  void HandleClose(const Status& /*reason*/) override { is_closed_ = true; }
+  void HandleClose(const Status& /*reason*/) override;
+  void WaitUntil(absl::FunctionRef<bool()> condition);
   std::string DecodeAnswer(const std::optional<std::string>& first_message);
 
   simulated_io::Simulator* simulator_;
   std::unique_ptr<io::Stream> stream_;
+  io::Timer timeout_;
+  io::FiberEvent event_;
+  std::string local_file_;
   std::string input_;
   std::optional<std::vector<TextRow>> rows_;
   size_t input_offset_ = 0;

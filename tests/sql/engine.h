@@ -31,7 +31,7 @@ class Engine {
   virtual Answer Execute(const std::string& statement) = 0;
 };
 
-// Starts a Twinleaf aggregator in this process, with its partitions in memory.
+// Starts a simulated Twinleaf cluster in this process.
 std::unique_ptr<Engine> CreateSimulatedEngine(uint32_t partition_count);
 
 // Connects as root, without a password, to a Twinleaf or MySQL server on the loopback interface.

@@ -12,7 +12,9 @@ class SimulatedEngine : public Engine {
   }
 
   Answer Execute(const std::string& statement) override {
-    const test_support::MemoryDataClient& data = cluster_.data();
+    // The first connection of an aggregator belongs to its first thread.
+    const simulation::InstrumentedDataClient& data =
+        cluster_.cluster().GetAggregator(0).data_clients().front();
     const uint64_t call_count = data.call_count();
     const uint64_t target_count = data.target_count();
     Answer answer;

@@ -1,1 +1,1 @@
-twinleaf_add_library(stepped_database twinleaf_ddl twinleaf_simulated_io twinleaf_test_support)
+twinleaf_add_library(stepped_database twinleaf_simulation)

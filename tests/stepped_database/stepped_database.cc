@@ -42,9 +42,9 @@ void CheckOk(const Status& status) { TL_CHECK(status.ok(), "{}", GetMessage(stat
 }  // namespace
 
 SteppedDatabase::SteppedDatabase(uint32_t partition_count, access::ProgramLoader loader)
-    : data_(loader, partition_count),
-      resources_{.environment = {.clock = &simulator_.GetHost("aggregator"), .random = &random_},
-                 .data_client = &data_,
+    : data_(partition_count, loader),
+      resources_{.environment = data_.environment(),
+                 .data_client = &data_.client(),
                  .sequences = &sequences_},
       snapshot_{*catalog::Catalog::Decode(state_)} {
   CheckOk(Run("CREATE DATABASE test").status());
@@ -74,21 +74,21 @@ StatusOr<std::vector<std::string>> SteppedDatabase::RunWith(const catalog::Catal
       const planner::StatementPlan plan,
       planner::PlanStatement(statement, {.catalog = &catalog,
                                          .database = session_.database,
-                                         .partition_count = data_.GetPartitionCount()}));
+                                         .partition_count = data_.client().GetPartitionCount()}));
   TL_ASSIGN_OR_RETURN(const auto compiled, execution::CompileStatement(plan.statement, catalog));
-  const std::unique_ptr<access::DataSession> session = data_.CreateSession();
+  const std::unique_ptr<access::DataSession> session = data_.client().CreateSession();
   expression::EvaluationContext evaluation;
   evaluation.time_zone = session_.time_zone;
   evaluation.strict =
       session_.plan_settings.is_strict && !std::holds_alternative<plan::Query>(plan.statement.body);
   evaluation.random_state = random_();
-  execution::StatementContext context{&data_, session.get(), &sequences_, &evaluation};
+  execution::StatementContext context{&data_.client(), session.get(), &sequences_, &evaluation};
   context.check_interrupt = [check_count = 0]() mutable {
     return ++check_count < kMaxInterruptCheckCount ? OkStatus()
                                                    : MakeError(errors::kInterrupted, "Too long");
   };
   TextSink sink(plan.columns);
-  TL_RETURN_IF_ERROR(compiled->Execute(context, &sink).status());
+  TL_RETURN_IF_ERROR(data_.RunOnFiber([&] { return compiled->Execute(context, &sink).status(); }));
   return std::move(sink.rows);
 }
 
@@ -127,12 +127,15 @@ void SteppedDatabase::AdvanceJob() {
   const ddl::Job& job = *FindRunningJob();
   const ddl::Step& step = job.steps(0);
   if (!is_fenced_) {
-    for (const ddl::TableChange& change : step.tables()) CheckOk(ddl::FenceTable(change, data_));
+    for (const ddl::TableChange& change : step.tables()) {
+      CheckOk(data_.RunOnFiber([&] { return ddl::FenceTable(change, data_.client()); }));
+    }
     is_fenced_ = true;
   } else if (!step.tasks().empty() && cursor_.partition() < cursor_.end_partition()) {
-    const Status status =
-        ddl::RunTaskBatch(resources_, *data_.CreateSession(), *catalog(),
-                          catalog()->FindTable(job.table_id()), step.tasks(0), cursor_);
+    const Status status = data_.RunOnFiber([&] {
+      return ddl::RunTaskBatch(resources_, *data_.client().CreateSession(), *catalog(),
+                               catalog()->FindTable(job.table_id()), step.tasks(0), cursor_);
+    });
     if (!status.ok()) RollBackJob(status);
   } else {
     catalog::CatalogEditor editor(*catalog());
@@ -163,7 +166,7 @@ void SteppedDatabase::Apply(const catalog::CatalogEditor& editor) {
   snapshot_ = {*decoded, *ddl::DecodeJobs(state_)};
   is_fenced_ = false;
   cursor_.Clear();
-  cursor_.set_end_partition(data_.GetPartitionCount());
+  cursor_.set_end_partition(data_.client().GetPartitionCount());
 }
 
 }  // namespace twinleaf::test_support

@@ -11,22 +11,19 @@
 #include "base/status.h"
 #include "ddl/context.h"
 #include "ddl/job.h"
-#include "execution/leaf_program.h"
 #include "sql/ast.h"
-#include "tests/simulated_io/simulator.h"
-#include "tests/support/memory_data_client.h"
+#include "tests/simulation/harness/simulated_partitions.h"
 
 namespace twinleaf::test_support {
 
-// The SQL layer over partitions in memory, in the database "test". A test advances schema jobs one
+// The SQL layer over simulated leaves, in the database "test". A test advances schema jobs one
 // action at a time, and can run statements against any catalog version in between.
 class SteppedDatabase {
  public:
-  explicit SteppedDatabase(uint32_t partition_count,
-                           access::ProgramLoader loader = execution::LoadProgram);
+  explicit SteppedDatabase(uint32_t partition_count, access::ProgramLoader loader = nullptr);
 
   const catalog::CatalogPointer& catalog() const { return snapshot_.catalog; }
-  const MemoryDataClient& data() const { return data_; }
+  simulation::SimulatedPartitions& data() { return data_; }
 
   // Runs any schema change to its end, or a planned statement against the newest catalog. Returns
   // the rows, each with its values separated by commas.
@@ -53,10 +50,9 @@ class SteppedDatabase {
   void Apply(const catalog::CatalogEditor& editor);
   Status StartJob(const sql::DdlStatement& statement);
 
-  simulated_io::Simulator simulator_{1};
   std::mt19937_64 random_{1};
-  MemoryDataClient data_;
-  execution::SequenceCache sequences_{&simulator_.GetHost("aggregator")};
+  simulation::SimulatedPartitions data_;
+  execution::SequenceCache sequences_{data_.environment().clock};
   ddl::Resources resources_;
   ddl::SessionContext session_{.database = "test"};
   topology::CatalogState state_;

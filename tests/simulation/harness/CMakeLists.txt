@@ -1,2 +1,1 @@
-twinleaf_add_library(simulation
-  twinleaf_leaf twinleaf_membership twinleaf_simulated_storage twinleaf_workloads)
+twinleaf_add_library(simulation twinleaf_node twinleaf_simulated_storage twinleaf_workloads)

@@ -52,11 +52,15 @@ SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
   for (int i = 0; i < options.leaf_count + options.spare_count; ++i) {
     AddLeaf(/*is_spare=*/i >= options.leaf_count);
   }
+  // Hashing the password takes longer than starting a small cluster.
+  static const auto catalog_entries =
+      aggregator::CreateInitialCatalogEntries(kRootPassword, SimulatedNode::kClusterSecret);
   const Status status = membership::InitializeCluster(
       GetAggregator(0).disk(), simulator_.random(), std::string(SimulatedNode::kDataDirectory),
       {.partition_count = options.partition_count,
        .initial_leaf_count =
-           options.is_leaf_count_announced ? static_cast<uint32_t>(options.leaf_count) : 0});
+           options.is_leaf_count_announced ? static_cast<uint32_t>(options.leaf_count) : 0,
+       .catalog_entries = catalog_entries});
   TL_CHECK(status.ok(), "{}", GetMessage(status));
   for (SimulatedNode& node : nodes_) StartNode(node);
   EndExitedProcesses();
@@ -69,7 +73,10 @@ SimulatedCluster::~SimulatedCluster() {
 
 SimulatedNode& SimulatedCluster::AddAggregator() {
   const std::string name = fmt::format("aggregator-{}", aggregators_.size());
-  return *aggregators_.emplace_back(&AddNode(name, {.agent = {.role = Node::AGGREGATOR}}));
+  return *aggregators_.emplace_back(
+      &AddNode(name, {.agent = {.role = Node::AGGREGATOR},
+                      .server = options_.server,
+                      .instruments_calls = options_.instruments_calls}));
 }
 
 SimulatedNode& SimulatedCluster::AddLeaf(bool is_spare) {
@@ -79,7 +86,8 @@ SimulatedNode& SimulatedCluster::AddLeaf(bool is_spare) {
                     fmt::format("rack-{}", leaves_.size() / options_.leaves_per_domain),
                 .is_spare = is_spare},
       .replication = options_.replication,
-      .engine = options_.engine};
+      .engine = options_.engine,
+      .program_loader = options_.program_loader};
   return *leaves_.emplace_back(&AddNode(fmt::format("leaf-{}", leaves_.size()), options));
 }
 

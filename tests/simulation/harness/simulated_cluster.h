@@ -42,6 +42,10 @@ struct ClusterOptions {
                                       .max_retained_log_size = 512 << 10,
                                       .max_segment_size = 64 << 10};
   transaction::EngineOptions engine;
+  // As in NodeOptions.
+  access::ProgramLoader program_loader = nullptr;
+  aggregator::ServerOptions server;
+  bool instruments_calls = false;
 };
 
 // Nodes are named "aggregator-0", "leaf-0" and so on; spares are the last leaves. Its functions
@@ -49,6 +53,7 @@ struct ClusterOptions {
 class SimulatedCluster {
  public:
   static constexpr Duration kDefaultTimeout = std::chrono::seconds(60);
+  static constexpr std::string_view kRootPassword = "password";
 
   // Initializes the cluster and starts every node. No simulated time passes.
   explicit SimulatedCluster(const ClusterOptions& options);
@@ -113,6 +118,8 @@ class SimulatedCluster {
   const ClusterOptions& options() const { return options_; }
   simulated_io::Simulator& simulator() { return simulator_; }
   simulated_io::Fabric& fabric() { return simulator_.fabric(); }
+  // A loop on a machine outside the cluster, for MySQL clients.
+  const io::Environment& client_environment() const { return client_environment_; }
   Duration now() const { return simulator_.now(); }
 
  private:
@@ -124,6 +131,9 @@ class SimulatedCluster {
 
   ClusterOptions options_;
   simulated_io::Simulator simulator_;
+  simulated_io::Process client_process_{&simulator_.GetHost("10.0.0.9")};
+  io::Environment client_environment_ =
+      client_process_.CreateLoop("client", io::Runtime::Priority::kNormal);
   MapChecker map_checker_;
   std::vector<std::string> violations_;
   bool is_termination_allowed_ = false;

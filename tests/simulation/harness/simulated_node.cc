@@ -1,21 +1,47 @@
 #include "tests/simulation/harness/simulated_node.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <utility>
 
-#include "tests/simulated_storage/memory_row_store.h"
+#include "execution/leaf_program.h"
+#include "execution/write/increment_update.h"
 #include "tests/support/key_value_program.h"
 
 namespace twinleaf::simulation {
+namespace {
 
-using Priority = io::Runtime::Priority;
+// A key-value script has no code.
+StatusOr<std::shared_ptr<const access::LoadedProgram>> LoadAnyProgram(std::string_view code) {
+  return code.empty() ? test_support::LoadKeyValueProgram(code) : execution::LoadProgram(code);
+}
+
+// The counter of a key-value script is text, whereas a row starts with its format version.
+access::FieldCodec ChooseFieldCodec(std::string_view value) {
+  return absl::ascii_isprint(value.front()) ? test_support::GetKeyValueFieldCodec()
+                                            : execution::GetRowFieldCodec();
+}
+
+constexpr access::FieldCodec kAnyFieldCodec = {
+    [](std::string_view value, uint32_t field) {
+      return ChooseFieldCodec(value).get_field(value, field);
+    },
+    [](uint32_t field, int64_t amount, std::string* value) {
+      ChooseFieldCodec(*value).add_to_field(field, amount, value);
+    }};
+
+}  // namespace
 
 SimulatedNode::SimulatedNode(simulated_io::Host* host, NodeOptions options, Task started)
     : host_(host), options_(std::move(options)), started_(std::move(started)) {
   options_.agent.name = name();
   options_.agent.data_directory = kDataDirectory;
   options_.agent.listen_address = GetAddress();
+  options_.agent.mysql_address = options_.server.listen_address =
+      is_leaf() ? "" : GetMysqlAddress();
+  options_.server.cluster_secret = kClusterSecret;
+  options_.server.backup_directory = fmt::format("{}/backups", kDataDirectory);
 }
 
 SimulatedNode::~SimulatedNode() { Kill(); }
@@ -50,68 +76,54 @@ void SimulatedNode::SetPaused(bool is_paused) {
 }
 
 void SimulatedNode::RequestStop() {
-  if (is_running()) agent_->PrepareToStop([this] { has_stopped_ = true; });
+  if (is_running()) node_->PrepareToStop([this] { has_stopped_ = true; });
 }
 
 void SimulatedNode::SetMapWithheld(bool is_withheld) {
-  for (const auto& shard : shards_) shard->control->SetWithheld(is_withheld);
+  if (!is_running()) return;
+  for (DelayingControlClient& client : platform_->control_clients())
+    client.SetWithheld(is_withheld);
 }
 
 void SimulatedNode::StartClient(size_t thread_index, ClientTask task) {
-  Shard* shard = shards_.at(thread_index % shards_.size()).get();
-  shard->environment.loop->Post([shard, task = std::move(task)]() mutable {
-    shard->clients->Start([shard, task = std::move(task)]() mutable { task(*shard->coordinator); });
-  });
+  thread_index %= clients_.size();
+  const aggregator::SqlThreadResources& thread = node_->sql_threads()[thread_index];
+  thread.environment.loop->Post(
+      [&thread, &fibers = clients_[thread_index], task = std::move(task)]() mutable {
+        fibers.Start([&thread, task = std::move(task)]() mutable { task(*thread.data_client); });
+      });
 }
 
 Status SimulatedNode::OpenNode() {
-  const io::Environment environment = process_->CreateLoop("control", Priority::kNormal);
+  const io::Environment environment =
+      process_->CreateLoop("control", io::Runtime::Priority::kNormal);
   TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.agent));
   id_ = agent_->GetNodeId();
+  boot_id_ = agent_->GetMessenger().GetTransport(kControlShard)->GetBootId();
   control_ = agent_->CreateClient(environment);
-  TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(*process_, agent_->GetMessenger(),
-                                                                 options_.agent.data_directory));
-  const io::Environment scan_environment = process_->CreateLoop("scan", Priority::kBackground);
-  for (uint32_t index = 0; index < agent_->GetShardCount(); ++index) {
-    TL_RETURN_IF_ERROR(OpenShard(index, scan_environment));
-  }
+  platform_ = std::make_unique<SimulatedPlatform>(options_.instruments_calls);
+  node_ = std::make_unique<node::Node>(process_.get(), agent_.get(), platform_.get(),
+                                       options_.agent.data_directory);
+  if (is_leaf()) return OpenLeaf();
+  TL_RETURN_IF_ERROR(node_->OpenAggregator(options_.server));
+  for (const auto& thread : node_->sql_threads()) clients_.emplace_back(thread.environment.loop);
   return OkStatus();
 }
 
-Status SimulatedNode::OpenShard(ShardIndex index, const io::Environment& scan_environment) {
-  Shard& shard = *shards_.emplace_back(std::make_unique<Shard>());
-  shard.environment = process_->CreateLoop("shard", Priority::kNormal);
-  shard.control = std::make_unique<DelayingControlClient>(shard.environment.loop,
-                                                          agent_->CreateClient(shard.environment));
-  rpc::Transport* transport = agent_->GetMessenger().AddShard(index, shard.environment);
-  boot_id_ = transport->GetBootId();
-  if (!is_leaf()) {
-    shard.coordinator =
-        transaction::Coordinator::Create(shard.environment, transport, shard.control.get());
-    shard.clients = std::make_unique<io::FiberGroup>(shard.environment.loop);
-    return OkStatus();
-  }
-  const std::string directory = fmt::format("{}/shard-{}", kDataDirectory, index);
-  TL_ASSIGN_OR_RETURN(
-      shard.store, simulated_storage::OpenMemoryRowStore(directory + "/rows", shard.environment));
-  TL_ASSIGN_OR_RETURN(shard.leaf,
-                      leaf::Shard::Open({.environment = shard.environment,
-                                         .scan_environments = {scan_environment},
-                                         .transport = transport,
-                                         .control = shard.control.get(),
-                                         .store = shard.store.get(),
-                                         .directory = directory + "/log",
-                                         .program_loader = test_support::LoadKeyValueProgram,
-                                         .field_codec = test_support::GetKeyValueFieldCodec(),
-                                         .replication = options_.replication,
-                                         .engine = options_.engine}));
-  return OkStatus();
+Status SimulatedNode::OpenLeaf() {
+  return node_->OpenLeaf({.program_loader = options_.program_loader != nullptr
+                                                ? options_.program_loader
+                                                : LoadAnyProgram,
+                          .field_codec = kAnyFieldCodec,
+                          .replication = options_.replication,
+                          .engine = options_.engine});
 }
 
 void SimulatedNode::DestroyNode() {
-  shards_.clear();
+  clients_.clear();
+  node_.reset();
+  platform_.reset();
   control_ = nullptr;
-  witness_.reset();
   agent_.reset();
   process_.reset();
   is_paused_ = false;

@@ -3,18 +3,15 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <deque>
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "io/fiber.h"
-#include "leaf/shard.h"
-#include "membership/control_agent.h"
-#include "replication/witness_server.h"
+#include "node/node.h"
 #include "tests/simulated_io/simulator.h"
-#include "tests/simulation/harness/delaying_control_client.h"
-#include "transaction/coordinator.h"
+#include "tests/simulation/harness/simulated_platform.h"
 
 namespace twinleaf::simulation {
 
@@ -23,13 +20,20 @@ struct NodeOptions {
   membership::ControlAgent::Options agent;
   replication::Options replication;
   transaction::EngineOptions engine;
+  // Null selects a loader of both SQL programs and key-value scripts.
+  access::ProgramLoader program_loader = nullptr;
+  // Its listening address, secret and backup directory are filled in.
+  aggregator::ServerOptions server;
+  // Gives each SQL thread an InstrumentedDataClient.
+  bool instruments_calls = false;
 };
 
-// One machine with a production node on it: a control agent, and leaf shards or coordinators.
+// One machine with a production node on it: a control agent, and leaf shards or SQL threads.
 // Its functions are called between events or from Simulator::Schedule(), never from its own tasks.
 class SimulatedNode {
  public:
   static constexpr std::string_view kDataDirectory = "/data";
+  static constexpr std::string_view kClusterSecret = "secret";
 
   // Runs on a fiber of an aggregator's SQL thread. A crash unwinds its stack.
   using ClientTask = absl::AnyInvocable<void(access::DataClient&)>;
@@ -55,6 +59,7 @@ class SimulatedNode {
 
   const std::string& name() const { return host_->name(); }
   std::string GetAddress() const { return name() + ":1"; }
+  std::string GetMysqlAddress() const { return name() + ":3306"; }
   bool is_leaf() const { return options_.agent.role == topology::Node::LEAF; }
   bool is_running() const { return process_ != nullptr; }
   bool is_paused() const { return is_paused_; }
@@ -72,19 +77,15 @@ class SimulatedNode {
   // These require a running node. The client is on the agent's loop.
   topology::ControlClient& control() { return *control_; }
   topology::ClusterMapPointer GetMap() const { return agent_->GetMap(); }
+  aggregator::AggregatorServer& server() { return *node_->server(); }
+  const io::Environment& GetSqlEnvironment() const {
+    return node_->sql_threads().at(0).environment;
+  }
+  std::deque<InstrumentedDataClient>& data_clients() { return platform_->data_clients(); }
 
  private:
-  struct Shard {
-    io::Environment environment;
-    std::unique_ptr<DelayingControlClient> control;
-    std::unique_ptr<storage::RowStore> store;
-    std::unique_ptr<leaf::Shard> leaf;
-    std::unique_ptr<transaction::Coordinator> coordinator;
-    std::unique_ptr<io::FiberGroup> clients;
-  };
-
   Status OpenNode();
-  Status OpenShard(ShardIndex index, const io::Environment& scan_environment);
+  Status OpenLeaf();
   void DestroyNode();
 
   simulated_io::Host* host_;
@@ -96,9 +97,10 @@ class SimulatedNode {
   bool has_stopped_ = false;
   std::unique_ptr<simulated_io::Process> process_;
   std::unique_ptr<membership::ControlAgent> agent_;
-  std::unique_ptr<replication::WitnessServer> witness_;
   topology::ControlClient* control_ = nullptr;
-  std::vector<std::unique_ptr<Shard>> shards_;
+  std::unique_ptr<SimulatedPlatform> platform_;
+  std::unique_ptr<node::Node> node_;
+  std::deque<io::FiberGroup> clients_;  // One for each SQL thread.
 };
 
 }  // namespace twinleaf::simulation

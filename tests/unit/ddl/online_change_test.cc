@@ -29,10 +29,10 @@ constexpr int kWritesPerAction = 20;
 using Entries = std::map<std::pair<PartitionId, std::string>, std::string>;
 
 // Returns every stored entry, except those of sequences.
-Entries ListStoredEntries(const SteppedDatabase& database) {
+Entries ListStoredEntries(SteppedDatabase& database) {
   Entries entries;
   for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    for (const auto& [key, value] : database.data().GetCommittedEntries(partition)) {
+    for (const auto& [key, value] : database.data().ReadCommittedEntries(partition)) {
       entries[{partition, key}] = value;
     }
   }
@@ -47,7 +47,7 @@ Entries ListStoredEntries(const SteppedDatabase& database) {
 }
 
 // Returns the rows of all tables, and the index entries that they imply.
-Entries DeriveEntries(const SteppedDatabase& database) {
+Entries DeriveEntries(SteppedDatabase& database) {
   const Entries stored = ListStoredEntries(database);
   Entries entries;
   for (const auto& [id, table] : database.catalog()->tables()) {
@@ -253,12 +253,12 @@ TEST(SchemaJobTest, AddingAndDroppingColumnsRewritesNoRow) {
   SteppedDatabase database(kPartitionCount);
   ASSERT_TRUE(database.Run("CREATE TABLE t (id INT PRIMARY KEY, a INT, b VARCHAR(5))").ok());
   ASSERT_TRUE(database.Run("INSERT INTO t VALUES (1, 2, 'x')").ok());
-  const uint64_t call_count = database.data().call_count();
+  const uint64_t call_count = database.data().client().call_count();
   ASSERT_TRUE(
       database
           .Run("ALTER TABLE t ADD c INT DEFAULT 3, DROP a, MODIFY b VARCHAR(9), MODIFY id BIGINT")
           .ok());
-  EXPECT_EQ(database.data().call_count(), call_count);
+  EXPECT_EQ(database.data().client().call_count(), call_count);
   EXPECT_THAT(*database.Run("SELECT * FROM t"), ElementsAre("1,x,3"));
 }
 

@@ -1,1 +1,1 @@
-twinleaf_add_test(execution twinleaf_execution twinleaf_planner twinleaf_simulated_io twinleaf_test_support)
+twinleaf_add_test(execution twinleaf_simulation)

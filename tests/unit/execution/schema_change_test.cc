@@ -34,13 +34,15 @@ class SchemaChangeTest : public testing::TestWithParam<bool> {
 
   // Runs `step` between the batches.
   Status Backfill(absl::FunctionRef<void()> step) {
-    TablePosition position;
-    for (bool has_more = true; has_more; step()) {
-      TL_ASSIGN_OR_RETURN(has_more,
-                          BackfillIndexBatch(database_.client(), session_.session(), table_,
-                                             table_->indexes.back(), 3, position));
-    }
-    return OkStatus();
+    return database_.RunOnFiber([&]() -> Status {
+      TablePosition position;
+      for (bool has_more = true; has_more; step()) {
+        TL_ASSIGN_OR_RETURN(has_more,
+                            BackfillIndexBatch(database_.client(), session_.session(), table_,
+                                               table_->indexes.back(), 3, position));
+      }
+      return OkStatus();
+    });
   }
 
   TestDatabase database_{4};
@@ -97,9 +99,13 @@ TEST_P(SchemaChangeTest, RewritesEveryRowOnce) {
     return OkStatus();
   };
   TablePosition position;
-  while (RewriteRowBatch(database_.client(), session_.session(), table_, increment, 7, position)
-             .value()) {
-  }
+  const auto rewrite_rows = [&] {
+    while (RewriteRowBatch(database_.client(), session_.session(), table_, increment, 7, position)
+               .value()) {
+    }
+    return OkStatus();
+  };
+  ASSERT_EQ(database_.RunOnFiber(rewrite_rows), OkStatus());
   EXPECT_EQ(position.row_count, 40);
   EXPECT_EQ(Execute("SELECT MIN(v), MAX(v) FROM t"), "1,1");
   database_.ExpectConsistentIndexes();
@@ -107,10 +113,13 @@ TEST_P(SchemaChangeTest, RewritesEveryRowOnce) {
 
 TEST_P(SchemaChangeTest, FencedVersionIsRefused) {
   const KeyRange rows = GetStorageRange(table_->GetPrimaryIndex().id);
-  ASSERT_TRUE(database_.client().FenceTable({table_->id, 2}, {&rows, 1}).ok());
+  const auto fence_table = [&] {
+    return database_.client().FenceTable({table_->id, 2}, {&rows, 1});
+  };
+  ASSERT_EQ(database_.RunOnFiber(fence_table), OkStatus());
   EXPECT_EQ(Execute("SELECT * FROM t"), "error 60002");
   EXPECT_EQ(Execute("INSERT INTO t VALUES (1, 1, 1)"), "error 60002");
-  EXPECT_TRUE(database_.client().GetCommittedEntries(0).empty());
+  EXPECT_TRUE(database_.ReadCommittedEntries(0).empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(TableKinds, SchemaChangeTest, testing::Bool());

@@ -93,9 +93,12 @@ TEST_F(SequenceTest, GeneratesUniqueValuesWhileAnyPartitionsAreUnavailable) {
       database_.client().SetPartitionAvailable(id,
                                                id % 2 == available % 2 || id / 8 == available % 3);
     }
-    SequenceCache cache(&database_.host());
-    const StatusOr<uint64_t> first = cache.Generate(database_.client(), sequence, 3);
-    ASSERT_TRUE(first.ok()) << first.status();
+    SequenceCache cache(database_.environment().clock);
+    StatusOr<uint64_t> first;
+    const auto generate_values = [&] {
+      return (first = cache.Generate(database_.client(), sequence, 3)).status();
+    };
+    ASSERT_EQ(database_.RunOnFiber(generate_values), OkStatus());
     for (uint64_t i = 0; i < 3; ++i) ASSERT_TRUE(values.insert(*first + i).second);
   }
 }
@@ -120,7 +123,7 @@ class LeasedSequenceTest : public SequenceTest {
 
   // Runs each of `tasks` on a fiber until all have ended.
   void RunFibers(std::vector<Task> tasks) {
-    io::FiberGroup fibers(environment_.loop);
+    io::FiberGroup fibers(database_.environment().loop);
     for (Task& task : tasks) fibers.Start(std::move(task));
     while (fibers.size() > 0) database_.simulator().RunFor(std::chrono::milliseconds(1));
   }
@@ -131,10 +134,7 @@ class LeasedSequenceTest : public SequenceTest {
     RunFibers(std::move(tasks));
   }
 
-  MonotonicTime GetTime() const { return environment_.clock->GetMonotonicTime(); }
-
-  simulated_io::Process process_{&database_.host()};
-  io::Environment environment_ = process_.CreateLoop("sql", io::Runtime::Priority::kNormal);
+  MonotonicTime GetTime() { return database_.environment().clock->GetMonotonicTime(); }
 };
 
 TEST_F(LeasedSequenceTest, NeverRepeatsAnExplicitValueOfAnotherAggregator) {
@@ -150,16 +150,21 @@ TEST_F(LeasedSequenceTest, NeverRepeatsAnExplicitValueOfAnotherAggregator) {
 
 TEST_F(LeasedSequenceTest, WaitsOnlyForTheLeasesOfOtherAggregators) {
   RunFiber([&] {
-    const MonotonicTime start_time = GetTime();
-    for (int id = 1; id <= 100; ++id) {
+    // A wait for a lease would take 110 ms.
+    const auto insert_without_waiting = [this](TestSession& session, uint64_t id) {
+      const MonotonicTime start_time = GetTime();
+      EXPECT_EQ(session.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id)), "ok 1");
+      EXPECT_LT(GetTime() - start_time, std::chrono::milliseconds(100));
+    };
+    for (uint64_t id = 1; id <= 100; ++id) {
       TestSession& session = id % 2 == 0 ? first_ : second_;
-      EXPECT_EQ(session.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id * 100)), "ok 1");
+      insert_without_waiting(session, id * 100);
     }
     for (uint64_t id = 100'000; id < 110'000; id += 1000) {
-      EXPECT_EQ(first_.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id)), "ok 1");
-      EXPECT_EQ(Generate(first_), id + 1);
+      insert_without_waiting(first_, id);
+      insert_without_waiting(first_, 0);
+      EXPECT_EQ(first_.result().generated_id, id + 1);
     }
-    EXPECT_EQ(GetTime(), start_time);
   });
 }
 
@@ -168,23 +173,24 @@ TEST_F(LeasedSequenceTest, GeneratesAboveAcknowledgedValuesWhileAllocatorsFail) 
   const Sequence sequence{*database_.GetTable("t"), 0};
   std::mt19937 random(1);
   std::deque<SequenceCache> caches;
-  for (int i = 0; i < kAggregatorCount; ++i) caches.emplace_back(&database_.host());
+  for (int i = 0; i < kAggregatorCount; ++i) caches.emplace_back(database_.environment().clock);
   std::set<uint64_t> generated_values = {0};
   uint64_t highest_explicit_value = 0;
   const auto run_step = [&](SequenceCache& cache) {
-    // One of four pairs is unavailable, or none.
+    // For each of the concurrent steps, one of four pairs is unavailable, or none.
+    simulation::InstrumentedDataClient client(&database_.client());
     const uint32_t failed_pair = random() % 5;
     for (PartitionId id = 0; id < 16; ++id) {
-      database_.client().SetPartitionAvailable(id, id / 4 != failed_pair);
+      client.SetPartitionAvailable(id, id / 4 != failed_pair);
     }
     if (random() % 50 == 0) {
       const uint64_t value = *generated_values.rbegin() + 1 + random() % 20;
-      ASSERT_EQ(cache.AdvancePast(database_.client(), sequence, value), OkStatus());
+      ASSERT_EQ(cache.AdvancePast(client, sequence, value), OkStatus());
       highest_explicit_value = std::max(highest_explicit_value, value);
       return;
     }
     const uint64_t floor = highest_explicit_value;
-    const StatusOr<uint64_t> value = cache.Generate(database_.client(), sequence, 1);
+    const StatusOr<uint64_t> value = cache.Generate(client, sequence, 1);
     ASSERT_TRUE(value.ok()) << value.status();
     ASSERT_GT(*value, floor);
     ASSERT_TRUE(generated_values.insert(*value).second);

@@ -13,7 +13,7 @@
 namespace twinleaf::execution {
 namespace {
 
-using Entries = test_support::MemoryDataClient::Entries;
+using Entries = TestDatabase::Entries;
 
 // Stands for an id that TestDatabase::PutTable() assigns.
 constexpr catalog::StorageId kUnassignedSequence = UINT32_MAX;
@@ -125,7 +125,8 @@ std::vector<uint32_t> TableBuilder::FindColumns(const Names& columns) const {
 }
 
 TestDatabase::TestDatabase(uint32_t partition_count, access::ProgramLoader loader)
-    : catalog_(catalog::Catalog::Decode(state_).value()), client_(loader, partition_count) {
+    : SimulatedPartitions(partition_count, loader),
+      catalog_(catalog::Catalog::Decode(state_).value()) {
   catalog::CatalogEditor editor(*catalog_);
   editor.PutDatabase({.name = "db"});
   ApplyChange(editor);
@@ -157,12 +158,12 @@ void TestDatabase::ApplyChange(const catalog::CatalogEditor& editor) {
 }
 
 void TestDatabase::ExpectConsistentIndexes() {
-  const uint32_t partition_count = client_.GetPartitionCount();
+  const uint32_t partition_count = client().GetPartitionCount();
   for (const auto& [name, table] : catalog_->FindDatabase("db")->tables) {
     const IndexCodec primary(*table, table->GetPrimaryIndex());
     std::vector<Row> rows;
     for (PartitionId id = 0; id < (table->is_reference ? 1 : partition_count); ++id) {
-      for (const auto& [key, value] : SelectEntries(client_.GetCommittedEntries(id), primary)) {
+      for (const auto& [key, value] : SelectEntries(ReadCommittedEntries(id), primary)) {
         ASSERT_TRUE(primary.DecodeValue(value, &rows.emplace_back()).ok());
       }
     }
@@ -178,7 +179,7 @@ void TestDatabase::ExpectConsistentIndexes() {
         codec.EncodeValue(row, &entries[key]);
       }
       for (PartitionId id = 0; id < partition_count; ++id) {
-        ASSERT_EQ(SelectEntries(client_.GetCommittedEntries(id), codec),
+        ASSERT_EQ(SelectEntries(ReadCommittedEntries(id), codec),
                   expected[table->is_reference ? 0 : id])
             << name << "." << index.name << " in partition " << id;
       }
@@ -208,13 +209,13 @@ StatusOr<CompiledStatementPointer> TestSession::Compile(std::string_view sql) {
 
 std::string TestSession::Run(std::string_view sql) {
   TextSink sink(&column_types_);
-  const Status status = [&]() -> Status {
+  const Status status = database_.RunOnFiber([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CompiledStatementPointer statement, Compile(sql));
     evaluation_.warnings.Clear();
     evaluation_.strict = column_types_.empty();
     TL_ASSIGN_OR_RETURN(result_, statement->Execute(context_, &sink));
     return OkStatus();
-  }();
+  });
   error_message_ = GetMessage(status);
   if (!status.ok()) return fmt::format("error {}", GetErrorCode(status).number);
   return column_types_.empty() ? fmt::format("ok {}", result_.affected_rows) : sink.GetText();

@@ -10,8 +10,7 @@
 #include "catalog/catalog.h"
 #include "execution/leaf_program.h"
 #include "execution/statement.h"
-#include "tests/simulated_io/simulator.h"
-#include "tests/support/memory_data_client.h"
+#include "tests/simulation/harness/simulated_partitions.h"
 
 namespace twinleaf::execution {
 
@@ -43,10 +42,10 @@ class TableBuilder {
   catalog::Table table_;
 };
 
-// A catalog and in-memory partitions.
-class TestDatabase {
+// A catalog and simulated partitions.
+class TestDatabase : public simulation::SimulatedPartitions {
  public:
-  explicit TestDatabase(uint32_t partition_count = 8, access::ProgramLoader loader = LoadProgram);
+  explicit TestDatabase(uint32_t partition_count = 8, access::ProgramLoader loader = nullptr);
 
   // Assigns the ids that `builder` lacks, and stores the table.
   catalog::TablePointer PutTable(TableBuilder builder);
@@ -57,17 +56,12 @@ class TestDatabase {
   void ExpectConsistentIndexes();
 
   const catalog::Catalog& catalog() const { return *catalog_; }
-  test_support::MemoryDataClient& client() { return client_; }
-  simulated_io::Simulator& simulator() { return simulator_; }
-  simulated_io::Host& host() { return simulator_.GetHost("aggregator"); }
 
  private:
   void ApplyChange(const catalog::CatalogEditor& editor);
 
-  simulated_io::Simulator simulator_{1};
   topology::CatalogState state_;
   catalog::CatalogPointer catalog_;
-  test_support::MemoryDataClient client_;
 };
 
 // A client session on an aggregator of its own.
@@ -80,6 +74,10 @@ class TestSession {
   // Returns the rows of a query as "1,a;2,NULL", "ok N" with the affected row count, or "error N".
   std::string Run(std::string_view sql);
 
+  Status Commit() {
+    return database_.RunOnFiber([this] { return session_->Commit(); });
+  }
+
   access::DataSession& session() { return *session_; }
   StatementContext& context() { return context_; }
   const StatementResult& result() const { return result_; }
@@ -89,7 +87,7 @@ class TestSession {
  private:
   TestDatabase& database_;
   std::unique_ptr<access::DataSession> session_;
-  SequenceCache sequences_{&database_.host()};
+  SequenceCache sequences_{database_.environment().clock};
   expression::EvaluationContext evaluation_;
   StatementContext context_;
   std::vector<DataType> column_types_;

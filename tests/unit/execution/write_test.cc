@@ -113,7 +113,7 @@ TEST_P(WriteTest, FailedStatementKeepsItsTransaction) {
   session_.session().BeginTransaction(access::Isolation::kReadCommitted);
   EXPECT_EQ(Execute("DELETE FROM t WHERE id > 2"), "ok 2");
   EXPECT_EQ(Execute("INSERT INTO t VALUES (3, 30, 3), (1, 40, 4)"), "error 1062");
-  ASSERT_TRUE(session_.session().Commit().ok());
+  ASSERT_TRUE(session_.Commit().ok());
   EXPECT_EQ(SelectAll(), "1,10,0;2,20,0");
 }
 

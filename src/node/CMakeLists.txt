@@ -1,0 +1,2 @@
+twinleaf_add_library(node
+  twinleaf_aggregator twinleaf_execution twinleaf_leaf twinleaf_membership twinleaf_transaction)

@@ -1,0 +1,117 @@
+#include "node/node.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "base/errors.h"
+#include "execution/leaf_program.h"
+#include "execution/write/increment_update.h"
+
+namespace twinleaf::node {
+namespace {
+
+using Priority = io::Runtime::Priority;
+
+// Of each leaf shard, so that the multi-row statements of a dump fit under any memory limit.
+constexpr size_t kMinTransactionMemory = size_t{32} << 20;
+// Leaves a quarter of the default vm.max_map_count for commits and everything else.
+constexpr size_t kMaxLeafFiberCount = 24000;
+
+}  // namespace
+
+std::string GetShardDirectory(const std::string& data_directory, uint32_t shard) {
+  return fmt::format("{}/shard-{}", data_directory, shard);
+}
+
+leaf::Shard::Options MakeShardOptions(size_t memory_limit, uint32_t shard_count) {
+  leaf::Shard::Options options{.program_loader = &execution::LoadProgram,
+                               .field_codec = execution::GetRowFieldCodec()};
+  options.engine.max_fiber_count = kMaxLeafFiberCount / shard_count;
+  options.engine.max_total_branch_size =
+      std::max(memory_limit / 4 / shard_count, kMinTransactionMemory);
+  options.replication.FitToMemory(memory_limit / shard_count);
+  return options;
+}
+
+Status Node::OpenLeaf(leaf::Shard::Options options) {
+  TL_RETURN_IF_ERROR(OpenWitness());
+  const uint32_t shard_count = agent_->GetShardCount();
+  const uint32_t scan_parallelism = options.engine.scan_parallelism;
+  auto& scan_environments = options.scan_environments;
+  for (uint32_t i = 0; i < shard_count * scan_parallelism; ++i) {
+    scan_environments.push_back(
+        runtime_->CreateLoop(fmt::format("scan-{}", i), Priority::kBackground));
+  }
+  for (uint32_t i = 0; i < shard_count; ++i) {
+    options.environment = runtime_->CreateLoop(fmt::format("shard-{}", i), Priority::kNormal);
+    options.transport = agent_->GetMessenger().AddShard(i, options.environment);
+    options.control = CreateControlClient(options.environment);
+    const std::string directory = GetShardDirectory(data_directory_, i);
+    const Status status = OpenShard(directory, options);
+    if (HasErrorCode(status, errors::kCorruption)) platform_->QuarantineShard(directory);
+    TL_RETURN_IF_ERROR(status);
+    // A shard counts only its own scans and prefers its first loop, so each gets another order.
+    std::ranges::rotate(scan_environments, scan_environments.begin() + scan_parallelism);
+  }
+  return OkStatus();
+}
+
+Status Node::OpenWitness() {
+  TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(*runtime_, agent_->GetMessenger(),
+                                                                 data_directory_));
+  return OkStatus();
+}
+
+Status Node::OpenShard(const std::string& directory, leaf::Shard::Options options) {
+  TL_ASSIGN_OR_RETURN(stores_.emplace_back(),
+                      platform_->OpenRowStore(directory + "/rows", options.environment));
+  options.store = stores_.back().get();
+  options.directory = directory + "/log";
+  options.replication.damaged_store_handler = [this, directory] {
+    platform_->QuarantineShard(directory);
+  };
+  options.replication.replaces_lost_log = platform_->HasQuarantinedShard(directory);
+  TL_ASSIGN_OR_RETURN(shards_.emplace_back(), leaf::Shard::Open(options));
+  return OkStatus();
+}
+
+Status Node::OpenAggregator(const aggregator::ServerOptions& options) {
+  TL_RETURN_IF_ERROR(OpenWitness());
+  for (uint32_t i = 0; i < agent_->GetShardCount(); ++i) {
+    aggregator::SqlThreadResources& thread = sql_threads_.emplace_back();
+    thread.environment = runtime_->CreateLoop(fmt::format("sql-{}", i), Priority::kNormal);
+    thread.transport = agent_->GetMessenger().AddShard(i, thread.environment);
+    thread.control_client = CreateControlClient(thread.environment);
+    coordinators_.push_back(transaction::Coordinator::Create(thread.environment, thread.transport,
+                                                             thread.control_client));
+    thread.data_client = platform_->WrapDataClient(coordinators_.back().get());
+  }
+  TL_ASSIGN_OR_RETURN(server_, aggregator::AggregatorServer::Create(options, sql_threads_));
+  return OkStatus();
+}
+
+void Node::PrepareToStop(Task callback) {
+  agent_->PrepareToStop([this, callback = std::move(callback)]() mutable {
+    NotifyWhenShardsAreIdle(std::move(callback));
+  });
+}
+
+topology::ControlClient* Node::CreateControlClient(const io::Environment& environment) {
+  return platform_->WrapControlClient(environment, agent_->CreateClient(environment));
+}
+
+void Node::NotifyWhenShardsAreIdle(Task callback) {
+  if (shards_.empty()) return callback();
+  const auto busy_count = std::make_shared<std::atomic<size_t>>(shards_.size());
+  const auto shared_callback = std::make_shared<Task>(std::move(callback));
+  for (const auto& shard : shards_) {
+    shard->NotifyWhenIdle([busy_count, shared_callback] {
+      if (--*busy_count == 0) (*shared_callback)();
+    });
+  }
+}
+
+}  // namespace twinleaf::node

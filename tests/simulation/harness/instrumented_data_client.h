@@ -1,0 +1,49 @@
+#ifndef TWINLEAF_TESTS_SIMULATION_HARNESS_INSTRUMENTED_DATA_CLIENT_H_
+#define TWINLEAF_TESTS_SIMULATION_HARNESS_INSTRUMENTED_DATA_CLIENT_H_
+
+#include <cstdint>
+#include <memory>
+#include <set>
+#include <span>
+
+#include "access/data_session.h"
+
+namespace twinleaf::simulation {
+
+// Passes everything through to `client`. It counts the calls, and can fail them.
+class InstrumentedDataClient final : public access::DataClient {
+ public:
+  explicit InstrumentedDataClient(access::DataClient* client) : client_(client) {}
+
+  // A call that targets an unavailable partition is not sent, and fails with errors::kRetryable.
+  void SetPartitionAvailable(PartitionId partition, bool is_available);
+
+  // The calls of all sessions, and the sum of their target counts.
+  uint64_t call_count() const { return call_count_; }
+  uint64_t target_count() const { return target_count_; }
+
+  uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
+  std::unique_ptr<access::DataSession> CreateSession() override;
+  Status FenceTable(access::TableVersion minimum,
+                    std::span<const KeyRange> obsolete_ranges) override {
+    return client_->FenceTable(minimum, obsolete_ranges);
+  }
+  Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
+    return client_->StartChangeLog(owner, log);
+  }
+  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
+    return client_->FenceTableAndIngest(minimum, load_id);
+  }
+
+ private:
+  class Session;
+
+  access::DataClient* client_;
+  std::set<PartitionId> unavailable_partitions_;
+  uint64_t call_count_ = 0;
+  uint64_t target_count_ = 0;
+};
+
+}  // namespace twinleaf::simulation
+
+#endif  // TWINLEAF_TESTS_SIMULATION_HARNESS_INSTRUMENTED_DATA_CLIENT_H_
