@@ -7,6 +7,7 @@
 #include <cmath>
 #include <iterator>
 
+#include "types/coercion.h"
 #include "types/conversion.h"
 #include "types/json.h"
 #include "types/utf8.h"
@@ -154,7 +155,9 @@ std::string FormatBase64(std::string_view bytes) {
 std::string FormatLiteral(const Value& value) {
   const DataType type = GetLiteralType(value);
   const std::string text = FormatValue(value, type);
-  return value.is_null() || type.IsNumeric() ? text : QuoteString(text);
+  if (value.is_null() || type.IsNumeric()) return text;
+  const bool is_utf8 = GetRepresentablePrefixSize(text, kDefaultCollation) == text.size();
+  return is_utf8 ? QuoteString(text) : fmt::format("x'{}'", FormatHex(text));
 }
 
 std::string QuoteString(std::string_view text) {
