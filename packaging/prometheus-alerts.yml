@@ -45,6 +45,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} nodes with the role {{ $labels.role }} do not answer"
+      - alert: TwinleafNodesDegraded
+        expr: max by (job, role) (twinleaf_nodes_degraded) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes with the role {{ $labels.role }} are degraded; see SHOW CLUSTER EVENTS"
+      - alert: TwinleafLeafRefusesWrites
+        expr: twinleaf_leaf_write_stalled > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.leaf }} refuses writes and its partner cannot take over; check the free disk space"
       - alert: TwinleafConnectionsRefused
         expr: increase(twinleaf_connections_refused_total[5m]) > 0
         labels: {severity: warning}

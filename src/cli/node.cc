@@ -194,6 +194,7 @@ class Process {
     if (control.shard_count == 0 && !has_shards) {
       control.shard_count = std::min(io::GetAvailableCoreCount(), kMaxDefaultThreadCount);
     }
+    control.read_resource_usage = &io::ReadResourceUsage;
     control.mysql_address = options_.server.listen_address;
     if (options_.server.backup_directory.empty()) {
       options_.server.backup_directory = control.data_directory + "/backups";

@@ -26,6 +26,7 @@ json DescribeStatus(const topology::ClusterStatus& status) {
     const auto version = status.map_versions.find(node.id());
     json& entry = nodes[node.name()];
     entry = {{"is_down", node.is_down()},
+             {"is_degraded", node.is_degraded()},
              {"is_voter", std::ranges::count(state.voter_ids(), node.id()) > 0},
              {"map_version", version != status.map_versions.end() ? version->second : 0}};
     if (node.role() == topology::Node::AGGREGATOR) {

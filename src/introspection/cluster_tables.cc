@@ -22,6 +22,7 @@ Cell GetNodeName(const topology::ClusterMap& map, NodeId id) {
 }
 
 std::string_view GetNodeState(const ClusterStatus& status, const Node& node) {
+  if (node.is_degraded() && status.map_versions.contains(node.id())) return "degraded";
   if (node.is_down()) return "offline";
   if (!status.map_versions.contains(node.id())) return "unresponsive";
   return node.is_stopping() ? "stopping" : "online";

@@ -13,13 +13,15 @@ using std::chrono::milliseconds;
 using topology::ClusterState;
 using topology::Node;
 
-// After this silence the master asks for other opinions; after the next, it acts on them.
+// After this silence the master asks for probes; after the next, it acts on their results.
 constexpr Duration kSuspicionTimeout = milliseconds(250);
 constexpr Duration kFailureTimeout = milliseconds(600);
-// The silence that a witness must have seen to confirm the master's opinion.
-constexpr Duration kWitnessTimeout = milliseconds(300);
+// The silence that an observer must have seen to confirm a suspicion.
+constexpr Duration kObserverTimeout = milliseconds(300);
+// A running node sends a heartbeat as soon as it learns of a new master.
+constexpr Duration kFirstHeartbeatTimeout = milliseconds(100);
 constexpr Duration kReportLifetime = milliseconds(300);
-// Applies when no witness answers at all.
+// Applies when no observer answers at all.
 constexpr Duration kUnconfirmedFailureTimeout = milliseconds(3000);
 // Applies to a leaf that has not answered this master, while its partner could not take over at
 // once either. That is the state of a cluster that is starting.
@@ -30,7 +32,7 @@ constexpr Duration kStallTimeout = milliseconds(700);
 constexpr Duration kWidespreadStallTimeout = milliseconds(5000);
 // Leaves that have stalled together do not resume at the same instant.
 constexpr Duration kStallRecoveryTime = milliseconds(500);
-constexpr size_t kWitnessCount = 3;
+constexpr size_t kObserverCount = 3;
 
 bool IsUpAggregator(const Node& node) { return node.role() == Node::AGGREGATOR && !node.is_down(); }
 
@@ -54,13 +56,13 @@ void FailureDetector::RecordHeartbeat(const Node& node, BootId boot_id,
   record.has_link_failed = false;
   record.stall = milliseconds(heartbeat.stall_milliseconds());
   if (record.stall >= kStallSuspicionTimeout) record.recovery_time = now_ + kStallRecoveryTime;
-  for (const Opinion& opinion : heartbeat.opinions()) {
-    const auto subject = records_.find(opinion.node_id());
+  for (const ProbeResult& result : heartbeat.probe_results()) {
+    const auto subject = records_.find(result.node_id());
     if (subject == records_.end()) continue;
     subject->second.reports[node.id()] = {.time = now_,
-                                          .silence = milliseconds(opinion.silence_milliseconds()),
-                                          .is_refused = opinion.is_refused(),
-                                          .has_answered = opinion.has_answered()};
+                                          .silence = milliseconds(result.silence_milliseconds()),
+                                          .is_refused = result.is_refused(),
+                                          .has_answered = result.has_answered()};
   }
 }
 
@@ -91,13 +93,16 @@ std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const Cluste
   return failed_nodes;
 }
 
+// An observer that has just begun to probe a dead node reports no silence either.
+bool FailureDetector::IsReachedByObserver(const NodeRecord& record) {
+  return std::ranges::any_of(record.reports,
+                             [](const auto& entry) { return entry.second.has_answered; });
+}
+
 std::set<NodeId> FailureDetector::FindNodesCutFromMaster() const {
-  // A witness that has just begun to probe a dead node reports no silence either.
-  const auto is_reached = [](const auto& entry) { return entry.second.has_answered; };
   std::set<NodeId> node_ids;
   for (const auto& [node_id, record] : records_) {
-    if (now_ - record.heartbeat_time >= kFailureTimeout &&
-        std::ranges::any_of(record.reports, is_reached)) {
+    if (now_ - record.heartbeat_time >= kFailureTimeout && IsReachedByObserver(record)) {
       node_ids.insert(node_id);
     }
   }
@@ -109,17 +114,17 @@ FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& s
   for (const Node& node : state.nodes()) {
     const auto record = records_.find(node.id());
     if (node.is_down() || record == records_.end() || IsResponsive(node.id())) continue;
-    std::vector<NodeId> witness_ids = {state.master_id()};
-    if (IsResponsive(node.partner_id())) witness_ids.push_back(node.partner_id());
-    // Starting behind the node itself spreads the probes of many nodes over many witnesses.
-    auto witness = record;
-    for (size_t i = 1; i < records_.size() && witness_ids.size() <= kWitnessCount; ++i) {
-      if (++witness == records_.end()) witness = records_.begin();
-      if (IsResponsive(witness->first) && std::ranges::count(witness_ids, witness->first) == 0) {
-        witness_ids.push_back(witness->first);
+    std::vector<NodeId> observer_ids = {state.master_id()};
+    if (IsResponsive(node.partner_id())) observer_ids.push_back(node.partner_id());
+    // Starting behind the node itself spreads the probes of many nodes over many observers.
+    auto observer = record;
+    for (size_t i = 1; i < records_.size() && observer_ids.size() <= kObserverCount; ++i) {
+      if (++observer == records_.end()) observer = records_.begin();
+      if (IsResponsive(observer->first) && std::ranges::count(observer_ids, observer->first) == 0) {
+        observer_ids.push_back(observer->first);
       }
     }
-    for (const NodeId witness_id : witness_ids) requests[witness_id].push_back(node.id());
+    for (const NodeId observer_id : observer_ids) requests[observer_id].push_back(node.id());
   }
   return requests;
 }
@@ -146,20 +151,27 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
 
   int refusal_count = 0;
   int confirmation_count = 0;
+  int timeout_count = 0;
   bool is_confirmed_by_partner = false;
-  for (const auto& [witness_id, report] : record.reports) {
-    if (!report.is_refused && report.silence < kWitnessTimeout) continue;
+  for (const auto& [observer_id, report] : record.reports) {
+    if (!report.is_refused && report.silence < kObserverTimeout) continue;
     ++confirmation_count;
-    is_confirmed_by_partner |= witness_id == node.partner_id();
+    if (report.silence >= kFailureTimeout) ++timeout_count;
+    is_confirmed_by_partner |= observer_id == node.partner_id();
     // Refusals that began before the node's last heartbeat can be those of an earlier boot.
     if (report.is_refused && report.silence <= silence + kHeartbeatPeriod) ++refusal_count;
   }
-  // If a witness reaches the node, the master's own links may be at fault.
+  // If an observer reaches the node, the master's own links may be at fault.
   if (confirmation_count < std::ssize(record.reports) && !is_confirmed_by_partner) {
     return DiagnoseAggregatorLinks(state, node);
   }
   if (refusal_count >= 2) return "refuses connections";
-  if (now_ - quorum_loss_time_ < kFailureTimeout) return {};
+  if (now_ < quorum_loss_time_ + kFailureTimeout) return {};
+  // A new master does not repeat a timeout that observers have seen before its election.
+  if (!record.has_sent_heartbeat && silence >= kFirstHeartbeatTimeout && timeout_count >= 2 &&
+      IsUnreachableFrom(node.id(), node.partner_id()) && !IsReachedByObserver(record)) {
+    return "answers no probes";
+  }
   if (confirmation_count >= 2 && silence >= kFailureTimeout) return "answers no probes";
   return silence >= kUnconfirmedFailureTimeout ? "sends no heartbeats" : "";
 }
@@ -167,7 +179,7 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
 std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& state,
                                                          const Node& leaf,
                                                          bool is_stall_widespread) {
-  // A leaf that still reaches the master is given up only for a partner that does better.
+  // A leaf that still reaches the master is demoted only for a partner that does better.
   const Node* partner = FindNode(state, leaf.partner_id());
   if (partner == nullptr || partner->is_down()) return {};
   if (!IsResponsive(partner->id())) return leaf.is_down() ? "waits for its partner" : "";
@@ -180,7 +192,7 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
     return "has a stalled disk or event loop";
   }
 
-  // Witnesses may not have noticed yet that one of the two is back.
+  // Observers may not have noticed yet that one of the two is back.
   const Duration return_time =
       std::max(GetRecord(leaf.id()).return_time, GetRecord(partner->id()).return_time);
   if (!leaf.is_down() && now_ - return_time < kFailureTimeout) return {};
@@ -191,9 +203,9 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
     const auto rank = [&](const Node& node, int count) {
       return std::tuple(CountSoleCopies(state, node.id()), -count, node.id());
     };
-    const bool is_given_up =
+    const bool is_demoted =
         leaf.is_down() || rank(leaf, aggregator_count) < rank(*partner, partner_aggregator_count);
-    return is_given_up ? "has no link to its partner" : "";
+    return is_demoted ? "has no link to its partner" : "";
   }
   return DiagnoseAggregatorLinks(state, leaf);
 }
@@ -211,16 +223,16 @@ std::string_view FailureDetector::DiagnoseAggregatorLinks(const ClusterState& st
              : "";
 }
 
-bool FailureDetector::IsUnreachableFrom(NodeId node_id, NodeId witness_id) {
+bool FailureDetector::IsUnreachableFrom(NodeId node_id, NodeId observer_id) {
   const auto& reports = GetRecord(node_id).reports;
-  const auto report = reports.find(witness_id);
+  const auto report = reports.find(observer_id);
   return report != reports.end() && report->second.silence >= kFailureTimeout;
 }
 
 int FailureDetector::CountAggregatorsWithoutLink(const ClusterState& state, NodeId leaf_id) {
   return static_cast<int>(std::ranges::count_if(GetRecord(leaf_id).reports, [&](const auto& entry) {
-    const Node* witness = FindNode(state, entry.first);
-    return witness != nullptr && IsUpAggregator(*witness) &&
+    const Node* observer = FindNode(state, entry.first);
+    return observer != nullptr && IsUpAggregator(*observer) &&
            entry.second.silence >= kFailureTimeout;
   }));
 }

@@ -13,11 +13,11 @@
 
 namespace twinleaf::master {
 
-// Decides which nodes are down, from the heartbeats that the master receives and the opinions of
+// Decides which nodes are down, from the heartbeats that the master receives and the probes of
 // other nodes. Performs no I/O and reads no clock. docs/control-plane.md lists the rules.
 class FailureDetector {
  public:
-  // By witness, the nodes that it should probe.
+  // By observer, the nodes that it should probe.
   using ProbeRequests = std::map<NodeId, std::vector<NodeId>>;
 
   // Advances the detector's time. The caller caps `elapsed`, so that a pause of the master itself
@@ -33,17 +33,18 @@ class FailureDetector {
   // Returns the nodes that should be down, each with the reason.
   std::map<NodeId, std::string_view> FindFailedNodes(const topology::ClusterState& state);
 
-  // Returns the nodes that the master has not heard from for long, although a witness reaches them.
+  // Returns the nodes that the master has not heard from for long, although an observer reaches
+  // them.
   std::set<NodeId> FindNodesCutFromMaster() const;
 
-  // Returns the probes that would give a second opinion on each node that the master misses.
+  // Returns the probes that would confirm or refute the suspicion of each silent node.
   ProbeRequests PlanProbes(const topology::ClusterState& state) const;
 
   // Returns whether the master has heard from `node_id` within the last few heartbeat periods.
   bool IsResponsive(NodeId node_id) const;
 
  private:
-  struct WitnessReport {
+  struct ObserverReport {
     Duration time{};
     Duration silence{};
     bool is_refused = false;
@@ -61,10 +62,11 @@ class FailureDetector {
     Duration stall{};
     // Until then the node counts as recently stalled.
     Duration recovery_time{};
-    // By witness.
-    std::map<NodeId, WitnessReport> reports;
+    // By observer.
+    std::map<NodeId, ObserverReport> reports;
   };
 
+  static bool IsReachedByObserver(const NodeRecord& record);
   NodeRecord& GetRecord(NodeId node_id);
   std::string_view DiagnoseSilentNode(const topology::ClusterState& state,
                                       const topology::Node& node);
@@ -72,11 +74,11 @@ class FailureDetector {
                                            const topology::Node& leaf);
   std::string_view DiagnoseResponsiveLeaf(const topology::ClusterState& state,
                                           const topology::Node& leaf, bool is_stall_widespread);
-  bool IsUnreachableFrom(NodeId node_id, NodeId witness_id);
+  bool IsUnreachableFrom(NodeId node_id, NodeId observer_id);
   int CountAggregatorsWithoutLink(const topology::ClusterState& state, NodeId leaf_id);
 
   Duration now_{};
-  Duration quorum_loss_time_{};
+  Duration quorum_loss_time_ = Duration::min();
   std::map<NodeId, NodeRecord> records_;
 };
 

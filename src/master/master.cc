@@ -109,17 +109,20 @@ void Master::HandleHeartbeat(Requester sender, const Heartbeat& heartbeat, Heart
     }
   }
   if (node == nullptr) return;
+  degradation_detector_.RecordHealth(node->id(), sender.boot_id, heartbeat.health(),
+                                     detector_.now());
+  reply.set_needs_disk_probe(degradation_detector_.NeedsDiskProbe(node->id()));
   // Returns and refusals are acted on at once, not at the next tick.
-  bool has_news = node->is_down() && !detector_.IsResponsive(node->id());
+  bool is_urgent = node->is_down() && !detector_.IsResponsive(node->id());
   detector_.RecordHeartbeat(*node, sender.boot_id, heartbeat);
-  for (const Opinion& opinion : heartbeat.opinions()) {
-    has_news |= opinion.is_refused() && !failed_nodes_.contains(opinion.node_id());
+  for (const ProbeResult& result : heartbeat.probe_results()) {
+    is_urgent |= result.is_refused() && !failed_nodes_.contains(result.node_id());
     // The master hears a node that the sender does not, and needs to know when that ends.
-    if (opinion.silence_milliseconds() != 0 && detector_.IsResponsive(opinion.node_id())) {
-      reply.add_probe_node_ids(opinion.node_id());
+    if (result.silence_milliseconds() != 0 && detector_.IsResponsive(result.node_id())) {
+      reply.add_probe_node_ids(result.node_id());
     }
   }
-  if (has_news) DetectFailures();
+  if (is_urgent) DetectFailures();
 }
 
 void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
@@ -189,14 +192,14 @@ void Master::DetectFailures() {
   failed_nodes_ = std::move(failed_nodes);
 
   if (GetTime() - probe_time_ < kHeartbeatPeriod) return;
-  for (const auto& [witness_id, node_ids] : detector_.PlanProbes(state_)) {
+  for (const auto& [observer_id, node_ids] : detector_.PlanProbes(state_)) {
     probe_time_ = GetTime();
     MasterMessage message;
     HeartbeatReply& request = *message.mutable_heartbeat_reply();
     request.set_map_version(committed_version_);
     request.set_is_master(true);
     request.mutable_probe_node_ids()->Add(node_ids.begin(), node_ids.end());
-    SendMessage(*transport_, witness_id, message);
+    SendMessage(*transport_, observer_id, message);
   }
 }
 
@@ -217,6 +220,7 @@ void Master::RunStep() {
     fresh_times_[node_id] = detector_.now();
   }
   ApplyRequests(editor);
+  degradation_detector_.UpdateNodes(editor, detector_.now());
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);

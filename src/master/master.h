@@ -15,6 +15,7 @@
 #include "consensus/leader.h"
 #include "io/environment.h"
 #include "master/changes.h"
+#include "master/degradation_detector.h"
 #include "master/failure_detector.h"
 #include "master/map_editor.h"
 #include "master/messages.pb.h"
@@ -93,6 +94,7 @@ class Master {
   MonotonicTime probe_time_;
 
   FailureDetector detector_;
+  DegradationDetector degradation_detector_;
   std::map<NodeId, std::string_view> failed_nodes_;
   // In the detector's time: when nodes went down, when they last started or were down, and when a
   // leaf last joined.

@@ -112,7 +112,8 @@ void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view
     const bool is_released = is_leaf &&
                              (node.is_stopping() || node.assignment() == Node::DETACHED) &&
                              !IsLeafNeeded(state, node.id());
-    const bool is_down = is_released || failure != failed_nodes.end();
+    const bool is_down =
+        is_released || failure != failed_nodes.end() || (is_leaf && node.is_degraded());
     if (is_down == node.is_down()) continue;
     node.set_is_down(is_down);
     if (is_down) node.set_failure_map_version(state.version() + 1);
@@ -120,7 +121,7 @@ void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view
       editor.AddEvent("node_recovered", node.name());
     } else if (is_released || node.is_stopping()) {
       editor.AddEvent(node.is_stopping() ? "node_stopped" : "leaf_detached", node.name());
-    } else {
+    } else if (failure != failed_nodes.end()) {
       editor.AddEvent(is_leaf ? "leaf_failed" : "aggregator_failed", node.name(),
                       std::string(failure->second));
     }

@@ -18,8 +18,8 @@ Status CheckRegistration(const topology::ClusterState& state, const topology::No
 // that is down, which is the same machine with another disk. Does nothing if the check fails.
 void RegisterNode(MapEditor& editor, const topology::Node& description);
 
-// Marks the nodes in `failed_nodes` as down and the others as up. A detached or stopping leaf is
-// down from the moment at which no partition needs it.
+// Marks degraded leaves and the nodes in `failed_nodes` as down, and the others as up. A detached
+// or stopping leaf is down from the moment at which no partition needs it.
 void UpdateNodeStates(MapEditor& editor, const std::map<NodeId, std::string_view>& failed_nodes);
 
 // Deletes the nodes that are being removed and have no copies left.

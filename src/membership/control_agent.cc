@@ -9,6 +9,7 @@
 #include "consensus/state_file.h"
 #include "master/messages.h"
 #include "membership/epoch_poller.h"
+#include "membership/health_monitor.h"
 #include "membership/map_distributor.h"
 #include "membership/master_host.h"
 #include "membership/master_link.h"
@@ -72,6 +73,7 @@ class Agent final : public ControlAgent {
         distributor_(environment, transport_, NodeFiles(options.data_directory), identity,
                      std::move(saved), [this] { HandleMapChange(); }),
         prober_(transport_),
+        health_monitor_(environment, options.read_resource_usage),
         link_(environment, transport_, &distributor_, options.join_addresses),
         host_(environment, transport_, &distributor_, &link_, &description_),
         collector_(environment, transport_, &distributor_),
@@ -83,6 +85,9 @@ class Agent final : public ControlAgent {
   Status Start(const NodeFiles& files) {
     TL_RETURN_IF_ERROR(CheckDescription(description_));
     TL_RETURN_IF_ERROR(host_.OpenRegister(files.register_path));
+    if (description_.role() == Node::LEAF) {
+      TL_RETURN_IF_ERROR(health_monitor_.disk_probe().OpenFile(files.disk_probe_path));
+    }
     transport_->SetHandler(rpc::Service::kMaster,
                            [this](const rpc::Message& message) { HandleMasterMessage(message); });
     transport_->SetHandler(rpc::Service::kMembership, [this](const rpc::Message& message) {
@@ -93,6 +98,7 @@ class Agent final : public ControlAgent {
     ShareMap();
     link_.HandleMapChange();
     environment_.loop->Post([this] {
+      health_monitor_.StartSampling();
       HandleTick();
       tick_timer_.StartPeriodic(master::kHeartbeatPeriod, [this] { HandleTick(); });
     });
@@ -125,10 +131,13 @@ class Agent final : public ControlAgent {
  private:
   void HandleTick() {
     stalled_tick_count_ = 0;
+    std::vector<topology::ShardProgress> progress;
     for (const auto& client : clients_) {
       stalled_tick_count_ = std::max(stalled_tick_count_, client->CountStalledTicks());
       client->SetHasMaster(!link_.IsMasterLost());
+      progress.push_back(client->TakeProgress());
     }
+    health_monitor_.AddShardProgress(progress);
     prober_.HandleTick();
     link_.HandleTick(CreateHeartbeat());
     host_.HandleTick();
@@ -147,7 +156,8 @@ class Agent final : public ControlAgent {
         (node == nullptr || node->boot_id() != description_.boot_id())) {
       *heartbeat.mutable_description() = description_;
     }
-    prober_.AddOpinions(heartbeat);
+    *heartbeat.mutable_health() = health_monitor_.GetHealth();
+    prober_.AddProbeResults(heartbeat);
     return heartbeat;
   }
 
@@ -191,6 +201,7 @@ class Agent final : public ControlAgent {
       host_.HandleHeartbeat(sender, message.heartbeat());
     } else if (message.has_heartbeat_reply()) {
       link_.HandleHeartbeatReply(sender.node_id, message.heartbeat_reply());
+      if (message.heartbeat_reply().needs_disk_probe()) health_monitor_.disk_probe().Start();
       for (const NodeId node_id : message.heartbeat_reply().probe_node_ids()) {
         // A node without a known address would seem to refuse connections.
         if (distributor_.map()->FindNode(node_id) != nullptr) prober_.Suspect(node_id);
@@ -251,6 +262,7 @@ class Agent final : public ControlAgent {
     status.set_node_id(GetNodeId());
     status.set_map_version(distributor_.map()->version());
     status.set_is_master(host_.IsMaster());
+    *status.mutable_health() = health_monitor_.GetHealth();
     add_part(status);
   }
 
@@ -260,6 +272,7 @@ class Agent final : public ControlAgent {
   rpc::Transport* transport_;
   MapDistributor distributor_;
   Prober prober_;
+  HealthMonitor health_monitor_;
   MasterLink link_;
   MasterHost host_;
   StatusCollector collector_;

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "io/environment.h"
+#include "io/resource_usage.h"
 #include "io/tls_stream.h"
 #include "rpc/messenger.h"
 #include "topology/control_client.h"
@@ -58,6 +59,7 @@ class ControlAgent {
     // Any nodes of the cluster. Needed only until the node has joined once.
     std::vector<std::string> join_addresses;
     io::TlsContext* tls_context = nullptr;
+    io::ResourceUsageReader read_resource_usage = [] { return io::ResourceUsage(); };
   };
 
   // Loads or creates the node's identity, loads its last map and listens. `environment` is a loop

@@ -42,7 +42,9 @@ Status MasterHost::OpenRegister(const std::string& path) {
 }
 
 void MasterHost::HandleTick() {
-  if (has_resigned_) OfferMasterRole();
+  const Node* node = distributor_->map()->FindNode(description_->id());
+  const bool is_manual = distributor_->map()->state().settings().is_election_manual();
+  if (has_resigned_ || (node != nullptr && node->is_degraded() && !is_manual)) OfferMasterRole();
   if (!ShouldStandForElection()) {
     candidacy_tick_count_ = 0;
     return;
@@ -179,7 +181,7 @@ std::vector<NodeId> MasterHost::GetSuccessors() const {
   std::vector<NodeId> successor_ids;
   for (const Node& node : state.nodes()) {
     if (node.role() == Node::AGGREGATOR && !node.is_down() && !node.is_stopping() &&
-        node.id() != state.master_id()) {
+        !node.is_degraded() && node.id() != state.master_id()) {
       successor_ids.push_back(node.id());
     }
   }

@@ -138,8 +138,8 @@ void MasterLink::SearchForMaster(const master::Heartbeat& heartbeat) {
   const topology::ClusterState& state = distributor_->map()->state();
   const bool is_wide = tick_count_ % kWideSearchPeriod == 0;
   // Dialing an address replaces any link to the node there, so it is the last resort.
-  const bool is_alone = tick_count_ - answer_tick_ >= kReconnectTickCount;
-  if (state.version() == 0 || (is_wide && is_alone) ||
+  const bool is_isolated = tick_count_ - answer_tick_ >= kReconnectTickCount;
+  if (state.version() == 0 || (is_wide && is_isolated) ||
       (tick_count_ == 0 && state.voter_ids_size() == 1)) {
     master::MasterMessage message;
     *message.mutable_heartbeat() = heartbeat;

@@ -18,12 +18,14 @@ struct NodeFiles {
       : directory(data_directory + "/control"),
         identity_path(directory + "/identity"),
         map_path(directory + "/map"),
-        register_path(directory + "/register") {}
+        register_path(directory + "/register"),
+        disk_probe_path(directory + "/disk-probe") {}
 
   std::string directory;
   std::string identity_path;
   std::string map_path;
   std::string register_path;
+  std::string disk_probe_path;
 };
 
 // Returns a nonzero node, boot or cluster id.

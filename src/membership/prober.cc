@@ -48,14 +48,14 @@ bool Prober::HandleLinkFailure(NodeId node_id) {
   return failure_count == kRefusalFailureCount;
 }
 
-void Prober::AddOpinions(master::Heartbeat& heartbeat) const {
+void Prober::AddProbeResults(master::Heartbeat& heartbeat) const {
   for (const auto& [node_id, target] : targets_) {
-    master::Opinion& opinion = *heartbeat.add_opinions();
-    opinion.set_node_id(node_id);
-    opinion.set_silence_milliseconds(target.silent_tick_count * master::kHeartbeatPeriod /
-                                     std::chrono::milliseconds(1));
-    opinion.set_is_refused(target.link_failure_count >= kRefusalFailureCount);
-    opinion.set_has_answered(target.has_answered && target.silent_tick_count == 0);
+    master::ProbeResult& result = *heartbeat.add_probe_results();
+    result.set_node_id(node_id);
+    result.set_silence_milliseconds(target.silent_tick_count * master::kHeartbeatPeriod /
+                                    std::chrono::milliseconds(1));
+    result.set_is_refused(target.link_failure_count >= kRefusalFailureCount);
+    result.set_has_answered(target.has_answered && target.silent_tick_count == 0);
   }
 }
 

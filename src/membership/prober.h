@@ -9,9 +9,9 @@
 
 namespace twinleaf::membership {
 
-// Forms this node's opinion on nodes that the master or a local shard suspects, by probing their
-// control loops, which have no request queues. It counts silence in ticks, so a pause of this node
-// is not blamed on another. Without suspects it sends nothing.
+// Probes the nodes that the master or a local shard suspects, at their control loops, which have no
+// request queues. It counts silence in ticks, so a pause of this node is not attributed to another.
+// Without suspects it sends nothing.
 class Prober {
  public:
   explicit Prober(rpc::Transport* transport) : transport_(transport) {}
@@ -23,10 +23,10 @@ class Prober {
   void HandleTick();
   void HandleProbeReply(NodeId node_id);
 
-  // Returns whether the failure shows that a suspect refuses connections, which is news.
+  // Returns whether the failure is the one that shows that a suspect refuses connections.
   bool HandleLinkFailure(NodeId node_id);
 
-  void AddOpinions(master::Heartbeat& heartbeat) const;
+  void AddProbeResults(master::Heartbeat& heartbeat) const;
 
  private:
   struct Target {

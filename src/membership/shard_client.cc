@@ -67,8 +67,12 @@ void ShardClient::ReportUnresponsiveNode(NodeId node_id) {
   services_.loop->Post([this, node_id] { services_.prober->Suspect(node_id); });
 }
 
-void ShardClient::ReportShardProgress(const topology::ShardProgress&) {
+void ShardClient::ReportShardProgress(const topology::ShardProgress& progress) {
   progress_count_.fetch_add(1, std::memory_order_relaxed);
+  const std::lock_guard lock(progress_mutex_);
+  progress_ = {progress_.sync_count + progress.sync_count,
+               progress_.sync_duration + progress.sync_duration, progress.is_write_stalled,
+               progress.store_error};
 }
 
 void ShardClient::SetStatusProvider(StatusProvider provider) {
@@ -115,6 +119,12 @@ int ShardClient::CountStalledTicks() {
   seen_progress_count_ = count;
   stalled_tick_count_ = is_stalled ? stalled_tick_count_ + 1 : 0;
   return stalled_tick_count_;
+}
+
+topology::ShardProgress ShardClient::TakeProgress() {
+  const std::lock_guard lock(progress_mutex_);
+  return {std::exchange(progress_.sync_count, 0), std::exchange(progress_.sync_duration, {}),
+          progress_.is_write_stalled, progress_.store_error};
 }
 
 bool ShardClient::IsReportDue(std::map<NodeId, MonotonicTime>& report_times, NodeId node_id) const {

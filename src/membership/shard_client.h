@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <mutex>
 
 #include "io/environment.h"
 #include "membership/epoch_poller.h"
@@ -65,6 +66,9 @@ class ShardClient final : public topology::ControlClient {
   // zero if it never has.
   int CountStalledTicks();
 
+  // Returns the log writes that the shard has reported since the last call, and its latest state.
+  topology::ShardProgress TakeProgress();
+
  private:
   // Returns a callback for the control loop that runs `callback` on the shard's loop.
   template <typename Result>
@@ -85,6 +89,8 @@ class ShardClient final : public topology::ControlClient {
 
   std::atomic<bool> has_master_ = false;
   std::atomic<uint64_t> progress_count_ = 0;
+  std::mutex progress_mutex_;
+  topology::ShardProgress progress_;
   // Used by the control loop.
   uint64_t seen_progress_count_ = 0;
   int stalled_tick_count_ = 0;

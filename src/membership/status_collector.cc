@@ -39,7 +39,7 @@ void StatusCollector::StartQuery() {
   message.set_status_query_id(++query_id_);
   for (const topology::Node& node : distributor_->map()->state().nodes()) {
     SendMessage(*transport_, node.id(), message);
-    if (!node.is_down()) awaited_ids_.insert(node.id());
+    if (!node.is_down() || node.is_degraded()) awaited_ids_.insert(node.id());
   }
   timer_.Start(awaited_ids_.empty() ? Duration::zero() : kQueryTimeout, [this] { FinishQuery(); });
 }

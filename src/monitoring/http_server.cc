@@ -160,6 +160,7 @@ class ThreadedHttpServer final : public HttpServer {
     });
     if (node == nodes.end()) return Refuse(response, "the node has not joined its cluster");
     if (node->is_stopping()) return Refuse(response, "the node is stopping");
+    if (node->is_degraded()) return Refuse(response, "the master has declared the node degraded");
     if (node->is_down()) return Refuse(response, "the master has declared the node down");
     response.set_content("ready\n", "text/plain");
   }

@@ -58,11 +58,15 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
            topology::CountUnsettledPartitions(state));
   for (const auto& [role, name] :
        {std::pair(topology::Node::AGGREGATOR, "aggregator"), {topology::Node::LEAF, "leaf"}}) {
-    uint32_t count = 0;
+    uint32_t unreachable_count = 0;
+    uint32_t degraded_count = 0;
     for (const topology::Node& node : state.nodes()) {
-      count += node.role() == role && !status.map_versions.contains(node.id());
+      unreachable_count += node.role() == role && !status.map_versions.contains(node.id());
+      degraded_count += node.role() == role && node.is_degraded();
     }
-    AddGauge("nodes_unreachable", "Nodes that do not answer.", count, {{"role", name}});
+    AddGauge("nodes_unreachable", "Nodes that do not answer.", unreachable_count, {{"role", name}});
+    AddGauge("nodes_degraded", "Nodes with a starved CPU or faulty storage.", degraded_count,
+             {{"role", name}});
   }
 }
 
@@ -75,6 +79,13 @@ void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {
     AddGauge("leaf_catch_up_remaining_bytes", "What the leaf has still to copy.",
              leaf.total_bytes - std::min(leaf.copied_bytes, leaf.total_bytes), labels);
     if (!leaf.is_reachable) continue;
+    const topology::NodeHealth& health = status.health_reports.at(id);
+    AddGauge("leaf_scheduling_delay_seconds", "How late the leaf's control thread runs.",
+             health.scheduling_delay_microseconds() / 1e6, labels);
+    AddGauge("leaf_log_sync_seconds", "The mean duration of recent log writes.",
+             health.log_sync_microseconds() / 1e6, labels);
+    AddGauge("leaf_write_stalled", "Whether the leaf refuses writes until compaction catches up.",
+             health.is_write_stalled(), labels);
     AddCounter("leaf_requests_total", "Requests that the leaf has answered.",
                leaf.load.request_count(), labels);
     AddCounter("leaf_request_seconds_total", "The time from their arrival to their answer.",

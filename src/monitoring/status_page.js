@@ -50,6 +50,7 @@ function formatLatency(leaves) {
 
 function getPairState(leaves) {
   if (sumField(leaves, "unavailable_count") > 0) return ["unavailable", "unavailable"];
+  if (sumField(leaves, "is_degraded") > 0) return ["degraded", "leaf degraded"];
   const target = leaves.find(
     (leaf) =>
       leaf.is_reachable && leaf.assignment === "member" && leaf.in_sync_count < leaf.copy_count,
@@ -72,9 +73,9 @@ function renderPair(leaves) {
     "article",
     `pair ${className}`,
     ...leaves.map((leaf) =>
-      leaf.is_reachable
+      leaf.is_reachable && !leaf.is_degraded
         ? createLine("", leaf.name, leaf.primary_count)
-        : createLine("down", leaf.name, "down"),
+        : createLine("down", leaf.name, leaf.is_reachable ? "degraded" : "down"),
     ),
     createLine("", `${formatRate(sumField(leaves, "requestRate"))}/s`, formatLatency(leaves)),
     createLine("state", label),

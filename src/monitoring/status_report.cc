@@ -17,6 +17,7 @@ json DescribeLeaf(const LeafSummary& leaf) {
       {"assignment",
        absl::AsciiStrToLower(topology::Node::Assignment_Name(leaf.node->assignment()))},
       {"is_reachable", leaf.is_reachable},
+      {"is_degraded", leaf.node->is_degraded()},
       {"copy_count", leaf.copy_count},
       {"in_sync_count", leaf.in_sync_count},
       {"primary_count", leaf.primary_count},

@@ -241,6 +241,7 @@ void ShardReplicator::HandleTick() {
   const storage::FrameNumber durable_frame = log_writer_->durable_frame();
   if (durable_frame > durable_frame_at_tick_ || durable_frame >= last_frame_at_tick_) {
     progress_.is_write_stalled = context_.store->IsWriteStalled();
+    progress_.store_error = context_.store->GetBackgroundError();
     context_.control->ReportShardProgress(std::exchange(progress_, {}));
   }
   durable_frame_at_tick_ = durable_frame;

@@ -144,6 +144,28 @@ class Cluster:
     def start_node(self, name: str) -> None:
         self.run_command("start-node", name)
 
+    def relaunch_node(
+        self, name: str, arguments: Sequence[str] = (), prepare: Callable[[], None] | None = None
+    ) -> None:
+        """Kills a node and starts it with more `arguments`. `prepare` runs in the new process."""
+        old_process = Path(f"/proc/{self.get_pid(name)}")
+        command = (old_process / "cmdline").read_text().split("\0")[:-1]
+        group = old_process.stat().st_gid
+        self.kill_node(name)
+        with (self.directory / f"{name}.log").open("a") as log:
+            pid = subprocess.Popen(
+                [*command, *arguments],
+                stdout=log,
+                stderr=log,
+                group=group,
+                preexec_fn=prepare,
+                start_new_session=True,
+            ).pid
+        start_time = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+        (self.directory / f"{name}.pid").write_text(f"{pid}\n{start_time}\n")
+        wait_until(lambda: self.get_node(name).get("map_version"), f"{name} to answer")
+        self.wait_until_redundant()
+
     def erase_node(self, name: str) -> None:
         """Gives a stopped node an empty disk."""
         shutil.rmtree(self.directory / name)

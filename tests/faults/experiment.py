@@ -80,6 +80,7 @@ class Experiment:
         self.plan = KeyPlan([], [], [])
         self.healthy_aggregators = list(cluster.aggregators)
         self.fault_time = self.outage_start = 0.0
+        self.first_map_version = 0
         self._key_partitions = key_partitions
         self._process_count = process_count
         self._clients: list[Client] = []
@@ -158,7 +159,7 @@ class Experiment:
         with cluster.connect() as connection:
             create_tables(connection, self.database, len(self._key_partitions))
         roles = assign_roles(self.plan, self.healthy_aggregators, aggregators)
-        first_version = cluster.get_status()["map_version"]
+        self.first_map_version = cluster.get_status()["map_version"]
         workload = Workload(roles, self._connect, self._process_count, self.random.getrandbits(32))
         try:
             time.sleep(WARMUP_SECONDS)
@@ -175,7 +176,7 @@ class Experiment:
                 client.close()
         self.final_state = read_final_state(cluster, self.database)
         self._check(end_time)
-        self._check_promotions(leaves, first_version)
+        self._check_demotions([*leaves, *aggregators])
 
     def save_evidence(self, path: Path) -> None:
         """Writes the history as JSON lines: the fault's time, the final state, the operations."""
@@ -194,12 +195,13 @@ class Experiment:
     def _connect(self, index: int, aggregator: str) -> Client:
         return Client(index, aggregator, self.cluster.get_mysql_port(aggregator), self.database)
 
-    def _check_promotions(self, faulty_leaves: Collection[str], first_version: int) -> None:
+    def _check_demotions(self, faulty_nodes: Collection[str]) -> None:
         for node, detail in self.run_sql(
             "SELECT node, detail FROM information_schema.cluster_events"
-            f" WHERE kind = 'leaf_failed' AND map_version > {first_version}"
+            " WHERE kind IN ('leaf_failed', 'leaf_degraded', 'aggregator_degraded')"
+            f" AND map_version > {self.first_map_version}"
         ):
-            if node not in faulty_leaves:
+            if node not in faulty_nodes:
                 self.report("false promotion", f"{node} {detail}", is_safety=False)
 
     def _check(self, end_time: float) -> None:

@@ -25,6 +25,12 @@ from tests.faults.change_scenarios import (
     restore_redundancy_elsewhere,
     write_reference_and_unique_rows,
 )
+from tests.faults.degradation_scenarios import (
+    deny_compaction_space,
+    slow_down_disk,
+    starve_leaf,
+    starve_master,
+)
 from tests.faults.disk_scenarios import (
     cut_power_of_aggregators_and_pair,
     cut_power_of_pair,
@@ -36,6 +42,12 @@ from tests.faults.disk_scenarios import (
     restart_solo_leaf_with_old_disk,
     restart_with_old_disk,
     stall_disk,
+)
+from tests.faults.environment_scenarios import (
+    exhaust_descriptors,
+    lose_clients,
+    run_without_io_uring,
+    time_out_name_lookups,
 )
 from tests.faults.experiment import Experiment
 from tests.faults.injection import (
@@ -78,6 +90,9 @@ SCENARIOS: dict[str, Scenario] = {
     "leaf-copy-rate": measure_copy_rate,
     "leaf-damaged-log": partial(damage_files, pattern="shard-*/log/*.log"),
     "leaf-graceful-restart": restart_gracefully,
+    "leaf-starved": partial(starve_leaf, pause_seconds=0.35, run_seconds=0.02),
+    "leaf-flapping": partial(starve_leaf, pause_seconds=1, run_seconds=1),
+    "leaf-without-io-uring": run_without_io_uring,
     "ten-leaves-kill": partial(fail_leaves, fault=kill, pair_count=10),
     "ten-leaves-freeze": partial(fail_leaves, fault=freeze, pair_count=10),
     "pair-kill": partial(fail_pair, fault=kill, seconds=STALL_SECONDS),
@@ -93,11 +108,14 @@ SCENARIOS: dict[str, Scenario] = {
     "master-freeze": partial(fail_aggregator, fault=freeze, is_master=True),
     "master-empty-disk": partial(fail_aggregator, fault=erase, is_master=True),
     "master-old-disk": restart_master_with_old_disk,
+    "master-starved": starve_master,
+    "master-descriptor-limit": exhaust_descriptors,
     "no-master": partial(run_without_master, seconds=60),
     "no-master-short": partial(run_without_master, seconds=2),
     "no-voter-majority": fail_voter_majority,
     "aggregator-kill": partial(fail_aggregator, fault=kill),
     "aggregator-freeze": partial(fail_aggregator, fault=freeze),
+    "vanished-clients": lose_clients,
     "everything-kill": kill_everything,
     "schema-changes": partial(change_schema, seconds=10),
     "missed-schema-change": miss_schema_change,
@@ -140,6 +158,9 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "leaf-old-disk-forced": promote_dropped_partner,
     "disk-stall": stall_disk,
     "disk-full": fill_disk,
+    "disk-slow": slow_down_disk,
+    "disk-no-compaction-space": deny_compaction_space,
+    "dns-timeout": time_out_name_lookups,
     "disk-error": fail_disk,
     "power-pair": partial(cut_power_of_pair, is_solo=False),
     "power-solo-leaf": partial(cut_power_of_pair, is_solo=True),

@@ -90,9 +90,10 @@ class SimulatedDisk::SimulatedFile final : public io::File {
                    end = offset + data.size(), callback = std::move(callback)]() mutable {
       callback(status.ok() ? SyncRange(*disk, *inode, offset, end) : status);
     };
-    FinishUnlessStalled(disk_, &loop,
-                        disk_->scheduler_->DrawDuration(kMinSyncLatency, kMaxSyncLatency),
-                        std::move(finish));
+    FinishUnlessStalled(
+        disk_, &loop,
+        disk_->scheduler_->DrawDuration(kMinSyncLatency, kMaxSyncLatency) + disk_->extra_latency_,
+        std::move(finish));
   }
 
  private:

@@ -51,6 +51,13 @@ class SimulatedDisk final : public io::Disk {
   void SetStalled(bool is_stalled) { is_stalled_ = is_stalled; }
   bool is_stalled() const { return is_stalled_; }
 
+  // Adds `latency` to each durable write.
+  void SetExtraLatency(Duration latency) { extra_latency_ = latency; }
+
+  // Simulated row stores report a write stall while this is set.
+  void SetCompactionBlocked(bool is_blocked) { is_compaction_blocked_ = is_blocked; }
+  bool is_compaction_blocked() const { return is_compaction_blocked_; }
+
   // Makes syncs and durable writes report success without making anything durable, to show that a
   // checker notices.
   void SetSyncIgnored(bool is_ignored) { is_sync_ignored_ = is_ignored; }
@@ -74,6 +81,8 @@ class SimulatedDisk final : public io::Disk {
   std::set<std::string> directories_;
   Fault fault_ = Fault::kNone;
   bool is_stalled_ = false;
+  Duration extra_latency_{};
+  bool is_compaction_blocked_ = false;
   bool is_sync_ignored_ = false;
 };
 

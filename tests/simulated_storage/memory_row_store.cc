@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "storage/checkpointing_row_store.h"
+#include "tests/simulated_io/simulated_disk.h"
 
 namespace twinleaf::simulated_storage {
 namespace {
@@ -136,7 +137,10 @@ class MemoryRowStore final : public CheckpointingRowStore {
     return std::make_unique<Loader>(this, partition);
   }
 
-  bool IsWriteStalled() const override { return false; }
+  bool IsWriteStalled() const override {
+    const auto* disk = dynamic_cast<const simulated_io::SimulatedDisk*>(environment_.disk);
+    return disk != nullptr && disk->is_compaction_blocked();
+  }
 
  private:
   class Loader final : public storage::PartitionLoader {

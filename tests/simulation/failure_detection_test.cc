@@ -48,6 +48,20 @@ TEST_F(FailureDetectionTest, LeafWithStalledDiskReportsItself) {
                  seconds(2));
 }
 
+TEST_F(FailureDetectionTest, OutageIsShortIfTheMasterFreezesDuringThePromotion) {
+  for (int delay_milliseconds = 450; delay_milliseconds <= 700; delay_milliseconds += 25) {
+    StartCluster({.aggregator_count = 5});
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->RunFor(milliseconds(500));
+    cluster_->GetLeaf(0).SetPaused(true);
+    cluster_->RunFor(milliseconds(delay_milliseconds));
+    cluster_->GetMaster().SetPaused(true);
+    cluster_->RunFor(seconds(3));
+    EXPECT_LE(probe.GetLongestOutage() / milliseconds(1), 1750) << delay_milliseconds;
+    EXPECT_EQ(CountEvents("leaf_failed"), 1);
+  }
+}
+
 TEST_F(FailureDetectionTest, KeepsOneOfTwoPartnersThatLoseOnlyEachOther) {
   StartCluster();
   const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));

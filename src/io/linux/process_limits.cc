@@ -48,6 +48,15 @@ void PrepareProcessForConnections() {
   std::signal(SIGPIPE, SIG_IGN);
 }
 
+ResourceUsage ReadResourceUsage() {
+  constexpr uint64_t kSectorSize = 512;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return {std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
+              std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec),
+          (usage.ru_inblock + usage.ru_oublock) * kSectorSize};
+}
+
 size_t GetDescriptorLimit() { return sysconf(_SC_OPEN_MAX); }
 
 // The kernel assigns the lowest free descriptor, so all lower ones are in use.

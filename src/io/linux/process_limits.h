@@ -5,12 +5,15 @@
 #include <string>
 
 #include "base/status.h"
+#include "io/resource_usage.h"
 
 namespace twinleaf::io {
 
 // Raises the limit of open files to its maximum, and makes writes to closed sockets fail instead
 // of ending the process.
 void PrepareProcessForConnections();
+
+ResourceUsage ReadResourceUsage();
 
 // Returns how many file descriptors the process may have open.
 size_t GetDescriptorLimit();

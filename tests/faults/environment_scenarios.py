@@ -1,0 +1,93 @@
+"""Scenarios with faults of a node's environment: DNS, the kernel, descriptors and clients."""
+
+from __future__ import annotations
+
+import contextlib
+import ctypes
+import os
+import resource
+import socket
+import struct
+import time
+from functools import partial
+
+import pymysql
+
+from tests.cluster.harness import HOST, query
+from tests.faults.experiment import Experiment
+from tests.faults.injection import hold_fault
+from tests.faults.kernel_features import deny_kernel_feature
+from tests.faults.mock_resolver import use_mock_resolver
+
+SO_ATTACH_FILTER = 26
+BPF_RETURN = 6
+# The server's 30 s, and the period of its check.
+VANISHED_CLIENT_TIMEOUT_SECONDS = 40
+
+
+def time_out_name_lookups(run: Experiment) -> None:
+    """A leaf listens on the second address of its name. The name disappears when it dies."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    with use_mock_resolver(cluster) as hosts_path:
+        hosts_path.write_text(f"::1 leaf.test\n{HOST} leaf.test\n")
+        address = cluster.get_node(leaf)["address"].replace(HOST, "leaf.test")
+        cluster.relaunch_node(leaf, [f"--advertise={address}"])
+        with run.record([leaf, partner]):
+            hosts_path.write_text("")
+            cluster.kill_nodes([leaf])
+            hold_fault(run, 4)
+            run.run_sql(f"CREATE TABLE {run.database}.later (id INT)")
+            cluster.start_node(leaf)
+
+
+def run_without_io_uring(run: Experiment) -> None:
+    """The leaf serves its pair alone."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    cluster.relaunch_node(leaf, prepare=partial(deny_kernel_feature, "io_uring"))
+    with run.record([leaf, partner]):
+        cluster.kill_nodes([partner])
+        hold_fault(run, 1)
+        cluster.start_node(partner)
+
+
+def exhaust_descriptors(run: Experiment) -> None:
+    """The master must commit a failover while idle connections fill all of its ports."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    master = cluster.get_node(cluster.wait_for_master())
+    ports = [master["mysql_port"], int(master["address"].rpartition(":")[2]), master["http_port"]]
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    set_limits = partial(resource.prlimit, master["pid"], resource.RLIMIT_NOFILE)
+    with run.record([leaf, partner], [master["name"]]), contextlib.ExitStack() as stack:
+        connection_count = 256 + len(os.listdir(f"/proc/{master['pid']}/fd"))
+        stack.callback(set_limits, set_limits((connection_count, hard_limit)))
+        for port in ports * connection_count:
+            stack.enter_context(socket.create_connection((HOST, port)))
+        cluster.kill_nodes([leaf])
+        hold_fault(run, 1)
+        cluster.start_node(leaf)
+
+
+def drop_incoming_packets(connection: pymysql.Connection) -> None:
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    program = struct.pack("HP", 1, ctypes.addressof(instruction))
+    connection._sock.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, program)
+
+
+def lose_clients(run: Experiment) -> None:
+    """Two clients vanish with row locks: one while idle, one before it has received an answer."""
+    table = f"{run.database}.locked_rows"
+    with run.record(), contextlib.ExitStack() as stack:
+        waiter, *clients = (stack.enter_context(run.cluster.connect()) for _ in range(3))
+        query(waiter, f"CREATE TABLE {table} (id INT PRIMARY KEY)")
+        for row_id, client in enumerate(clients):
+            query(client, "BEGIN")
+            query(client, f"INSERT INTO {table} VALUES ({row_id})")
+        clients[1]._execute_command(pymysql.constants.COMMAND.COM_QUERY, "SELECT SLEEP(1)")
+        time.sleep(0.5)
+        for client in clients:
+            drop_incoming_packets(client)
+        start_time = time.monotonic()
+        query(waiter, f"SET innodb_lock_wait_timeout = {VANISHED_CLIENT_TIMEOUT_SECONDS}")
+        query(waiter, f"INSERT INTO {table} VALUES (0), (1)")
+        run.result.figures["lock_wait_s"] = time.monotonic() - start_time

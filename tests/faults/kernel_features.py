@@ -1,0 +1,21 @@
+"""Seccomp filters that make a child process behave as on a kernel without some feature."""
+
+from __future__ import annotations
+
+import errno
+import os
+
+import seccomp
+
+
+def deny_kernel_feature(feature: str) -> None:
+    """Applies to the calling process for good, so call it only between fork and exec."""
+    direct_flag = seccomp.Arg(2, seccomp.MASKED_EQ, os.O_DIRECT, os.O_DIRECT)
+    error_number, *rule = {
+        "io_uring": (errno.EPERM, "io_uring_setup"),
+        "epoll_pwait2": (errno.ENOSYS, "epoll_pwait2"),
+        "direct I/O": (errno.EINVAL, "openat", direct_flag),
+    }[feature]
+    system_call_filter = seccomp.SyscallFilter(seccomp.ALLOW)
+    system_call_filter.add_rule(seccomp.ERRNO(error_number), *rule)
+    system_call_filter.load()

@@ -1,0 +1,161 @@
+#include <functional>
+#include <optional>
+
+#include "tests/simulation/control_plane_fixture.h"
+#include "tests/simulation/harness/availability_probe.h"
+
+namespace twinleaf::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class DegradationTest : public ControlPlaneFixture {
+ protected:
+  void StartLoadedCluster(const ClusterOptions& options = {}) {
+    StartCluster(options);
+    probe_.emplace(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->RunFor(3s);
+    leaf_ = &cluster_->GetLeaf(0);
+    partner_ = cluster_->FindPartner(*leaf_);
+  }
+
+  // Pauses and resumes `node` until `is_starving_` is reset.
+  void Starve(SimulatedNode& node, Duration pause_time, Duration run_time) {
+    is_starving_ = true;
+    node.SetPaused(true);
+    cluster_->simulator().Schedule(pause_time, [&node] { node.SetPaused(false); });
+    cluster_->simulator().Schedule(pause_time + run_time, [this, &node, pause_time, run_time] {
+      if (is_starving_) Starve(node, pause_time, run_time);
+    });
+  }
+
+  bool IsDegraded(const SimulatedNode& node) const {
+    return cluster_->GetMap().FindNode(node.id())->is_degraded();
+  }
+
+  // Expects that `leaf_` leaves all in-sync sets within 5 s, and stays out while the fault lasts.
+  void ExpectDemotion(const std::string& reason) {
+    const auto is_in_sync = [&](const topology::Partition& partition) {
+      const topology::Copy* copy = FindCopy(partition, leaf_->id());
+      return copy != nullptr && copy->in_sync();
+    };
+    ASSERT_TRUE(cluster_->WaitUntil(
+        [&] {
+          return IsDegraded(*leaf_) && std::ranges::none_of(GetState().partitions(), is_in_sync);
+        },
+        5s));
+    EXPECT_THAT(
+        std::ranges::find(GetState().events(), "leaf_degraded", &topology::ClusterEvent::kind)
+            ->detail(),
+        HasSubstr(reason));
+    cluster_->RunFor(1s);
+    probe_.emplace(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->RunFor(10s);
+    EXPECT_EQ(CountEvents("leaf_degraded"), 1);
+    EXPECT_EQ(CountEvents("node_readmitted"), 0);
+    EXPECT_EQ(probe_->GetErrorCount(), 0);
+    EXPECT_LE(probe_->GetLongestOutage() / 1ms, 30);
+  }
+
+  std::optional<AvailabilityProbe> probe_;
+  SimulatedNode* leaf_ = nullptr;
+  SimulatedNode* partner_ = nullptr;
+  bool is_starving_ = false;
+};
+
+TEST_F(DegradationTest, DemotesAndReadmitsAStarvedLeaf) {
+  for (const auto& [pause_time, run_time] :
+       {std::pair(350ms, 20ms), {200ms, 50ms}, {97ms, 3ms}, {1000ms, 1000ms}}) {
+    SCOPED_TRACE(pause_time.count());
+    StartLoadedCluster();
+    Starve(*leaf_, pause_time, run_time);
+    ExpectDemotion("starved CPU");
+    is_starving_ = false;
+    ExpectHealthy();
+  }
+}
+
+TEST_F(DegradationTest, DemotesAndReadmitsALeafWithASlowDisk) {
+  StartLoadedCluster();
+  leaf_->disk().SetExtraLatency(5ms);
+  ExpectDemotion("slow disk");
+  leaf_->disk().SetExtraLatency({});
+  ExpectHealthy();
+}
+
+TEST_F(DegradationTest, DemotesAndReadmitsALeafThatRefusesWrites) {
+  StartLoadedCluster();
+  leaf_->disk().SetCompactionBlocked(true);
+  ExpectDemotion("refuses writes");
+  leaf_->disk().SetCompactionBlocked(false);
+  ExpectHealthy();
+}
+
+TEST_F(DegradationTest, KeepsAPairWhoseLeavesHaveTheSameFault) {
+  const std::function<void(SimulatedNode&)> faults[] = {
+      [](SimulatedNode& leaf) { leaf.disk().SetExtraLatency(20ms); },
+      [](SimulatedNode& leaf) { leaf.disk().SetCompactionBlocked(true); },
+      [this](SimulatedNode& leaf) { Starve(leaf, 200ms, 50ms); }};
+  for (const auto& inject : faults) {
+    StartLoadedCluster();
+    inject(*leaf_);
+    cluster_->RunFor(700ms);
+    inject(*partner_);
+    cluster_->RunFor(10s);
+    EXPECT_EQ(CountEvents("leaf_degraded"), 0);
+  }
+}
+
+TEST_F(DegradationTest, SinglePauseDegradesNothing) {
+  StartLoadedCluster();
+  leaf_->SetPaused(true);
+  cluster_->RunFor(3s);
+  leaf_->SetPaused(false);
+  cluster_->RunFor(8s);
+  EXPECT_EQ(CountEvents("leaf_degraded"), 0);
+}
+
+TEST_F(DegradationTest, KeepsTheOnlyCopyUntilThePartnerHasCaughtUp) {
+  StartLoadedCluster();
+  partner_->Kill();
+  leaf_->disk().SetExtraLatency(20ms);
+  cluster_->RunFor(8s);
+  EXPECT_EQ(CountEvents("leaf_degraded"), 0);
+  cluster_->StartNode(*partner_);
+  ExpectDemotion("slow disk");
+}
+
+TEST_F(DegradationTest, ReadmitsTheLeafForAGracefulStopOfItsPartner) {
+  StartLoadedCluster();
+  leaf_->disk().SetExtraLatency(20ms);
+  ExpectDemotion("slow disk");
+  partner_->RequestStop();
+  cluster_->RunFor(8s);
+  EXPECT_FALSE(partner_->is_running());
+  EXPECT_EQ(probe_->GetErrorCount(), 0);
+}
+
+TEST_F(DegradationTest, NewMasterKeepsTheLeafOutAndASpareReplacesIt) {
+  StartLoadedCluster({.spare_count = 1});
+  leaf_->disk().SetExtraLatency(20ms);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return IsDegraded(*leaf_); }));
+  cluster_->GetMaster().Kill();
+  cluster_->RunFor(15s);
+  EXPECT_EQ(CountEvents("node_readmitted"), 0);
+  EXPECT_EQ(cluster_->FindPartner(*partner_), cluster_->leaves().back());
+}
+
+TEST_F(DegradationTest, StarvedMasterHandsOverItsRole) {
+  StartLoadedCluster();
+  SimulatedNode& master = cluster_->GetMaster();
+  Starve(master, 350ms, 20ms);
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return &cluster_->GetMaster() != &master; }, 10s));
+  EXPECT_TRUE(IsDegraded(master));
+  EXPECT_EQ(CountEvents("leaf_failed") + CountEvents("leaf_degraded"), 0);
+  is_starving_ = false;
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return !IsDegraded(master); }));
+}
+
+}  // namespace
+}  // namespace twinleaf::simulation
