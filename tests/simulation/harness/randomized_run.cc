@@ -24,7 +24,7 @@ Status WaitForRecovery(SimulatedCluster& cluster) {
 }
 
 Status RunWorkloads(SimulatedCluster& cluster, const RunOptions& options) {
-  const std::vector<std::unique_ptr<Workload>> workloads = CreateWorkloads(&cluster);
+  const std::vector<std::unique_ptr<Workload>> workloads = options.create_workloads(&cluster);
   FaultInjector injector(&cluster, options.fault_names);
   const absl::Cleanup kill_nodes = [&] {
     for (SimulatedNode& node : cluster.nodes()) node.Kill();

@@ -2,10 +2,13 @@
 #define TWINLEAF_TESTS_SIMULATION_HARNESS_RANDOMIZED_RUN_H_
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "tests/simulation/harness/simulated_cluster.h"
+#include "tests/simulation/harness/workload.h"
 
 namespace twinleaf::simulation {
 
@@ -14,6 +17,8 @@ struct RunOptions {
   int episode_count = 4;
   // Empty means all of FaultInjector::GetFaultNames().
   std::vector<std::string> fault_names;
+  std::function<std::vector<std::unique_ptr<Workload>>(SimulatedCluster*)> create_workloads =
+      CreateWorkloads;
 };
 
 struct RunResult {

@@ -1,7 +1,6 @@
 #include "tests/simulation/harness/simulated_partitions.h"
 
 #include "base/check.h"
-#include "tests/support/key_value_program.h"
 
 namespace twinleaf::simulation {
 
@@ -32,11 +31,7 @@ Status SimulatedPartitions::RunOnFiber(absl::FunctionRef<Status()> task) {
 SimulatedPartitions::Entries SimulatedPartitions::ReadCommittedEntries(PartitionId partition) {
   Entries entries;
   const Status status = RunOnFiber([&]() -> Status {
-    TL_ASSIGN_OR_RETURN(const std::vector<test_support::Row> rows,
-                        test_support::RunScript(*client().CreateSession(),
-                                                {{test_support::Step::Kind::kScan, partition}},
-                                                {.is_scan = true, .table_version = UINT64_MAX}));
-    for (const test_support::Row& row : rows) entries.emplace(row.key, row.value);
+    TL_ASSIGN_OR_RETURN(entries, ReadStoredEntries(client(), partition));
     return OkStatus();
   });
   TL_CHECK(status.ok(), "{}", GetMessage(status));

@@ -4,17 +4,16 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <map>
-#include <string>
 
 #include "tests/simulation/harness/simulated_cluster.h"
+#include "tests/simulation/harness/stored_entries.h"
 
 namespace twinleaf::simulation {
 
 // The smallest healthy cluster, for tests that call the SQL libraries directly.
 class SimulatedPartitions {
  public:
-  using Entries = std::map<std::string, std::string, std::less<>>;
+  using Entries = StoredEntries;
 
   // `loader` is as in NodeOptions.
   explicit SimulatedPartitions(uint32_t partition_count, access::ProgramLoader loader = nullptr);

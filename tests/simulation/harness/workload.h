@@ -27,7 +27,7 @@ class Workload {
   virtual void Verify() = 0;
 };
 
-// Returns the workloads of a randomized run.
+// Returns the workloads that use the catalog and the key-value layer without SQL.
 std::vector<std::unique_ptr<Workload>> CreateWorkloads(SimulatedCluster* cluster);
 
 }  // namespace twinleaf::simulation

@@ -11,9 +11,11 @@
 #include <cstdio>
 #include <map>
 #include <optional>
+#include <random>
 
 #include "tests/simulation/harness/fault_injector.h"
 #include "tests/simulation/harness/randomized_run.h"
+#include "tests/sql_workloads/sql_workload.h"
 
 namespace twinleaf::simulation {
 namespace {
@@ -26,8 +28,38 @@ struct Arguments {
   std::optional<int> aggregator_count;
   std::optional<int> leaf_count;
   std::optional<uint32_t> partition_count;
+  bool runs_sql = false;
+  std::vector<std::string> application_names = sql_workloads::GetApplicationNames();
+  std::optional<bool> changes_schema;
+  std::optional<bool> makes_backups;
   RunOptions run;
 };
+
+// Makes `options` run one SQL application. Returns its description.
+std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
+  constexpr size_t kMemoryLimit = size_t{512} << 20;
+  ClusterOptions& cluster = options.cluster;
+  std::mt19937_64 random(cluster.seed);
+  const sql_workloads::WorkloadOptions workload{
+      .application_name =
+          arguments.application_names[random() % arguments.application_names.size()],
+      .changes_schema = arguments.changes_schema.value_or(random() % 2 == 0),
+      .makes_backups = arguments.makes_backups.value_or(random() % 3 == 0)};
+  // The other runs keep the low limits with which little data reaches checkpoints and scan loops.
+  if (random() % 2 == 0) {
+    const leaf::Shard::Options production =
+        node::MakeShardOptions(kMemoryLimit, cluster.shard_count);
+    cluster.replication = production.replication;
+    cluster.engine = production.engine;
+  }
+  options.create_workloads = [workload](SimulatedCluster* target) {
+    std::vector<std::unique_ptr<Workload>> workloads;
+    workloads.push_back(sql_workloads::CreateSqlWorkload(target, workload));
+    return workloads;
+  };
+  return workload.application_name + (workload.changes_schema ? ", ALTER" : "") +
+         (workload.makes_backups ? ", BACKUP" : "");
+}
 
 bool RunSeed(const Arguments& arguments, uint64_t seed) {
   RunOptions options = arguments.run;
@@ -36,8 +68,12 @@ bool RunSeed(const Arguments& arguments, uint64_t seed) {
   cluster.aggregator_count = arguments.aggregator_count.value_or(cluster.aggregator_count);
   cluster.leaf_count = arguments.leaf_count.value_or(cluster.leaf_count);
   cluster.partition_count = arguments.partition_count.value_or(cluster.partition_count);
+  const std::string workload =
+      arguments.runs_sql ? ChooseSqlWorkload(arguments, options) : "key-value";
   const RunResult result = RunRandomizedFaults(options);
-  if (!result.violations.empty()) fmt::print("seed {}: {}\n", seed, result.violations.front());
+  if (!result.violations.empty()) {
+    fmt::print("seed {} ({}): {}\n", seed, workload, result.violations.front());
+  }
   spdlog::info("seed {}: {} aggregators, {} leaves, {} spares, {} ms, {} events", seed,
                cluster.aggregator_count, cluster.leaf_count, cluster.spare_count,
                result.simulated_time / std::chrono::milliseconds(1), result.event_count);
@@ -82,13 +118,27 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--faults", arguments.run.fault_names, "The faults to draw from; default: all")
       ->delimiter(',')
       ->check(CLI::IsMember(FaultInjector::GetFaultNames()));
+  CLI::Option* sql = app.add_flag("--sql", arguments.runs_sql,
+                                  "Run an SQL application instead of key-value programs");
+  app.add_option("--applications", arguments.application_names,
+                 "The applications to draw from; default: all")
+      ->delimiter(',')
+      ->check(CLI::IsMember(sql_workloads::GetApplicationNames()))
+      ->needs(sql);
+  app.add_option("--alter", arguments.changes_schema,
+                 "Change the schema meanwhile; default: drawn from the seed")
+      ->needs(sql);
+  app.add_option("--backup", arguments.makes_backups,
+                 "Back up and restore meanwhile; default: drawn from the seed")
+      ->needs(sql);
   app.add_option("--aggregators", arguments.aggregator_count, "Default: drawn from the seed")
       ->check(CLI::Range(2, 1000));
   app.add_option("--leaves", arguments.leaf_count, "Default: drawn from the seed")
       ->check(CLI::Range(2, 1000));
   app.add_option("--partitions", arguments.partition_count, "Default: drawn from the seed")
       ->check(CLI::Range(1, 65'536));
-  app.add_option("--log-level", log_level, "'info' shows faults and cluster events")
+  app.add_option("--log-level", log_level,
+                 "'info' shows faults and cluster events, 'debug' also SQL statements")
       ->check(CLI::IsMember({"trace", "debug", "info", "warning", "error", "critical"}));
   CLI11_PARSE(app, argument_count, argument_values);
   spdlog::set_level(spdlog::level::from_str(log_level));

@@ -1,0 +1,1 @@
+twinleaf_add_library(sql_workloads twinleaf_simulated_aggregator)
