@@ -1,12 +1,10 @@
 #include "ddl/backup/backup_files.h"
 
 #include <absl/strings/ascii.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <map>
 
-#include "access/compression.h"
 #include "base/errors.h"
 #include "io/disk.h"
 #include "io/fiber.h"
@@ -16,7 +14,6 @@ namespace {
 
 constexpr ErrorCode kFileExists{1086, "HY000"};
 constexpr ErrorCode kBackupNotFound{1017, "HY000"};
-constexpr uint32_t kChunkFormatVersion = 1;
 constexpr std::string_view kManifestName = "manifest";
 constexpr size_t kMaxNameSize = 200;
 
@@ -112,24 +109,6 @@ StatusOr<std::unique_ptr<io::File>> BackupFiles::OpenFile(std::string_view file_
   return file;
 }
 
-StatusOr<std::string> BackupFiles::ReadChunk(const Chunk& chunk) const {
-  TL_RETURN_IF_ERROR(CheckFileName(chunk.file_name()));
-  std::string rows;
-  TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) -> Status {
-    const StatusOr<std::string> bytes =
-        io::ReadCheckedFile(disk, GetPath(chunk.file_name()), kChunkFormatVersion);
-    TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), chunk.file_name()));
-    const bool is_size_plausible = access::IsPlausibleUncompressedSize(*bytes, chunk.size());
-    if (is_size_plausible) rows.resize(chunk.size());
-    if (!is_size_plausible || !access::Decompress(*bytes, rows) ||
-        XXH3_64bits(rows.data(), rows.size()) != chunk.checksum()) {
-      return MakeDamageError(fmt::format("{} does not match the manifest", chunk.file_name()));
-    }
-    return OkStatus();
-  }));
-  return rows;
-}
-
 Status BackupFiles::WriteManifest(const Manifest& manifest) const {
   for (const auto& entry : ListFileSizes(manifest)) {
     TL_ASSIGN_OR_RETURN(const std::unique_ptr<io::File> file, OpenFile(entry.first));
@@ -154,10 +133,13 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
       return MakeError(kBackupNotFound, "Backup '{}' is not in this aggregator's backup directory",
                        name_);
     }
-    const std::string path = GetPath(kManifestName);
-    StatusOr<std::string> bytes = io::ReadCheckedFile(disk, path, kChunkFormatVersion);
+    const StatusOr<std::string> bytes =
+        io::ReadCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion);
     if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
-      bytes = io::ReadCheckedFile(disk, path, kBackupFormatVersion);
+      return MakeError(errors::kUnsupported,
+                       "Backup '{}' does not have format version {}. Restore it with the release "
+                       "that wrote it, and upgrade that cluster",
+                       name_, kBackupFormatVersion);
     }
     TL_RETURN_IF_ERROR(ExplainReadError(bytes.status(), kManifestName));
     return manifest.ParseFromString(*bytes) ? OkStatus()

@@ -39,10 +39,6 @@ class BackupFiles {
   StatusOr<std::unique_ptr<io::File>> CreateFile(uint64_t job_id, std::string_view file_name) const;
   StatusOr<std::unique_ptr<io::File>> OpenFile(std::string_view file_name) const;
 
-  // Reads a file of format version 1. Fails with errors::kCorruption unless it holds exactly what
-  // `chunk` describes.
-  StatusOr<std::string> ReadChunk(const Chunk& chunk) const;
-
   // Fails unless this aggregator sees every file of `manifest` in full.
   Status WriteManifest(const Manifest& manifest) const;
   StatusOr<Manifest> ReadManifest() const;

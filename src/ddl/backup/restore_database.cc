@@ -46,14 +46,10 @@ class Restorer {
     topology::CatalogState state;
     *state.mutable_entries() = manifest.catalog_entries();
     TL_ASSIGN_OR_RETURN(source_, catalog::Catalog::Decode(state));
-    const auto has_table = [this](const Chunk& chunk) {
-      return source_->FindTable(chunk.table_id()) != nullptr;
-    };
-    if (source_->databases().size() != 1 || !std::ranges::all_of(manifest.chunks(), has_table)) {
+    if (source_->databases().size() != 1) {
       return files_.MakeDamageError("the manifest is inconsistent");
     }
     context_ = MakeTaskContext(files_, source_->databases().begin()->second);
-    for (const Chunk& chunk : manifest.chunks()) *AddTask().mutable_chunk() = chunk;
     for (const PartitionContents& contents : manifest.partitions()) {
       *AddTask().mutable_contents() = contents;
     }

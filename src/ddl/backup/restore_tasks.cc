@@ -11,7 +11,6 @@
 #include "ddl/parallel.h"
 #include "execution/table_codec.h"
 #include "types/conversion.h"
-#include "types/row_encoding.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -51,16 +50,6 @@ class RunStorer {
   Status AddRow(std::string_view value) {
     ByteWriter(&rows_).WriteString(value);
     return rows_.size() < kBatchSize ? OkStatus() : StoreBatch();
-  }
-
-  // Adds the next row of a chunk.
-  Status AddChunkRow(ByteReader& reader) {
-    Row row(table_->columns.size());
-    ReadValues(reader, row);
-    if (!reader.ok()) return MakeMalformedRowError();
-    std::string value;
-    codec_.EncodeValue(row, &value);
-    return AddRow(value);
   }
 
   Status Finish() {
@@ -170,17 +159,6 @@ StatusOr<TablePointer> FindTargetTable(const TaskAttempt& attempt, const catalog
   return table;
 }
 
-Status LoadChunk(const TaskAttempt& attempt, const catalog::Catalog& catalog, const Chunk& chunk) {
-  TL_ASSIGN_OR_RETURN(const std::string bytes, attempt.files.ReadChunk(chunk));
-  TL_ASSIGN_OR_RETURN(TablePointer table,
-                      FindTargetTable(attempt, catalog, [&](const TaskContext::Table& entry) {
-                        return entry.table_id() == chunk.table_id();
-                      }));
-  RunStorer storer(attempt, catalog, std::move(table));
-  for (ByteReader reader(bytes); !reader.empty();) TL_RETURN_IF_ERROR(storer.AddChunkRow(reader));
-  return storer.Finish();
-}
-
 // Visits, in key order, the rows that the partition had in the backup's snapshot.
 Status MergeSegments(
     const BackupFiles& files, const PartitionContents& contents,
@@ -228,7 +206,6 @@ Status LoadPartition(const TaskAttempt& attempt, const catalog::Catalog& catalog
 
 Status VerifySource(const TaskAttempt& attempt) {
   const BackupTask& task = attempt.request.task();
-  if (task.has_chunk()) return attempt.files.ReadChunk(task.chunk()).status();
   for (const Segment* segment : {&task.contents().rows(), &task.contents().changes()}) {
     SegmentReader reader(attempt.files, *segment);
     for (bool has_blocks = true; has_blocks;) {
@@ -241,9 +218,7 @@ Status VerifySource(const TaskAttempt& attempt) {
 
 Status LoadSource(const TaskAttempt& attempt) {
   TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog, WaitForLoadingCatalog(attempt));
-  const BackupTask& task = attempt.request.task();
-  return task.has_chunk() ? LoadChunk(attempt, *catalog, task.chunk())
-                          : LoadPartition(attempt, *catalog, task.contents());
+  return LoadPartition(attempt, *catalog, attempt.request.task().contents());
 }
 
 }  // namespace twinleaf::ddl
