@@ -122,12 +122,10 @@ Value IsValid(const Invocation& call) {
 Value GetType(const Invocation& call) {
   const JsonDocument document = GetDocument(call, 0);
   if (document.is_number_float()) return Value::String("DOUBLE");
-  if (document.is_number_unsigned() &&
-      document.get<uint64_t>() > std::numeric_limits<int64_t>::max())
-    return Value::String("UNSIGNED INTEGER");
+  if (document.is_number_unsigned()) return Value::String("UNSIGNED INTEGER");
   if (const JsonSqlType type = GetJsonSqlType(document); type != JsonSqlType::kNone) {
-    static constexpr std::string_view kNames[] = {"",         "DECIMAL", "DATE", "TIME",
-                                                  "DATETIME", "BIT",     "BLOB"};
+    static constexpr std::string_view kNames[] = {"",         "DECIMAL",   "DATE", "TIME",
+                                                  "DATETIME", "TIMESTAMP", "BIT",  "BLOB"};
     return Value::String(kNames[static_cast<size_t>(type)]);
   }
   if (document.is_number()) return Value::String("INTEGER");

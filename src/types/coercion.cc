@@ -267,7 +267,9 @@ std::optional<ParsedDateTime> ConvertToDateTime(const Value& value,
     }
     case ValueKind::kJson: {
       const auto parsed = ConvertToDateTime(
-          GetJsonTemporalText(value, {JsonSqlType::kDate, JsonSqlType::kDateTime}), context);
+          GetJsonTemporalText(
+              value, {JsonSqlType::kDate, JsonSqlType::kDateTime, JsonSqlType::kTimestamp}),
+          context);
       return parsed && !parsed->has_trailing_text ? parsed : std::nullopt;
     }
     default:

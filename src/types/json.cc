@@ -57,26 +57,48 @@ std::string FormatJsonDouble(double number) {
   return text.find_first_of(".e") == std::string::npos ? text + ".0" : text;
 }
 
-// Parses normalized text, in which a number that is not a normalized double is a DECIMAL.
-class NormalizedTextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
+// MySQL parses an integer from 2^32 as unsigned.
+bool IsParsedAsUnsigned(Int128 number) { return number > UINT32_MAX; }
+
+// Parses JSON text. In normalized text, the markers before a scalar give its type, and a number
+// that is not a normalized double is a DECIMAL.
+class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
  public:
-  NormalizedTextParser(std::string_view text, JsonDocument& result)
+  TextParser(std::string_view text, bool is_normalized, JsonDocument& result)
       : json_sax_dom_parser(result, /*allow_exceptions_=*/false),
-        remaining_(text.find(kSqlTypeMarker) == std::string_view::npos ? "" : text) {}
+        is_normalized_(is_normalized),
+        remaining_(is_normalized && text.find(kSqlTypeMarker) != std::string_view::npos ? text
+                                                                                        : "") {}
+
+  bool number_integer(int64_t number) {
+    if (SkipScalar() == 0) return json_sax_dom_parser::number_integer(number);
+    return AddSqlScalar(std::to_string(number), JsonSqlType::kDecimal);
+  }
+
+  bool number_unsigned(uint64_t number) {
+    const size_t marker_count = SkipScalar();
+    if (marker_count == 1) return AddSqlScalar(std::to_string(number), JsonSqlType::kDecimal);
+    return IsParsedAsUnsigned(number) == (marker_count == 0)
+               ? json_sax_dom_parser::number_unsigned(number)
+               : json_sax_dom_parser::number_integer(static_cast<int64_t>(number));
+  }
 
   bool number_float(double number, const std::string& text) {
-    if (text == FormatJsonDouble(number)) return json_sax_dom_parser::number_float(number, text);
-    return AddSqlScalar(text, JsonSqlType::kDecimal);
+    const bool is_decimal =
+        SkipScalar() > 0 || (is_normalized_ && text != FormatJsonDouble(number));
+    return is_decimal ? AddSqlScalar(text, JsonSqlType::kDecimal)
+                      : json_sax_dom_parser::number_float(number, text);
   }
 
   bool key(std::string& text) {
-    SkipString();
+    SkipScalar();
     return json_sax_dom_parser::key(text);
   }
 
   bool string(std::string& text) {
-    return SkipString() ? AddSqlScalar(text, DetectSqlType(text))
-                        : json_sax_dom_parser::string(text);
+    const size_t marker_count = SkipScalar();
+    if (marker_count == 0) return json_sax_dom_parser::string(text);
+    return AddSqlScalar(text, marker_count == 1 ? DetectSqlType(text) : JsonSqlType::kTimestamp);
   }
 
  private:
@@ -84,22 +106,47 @@ class NormalizedTextParser : public nlohmann::detail::json_sax_dom_parser<JsonDo
     return binary(MakeSqlScalar(text, type).get_binary());
   }
 
-  // Advances `remaining_` past its first string, and returns whether that string has the marker.
-  bool SkipString() {
-    const size_t start = remaining_.find('"');
-    if (start == std::string_view::npos) return false;
-    const bool is_marked = start > 0 && remaining_[start - 1] == kSqlTypeMarker;
+  // Advances `remaining_` past its first string or number, and returns the number of its markers.
+  size_t SkipScalar() {
+    if (remaining_.empty()) return 0;
+    const size_t start = remaining_.find_first_of("\"-0123456789");
+    const size_t marker_count = std::ranges::count(remaining_.substr(0, start), kSqlTypeMarker);
     size_t end = start + 1;
-    while (end < remaining_.size() && remaining_[end] != '"')
-      end += remaining_[end] == '\\' ? 2 : 1;
-    remaining_.remove_prefix(std::min(end + 1, remaining_.size()));
-    return is_marked;
+    if (remaining_[start] == '"') {
+      while (remaining_[end] != '"') end += remaining_[end] == '\\' ? 2 : 1;
+      ++end;
+    } else {
+      end = std::min(remaining_.find_first_not_of("+-.0123456789Ee", end), remaining_.size());
+    }
+    remaining_.remove_prefix(end);
+    return marker_count;
   }
 
-  // The text after the last reported string, or empty if the document has no marker. The base
+  bool is_normalized_;
+  // The text after the last reported scalar, or empty if the document has no marker. The base
   // parser does not report whitespace.
   std::string_view remaining_;
 };
+
+StatusOr<JsonDocument> ParseText(std::string_view text, bool is_normalized) {
+  // The parser and the destructor are iterative, so the depth is checked afterwards.
+  JsonDocument document;
+  TextParser parser(text, is_normalized, document);
+  if (!JsonDocument::sax_parse(text, &parser) || text.find('\0') != std::string_view::npos) {
+    return MakeError(errors::kInvalidJsonArgument, "Invalid JSON text: '{:.64}'", text);
+  }
+  TL_RETURN_IF_ERROR(CheckDepth(document));
+  return document;
+}
+
+// Returns how many markers precede `document` in normalized text.
+size_t GetMarkerCount(const JsonDocument& document) {
+  if (document.is_binary()) return GetJsonSqlType(document) == JsonSqlType::kTimestamp ? 2 : 1;
+  if (!document.is_number_integer()) return 0;
+  return document.is_number_unsigned() == IsParsedAsUnsigned(GetJsonScalar(document).GetInt128())
+             ? 0
+             : 2;
+}
 
 // Returns the number that MySQL's protocol has for a binary string type.
 int GetBinaryFieldType(const DataType& type) {
@@ -115,6 +162,7 @@ std::string GetSqlScalarText(const JsonDocument& document) {
 // `line_start` is a line break and the current indentation, or empty for a single line.
 template <bool MarksSqlTypes = false>
 void AppendJson(const JsonDocument& document, const std::string& line_start, std::string* output) {
+  if (MarksSqlTypes) output->append(GetMarkerCount(document), kSqlTypeMarker);
   if (document.is_structured()) {
     const std::string inner_line_start = line_start.empty() ? "" : line_start + "  ";
     output->push_back(document.is_array() ? '[' : '{');
@@ -133,7 +181,6 @@ void AppendJson(const JsonDocument& document, const std::string& line_start, std
   } else if (GetJsonSqlType(document) == JsonSqlType::kDecimal) {
     output->append(GetSqlScalarText(document));
   } else if (document.is_binary()) {
-    if (MarksSqlTypes) output->push_back(kSqlTypeMarker);
     AppendJson(GetSqlScalarText(document), "", output);
   } else {
     output->append(document.dump(-1, ' ', false, JsonDocument::error_handler_t::replace));
@@ -142,6 +189,7 @@ void AppendJson(const JsonDocument& document, const std::string& line_start, std
 
 // Appends the key of a date, a time or a binary string that has `text`.
 void AppendSqlScalarKey(JsonSqlType type, std::string text, std::string* key) {
+  if (type == JsonSqlType::kTimestamp) type = JsonSqlType::kDateTime;
   // Binary strings of all types have one rank, and are ordered by their field type first.
   key->push_back(static_cast<char>(std::min(type, JsonSqlType::kBit)));
   if (type == JsonSqlType::kTime) {
@@ -210,21 +258,11 @@ void AppendJsonText(const Value& value, std::string* output) {
 }
 
 StatusOr<JsonDocument> ParseJson(std::string_view text) {
-  // The parser and the destructor are iterative, so the depth is checked afterwards.
-  JsonDocument document = JsonDocument::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (document.is_discarded() || text.find('\0') != std::string_view::npos) {
-    return MakeError(errors::kInvalidJsonArgument, "Invalid JSON text: '{:.64}'", text);
-  }
-  TL_RETURN_IF_ERROR(CheckDepth(document));
-  return document;
+  return ParseText(text, /*is_normalized=*/false);
 }
 
 JsonDocument GetJsonDocument(const Value& value) {
-  JsonDocument document;
-  NormalizedTextParser parser(value.GetString(), document);
-  if (!JsonDocument::sax_parse(value.GetString(), &parser) || !CheckDepth(document).ok())
-    return nullptr;
-  return document;
+  return ParseText(value.GetString(), /*is_normalized=*/true).value_or(nullptr);
 }
 
 StatusOr<Value> MakeJsonValue(const JsonDocument& document) {
@@ -258,7 +296,7 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
       if (type.id == TypeId::kBit) return MakeBinaryScalar(kBitFieldType, FormatValue(value, type));
       return value.GetUint();
     case ValueKind::kDecimal:
-      return GetJsonDocument(Value::Json(FormatValue(value, type)));
+      return MakeSqlScalar(FormatValue(value, type), JsonSqlType::kDecimal);
     case ValueKind::kDouble:
       return value.GetDouble();
     case ValueKind::kJson:
@@ -270,7 +308,8 @@ JsonDocument ConvertToJson(const Value& value, const DataType& type, TimeZone ti
     default: {
       const std::string text =
           FormatValue(value, DataType::Temporal(type.id, kMaxFractionalDigits), time_zone);
-      return MakeSqlScalar(text, DetectSqlType(text));
+      const bool is_timestamp = value.kind() == ValueKind::kTimestamp;
+      return MakeSqlScalar(text, is_timestamp ? JsonSqlType::kTimestamp : DetectSqlType(text));
     }
   }
 }

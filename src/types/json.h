@@ -32,9 +32,21 @@ using JsonDocument = nlohmann::basic_json<JsonObjectMap>;
 inline constexpr int kMaxJsonDepth = 100;
 
 // The SQL types that a document keeps although JSON has no syntax for them, in comparison order.
-// kDecimal has digits that a double would change, such as 1.50. The others print as strings; in the
-// normalized text a tab precedes them, which is whitespace to a parser and occurs nowhere else.
-enum class JsonSqlType : uint8_t { kNone, kDecimal, kDate, kTime, kDateTime, kBit, kBlob };
+// kDecimal prints as a number, and the others as strings.
+//
+// In the normalized text a tab precedes them, which is whitespace to a parser and occurs nowhere
+// else. Two tabs precede a kTimestamp, and an integer whose text would parse with another
+// signedness.
+enum class JsonSqlType : uint8_t {
+  kNone,
+  kDecimal,
+  kDate,
+  kTime,
+  kDateTime,
+  kTimestamp,
+  kBit,
+  kBlob
+};
 
 JsonSqlType GetJsonSqlType(const JsonDocument& document);
 
