@@ -4,6 +4,7 @@
 
 #include "aggregator/login.h"
 #include "aggregator/statements/dispatch.h"
+#include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
 #include "mysql/password.h"
 #include "types/latin1.h"
@@ -42,7 +43,10 @@ ClientConnection::ClientConnection(SqlThread* thread, io::FiberGroup* fibers,
       id_(id),
       capabilities_(mysql::capability::kSupported |
                     (thread->options().tls_context ? mysql::capability::kTls : 0)) {
-  channel_.Send(mysql::WriteGreeting, mysql::Greeting{kServerVersion, id, capabilities_, nonce_});
+  // Drivers escape strings, and decide whether to set autocommit, by these flags.
+  const uint16_t status_flags = thread->GetMetadata()->global_variables.settings().GetStatusFlags();
+  channel_.Send(mysql::WriteGreeting,
+                mysql::Greeting{kServerVersion, id, capabilities_, nonce_, status_flags});
 }
 
 void ClientConnection::HandleTick() {
@@ -302,7 +306,10 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
   channel_.Send(mysql::WritePrepareOk, statements_.Add(std::move(statement)), column_count,
                 parameter_count);
   for (uint32_t i = 0; i < parameter_count; ++i) {
-    channel_.Send(mysql::WriteColumnDefinition, mysql::ColumnDefinition{.name = "?"});
+    const planner::ResultColumn parameter{
+        "?", plan ? plan->parameter_types[i].type : DataType::Varchar(kStringParameterLength)};
+    channel_.Send(mysql::WriteColumnDefinition,
+                  DescribeResultColumn(parameter, session_->settings().result_collation));
   }
   if (parameter_count > 0) SendColumnsEnd();
   if (column_count == 0) return OkStatus();

@@ -38,8 +38,7 @@ Session::Session(SqlThread* thread, Identity identity)
 }
 
 uint16_t Session::GetStatusFlags() const {
-  uint16_t flags = settings().autocommit ? mysql::server_status::kAutocommit : 0;
-  if (settings().dialect.no_backslash_escapes) flags |= mysql::server_status::kNoBackslashEscapes;
+  uint16_t flags = settings().GetStatusFlags();
   if (transaction_.IsOpen()) {
     flags |= mysql::server_status::kInTransaction;
     if (transaction_.IsReadOnly()) flags |= mysql::server_status::kInReadOnlyTransaction;
@@ -74,7 +73,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
     shape_->set_max_nanoseconds(std::max(shape_->max_nanoseconds(), nanoseconds));
   }
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
-  if (result.has_rows()) found_row_count_ = result.found_row_count.value_or(result.row_count());
+  found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) [[unlikely]] {
     // Clients take this error to mean that the whole transaction was rolled back.
     if (HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();

@@ -27,6 +27,8 @@ struct ExecutablePlan {
   std::shared_ptr<const ExecutablePlan> count_plan;
   std::vector<planner::TableUse> table_uses;
   std::vector<std::string> into_variables;
+  // Not empty in the plan that describes a prepared statement with parameters, which never runs.
+  std::vector<ParameterType> parameter_types;
   uint64_t max_execution_time_ms = 0;
   StatementShape* shape = nullptr;
   bool is_cacheable = false;
@@ -34,6 +36,7 @@ struct ExecutablePlan {
   bool is_insert = false;
   bool is_update = false;
   bool is_ignore = false;
+  bool sets_found_rows = false;     // Of a write: UPDATE and INSERT ... SELECT.
   bool obeys_select_limit = false;  // sql_select_limit
   bool has_locking_read = false;
 };

@@ -9,6 +9,7 @@
 
 #include "access/data_session.h"
 #include "base/status.h"
+#include "mysql/constants.h"
 #include "planner/planner.h"
 #include "sql/dialect.h"
 #include "types/collation.h"
@@ -23,6 +24,12 @@ inline constexpr ErrorCode kReadOnlyVariable{1238, "HY000"};
 
 // What the system variables mean for a session's statements.
 struct SessionSettings {
+  // Returns the server status flags of the protocol that follow from the settings.
+  uint16_t GetStatusFlags() const {
+    return (autocommit ? mysql::server_status::kAutocommit : 0) |
+           (dialect.no_backslash_escapes ? mysql::server_status::kNoBackslashEscapes : 0);
+  }
+
   sql::Dialect dialect;
   planner::PlanSettings plan;
   std::optional<Collation> result_collation = kDefaultCollation;

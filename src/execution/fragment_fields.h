@@ -167,6 +167,7 @@ template <typename Archive>
 void Transfer(Archive& archive, plan::RowLimit& limit) {
   Transfer(archive, limit.count);
   TransferOptional(archive, limit.offset);
+  archive.TransferBool(limit.counts_skipped_rows);
 }
 
 template <typename Archive>

@@ -60,10 +60,10 @@ class FragmentProgram : public access::LoadedProgram {
       TL_RETURN_IF_ERROR(fragment_.action == Action::kSelectBatch ? SelectBatch(frame)
                                                                   : WriteRows(frame));
     }
-    if (evaluation.warnings.count() > 0) {
+    if (evaluation.HasDiagnostics()) {
       ByteWriter writer(&context.GetOutput());
       writer.WriteVarint(kWarningsHeader);
-      evaluation.warnings.Write(writer);
+      evaluation.WriteDiagnostics(writer);
     }
     return OkStatus();
   }

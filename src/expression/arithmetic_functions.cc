@@ -1,9 +1,7 @@
-// Arithmetic and bit operators.
+// Arithmetic operators.
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
-#include <functional>
 #include <limits>
 
 #include "expression/function.h"
@@ -194,39 +192,6 @@ Value Negate(const Invocation& call) {
   return StoreInteger(-number.GetInt128(), call.node, call.context, result);
 }
 
-template <typename Operation>
-Value CombineBits(const Invocation& call) {
-  return Value::Uint(Operation()(call.arguments[0].GetUint(), call.arguments[1].GetUint()));
-}
-
-struct ShiftLeft {
-  uint64_t operator()(uint64_t bits, uint64_t count) const {
-    return count < 64 ? bits << count : 0;
-  }
-};
-
-struct ShiftRight {
-  uint64_t operator()(uint64_t bits, uint64_t count) const {
-    return count < 64 ? bits >> count : 0;
-  }
-};
-
-Value InvertBits(const Invocation& call) { return Value::Uint(~call.arguments[0].GetUint()); }
-Value CountBits(const Invocation& call) {
-  return Value::Int(std::popcount(call.arguments[0].GetUint()));
-}
-
-// MySQL combines binary strings byte by byte, and gives a string.
-template <Function::Kernel Kernel, Function::TypeRule Rule = InferUnsigned>
-StatusOr<ExpressionPtr> BindBitOperator(Definition definition) {
-  const auto is_binary = [](const ExpressionPtr& argument) {
-    return argument->type().IsBinaryString() && !argument->type().IsHexLiteral();
-  };
-  if (std::ranges::any_of(definition.arguments, is_binary))
-    return MakeUnsupportedError("bit operations on binary strings");
-  return BindKernel(std::move(definition), Rule, Kernel);
-}
-
 constexpr Function kFunctions[] = {
     {"+", "vv", BindArithmetic<kAdd>},
     {"-", "vv", BindArithmetic<kSubtract>},
@@ -235,13 +200,6 @@ constexpr Function kFunctions[] = {
     {"% mod", "vv", BindArithmetic<kModulo>},
     {"div", "vv", BindArithmetic<kIntegerDivide>},
     {"neg", "n", InferNegation, Negate, Function::kNeverNull},
-    {"&", "uu", BindBitOperator<CombineBits<std::bit_and<>>>, Function::kNeverNull},
-    {"|", "uu", BindBitOperator<CombineBits<std::bit_or<>>>, Function::kNeverNull},
-    {"^", "uu", BindBitOperator<CombineBits<std::bit_xor<>>>, Function::kNeverNull},
-    {"<<", "uu", BindBitOperator<CombineBits<ShiftLeft>>, Function::kNeverNull},
-    {">>", "uu", BindBitOperator<CombineBits<ShiftRight>>, Function::kNeverNull},
-    {"~", "u", BindBitOperator<InvertBits>, Function::kNeverNull},
-    {"bit_count", "u", BindBitOperator<CountBits, InferInteger>, Function::kNeverNull},
 };
 
 }  // namespace

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <span>
 
+#include "expression/float_comparison.h"
+#include "expression/function.h"
 #include "expression/operand.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
@@ -43,10 +45,6 @@ bool IsChoice(const ExpressionPtr& operand) {
 }
 bool IsTextChoice(const ExpressionPtr& operand) { return IsText(operand) && IsChoice(operand); }
 
-bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
-}
-
 void CastToDouble(ExpressionPtr& operand) {
   if (!IsDouble(operand)) operand = MakeCast(operand, DataType::Double());
 }
@@ -54,6 +52,13 @@ void CastToDouble(ExpressionPtr& operand) {
 void CastToText(ExpressionPtr& operand) {
   const Collation collation = IsJson(operand) ? Collation::kUtf8mb4Bin : kDefaultCollation;
   operand = MakeCast(operand, DataType::Varchar(kLongTextLength, collation));
+}
+
+ExpressionPtr ConvertToLocalTime(const ExpressionPtr& operand) {
+  const DataType& type = operand->type();
+  return type.id == TypeId::kTimestamp
+             ? MakeCast(operand, DataType::Temporal(TypeId::kDateTime, type.scale))
+             : operand;
 }
 
 // latin1 is held as UTF-8, so it needs a conversion wherever it meets bytes.
@@ -83,7 +88,8 @@ void CoerceNumberForText(ExpressionPtr& number) {
 Status ExpandYears(const ExpressionPtr& column, Operands others) {
   if (!IsColumn(column) || column->type().id != TypeId::kYear) return OkStatus();
   for (ExpressionPtr& other : others) {
-    if (IsConstant(other) && !IsJson(other)) {
+    const bool is_marker = other->HasAny(kUsesParameters) && !DependsOnlyOnLiterals(other);
+    if (IsConstant(other) && !IsJson(other) && !is_marker) {
       TL_ASSIGN_OR_RETURN(other, MakeCall("year_operand", {other}));
     }
   }
@@ -154,9 +160,7 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
       !IsConstant(other)) {
     return MakeUnsupportedError("comparison of a YEAR column with a date or time; apply YEAR()");
   }
-  if (IsJson(operand) && other->type().IsTemporal()) {
-    return MakeUnsupportedError("comparison of JSON with a date or time");
-  }
+
   return ExpandYears(operand, {&other, 1});
 }
 
@@ -270,10 +274,20 @@ Status CheckArguments(std::string_view name, Operands arguments) {
   return OkStatus();
 }
 
+// In the hour that a time zone repeats, local times have another order than instants.
+void CoerceTimestamps(std::string_view name, Operands arguments) {
+  if (IsOneOf(name, {"if", "case", "simple_case", "coalesce", "ifnull"})) return;
+  for (ExpressionPtr& argument : arguments) {
+    argument = IsOneOf(name, {"greatest", "least"}) ? ConvertToLocalTime(argument)
+                                                    : ConvertComputedTimestamp(argument);
+  }
+}
+
 Status CoerceArguments(std::string_view name, Operands arguments) {
   if (arguments.empty()) return OkStatus();
   TL_RETURN_IF_ERROR(CheckArguments(name, arguments));
   CoerceLatin1(name, arguments);
+  CoerceTimestamps(name, arguments);
   if (IsOneOf(name, {"and", "or", "xor", "not", "is_true", "is_false"})) {
     for (ExpressionPtr& argument : arguments) argument = MakeCondition(argument);
   }
@@ -310,10 +324,23 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments) {
   const std::string lower_name = ToLowerAscii(name);
   TL_RETURN_IF_ERROR(CoerceArguments(lower_name, arguments));
+  if (IsFixedScaleComparison(lower_name, arguments)) {
+    return MakeFixedScaleComparison(lower_name, std::move(arguments));
+  }
   TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
   if (lower_name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear))
     CastToText(call);
   return call;
+}
+
+StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column) {
+  if (column.id != TypeId::kTimestamp || !value->IsCall("now")) return value;
+  return MakeCall("statement_timestamp", value->arguments());
+}
+
+ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {
+  return operand->kind() == ExpressionKind::kCall ? ConvertToLocalTime(operand)
+                                                  : std::move(operand);
 }
 
 ExpressionPtr MakeCondition(ExpressionPtr value) {

@@ -20,6 +20,14 @@ inline constexpr std::string_view kLiteralParameterLabel = "literal";
 // MakeParameter() with kLiteralParameterLabel.
 ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type);
 
+// Returns `value` as the default or ON UPDATE value of a column. There, CURRENT_TIMESTAMP gives a
+// TIMESTAMP the instant itself, where NOW() gives a local time that the time zone can repeat.
+StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column);
+
+// Returns `operand` as a DATETIME if a function computes it as a TIMESTAMP. MySQL compares and
+// sorts such a result by its local time.
+ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand);
+
 // Returns `value` as a condition. A JSON value is true unless it is the number 0.
 ExpressionPtr MakeCondition(ExpressionPtr value);
 

@@ -35,6 +35,7 @@ Value ReadClock(const Invocation& call) {
                            .Rescale(type.scale - kMaxFractionalDigits, Rounding::kTruncate)
                            .coefficient());
   if (type.id == TypeId::kTime) return Value::Time(now.GetTimeOfDay());
+  if (type.id == TypeId::kTimestamp) return Value::Timestamp(now);
   return type.id == TypeId::kDate ? Value::FromDate(now) : Value::FromDateTime(now);
 }
 
@@ -210,6 +211,7 @@ constexpr Function kFunctions[] = {
     {"curdate current_date", "", BindClock<TypeId::kDate>, kClock},
     {"curtime current_time", "|v", BindClock<TypeId::kTime>, kClock},
     {"utc_timestamp", "|v", BindClock<TypeId::kDateTime, true>, kClock},
+    {"statement_timestamp", "|v", BindClock<TypeId::kTimestamp, true>, kClock},
     {"utc_date", "", BindClock<TypeId::kDate, true>, kClock},
     {"utc_time", "|v", BindClock<TypeId::kTime, true>, kClock},
     {"unix_timestamp", "|v", InferSeconds, GetUnixTimestamp, kClock},

@@ -63,6 +63,16 @@ void EvaluationContext::ReadSettings(ByteReader& reader) {
   }
 }
 
+void EvaluationContext::WriteDiagnostics(ByteWriter& writer) const {
+  warnings.Write(writer);
+  writer.WriteVarint(skipped_row_count);
+}
+
+void EvaluationContext::ReadDiagnostics(ByteReader& reader) {
+  warnings.ReadAndAppend(reader);
+  skipped_row_count = std::max(skipped_row_count, reader.ReadVarint());
+}
+
 const Value& EvaluationContext::Fail(Status status) {
   error.Update(std::move(status));
   return kNull;

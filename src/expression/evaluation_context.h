@@ -79,6 +79,11 @@ struct EvaluationContext : ConversionContext {
   void WriteSettings(ByteWriter& writer) const;
   void ReadSettings(ByteReader& reader);
 
+  // The wire format of what a leaf reports beside its rows: warnings and skipped_row_count.
+  bool HasDiagnostics() const { return warnings.count() > 0 || skipped_row_count > 0; }
+  void WriteDiagnostics(ByteWriter& writer) const;
+  void ReadDiagnostics(ByteReader& reader);
+
   // Values of kParameter nodes. Each has the kind of its node's type, or is NULL.
   RowView parameters;
   // Values of kOuterReference nodes.
@@ -91,6 +96,8 @@ struct EvaluationContext : ConversionContext {
   // leaf so that partitions draw different numbers.
   uint64_t random_state = 0;
   uint64_t group_concat_max_length = 1024;
+  // The rows that the OFFSET of the outermost query has skipped.
+  uint64_t skipped_row_count = 0;
 
   // The first error of the running evaluation. Only this library uses these three members.
   Status error;

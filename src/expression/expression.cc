@@ -149,8 +149,9 @@ Status Expression::Evaluate(RowView row, EvaluationContext& context, Value* resu
   if (!context.error.ok()) [[unlikely]] {
     return context.TakeError();
   }
+  // A parameter is the same in every row, so it needs no padding to the 30 digits of its type.
   if (value.kind() == ValueKind::kDecimal && type().id == TypeId::kDecimal &&
-      value.GetDecimal().scale() != type().scale) {
+      kind() != ExpressionKind::kParameter && value.GetDecimal().scale() != type().scale) {
     result->SetDecimal(value.GetDecimal().Rescale(type().scale));
   } else if (&value == &scratch) {
     *result = std::move(scratch);

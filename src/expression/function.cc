@@ -26,51 +26,6 @@ bool IsUnsupportedFunction(std::string_view name) {
          kNames.find(" " + lower_name + " ") != std::string_view::npos;
 }
 
-const Function* FindFunction(std::string_view name) {
-  static const auto& functions = *[] {
-    auto* by_name = new absl::flat_hash_map<std::string, const Function*>;
-    for (const auto group :
-         {GetArithmeticFunctions(), GetComparisonFunctions(), GetControlFunctions(),
-          GetDateFunctions(), GetDateFormatFunctions(), GetEncodingFunctions(),
-          GetIntervalFunctions(), GetJsonFunctions(), GetMathFunctions(), GetRegexFunctions(),
-          GetSessionFunctions(), GetStringFunctions()}) {
-      for (const Function& function : group) {
-        for (const absl::string_view synonym : absl::StrSplit(std::string(function.names), ' ')) {
-          TL_CHECK(by_name->emplace(synonym, &function).second, "duplicate name in {}",
-                   function.names);
-        }
-      }
-    }
-    return by_name;
-  }();
-  const auto entry = functions.find(ToLowerAscii(name));
-  return entry == functions.end() ? nullptr : entry->second;
-}
-
-struct Signature {
-  explicit Signature(std::string_view text)
-      : repeats(text.ends_with('*')), required(text.substr(0, text.find('|'))) {
-    if (required.size() < text.size()) optional = text.substr(required.size() + 1);
-    if (repeats) optional.remove_suffix(1);
-  }
-
-  bool Accepts(size_t count) const {
-    if (count < required.size()) return false;
-    count -= required.size();
-    return repeats ? count % optional.size() == 0 : count <= optional.size();
-  }
-
-  Conversion GetConversion(size_t index) const {
-    return static_cast<Conversion>(index < required.size()
-                                       ? required[index]
-                                       : optional[(index - required.size()) % optional.size()]);
-  }
-
-  bool repeats;
-  std::string_view required;
-  std::string_view optional;
-};
-
 class KernelNode final : public Expression {
  public:
   KernelNode(Definition definition, ExpressionList operands, Function::Kernel kernel,
@@ -119,6 +74,48 @@ class KernelNode final : public Expression {
 
 }  // namespace
 
+const Function* FindFunction(std::string_view name) {
+  static const auto& functions = *[] {
+    auto* by_name = new absl::flat_hash_map<std::string, const Function*>;
+    for (const auto group : {GetArithmeticFunctions(), GetBitFunctions(), GetComparisonFunctions(),
+                             GetControlFunctions(), GetDateFunctions(), GetDateFormatFunctions(),
+                             GetEncodingFunctions(), GetFloatComparisonFunctions(),
+                             GetIntervalFunctions(), GetJsonFunctions(), GetMathFunctions(),
+                             GetRegexFunctions(), GetSessionFunctions(), GetStringFunctions()}) {
+      for (const Function& function : group) {
+        for (const absl::string_view synonym : absl::StrSplit(std::string(function.names), ' ')) {
+          TL_CHECK(by_name->emplace(synonym, &function).second, "duplicate name in {}",
+                   function.names);
+        }
+      }
+    }
+    return by_name;
+  }();
+  const auto entry = functions.find(ToLowerAscii(name));
+  return entry == functions.end() ? nullptr : entry->second;
+}
+
+Signature::Signature(std::string_view text)
+    : repeats_(text.ends_with('*')), required_(text.substr(0, text.find('|'))) {
+  if (required_.size() < text.size()) optional_ = text.substr(required_.size() + 1);
+  if (repeats_) optional_.remove_suffix(1);
+}
+
+bool Signature::Accepts(size_t count) const {
+  if (count < required_.size()) return false;
+  count -= required_.size();
+  return repeats_ ? count % optional_.size() == 0 : count <= optional_.size();
+}
+
+char Signature::GetLetter(size_t index) const {
+  return index < required_.size() ? required_[index]
+                                  : optional_[(index - required_.size()) % optional_.size()];
+}
+
+bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
 uint64_t TypeInput::GetLength(size_t index) const {
   const DataType& type = GetType(index);
   const uint64_t unit = collation == Collation::kBinary
@@ -135,7 +132,7 @@ StatusOr<ExpressionPtr> BindKernel(Expression::Definition definition, Function::
   ExpressionList collated;
   bool may_be_null = false;
   for (const ExpressionPtr& argument : definition.arguments) {
-    const Conversion conversion = signature.GetConversion(operands.size());
+    const auto conversion = static_cast<Conversion>(signature.GetLetter(operands.size()));
     if (conversion == Conversion::kCollatedText || conversion == Conversion::kCollated)
       collated.push_back(argument);
     operands.push_back(MakeOperand(argument, conversion));

@@ -77,6 +77,26 @@ struct Function {
   unsigned flags = 0;
 };
 
+// Returns null if there is no function with the case-insensitive `name`.
+const Function* FindFunction(std::string_view name);
+
+// A parsed Function::signature.
+class Signature {
+ public:
+  explicit Signature(std::string_view text);
+
+  bool Accepts(size_t count) const;
+  // `index` must be below a count that it accepts.
+  char GetLetter(size_t index) const;
+
+ private:
+  bool repeats_;
+  std::string_view required_;
+  std::string_view optional_;
+};
+
+bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names);
+
 // Makes the node of a kernel. A Binder uses it after checking the arguments or choosing `kernel`.
 StatusOr<ExpressionPtr> BindKernel(Expression::Definition definition, Function::TypeRule infer_type,
                                    Function::Kernel kernel);
@@ -136,11 +156,13 @@ Value MakeClampedTime(const Invocation& call, int64_t microseconds);
 
 // Each is defined by the file that implements the functions.
 std::span<const Function> GetArithmeticFunctions();
+std::span<const Function> GetBitFunctions();
 std::span<const Function> GetComparisonFunctions();
 std::span<const Function> GetControlFunctions();
 std::span<const Function> GetDateFunctions();
 std::span<const Function> GetDateFormatFunctions();
 std::span<const Function> GetEncodingFunctions();
+std::span<const Function> GetFloatComparisonFunctions();
 std::span<const Function> GetIntervalFunctions();
 std::span<const Function> GetJsonFunctions();
 std::span<const Function> GetMathFunctions();

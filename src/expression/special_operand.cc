@@ -139,6 +139,12 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   if (conversion == kNumber && type.IsString()) conversion = kDouble;
   if (conversion == kCollatedText) conversion = kText;
   if (conversion == kText) {
+    // A parameter has the digits of its value, not the 30 of its type.
+    if (type.id == TypeId::kDecimal && operand->kind() == ExpressionKind::kParameter) {
+      return std::make_shared<TransformNode>(operand, [](EvaluationContext&, Value* value) {
+        value->SetString(value->GetDecimal().ToString());
+      });
+    }
     if (type.IsNumeric()) {
       if (ExpressionPtr branches = ConvertBranches(*operand, kText)) return branches;
     }

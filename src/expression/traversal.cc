@@ -94,6 +94,9 @@ StatusOr<ExpressionPtr> ReplaceArguments(const ExpressionPtr& node, ExpressionLi
 // Uses `context` as scratch space. Every node keeps its type and collation.
 ExpressionPtr FoldNode(const ExpressionPtr& node, EvaluationContext& context) {
   if (node->kind() == ExpressionKind::kConstant) return node;
+  // As text, a constant would be padded to the scale of its type.
+  if (node->kind() == ExpressionKind::kParameter && node->type().scale == kMaxDecimalScale)
+    return node;
   const bool is_invariant = !node->HasAny(~(kUsesParameters | kUsesStatementTime));
   if (is_invariant &&
       (!node->type().IsString() || node->coercibility() == Coercibility::kLiteral)) {

@@ -19,7 +19,7 @@ void WriteGreeting(const Greeting& greeting, MessageWriter& writer) {
   writer.WriteNullTerminatedString(greeting.nonce.substr(0, kFirstNoncePartSize));
   writer.WriteFixed<uint16_t>(greeting.capabilities);
   writer.WriteByte(kDefaultCollationId);
-  writer.WriteFixed(server_status::kAutocommit);
+  writer.WriteFixed(greeting.status_flags);
   writer.WriteFixed<uint16_t>(greeting.capabilities >> 16);
   writer.WriteByte(greeting.nonce.size() + 1);
   writer.output()->append(kGreetingFillerSize, '\0');

@@ -17,7 +17,8 @@ struct Greeting {
   std::string_view server_version;
   uint32_t connection_id = 0;
   uint32_t capabilities = 0;
-  std::string_view nonce;  // From GenerateNonce().
+  std::string_view nonce;     // From GenerateNonce().
+  uint16_t status_flags = 0;  // Those of a new session.
 };
 
 // A handshake response or a COM_CHANGE_USER.

@@ -21,16 +21,14 @@ Status MakeInvalidValueError(std::string_view type_name) {
   return MakeError(errors::kInvalidArgument, "A parameter holds an invalid {} value", type_name);
 }
 
-// Equal numbers get equal kinds, and therefore share a plan, whatever their width on the wire.
+// Integers of one signedness share a plan, whatever their width on the wire.
 template <typename Signed>
 void ReadInteger(MessageReader& reader, bool is_unsigned, Value* value) {
   const auto bits = reader.ReadFixed<std::make_unsigned_t<Signed>>();
   if (!is_unsigned) {
     value->SetInt(static_cast<Signed>(bits));
-  } else if (sizeof(bits) == sizeof(int64_t) && static_cast<int64_t>(bits) < 0) {
-    value->SetUint(bits);
   } else {
-    value->SetInt(bits);
+    value->SetUint(bits);
   }
 }
 

@@ -186,6 +186,8 @@ struct SortKey {
 struct RowLimit {
   Expression count;
   Expression offset;  // Optional.
+  // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
+  bool counts_skipped_rows = false;
 };
 
 // A stable sort. `slots` includes the keys.

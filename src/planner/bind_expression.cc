@@ -4,6 +4,7 @@
 
 #include "catalog/timestamp_default.h"
 #include "expression/call_coercion.h"
+#include "expression/float_comparison.h"
 #include "expression/function.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
@@ -137,6 +138,38 @@ ExpressionList GetOutputReferences(const BoundQuery& query) {
 }  // namespace
 
 StatusOr<Expression> Binder::BindExpression(const sql::Expression& node, Scope& scope) {
+  TL_ASSIGN_OR_RETURN(Expression value, BindOperand(node, scope));
+  TL_RETURN_IF_ERROR(derivation_.DeriveDefault(value));
+  return value;
+}
+
+StatusOr<Expression> Binder::BindColumnValue(const sql::Expression& node, const DataType& column,
+                                             Scope& scope) {
+  return BindInContext(node, {column, ParameterType::Usage::kInput}, scope);
+}
+
+void Binder::SetTargetColumns(const sql::Query& query, std::span<const DataType> columns) {
+  if (const auto* select = std::get_if<sql::Select>(&query.body)) {
+    if (select->items.size() != columns.size()) return;
+    for (size_t i = 0; i < columns.size(); ++i) {
+      target_columns_[select->items[i].expression.get()] = columns[i];
+    }
+  } else if (const auto* operation = std::get_if<sql::SetOperation>(&query.body)) {
+    for (const sql::QueryPointer& operand : operation->operands)
+      SetTargetColumns(*operand, columns);
+  } else {
+    SetTargetColumns(*std::get<sql::QueryPointer>(query.body), columns);
+  }
+}
+
+StatusOr<Expression> Binder::BindInContext(const sql::Expression& node,
+                                           const ParameterType& context, Scope& scope) {
+  TL_ASSIGN_OR_RETURN(Expression value, BindOperand(node, scope));
+  TL_RETURN_IF_ERROR(derivation_.DeriveFromType(context.type, value, context.usage));
+  return value;
+}
+
+StatusOr<Expression> Binder::BindOperand(const sql::Expression& node, Scope& scope) {
   return Nest(1, [&] { return BindNode(node, scope); });
 }
 
@@ -167,7 +200,8 @@ StatusOr<Expression> Binder::BindNode(const sql::Expression& node, Scope& scope)
     case Kind::kCast:
       return BindCast(node, scope);
     case Kind::kCollate: {
-      TL_ASSIGN_OR_RETURN(Expression value, BindExpression(*node.arguments[0], scope));
+      TL_ASSIGN_OR_RETURN(Expression value,
+                          BindInContext(*node.arguments[0], {DataType::Text()}, scope));
       return MakeCall("collate", {std::move(value), MakeConstant(Value::String(node.name))});
     }
     case Kind::kRow:
@@ -194,10 +228,10 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
     }
     return MakeCall(GetOperatorName(node.op), std::move(terms));
   }
-  TL_ASSIGN_OR_RETURN(Expression condition, BindExpression(node, scope));
+  TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
   if (!condition->IsCall("is_null") || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
-    return expression::MakeCondition(condition);
+    return expression::ConvertFloatConstants(expression::MakeCondition(condition));
   }
   // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
   TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*node.arguments[0], scope));
@@ -211,14 +245,20 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
 
 StatusOr<Expression> Binder::BindStoredExpression(std::string_view text, Scope& scope) {
   TL_ASSIGN_OR_RETURN(const sql::ExpressionPointer node, sql::ParseExpression(text));
-  return BindExpression(*node, scope);
+  const Collation collation = std::exchange(collation_, kDefaultCollation);
+  StatusOr<Expression> value = BindExpression(*node, scope);
+  collation_ = collation;
+  return value;
 }
 
 StatusOr<Expression> Binder::BindDefault(const catalog::Column& column, Scope& row) {
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
     return MakeConstant(*timestamp, column.type);
   }
-  if (column.default_expression) return BindStoredExpression(*column.default_expression, row);
+  if (column.default_expression) {
+    TL_ASSIGN_OR_RETURN(Expression value, BindStoredExpression(*column.default_expression, row));
+    return expression::MakeAutomaticValue(std::move(value), column.type);
+  }
   if (column.is_hidden && !column.initial_value.empty() && column.sequence_id == 0) {
     ByteReader reader(column.initial_value);
     Value value;
@@ -263,17 +303,17 @@ StatusOr<Expression> Binder::BindLiteral(const sql::Expression& node) {
   if (!node.name.empty()) {
     TL_ASSIGN_OR_RETURN(const Collation collation, FindDefaultCollation(node.name));
     // The text of a latin1 client has been decoded already.
-    const bool is_bytes =
-        node.literal_kind == kHexadecimal || !IsLatin1(context_.settings.connection_collation);
+    const bool is_bytes = node.literal_kind == kHexadecimal || !IsLatin1(collation_);
     return MakeString(IsLatin1(collation) && is_bytes ? DecodeLatin1(node.text) : node.text,
                       collation);
   }
   if (node.literal_kind == kHexadecimal) return expression::MakeHexLiteral(node.text);
-  return MakeString(node.text, context_.settings.connection_collation);
+  return MakeString(node.text, collation_);
 }
 
 StatusOr<Expression> Binder::BindParameter(const sql::Expression& node) {
   const uint32_t index = node.parameter_index;
+  if (context_.parameter_stage == ParameterStage::kUntyped) return derivation_.MakeMarker(index);
   if (index >= context_.parameters.size()) {
     return MakeError(errors::kInvalidArgument, "Parameter {} has no value", index + 1);
   }
@@ -282,11 +322,15 @@ StatusOr<Expression> Binder::BindParameter(const sql::Expression& node) {
     result_.is_cacheable = false;
     return expression::MakeHexLiteral(context_.parameters[index].GetString());
   }
+  if (index < context_.parameter_types.size()) {
+    return expression::MakeDerivedParameter(index, context_.parameters[index],
+                                            context_.parameter_types[index], parameters_fit_,
+                                            collation_);
+  }
   DataType type = GetParameterType(context_.parameters[index]);
   if (type.IsString() && !type.IsBinaryString()) {
-    type.collation = node.literal_kind == sql::LiteralKind::kBinaryString
-                         ? Collation::kBinary
-                         : context_.settings.connection_collation;
+    type.collation =
+        node.literal_kind == sql::LiteralKind::kBinaryString ? Collation::kBinary : collation_;
   }
   return node.literal_kind == sql::LiteralKind::kNull
              ? expression::MakeParameter(index, std::move(type))
@@ -306,7 +350,7 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
   if (node.kind == Kind::kSystemVariable) {
     TL_ASSIGN_OR_RETURN(Value value, context_.variables->GetSystemVariable(node.scope, node.name));
     DataType type = GetLiteralType(value);
-    if (type.IsString()) type.collation = context_.settings.connection_collation;
+    if (type.IsString()) type.collation = collation_;
     return MakeConstant(std::move(value), std::move(type));
   }
   const Expression name = MakeConstant(Value::String(node.name));
@@ -356,13 +400,13 @@ StatusOr<Expression> Binder::BindColumnFunction(const sql::Expression& node, Sco
 StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& scope) {
   if (node.op == Operator::kIn) return BindIn(node, scope);
   if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
-  TL_ASSIGN_OR_RETURN(const ExpressionList left, BindRow(*node.arguments[0], scope));
-  TL_ASSIGN_OR_RETURN(const ExpressionList right, BindRow(*node.arguments[1], scope));
-  return CompareRows(node.op, left, right);
+  TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
+  return CompareRows(node.op, rows[0], rows[1]);
 }
 
 StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
-  TL_ASSIGN_OR_RETURN(ExpressionList left, BindRow(*node.arguments[0], scope));
+  TL_ASSIGN_OR_RETURN(auto rows, BindComparedRows(node.arguments, scope));
+  ExpressionList& left = rows[0];
   const bool is_list = left.size() == 1 && node.arguments.size() > 2;
   for (Expression& field : left) {
     // In a list of rows, 24 does not stand for the year 2024.
@@ -371,8 +415,7 @@ StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
   }
   ExpressionList terms;
   if (is_list) terms.push_back(left[0]);
-  for (size_t i = 1; i < node.arguments.size(); ++i) {
-    TL_ASSIGN_OR_RETURN(const ExpressionList item, BindRow(*node.arguments[i], scope));
+  for (const ExpressionList& item : std::span(rows).subspan(1)) {
     if (is_list && item.size() == 1) {
       terms.push_back(item[0]);
     } else {
@@ -384,9 +427,11 @@ StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
 }
 
 StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope) {
-  TL_ASSIGN_OR_RETURN(Expression value, BindExpression(*node.arguments[0], scope));
   const sql::TypeName& name = *node.type;
-  TL_ASSIGN_OR_RETURN(DataType type, ResolveTypeName(name, context_.settings.connection_collation));
+  TL_ASSIGN_OR_RETURN(DataType type, ResolveTypeName(name, collation_));
+  TL_ASSIGN_OR_RETURN(
+      Expression value,
+      BindInContext(*node.arguments[0], {type, ParameterType::Usage::kPinned}, scope));
   if (!type.IsString()) {
     TL_RETURN_IF_ERROR(ValidateColumnType(type, "CAST"));
   } else if (!name.length || !type.IsBinaryString()) {
@@ -399,13 +444,14 @@ StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope)
 StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expression& node,
                                       Scope& scope) {
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.arguments, scope));
+  TL_RETURN_IF_ERROR(derivation_.DeriveArguments(name, arguments));
   return MakeCoercedCall(name, std::move(arguments));
 }
 
 StatusOr<ExpressionList> Binder::BindList(const sql::ExpressionList& nodes, Scope& scope) {
   ExpressionList values(nodes.size());
   for (size_t i = 0; i < nodes.size(); ++i) {
-    TL_ASSIGN_OR_RETURN(values[i], BindExpression(*nodes[i], scope));
+    TL_ASSIGN_OR_RETURN(values[i], BindOperand(*nodes[i], scope));
   }
   return values;
 }
@@ -419,7 +465,7 @@ StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& sco
     return fields;
   }
   if (node.kind != Kind::kSubquery) {
-    TL_ASSIGN_OR_RETURN(fields.emplace_back(), BindExpression(node, scope));
+    TL_ASSIGN_OR_RETURN(fields.emplace_back(), BindOperand(node, scope));
     return fields;
   }
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
@@ -435,6 +481,17 @@ StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& sco
     fields.push_back(std::move(value));
   }
   return fields;
+}
+
+StatusOr<std::vector<ExpressionList>> Binder::BindComparedRows(const sql::ExpressionList& nodes,
+                                                               Scope& scope) {
+  std::vector<ExpressionList> rows;
+  for (const sql::ExpressionPointer& node : nodes) {
+    TL_ASSIGN_OR_RETURN(rows.emplace_back(), BindRow(*node, scope));
+    if (rows.back().size() != rows[0].size()) return MakeOperandError(rows[0].size());
+  }
+  TL_RETURN_IF_ERROR(derivation_.DeriveRows(rows));
+  return rows;
 }
 
 std::vector<DataType> Binder::KeepQuotientDigits(BoundQuery& query, bool is_stored) {
@@ -470,6 +527,7 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   ExpressionList left;
   if (node.kind == Kind::kQuantified) {
     TL_ASSIGN_OR_RETURN(left, BindRow(*node.arguments[0], scope));
+    TL_RETURN_IF_ERROR(derivation_.DeriveRows({&left, 1}));
   }
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
   BoundQuery& query = *subquery.query;

@@ -93,6 +93,13 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
   return result;
 }
 
+// MySQL's temporary tables, which hold the rows of a window or a sorted GROUP_CONCAT, have no BIT.
+Expression ConvertBitsToInteger(const Expression& value) {
+  return value->type().id == TypeId::kBit
+             ? expression::MakeCast(value, DataType::BigInt(/*is_unsigned=*/true))
+             : value;
+}
+
 // Returns the type of AVG of exact numbers. `average` itself has more digits.
 DataType GetAverageType(const expression::Aggregate& average) {
   const DataType& argument = average.call().arguments[0]->type();
@@ -139,6 +146,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
     arguments.insert(is_unit_last ? arguments.end() : arguments.begin(),
                      MakeConstant(Value::String(node.text)));
   }
+  TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments)));
   if (call->HasAny(expression::kVolatile)) ++state_.volatile_call_count;
@@ -149,12 +157,21 @@ StatusOr<expression::AggregatePtr> Binder::BindAggregateCall(const sql::Expressi
                                                              Scope& scope) {
   expression::AggregateCall call{.name = node.name, .distinct = node.is_distinct};
   TL_ASSIGN_OR_RETURN(call.arguments, BindList(node.arguments, scope));
+  TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, call.arguments));
   // A member keeps the digits of a quotient.
   if (node.name.starts_with("json_") && !call.arguments.empty() &&
       call.arguments.back()->type().id == TypeId::kDecimal) {
     call.arguments.back() = expression::MakeCast(call.arguments.back(), DataType::Json());
   }
-  if (node.name == "group_concat") call.separator = node.text;
+  if (node.name == "group_concat") {
+    call.separator = node.text;
+    for (Expression& argument : call.arguments) {
+      if (argument->type().id == TypeId::kBit && (node.is_distinct || !node.order_by.empty())) {
+        argument = expression::MakeCast(ConvertBitsToInteger(argument),
+                                        DataType::Varchar(kLongTextLength, Collation::kBinary));
+      }
+    }
+  }
   for (const sql::OrderItem& item : node.order_by) {
     TL_ASSIGN_OR_RETURN(Expression key, BindExpression(*item.expression, scope));
     if (item.expression->kind == sql::Expression::Kind::kLiteral &&
@@ -263,7 +280,7 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
   if (found == windows.end()) found = windows.insert(windows.end(), std::move(window));
   const plan::WindowFunction& added = found->functions.emplace_back(std::move(function));
   Expression result = state_.slots.MakeReference(added.slot);
-  if (node.name != "avg" || type.id != TypeId::kDecimal) return result;
+  if (node.name != "avg" || type.id != TypeId::kDecimal) return ConvertBitsToInteger(result);
   // MySQL rounds the result of a window function before an expression reads it.
   const DataType average_type = GetAverageType(*added.aggregate);
   TL_ASSIGN_OR_RETURN(result, MakeQuotient(std::move(result), average_type));
@@ -291,6 +308,7 @@ StatusOr<DataType> Binder::BindWindowCall(const sql::Expression& node, Scope& sc
   function.kind = info->kind;
   ExpressionList& arguments = function.arguments;
   TL_ASSIGN_OR_RETURN(arguments, BindList(node.arguments, scope));
+  TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
   switch (function.kind) {
     case WindowKind::kPercentRank:
     case WindowKind::kCumulativeDistribution:
@@ -318,7 +336,11 @@ StatusOr<plan::FrameBound> Binder::BindFrameBound(const sql::FrameBound& bound, 
   plan::FrameBound result{static_cast<plan::FrameBound::Kind>(bound.kind), nullptr};
   if (bound.offset == nullptr) return result;
   Scope empty_scope;
-  TL_ASSIGN_OR_RETURN(result.value, BindExpression(*bound.offset, empty_scope));
+  const bool has_key_type = is_range && bound.unit.empty() && !window.order_keys.empty();
+  const ParameterType context{
+      has_key_type ? window.order_keys[0].value->type() : DataType::BigInt(),
+      ParameterType::Usage::kPinned};
+  TL_ASSIGN_OR_RETURN(result.value, BindInContext(*bound.offset, context, empty_scope));
   if (!bound.unit.empty()) return BindIntervalBound(bound, is_range, window, std::move(result));
   const DataType& type = result.value->type();
   if (type.id != TypeId::kNull && !(is_range ? type.IsNumeric() : type.IsInteger())) {

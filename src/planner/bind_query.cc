@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "expression/call_coercion.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/grouping_check.h"
@@ -172,7 +173,10 @@ Status Binder::BindSelectItem(const sql::SelectItem& item, const SlotSet& own_sl
     return OkStatus();
   }
   if (node.kind != Kind::kStar) {
-    TL_ASSIGN_OR_RETURN(Expression value, BindExpression(node, scope));
+    const auto target = target_columns_.find(&node);
+    TL_ASSIGN_OR_RETURN(Expression value, target == target_columns_.end()
+                                              ? BindExpression(node, scope)
+                                              : BindColumnValue(node, target->second, scope));
     AddOutput(std::move(value), {.name = item.name}, own_slots, query);
     return OkStatus();
   }
@@ -281,14 +285,16 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
     TL_ASSIGN_OR_RETURN(Expression key,
                         BindSortKey(*item.expression, scope, /*prefers_alias=*/true));
     if (key->HasAny(expression::kUsesColumns | expression::kVolatile)) {
-      query.order.push_back({std::move(key), item.is_descending});
+      query.order.push_back(
+          {expression::ConvertComputedTimestamp(std::move(key)), item.is_descending});
     }
   }
   if (limit.count == nullptr) return OkStatus();
   plan::RowLimit& bound = query.limit.emplace();
-  TL_ASSIGN_OR_RETURN(bound.count, BindExpression(*limit.count, scope));
+  const ParameterType count_type{DataType::BigInt(), ParameterType::Usage::kPinned};
+  TL_ASSIGN_OR_RETURN(bound.count, BindInContext(*limit.count, count_type, scope));
   if (limit.offset != nullptr) {
-    TL_ASSIGN_OR_RETURN(bound.offset, BindExpression(*limit.offset, scope));
+    TL_ASSIGN_OR_RETURN(bound.offset, BindInContext(*limit.offset, count_type, scope));
   }
   return OkStatus();
 }

@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "expression/parameter_derivation.h"
 #include "planner/bound_query.h"
 #include "planner/planner.h"
 #include "planner/scope.h"
@@ -69,6 +70,11 @@ class Binder {
 
   // bind_expression.cc
   StatusOr<Expression> BindExpression(const sql::Expression& node, Scope& scope);
+  // Binds the value that a statement gives to a column of type `column`.
+  StatusOr<Expression> BindColumnValue(const sql::Expression& node, const DataType& column,
+                                       Scope& scope);
+  // Makes the select items of `query` values of `columns`, as BindColumnValue() does.
+  void SetTargetColumns(const sql::Query& query, std::span<const DataType> columns);
   // Gives the outputs of `query` the extra digits of their quotients, which slots of their types
   // would round: those that a column would get if `is_stored`, else enough for a DOUBLE. Returns
   // the previous types.
@@ -140,6 +146,12 @@ class Binder {
   StatusOr<BoundFrom> BindJoin(const sql::TableReference& join, Scope* outer, bool is_nullable);
 
   // bind_expression.cc
+  // Like BindExpression(), but leaves the types of parameter markers for the caller to derive. So
+  // do BindList() and BindRow().
+  StatusOr<Expression> BindOperand(const sql::Expression& node, Scope& scope);
+  // Like BindExpression(), with `context` as the type of parameter markers that get no other.
+  StatusOr<Expression> BindInContext(const sql::Expression& node, const ParameterType& context,
+                                     Scope& scope);
   StatusOr<Expression> BindNode(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindLiteral(const sql::Expression& node);
   StatusOr<Expression> BindParameter(const sql::Expression& node);
@@ -152,6 +164,9 @@ class Binder {
   StatusOr<ExpressionList> BindList(const sql::ExpressionList& nodes, Scope& scope);
   // Returns the fields of a row or row subquery, or the only value of any other expression.
   StatusOr<ExpressionList> BindRow(const sql::Expression& node, Scope& scope);
+  // Returns BindRow() of each operand of a comparison or IN.
+  StatusOr<std::vector<ExpressionList>> BindComparedRows(const sql::ExpressionList& nodes,
+                                                         Scope& scope);
   StatusOr<BoundSubquery> BindSubquery(const sql::Query& query, Scope& scope);
   StatusOr<Expression> BindQuantified(const sql::Expression& node, Scope& scope);
   Expression AddSubquery(BoundSubquery subquery, const DataType& type);
@@ -172,6 +187,11 @@ class Binder {
   PlanningState& state_;
   StatementPlan& result_;
   std::string_view database_;  // That of the view while one is bound.
+  // Of literals and casts. An expression from the catalog does not depend on the connection.
+  Collation collation_ = context_.settings.connection_collation;
+  expression::ParameterDerivation derivation_{&result_.parameter_types};
+  bool parameters_fit_ = FitDerivedTypes(context_.parameter_types, context_.parameters);
+  std::map<const sql::Expression*, DataType> target_columns_;  // By select item.
   CommonTables* common_tables_ = nullptr;
   std::vector<RecursiveTable*> recursive_tables_;
   std::vector<TableId> subquery_tables_;

@@ -13,6 +13,7 @@ void BuildPlanKey(std::string_view text, const PlanContext& context, std::string
   writer.WriteVarint(static_cast<uint64_t>(context.settings.connection_collation) << 2 |
                      (context.settings.only_full_group_by ? 2 : 0) |
                      (context.settings.is_strict ? 1 : 0));
+  writer.WriteFixed(context.parameter_stage);
   for (const Value& parameter : context.parameters) {
     key->push_back(static_cast<char>(GetParameterSignature(parameter)));
   }

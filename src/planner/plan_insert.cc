@@ -100,7 +100,9 @@ StatusOr<ExpressionList> StatementPlanner::BindValueRow(const sql::ExpressionLis
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < nodes.size(); ++i) {
     if (IsDefault(*nodes[i])) continue;
-    TL_ASSIGN_OR_RETURN(const Expression value, binder_.BindExpression(*nodes[i], target.row));
+    const DataType& type = target.source->table->columns[target.columns[i]].type;
+    TL_ASSIGN_OR_RETURN(const Expression value,
+                        binder_.BindColumnValue(*nodes[i], type, target.row));
     TL_ASSIGN_OR_RETURN(values[target.columns[i]],
                         SubstituteColumns(value, *target.source, values, state_));
   }
@@ -183,6 +185,10 @@ Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& valu
 
 Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
                                          InsertTarget& target) {
+  std::vector<DataType> column_types;
+  for (const uint32_t position : target.columns)
+    column_types.push_back(target.source->table->columns[position].type);
+  binder_.SetTargetColumns(*statement.query, column_types);
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
   binder_.KeepQuotientDigits(*query, /*is_stored=*/true);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "expression/call_coercion.h"
 #include "planner/errors.h"
 #include "planner/statement_planner.h"
 
@@ -58,7 +59,7 @@ StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source
     TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindDefault(column, row));
     return assignment;
   }
-  TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindExpression(value, scope));
+  TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindColumnValue(value, column.type, scope));
   return assignment;
 }
 
@@ -74,6 +75,7 @@ Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::Wr
     TL_ASSIGN_OR_RETURN(
         Expression value,
         binder_.BindStoredExpression(*columns[position].on_update_expression, empty_scope));
+    TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
     target.automatic_assignments.push_back({position, std::move(value)});
   }
   return OkStatus();

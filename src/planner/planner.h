@@ -14,6 +14,7 @@
 #include "plan/statement.h"
 #include "sql/ast.h"
 #include "types/data_type.h"
+#include "types/parameter_type.h"
 #include "types/value.h"
 
 // Turns syntax trees into distributed plans. Errors have MySQL's numbers.
@@ -50,13 +51,21 @@ struct PlanSettings {
 using VirtualTableFinder = catalog::TablePointer (*)(std::string_view database,
                                                      std::string_view name);
 
+// What PlanContext::parameters holds for a prepared statement.
+enum class ParameterStage : uint8_t {
+  kAsSent,
+  kUntyped,    // Nothing. The plan describes the statement, and derives the types of its markers.
+  kConverted,  // The result of ConvertParameters().
+};
+
 struct PlanContext {
   const catalog::Catalog* catalog = nullptr;
   std::string_view database;  // Empty if none is selected.
   PlanSettings settings;
-  // One for each parameter. Only their types (GetParameterType) are used, except by EXPLAIN. To
-  // describe a prepared statement before its first execution, pass NULL values.
+  // One for each parameter. Only their types (GetParameterType) are used, except by EXPLAIN.
   RowView parameters;
+  ParameterStage parameter_stage = ParameterStage::kAsSent;
+  ParameterTypes parameter_types = {};              // From the plan of ParameterStage::kUntyped.
   uint32_t partition_count = 1;                     // Only for EXPLAIN.
   const VariableSource* variables = nullptr;        // Optional.
   VirtualTableFinder find_virtual_table = nullptr;  // Optional.
@@ -85,9 +94,10 @@ struct TableUse {
 
 struct StatementPlan {
   plan::Statement statement;
-  std::vector<ResultColumn> columns;          // Of a plan::Query.
-  std::vector<TableUse> table_uses;           // Without virtual tables and what is under views.
-  std::vector<TableUse> indirect_table_uses;  // The tables and views under views.
+  std::vector<ResultColumn> columns;           // Of a plan::Query.
+  std::vector<TableUse> table_uses;            // Without virtual tables and what is under views.
+  std::vector<TableUse> indirect_table_uses;   // The tables and views under views.
+  std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
   bool is_cacheable = true;
   bool has_locking_read = false;
 };

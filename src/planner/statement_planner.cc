@@ -17,13 +17,15 @@ Scope StatementPlanner::MakeRowScope(const Source& source, const SlotTable& slot
 namespace {
 
 // MySQL sends a DECIMAL IF or CASE with the digits of the chosen branch: IF(FALSE, 1.50, 0) is 0.
+// A parameter keeps the digits of its value too.
 // Rows that pass through a temporary table, for DISTINCT, a window or a group key, are padded.
 void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
   if (query.is_distinct || !query.windows.empty()) return;
   for (Output& output : query.outputs) {
     const Expression& value = output.value;
     if (value->type().id != TypeId::kDecimal || value->HasAny(expression::kVolatile) ||
-        !(value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case")) ||
+        !(value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case") ||
+          value->kind() == ExpressionKind::kParameter) ||
         (!query.group_keys.empty() && !ReadsAny(value, GetComputedSlots(query)))) {
       continue;
     }
@@ -41,6 +43,7 @@ Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
   } else {
     KeepBranchDigits(*bound, state_.slots);
   }
+  if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   auto& body = result_.statement.body.emplace<plan::Query>();
   body.root = optimizer_.PlanRoot(*bound);
   for (const Output& output : bound->outputs) {

@@ -172,23 +172,31 @@ class Assignment {
   }
 
   Status AssignDate() {
-    // A TIMESTAMP is copied in UTC, because local time can be ambiguous.
-    const bool stays_utc =
-        value_.kind() == ValueKind::kTimestamp && column_.id == TypeId::kTimestamp;
-    std::optional<ParsedDateTime> parsed =
-        stays_utc ? ParsedDateTime{value_.GetDateTime()} : ConvertToDateTime(value_, context_);
+    std::optional<ParsedDateTime> parsed = ConvertToDateTime(value_, context_);
+    TimeZone time_zone = column_.id == TypeId::kTimestamp ? context_.time_zone : TimeZone();
+    // A TIMESTAMP and a text with an offset name an instant, whose local time can be ambiguous.
+    if (!time_zone.is_utc() && parsed &&
+        (value_.kind() == ValueKind::kTimestamp || parsed->utc_offset_seconds)) {
+      time_zone = {};
+      parsed = ConvertToDateTime(value_, {});
+    }
     if (parsed && column_.id == TypeId::kDate) {
       parsed->value = RoundDateTime(parsed->value, 0).value_or(DateTime());
     }
     std::optional<Value> stored;
     if (parsed && context_.Allows(parsed->value)) {
-      stored = MakeDateValue(parsed->value, column_, stays_utc ? TimeZone() : context_.time_zone);
+      stored = MakeDateValue(parsed->value, column_, time_zone);
     }
     if (!stored || parsed->has_trailing_text) {
       if (context_.strict)
         return ReportIncorrectValue(errors::kIncorrectValue,
                                     column_.id == TypeId::kDate ? "date" : "datetime");
       TL_RETURN_IF_ERROR(parsed && !stored ? ReportOutOfRange() : ReportTruncation());
+    } else if (!time_zone.is_utc() && GetLocalDateTime(*stored, time_zone) !=
+                                          RoundDateTime(parsed->value, column_.scale)) {
+      // The time zone skips this local time.
+      if (context_.strict) return ReportIncorrectValue(errors::kIncorrectValue, "datetime");
+      context_.warnings.Add(MakeColumnError(errors::kSkippedTimestamp, "Invalid TIMESTAMP value"));
     } else if (column_.id == TypeId::kDate && parsed->value.GetTimeOfDay() != 0) {
       NoteTruncation();
     }

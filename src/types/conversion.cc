@@ -248,8 +248,6 @@ DataType GetLiteralType(const Value& value) {
 }
 
 DataType GetParameterType(const Value& value) {
-  // The longest VARCHAR of utf8mb4, which MySQL also gives to string parameters.
-  constexpr uint32_t kStringParameterLength = 16383;
   const DataType type = [&] {
     switch (value.kind()) {
       case ValueKind::kInt:

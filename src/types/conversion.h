@@ -51,6 +51,8 @@ ValueKind GetValueKind(const DataType& type);
 // Returns the type of a literal. A string gets the default collation.
 DataType GetLiteralType(const Value& value);
 
+// The longest VARCHAR of utf8mb4, which MySQL also gives to string parameters.
+inline constexpr uint32_t kStringParameterLength = 16383;
 // Returns a type that fits every value with the same GetParameterSignature(), so that one plan
 // serves all of them. A plan cache key includes the signature of each parameter.
 DataType GetParameterType(const Value& value);

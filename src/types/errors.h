@@ -19,6 +19,7 @@ inline constexpr ErrorCode kUnknownCollation{1273, "HY000"};
 inline constexpr ErrorCode kDuplicateMember{1291, "HY000"};
 inline constexpr ErrorCode kIncorrectValue{1292, "22007"};
 inline constexpr ErrorCode kUnknownTimeZone{1298, "HY000"};
+inline constexpr ErrorCode kSkippedTimestamp{1299, "HY000"};
 inline constexpr ErrorCode kInvalidCharacterString{1300, "HY000"};
 inline constexpr ErrorCode kResultTooLarge{1301, "HY000"};
 inline constexpr ErrorCode kUnknownFunction{1305, "42000"};

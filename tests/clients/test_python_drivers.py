@@ -137,3 +137,15 @@ def test_variables_that_connector_j_reads(connection):
     assert None not in row
     query(connection, "SET character_set_results = NULL")
     assert query(connection, "SELECT 'é', @@character_set_results") == [("é", None)]
+
+
+def test_the_greeting_has_the_flags_of_a_new_session(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2, threads=1)
+    with cluster.connect() as connection:
+        query(connection, "SET GLOBAL sql_mode = 'NO_BACKSLASH_ESCAPES', GLOBAL autocommit = 0")
+    port = cluster.mysql_ports[0]
+    with pymysql.connect(host=HOST, port=port, user="root", autocommit=None) as client:
+        assert not client.get_autocommit()
+        with client.cursor() as cursor:
+            cursor.execute("SELECT %s", ["O'Brien\\data"])
+            assert cursor.fetchone() == ("O'Brien\\data",)

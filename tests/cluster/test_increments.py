@@ -7,6 +7,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import query
+from tests.differential.binary_protocol import Parameter, PreparedStatement
 
 TRAINING_COUNT = 8
 LOCK_WAIT_TIMEOUT = 1205
@@ -95,3 +96,23 @@ def test_checkouts_share_an_item_until_the_result_is_uncertain(sessions):
     assert run_transaction(second, update.format(3)) == [LOCK_WAIT_TIMEOUT]
     assert query(first, "SELECT stock, balance FROM item WHERE id = 1") == [(2, Decimal("10.60"))]
     first.commit()
+
+
+@pytest.mark.parametrize("type_name", ["NEWDECIMAL", "VAR_STRING"])
+def test_prepared_increments_share_a_row(sessions, type_name):
+    def update_item(session):
+        sql = "UPDATE item SET stock = stock + ?, balance = balance + ? * 2 WHERE id = ?"
+        with PreparedStatement(session, sql) as statement:
+            statement.execute([Parameter(type_name, text) for text in ("-1", "0.25", "1")])
+
+    first, second = sessions
+    for _ in range(TRAINING_COUNT):
+        first.begin()
+        update_item(first)
+        first.commit()
+    for session in sessions:
+        session.begin()
+        update_item(session)
+    first.commit()
+    second.commit()
+    assert query(first, "SELECT stock, balance FROM item WHERE id = 1") == [(90, Decimal("15.50"))]

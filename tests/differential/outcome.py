@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import math
 import unicodedata
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import pymysql
 from pymysql.constants import ER, FIELD_TYPE, FLAG
 
 from tests.cluster.harness import HOST
+from tests.differential.binary_protocol import Parameter, PreparedStatement, Result, Row
 
 BINARY_COLLATION = 63
 ER_WRONG_VALUE = 1525
@@ -31,8 +33,6 @@ TYPE_CLASSES = {
     FIELD_TYPE.NULL: "null",
 }
 
-Row = tuple[bytes | None, ...]
-
 
 @dataclass(frozen=True)
 class Statement:
@@ -41,6 +41,10 @@ class Statement:
     is_ordered: bool = False
     # Set if a server may return any of the strings that a collation treats as equal.
     folds_text: bool = False
+    # Set if later statements test nothing without this one, so it must succeed.
+    is_setup: bool = False
+    # Set if the statement is prepared.
+    parameters: Sequence[Parameter] | None = None
 
 
 @dataclass
@@ -68,26 +72,38 @@ def connect(port: int) -> pymysql.Connection:
     )
 
 
-def execute(connection: pymysql.Connection, sql: str) -> Outcome:
-    """Returns an error of the server as an outcome, and raises one of the connection."""
+def fetch_result(
+    connection: pymysql.Connection, sql: str, parameters: Sequence[Parameter] | None
+) -> Result:
+    if parameters is not None:
+        with PreparedStatement(connection, sql) as statement:
+            return statement.execute(parameters)
     with connection.cursor() as cursor:
-        try:
-            cursor.execute(sql)
-        except pymysql.MySQLError as error:
-            if FIRST_CLIENT_ERROR <= error.args[0] <= LAST_CLIENT_ERROR:
-                raise ConnectionError(f"{error} in {sql}") from error
-            return Outcome(error=error.args[0], message=error.args[1])
+        cursor.execute(sql)
         if cursor.description is None:
-            return Outcome(affected_rows=cursor.rowcount)
-        outcome = Outcome(rows=list(cursor.fetchall()))
-        for index, column in enumerate(cursor._result.fields):
-            string_class = "binary" if column.charsetnr == BINARY_COLLATION else "text"
-            type_class = TYPE_CLASSES.get(column.type_code, string_class)
-            scale = f"({column.scale})" if type_class == "decimal" else ""
-            outcome.types.append(type_class + scale)
-            if column.flags & FLAG.NOT_NULL and any(row[index] is None for row in outcome.rows):
-                outcome.violates_not_null = True
-        return outcome
+            return Result([], [], cursor.rowcount)
+        return Result(cursor._result.fields, list(cursor.fetchall()))
+
+
+def execute(
+    connection: pymysql.Connection, sql: str, parameters: Sequence[Parameter] | None = None
+) -> Outcome:
+    """Returns an error of the server as an outcome, and raises one of the connection."""
+    try:
+        result = fetch_result(connection, sql, parameters)
+    except pymysql.MySQLError as error:
+        if FIRST_CLIENT_ERROR <= error.args[0] <= LAST_CLIENT_ERROR:
+            raise ConnectionError(f"{error} in {sql} {parameters or ''}") from error
+        return Outcome(error=error.args[0], message=error.args[1])
+    outcome = Outcome(rows=result.rows, affected_rows=result.affected_rows)
+    for index, column in enumerate(result.columns):
+        string_class = "binary" if column.charsetnr == BINARY_COLLATION else "text"
+        type_class = TYPE_CLASSES.get(column.type_code, string_class)
+        scale = f"({column.scale})" if type_class == "decimal" else ""
+        outcome.types.append(type_class + scale)
+        if column.flags & FLAG.NOT_NULL and any(row[index] is None for row in outcome.rows):
+            outcome.violates_not_null = True
+    return outcome
 
 
 def get_error_class(error: int) -> int:
@@ -111,6 +127,8 @@ def normalize_cell(cell: bytes | None, type_class: str, folds_text: bool) -> tup
 
 def find_difference(statement: Statement, expected: Outcome, actual: Outcome) -> str | None:
     """Returns a description of the first difference, or None."""
+    if statement.is_setup and expected.error:
+        return f"the setup failed on the reference server: {expected.message}"
     if expected.error == ER_WRONG_VALUE and not actual.error and not actual.rows:
         return None  # Twinleaf refuses an invalid date only when it compares a row with it.
     if get_error_class(expected.error) != get_error_class(actual.error):

@@ -1,9 +1,12 @@
 """Runs the MySQL server whose answers are the reference."""
 
+import bisect
 import contextlib
+import datetime
 import getpass
 import subprocess
 import tempfile
+import zoneinfo
 from collections.abc import Iterator
 
 import pymysql
@@ -16,6 +19,7 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.differential.outcome import connect
+from tests.differential.values import DAYLIGHT_SAVING_ZONES
 
 # MySQL 9.6 is no reference: it drops some NULL groups, and rounds quotients earlier. Install 8.4:
 #     TOOLS_DIRECTORY=build/mysql8 scripts/install-tools mysql-server=8.4
@@ -28,6 +32,46 @@ def accepts_connections(port: int) -> bool:
     except pymysql.OperationalError:
         return False
     return True
+
+
+def find_transitions(zone_name: str) -> list[tuple[int, int]]:
+    """Returns the Unix time and the new UTC offset of each change in the range of TIMESTAMP."""
+    zone = zoneinfo.ZoneInfo(zone_name)
+
+    def get_offset(unix_time: int) -> int:
+        offset = datetime.datetime.fromtimestamp(unix_time, zone).utcoffset()
+        return int(offset.total_seconds()) if offset else 0
+
+    week = 7 * 24 * 3600
+    transitions = [(-week, get_offset(-week))]
+    for start in range(0, 2**31 - week, week):
+        offset = get_offset(start + week)
+        if offset != transitions[-1][1]:
+            times = range(start, start + week)
+            index = bisect.bisect(times, 0, key=lambda time: get_offset(time) != transitions[-1][1])
+            transitions.append((start + index, offset))
+    return transitions
+
+
+def load_time_zones(port: int) -> None:
+    """Does the work of mysql_tzinfo_to_sql, which the server's package lacks."""
+    with connect(port) as connection, connection.cursor() as cursor:
+        cursor.execute("USE mysql")
+        for zone_id, name in enumerate(DAYLIGHT_SAVING_ZONES, start=1):
+            transitions = find_transitions(name)
+            offsets = list(dict.fromkeys(offset for _, offset in transitions))
+            tables: dict[str, list[tuple[object, ...]]] = {
+                "time_zone": [(zone_id, "N")],
+                "time_zone_name": [(name, zone_id)],
+                "time_zone_transition_type": [
+                    (zone_id, index, offset, 0, "") for index, offset in enumerate(offsets)
+                ],
+                "time_zone_transition": [
+                    (zone_id, time, offsets.index(offset)) for time, offset in transitions
+                ],
+            }
+            for table, rows in tables.items():
+                cursor.execute(f"INSERT INTO {table} VALUES {', '.join(map(str, rows))}")
 
 
 @contextlib.contextmanager
@@ -54,6 +98,7 @@ def run_mysql(port: int) -> Iterator[None]:
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
             try:
                 wait_until(lambda: accepts_connections(port), "mysqld to accept connections")
+                load_time_zones(port)
                 yield
             finally:
                 process.kill()

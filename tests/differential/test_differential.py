@@ -23,12 +23,15 @@ def mysql_port():
         yield FIRST_PORT + 899
 
 
-@pytest.mark.parametrize("workload", ["expressions", "assignments", "queries", "writes"])
-def test_answers_equal_those_of_mysql(workload, mysql_port, twinleaf_ports):
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["text", "prepared"])
+@pytest.mark.parametrize(
+    "workload", ["expressions", "assignments", "floats", "time_zones", "queries", "writes"]
+)
+def test_answers_equal_those_of_mysql(workload, is_prepared, mysql_port, twinleaf_ports):
     reports = [
         report
         for seed in SEEDS
-        for report in run_workload(workload, seed, mysql_port, twinleaf_ports)
+        for report in run_workload(workload, seed, mysql_port, twinleaf_ports, is_prepared)
     ]
     assert not reports, "\n".join(reports)
 

@@ -93,6 +93,9 @@ COLLATIONS = split(
     "utf8mb4_0900_ai_ci; utf8mb4_0900_ai_ci; utf8mb4_bin; utf8mb4_general_ci; utf8mb4_unicode_ci"
 )
 
+# The clocks of Lord Howe Island change by 30 minutes.
+DAYLIGHT_SAVING_ZONES = split("Europe/Berlin; America/New_York; Australia/Lord_Howe")
+
 # Literals that many column types must round, truncate or refuse.
 BOUNDARY_LITERALS = split(
     "NULL; 127; 128; -129; 255; 65536; 8388608; 2147483648; 9223372036854775808; "

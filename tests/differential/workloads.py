@@ -13,14 +13,15 @@ from tests.differential.expressions import (
 from tests.differential.outcome import Statement
 from tests.differential.queries import MAX_ROW_ID, QueryGenerator
 from tests.differential.schema import Column, Table, generate_table, mark_extension
-from tests.differential.values import ALL_TYPES, BOUNDARY_LITERALS, LITERALS
+from tests.differential.time_zones import generate_time_zone_statements
+from tests.differential.values import ALL_TYPES, BOUNDARY_LITERALS, LITERALS, ColumnType, split
 
 
 def create_table(generator: random.Random, table: Table, row_count: int) -> Iterator[Statement]:
     yield Statement(table.format_definition())
     if row_count > 0:
         rows = table.generate_rows(generator, generator.sample(range(MAX_ROW_ID), row_count))
-        yield Statement(f"INSERT INTO {table.name} VALUES {rows}")
+        yield Statement(f"INSERT INTO {table.name} VALUES {rows}", is_setup=True)
 
 
 def generate_expressions(
@@ -88,6 +89,42 @@ def generate_key_lookups(generator: random.Random) -> Iterator[Statement]:
             )
 
 
+def generate_float_comparisons(generator: random.Random) -> Iterator[Statement]:
+    """Compares FLOAT(M,D) and DOUBLE(M,D) with each other and with other numbers."""
+    numbers = split("0.1; 0.2; 0.3; 1.1; 2.2; 3.3; 4.1; 5.5; 19.99; -19.99; 19.991; 20; 65432.21")
+    definitions = split(
+        "FLOAT(8,2); FLOAT(8,2); FLOAT(9,3); DOUBLE(10,2); DOUBLE(12,4); DECIMAL(9,3); FLOAT; INT"
+    )
+    columns = [
+        Column(f"c{index}", ColumnType(definition, "double", numbers))
+        for index, definition in enumerate(definitions)
+    ]
+    # Through an index, MySQL rounds a constant to the column's scale.
+    keys = mark_extension(", KEY (c1), KEY (c3), SHARD KEY (c0)")
+    yield from create_table(generator, Table("t", columns, [f"UNIQUE (id){keys}"]), 30)
+    for _ in range(100):
+        first, second, third = (column.name for column in generator.choices(columns, k=3))
+        number = generator.choice(numbers)
+        constant = generator.choice([number, number, f"'{number}'", f"{number}e0"])
+        relation = generator.choice(CHOICES["relation"])
+        conditions = [
+            f"{first} {relation} {constant}",
+            f"{constant} {relation} {first}",
+            f"{first} {relation} {second}",
+            f"{first} + {second} {relation} {generator.choice([third, constant])}",
+            f"{first} IN ({number}, 5.5) OR {second} BETWEEN {number} AND 20",
+            f"NULLIF({first}, {generator.choice([second, number])}) IS NULL",
+        ]
+        condition = generator.choice(conditions)
+        queries = [
+            *[f"SELECT id FROM t WHERE {condition}"] * 3,
+            f"SELECT id, {condition} FROM t",
+            f"SELECT x.id, y.id FROM t x JOIN t y ON x.{first} = y.{second}",
+            f"SELECT id, SUM({first}) {relation} MAX({second}) FROM t GROUP BY id",
+        ]
+        yield Statement(generator.choice(queries))
+
+
 def generate_queries(generator: random.Random, write_probability: float = 0) -> Iterator[Statement]:
     """Queries and changes three tables with random keys and distributions."""
     tables = [generate_table(generator, f"t{index}") for index in range(3)]
@@ -112,7 +149,7 @@ def generate_reports(generator: random.Random) -> Iterator[Statement]:
     ids = generator.sample(range(-100, 2 * row_count), row_count)
     for start in range(0, row_count, 2000):
         rows = facts.generate_rows(generator, ids[start : start + 2000])
-        yield Statement(f"INSERT INTO f VALUES {rows}")
+        yield Statement(f"INSERT INTO f VALUES {rows}", is_setup=True)
     columns = facts.get_operands("f")
     expressions = ExpressionGenerator(generator, columns)
     numbers = [column.sql for column in columns if column.kind in NUMBER_KINDS]
@@ -159,7 +196,9 @@ WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "expressions": generate_expressions,
     "coercions": lambda generator: generate_expressions(generator, mismatch_probability=0.3),
     "assignments": generate_assignments,
+    "floats": generate_float_comparisons,
     "keys": generate_key_lookups,
+    "time_zones": generate_time_zone_statements,
     "queries": generate_queries,
     "reports": generate_reports,
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),

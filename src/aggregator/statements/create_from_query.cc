@@ -74,7 +74,7 @@ Status AddSelectedColumns(const std::vector<planner::ResultColumn>& selected_col
 Status FillTable(const sql::InsertStatement& insert, const Request& request) {
   Session& session = request.session;
   Status status = session.RunWithCurrentMetadata([&]() -> Status {
-    planner::PlanContext context = MakePlanContext(session, request.parameters);
+    planner::PlanContext context = MakePlanContext(request);
     context.visibility = nullptr;
     TL_ASSIGN_OR_RETURN(const std::shared_ptr<ExecutablePlan> plan,
                         request.session.compiler().Plan({insert}, context));
@@ -106,9 +106,8 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   }
 
   sql::InsertStatement insert{.query = std::exchange(create.query, nullptr)};
-  TL_ASSIGN_OR_RETURN(
-      const planner::StatementPlan query,
-      planner::PlanQuery(*insert.query, MakePlanContext(session, request.parameters)));
+  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query,
+                      planner::PlanQuery(*insert.query, MakePlanContext(request)));
   TL_RETURN_IF_ERROR(CheckPlanPrivileges({.table_uses = query.table_uses}, session));
   TL_RETURN_IF_ERROR(
       AddSelectedColumns(query.columns, session.settings().time_zone, create.elements.columns));

@@ -38,19 +38,6 @@ bool ReadsDiagnostics(const sql::Statement& statement) {
                              show->kind == sql::ShowStatement::Kind::kErrors);
 }
 
-Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
-  if (!ReadsDiagnostics(statement)) request.session.ClearDiagnostics();
-  return std::visit(
-      [&]<typename Node>(const Node& node) {
-        if constexpr (kIsDataStatement<Node> || std::is_same_v<Node, sql::ExplainStatement>) {
-          return ExecuteUncached(statement, request);
-        } else {
-          return ExecuteStatement(node, request);
-        }
-      },
-      statement.node);
-}
-
 Status ConvertLiterals(const sql::NormalizedStatement& normalized, Row& values) {
   values.resize(normalized.literals.size());
   for (size_t i = 0; i < values.size(); ++i) {
@@ -72,23 +59,6 @@ Status ConvertLiterals(const sql::NormalizedStatement& normalized, Row& values) 
     }
   }
   return OkStatus();
-}
-
-// Plans `statement`, which is `text` and has missed the cache under `key`.
-StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::string_view text,
-                                        sql::Dialect dialect, std::string_view key,
-                                        const planner::PlanContext& context, Session& session) {
-  session.thread().statistics().planned_statement_count.Add();
-  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan,
-                      session.compiler().Plan(statement, context));
-  StatementCache& cache = session.thread().statements();
-  plan->shape = cache.FindShape(context.database, text, dialect);
-  plan->is_cacheable &= statement.parameter_count == context.parameters.size();
-  // A plan for an older catalog would empty the cache.
-  if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
-    cache.plans().Insert(key, context, plan, session.compiler().EstimatePlanSize());
-  }
-  return plan;
 }
 
 StatusOr<PlanPointer> FindTextPlan(std::string_view text,
@@ -119,18 +89,6 @@ PlanPointer FindReducedPlan(const ReducedInsert& reduced, Session& session) {
   const StatusOr<PlanPointer> plan =
       FindTextPlan(reduced.text, normalized, reduced.literals, session);
   return plan.ok() && (*plan)->is_insert && (*plan)->is_cacheable ? *plan : nullptr;
-}
-
-StatusOr<PlanPointer> FindPreparedPlan(const PreparedText& prepared, std::string_view database,
-                                       RowView parameters, Session& session) {
-  planner::PlanContext context = MakePlanContext(session, parameters);
-  context.database = database;
-  if (PlanPointer plan = session.thread().statements().plans().Find(prepared.key, context)) {
-    return plan;
-  }
-  TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
-  return BuildAndCachePlan(*statement, prepared.text(), prepared.dialect, prepared.key, context,
-                           session);
 }
 
 // The first statement of a text, with its literals extracted.
@@ -232,32 +190,40 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
   return ExecuteParsed(**statement, {session, result, {}});
 }
 
-StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session) {
-  PlanPointer plan;
-  if (!prepared.is_data_statement) return plan;
-  const Row parameters(prepared.parameter_count);
-  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
-    TL_ASSIGN_OR_RETURN(plan,
-                        FindPreparedPlan(prepared, session.GetDatabase(), parameters, session));
-    return CheckPlanPrivileges(*plan, session);
-  }));
+Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
+  if (!ReadsDiagnostics(statement)) request.session.ClearDiagnostics();
+  return std::visit(
+      [&]<typename Node>(const Node& node) {
+        if constexpr (kIsDataStatement<Node> || std::is_same_v<Node, sql::ExplainStatement>) {
+          return ExecuteUncached(statement, request);
+        } else {
+          return ExecuteStatement(node, request);
+        }
+      },
+      statement.node);
+}
+
+StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::string_view text,
+                                        sql::Dialect dialect, std::string_view key,
+                                        const planner::PlanContext& context, Session& session) {
+  session.thread().statistics().planned_statement_count.Add();
+  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan,
+                      session.compiler().Plan(statement, context));
+  StatementCache& cache = session.thread().statements();
+  plan->shape = cache.FindShape(context.database, text, dialect);
+  plan->is_cacheable &=
+      statement.parameter_count == context.parameters.size() + plan->parameter_types.size();
+  CachePlan(key, context, plan, session);
   return plan;
 }
 
-Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
-                       const Request& request) {
-  Session& session = request.session;
-  session.set_statement_text(prepared.text());
-  if (!prepared.is_data_statement) {
-    TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
-    return ExecuteParsed(*statement, request);
+void CachePlan(std::string_view key, const planner::PlanContext& context, const PlanPointer& plan,
+               Session& session) {
+  // A plan for an older catalog would empty the cache.
+  if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
+    session.thread().statements().plans().Insert(key, context, plan,
+                                                 session.compiler().EstimatePlanSize());
   }
-  session.ClearDiagnostics();
-  return session.RunWithCurrentMetadata([&]() -> Status {
-    TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        FindPreparedPlan(prepared, database, request.parameters, session));
-    return ExecutePlanForClient(*plan, request);
-  });
 }
 
 }  // namespace twinleaf::aggregator

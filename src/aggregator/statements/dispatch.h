@@ -20,12 +20,16 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
 Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
                            const ServerOptions& options);
 
-// Checks a statement that is being prepared. Returns null if it has no plan before it runs.
-StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session);
+// Runs a statement without the plan cache.
+Status ExecuteParsed(const sql::Statement& statement, const Request& request);
 
-// `database` was the current one when the statement was prepared.
-Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
-                       const Request& request);
+// Plans `statement`, which is `text` and has missed the cache under `key`.
+StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::string_view text,
+                                        sql::Dialect dialect, std::string_view key,
+                                        const planner::PlanContext& context, Session& session);
+// Adds `plan` to the thread's cache, if it is cacheable and its catalog is current.
+void CachePlan(std::string_view key, const planner::PlanContext& context, const PlanPointer& plan,
+               Session& session);
 
 }  // namespace twinleaf::aggregator
 

@@ -17,6 +17,7 @@ struct Request {
   ResultWriter& result;
   RowView parameters;
   std::span<const execution::RowInstance> row_instances = {};
+  ParameterTypes parameter_types = {};  // Of a prepared statement that is planned when it runs.
 };
 
 Status ExecuteStatement(const sql::SetStatement& statement, const Request& request);

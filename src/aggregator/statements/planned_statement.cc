@@ -60,6 +60,8 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
     request.session.SetUserVariable(plan.into_variables[i], row[i], plan.columns.types()[i]);
   }
   request.result.affected_row_count = row.empty() ? 0 : 1;
+  request.result.found_row_count =
+      request.result.affected_row_count + request.session.evaluation().skipped_row_count;
   if (row.empty()) {
     request.session.evaluation().warnings.Add(
         MakeError(kNoData, "No data - zero rows fetched, selected, or processed"));
@@ -76,6 +78,7 @@ void ReportWrite(const ExecutablePlan& plan, const execution::StatementResult& o
                               ? session.GetLastInsertId()
                               : outcome.last_insert_id;
   if (outcome.generated_id != 0) session.SetLastInsertId(outcome.generated_id);
+  if (plan.sets_found_rows) result.found_row_count = outcome.matched_rows;
   const uint64_t warning_count = session.evaluation().warnings.count();
   if (plan.is_update) {
     fmt::format_to(fmt::appender(result.information),
@@ -107,6 +110,7 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   const io::Environment& environment = request.session.thread().environment();
   expression::EvaluationContext& evaluation = request.session.evaluation();
   evaluation.parameters = request.parameters;
+  evaluation.skipped_row_count = 0;
   evaluation.time_zone = settings.time_zone;
   evaluation.statement_time = request.session.GetStatementTime();
   evaluation.strict = settings.plan.is_strict && !plan.is_query && !plan.is_ignore;
@@ -148,6 +152,12 @@ planner::PlanContext MakePlanContext(const Session& session, RowView parameters)
           .visibility = &session};
 }
 
+planner::PlanContext MakePlanContext(const Request& request) {
+  planner::PlanContext context = MakePlanContext(request.session, request.parameters);
+  context.parameter_types = request.parameter_types;
+  return context;
+}
+
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
@@ -162,6 +172,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
                       execution::CompileStatement(planned.statement, *context.catalog));
   plan->columns = ResultColumns(std::move(planned.columns));
   plan->table_uses = std::move(planned.table_uses);
+  plan->parameter_types = std::move(planned.parameter_types);
   plan->is_cacheable = planned.is_cacheable;
   plan->has_locking_read = planned.has_locking_read;
   if (const auto* insert = std::get_if<plan::Insert>(&planned.statement.body)) {
@@ -173,6 +184,9 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   } else {
     plan->is_query = true;
   }
+  const auto* insert_statement = std::get_if<sql::InsertStatement>(&statement.node);
+  plan->sets_found_rows =
+      plan->is_update || (insert_statement != nullptr && insert_statement->query != nullptr);
   if (const auto* select = std::get_if<sql::SelectStatement>(&statement.node)) {
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
@@ -261,6 +275,10 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   }
   if (plan.is_query) {
     request.result.EndRows();
+    if (plan.count_plan == nullptr) {
+      request.result.found_row_count =
+          request.result.row_count() + session.evaluation().skipped_row_count;
+    }
   } else {
     ReportWrite(plan, outcome, request);
   }
@@ -270,8 +288,7 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
 Status ExecuteUncached(const sql::Statement& statement, const Request& request) {
   return request.session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        request.session.compiler().Plan(
-                            statement, MakePlanContext(request.session, request.parameters)));
+                        request.session.compiler().Plan(statement, MakePlanContext(request)));
     return ExecutePlanForClient(*plan, request);
   });
 }
@@ -283,8 +300,7 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
   Row values;
   TL_RETURN_IF_ERROR(request.session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        request.session.compiler().Plan(
-                            statement, MakePlanContext(request.session, request.parameters)));
+                        request.session.compiler().Plan(statement, MakePlanContext(request)));
     TL_ASSIGN_OR_RETURN(values, FetchSingleRow(*plan, request));
     if (types != nullptr) *types = plan->columns.types();
     return OkStatus();

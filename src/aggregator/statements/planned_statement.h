@@ -10,6 +10,7 @@
 namespace twinleaf::aggregator {
 
 planner::PlanContext MakePlanContext(const Session& session, RowView parameters);
+planner::PlanContext MakePlanContext(const Request& request);
 
 // Plans and compiles anything that planner::PlanStatement() accepts.
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,

@@ -5,6 +5,7 @@
 
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
 
 namespace twinleaf::aggregator {

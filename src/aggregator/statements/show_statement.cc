@@ -77,6 +77,7 @@ Status ExecuteStatement(const sql::ShowStatement& statement, const Request& requ
   request.result.BeginRows(&plan->columns, session.GetStatusFlags());
   TL_RETURN_IF_ERROR(ExecutePlan(*plan, request, &request.result, &tables).status());
   request.result.EndRows();
+  request.result.found_row_count = request.result.row_count();
   return OkStatus();
 }
 

@@ -71,7 +71,7 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
   const uint64_t header = reader.ReadVarint();
   if (header != kWarningsHeader) return header - kFirstRowHeader;
-  frame.evaluation().warnings.ReadAndAppend(reader);
+  frame.evaluation().ReadDiagnostics(reader);
   return std::nullopt;
 }
 

@@ -103,6 +103,8 @@ class LimitOperator : public Operator {
       if (row_count >= offset) TL_RETURN_IF_ERROR(consume());
       return ++row_count == end ? StopRows() : OkStatus();
     });
+    if (limit_.counts_skipped_rows && !is_partial_)
+      frame.evaluation().skipped_row_count = std::min(row_count, offset);
     return row_count == end ? OkStatus() : std::move(status);
   }
 

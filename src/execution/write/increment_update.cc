@@ -56,8 +56,8 @@ std::optional<int64_t> GetCoefficient(const Value& value, int scale) {
     return std::nullopt;
   }
   const Decimal number = ConvertToDecimal(value);
-  if (number.scale() > scale) return std::nullopt;
   const Decimal scaled = number.Rescale(scale);
+  if (number.scale() > scale && scaled != number) return std::nullopt;
   if (scaled.is_wide() || scaled.coefficient() <= kMinField || scaled.coefficient() > kMaxField) {
     return std::nullopt;
   }

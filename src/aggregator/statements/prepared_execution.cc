@@ -1,0 +1,130 @@
+#include "aggregator/statements/prepared_execution.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+#include <variant>
+
+#include "aggregator/statements/dispatch.h"
+#include "aggregator/statements/planned_statement.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using planner::ParameterStage;
+using ParameterValues = absl::InlinedVector<Value, 8>;
+
+StatusOr<PlanPointer> FindPlan(const PreparedText& prepared, const planner::PlanContext& context,
+                               Session& session) {
+  if (PlanPointer plan = session.thread().statements().plans().Find(prepared.key, context)) {
+    return plan;
+  }
+  TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
+  return BuildAndCachePlan(*statement, prepared.text(), prepared.dialect, prepared.key, context,
+                           session);
+}
+
+// Returns the plan that has the derived types of the parameters.
+StatusOr<PlanPointer> FindDescription(const PreparedText& prepared, planner::PlanContext context,
+                                      Session& session) {
+  context.parameters = {};
+  if (prepared.parameter_count > 0) context.parameter_stage = ParameterStage::kUntyped;
+  return FindPlan(prepared, context, session);
+}
+
+ParameterValues ConvertRequestParameters(ParameterTypes types, const Request& request) {
+  ParameterValues values(request.parameters.begin(), request.parameters.end());
+  ConvertParameters(types,
+                    {.time_zone = request.session.settings().time_zone,
+                     .statement_time = request.session.GetStatementTime()},
+                    values);
+  return values;
+}
+
+// For values of kinds that need no conversion, one lookup gives the plan. For others it gives the
+// description, and a second one gives the plan for the converted values.
+Status ExecuteDataStatement(const PreparedText& prepared, std::string_view database,
+                            const Request& request) {
+  Session& session = request.session;
+  planner::PlanContext context = MakePlanContext(session, request.parameters);
+  context.database = database;
+  PlanPointer found = session.thread().statements().plans().Find(prepared.key, context);
+  bool needs_conversion = true;
+  if (found == nullptr) [[unlikely]] {
+    TL_ASSIGN_OR_RETURN(found, FindDescription(prepared, context, session));
+    needs_conversion = NeedsParameterConversion(found->parameter_types, request.parameters);
+    if (needs_conversion) CachePlan(prepared.key, context, found, session);
+  }
+  if (found->parameter_types.empty()) [[likely]] {
+    return ExecutePlanForClient(*found, request);
+  }
+  context.parameter_types = found->parameter_types;
+  ParameterValues values;
+  if (needs_conversion) {
+    values = ConvertRequestParameters(context.parameter_types, request);
+    context.parameters = values;
+    context.parameter_stage = ParameterStage::kConverted;
+  }
+  TL_ASSIGN_OR_RETURN(const PlanPointer plan, FindPlan(prepared, context, session));
+  return ExecutePlanForClient(*plan, {session, request.result, context.parameters});
+}
+
+// Returns a statement that the planner accepts and that has the expressions of `statement`.
+std::optional<sql::Statement> FindPlannedPart(const sql::Statement& statement) {
+  if (const auto* ddl = std::get_if<sql::DdlStatement>(&statement.node)) {
+    const auto* create = std::get_if<sql::CreateTable>(&ddl->command);
+    if (create != nullptr && create->query != nullptr)
+      return {{sql::SelectStatement{create->query}}};
+  }
+  const bool is_planned = std::holds_alternative<sql::SetStatement>(statement.node) ||
+                          std::holds_alternative<sql::DoStatement>(statement.node) ||
+                          std::holds_alternative<sql::ExplainStatement>(statement.node);
+  return is_planned ? std::optional(statement) : std::nullopt;
+}
+
+// Runs a statement without a cached plan, such as SET.
+Status ExecuteOtherStatement(const sql::Statement& statement, const Request& request) {
+  const std::optional<sql::Statement> part =
+      request.parameters.empty() ? std::nullopt : FindPlannedPart(statement);
+  if (!part) return ExecuteParsed(statement, request);
+  Session& session = request.session;
+  PlanPointer description;
+  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
+    planner::PlanContext context = MakePlanContext(session, {});
+    context.parameter_stage = ParameterStage::kUntyped;
+    TL_ASSIGN_OR_RETURN(description, session.compiler().Plan(*part, context));
+    return OkStatus();
+  }));
+  const ParameterValues values = ConvertRequestParameters(description->parameter_types, request);
+  return ExecuteParsed(statement, {.session = session,
+                                   .result = request.result,
+                                   .parameters = values,
+                                   .parameter_types = description->parameter_types});
+}
+
+}  // namespace
+
+StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session) {
+  PlanPointer plan;
+  if (!prepared.is_data_statement) return plan;
+  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
+    TL_ASSIGN_OR_RETURN(plan, FindDescription(prepared, MakePlanContext(session, {}), session));
+    return CheckPlanPrivileges(*plan, session);
+  }));
+  return plan;
+}
+
+Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
+                       const Request& request) {
+  Session& session = request.session;
+  session.set_statement_text(prepared.text());
+  if (!prepared.is_data_statement) {
+    TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
+    return ExecuteOtherStatement(*statement, request);
+  }
+  session.ClearDiagnostics();
+  return session.RunWithCurrentMetadata(
+      [&] { return ExecuteDataStatement(prepared, database, request); });
+}
+
+}  // namespace twinleaf::aggregator

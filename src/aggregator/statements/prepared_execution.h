@@ -1,0 +1,22 @@
+#ifndef TWINLEAF_AGGREGATOR_STATEMENTS_PREPARED_EXECUTION_H_
+#define TWINLEAF_AGGREGATOR_STATEMENTS_PREPARED_EXECUTION_H_
+
+#include <string_view>
+
+#include "aggregator/statement_cache.h"
+#include "aggregator/statements/handlers.h"
+
+// Describes and runs the prepared statements of both protocols. types/parameter_type.h has the
+// rules for their parameters. Call these on a fiber, inside a statement of the session.
+namespace twinleaf::aggregator {
+
+// Checks a statement that is being prepared. Returns null if it has no plan before it runs.
+StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session);
+
+// `database` was the current one when the statement was prepared.
+Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
+                       const Request& request);
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_STATEMENTS_PREPARED_EXECUTION_H_

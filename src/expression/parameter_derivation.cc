@@ -1,0 +1,246 @@
+#include "expression/parameter_derivation.h"
+
+#include <algorithm>
+
+#include "expression/function.h"
+#include "expression/operand.h"
+
+namespace twinleaf::expression {
+namespace {
+
+using Usage = ParameterType::Usage;
+
+bool IsMarker(const ExpressionPtr& node) {
+  return node->kind() == ExpressionKind::kParameter && node->type().id == TypeId::kNull;
+}
+
+// Every typed call has typed its arguments, so a tree with a marker is untyped.
+bool IsUntyped(const ExpressionPtr& node) {
+  return node->HasAny(kUsesParameters) &&
+         (IsMarker(node) || std::ranges::any_of(node->arguments(), IsUntyped));
+}
+
+// Returns the arguments at `first`, `first + step`, and so on before `end`.
+std::vector<ExpressionPtr*> SelectOperands(ExpressionList& arguments, size_t first = 0,
+                                           size_t step = 1, size_t end = SIZE_MAX) {
+  std::vector<ExpressionPtr*> operands;
+  for (size_t i = first; i < std::min(end, arguments.size()); i += step) {
+    operands.push_back(&arguments[i]);
+  }
+  return operands;
+}
+
+// Returns the parameter type for a letter of a signature. Beside those of Conversion, 'a' is DATE,
+// 'T' is TIME and 'b' is a binary string.
+ParameterType GetLetterType(char letter) {
+  switch (letter) {
+    case 'i':
+    case 'u':
+      return {DataType::BigInt()};
+    case 'f':
+      return {DataType::Double()};
+    case 'n':
+      return {DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale)};
+    case 'd':
+    case 'z':
+      return {DataType::Temporal(TypeId::kDateTime)};
+    case 't':
+      // MySQL derives DATETIME, and so reads '10:11:12' as midnight of a day in 2010.
+      return {DataType::Text(), Usage::kPinned};
+    case 'j':
+    case 'q':
+      return {DataType::Json(), Usage::kInput};
+    case 'a':
+      return {DataType::Temporal(TypeId::kDate)};
+    case 'T':
+      return {DataType::Temporal(TypeId::kTime)};
+    case 'b':
+      return {DataType::Text(kTextLength, Collation::kBinary)};
+    default:
+      return {DataType::Text()};
+  }
+}
+
+// Returns the signature of date_add and date_sub for an interval of `unit`.
+std::string_view GetIntervalSignature(std::string_view unit) {
+  if (IsOneOf(unit, {"day", "week", "month", "quarter", "year"})) return "aiv";
+  if (unit == "year_month") return "axv";
+  if (unit == "second") return "dnv";
+  return unit.find('_') == std::string_view::npos ? "div" : "dxv";
+}
+
+// Returns the letters that give the types of markers among the `arguments` of `name`.
+std::string_view GetMarkerSignature(std::string_view name, const ExpressionList& arguments) {
+  // The functions whose own signature does not give MySQL's types, or that have none.
+  static constexpr std::pair<std::string_view, std::string_view> kSignatures[] = {
+      {" and or xor not is_true is_false interval bin oct conv ntile bit_and bit_or bit_xor ",
+       "|i*"},
+      {" sign sum avg ", "f"},
+      {" std stddev stddev_pop stddev_samp variance var_pop var_samp ", "n"},
+      {" ~ bit_count << >> ", "b|i"},
+      {" json_array json_object ", "|x*"},
+      {" date ", "a"},
+      {" time ", "t"},
+      {" extract ", "vt"},
+      {" timestamp unix_timestamp ", "d|T"},
+      {" addtime subtime time_to_sec ", "T|T"},
+      {" get_lock nth_value lag lead ", "x|ix"},
+  };
+  if (IsOneOf(name, {"date_add", "date_sub"}) && arguments.size() == 3) {
+    return GetIntervalSignature(arguments[2]->constant().GetString());
+  }
+  const std::string word = fmt::format(" {} ", name);
+  for (const auto& [names, signature] : kSignatures) {
+    if (names.find(word) != std::string_view::npos) return signature;
+  }
+  const Function* const function = FindFunction(name);
+  return function == nullptr ? "|x*" : function->signature;
+}
+
+bool IsArithmetic(std::string_view name) {
+  return IsOneOf(name, {"+", "-", "*", "/", "%", "neg", "abs", "floor", "ceiling"});
+}
+
+}  // namespace
+
+ExpressionPtr ParameterDerivation::MakeMarker(uint32_t index) {
+  if (index >= types_.size()) types_.resize(index + 1, ParameterType::Derive(DataType::Text()));
+  return MakeParameter(index, DataType::Null());
+}
+
+Status ParameterDerivation::DeriveFromType(const DataType& context, ExpressionPtr& operand,
+                                           Usage usage) {
+  if (types_.empty() || !IsUntyped(operand)) return OkStatus();
+  const ParameterType derived =
+      ParameterType::Derive(context, IsMarker(operand) ? usage : Usage::kOperand);
+  TL_ASSIGN_OR_RETURN(operand, Rewrite(operand, [&](const ExpressionPtr& node) -> ExpressionPtr {
+                        if (!IsMarker(node)) return nullptr;
+                        types_[node->index()] = derived;
+                        return MakeParameter(node->index(), derived.type);
+                      }));
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveDefault(ExpressionPtr& operand) {
+  return DeriveFromType(
+      IsArithmetic(operand->GetFunctionName()) ? DataType::Double() : DataType::Text(), operand);
+}
+
+Status ParameterDerivation::DeriveRows(std::span<ExpressionList> rows) {
+  for (size_t field = 0; field < rows[0].size() && !types_.empty(); ++field) {
+    Operands operands;
+    for (ExpressionList& row : rows) operands.push_back(&row[field]);
+    TL_RETURN_IF_ERROR(DeriveFromPeers(operands));
+  }
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveFromPeers(const Operands& operands) {
+  auto base = std::ranges::find_if(operands, [](auto* operand) { return !IsUntyped(*operand); });
+  if (base == operands.end()) {
+    base = operands.begin();
+    TL_RETURN_IF_ERROR(DeriveFromType(DataType::Text(), **base));
+  }
+  const DataType& context = (**base)->type();
+  // Text that is compared with JSON is a JSON string, not a document.
+  const Usage usage = context.id == TypeId::kJson ? Usage::kInput : Usage::kOperand;
+  for (ExpressionPtr* operand : operands) {
+    TL_RETURN_IF_ERROR(DeriveFromType(context, *operand, usage));
+  }
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionList& arguments) {
+  if (types_.empty() || std::ranges::none_of(arguments, IsUntyped)) return OkStatus();
+  if (const Function* function = FindFunction(name)) name = function->GetName();
+  if (IsArithmetic(name) || IsOneOf(name, {"div", "&", "|", "^"})) {
+    return DeriveArithmetic(name, arguments);
+  }
+  if (IsOneOf(name, {"coalesce", "ifnull", "greatest", "least", "any_value"})) {
+    return DeriveFromTypedPeer(SelectOperands(arguments));
+  }
+  if (name == "nullif" && std::ranges::all_of(arguments, IsUntyped)) return OkStatus();
+  if (IsOneOf(name, {"=", "<>", "<", "<=", ">", ">=", "<=>", "between", "in", "nullif", "field",
+                     "timediff"})) {
+    return DeriveFromPeers(SelectOperands(arguments));
+  }
+  if (IsOneOf(name, {"case", "simple_case"})) return DeriveCase(name != "case", arguments);
+  if (name == "if") {
+    TL_RETURN_IF_ERROR(DeriveFromType(DataType::BigInt(), arguments[0]));
+    return DeriveFromTypedPeer(SelectOperands(arguments, 1));
+  }
+  if (IsOneOf(name, {"lag", "lead"})) {
+    TL_RETURN_IF_ERROR(DeriveFromPeers(SelectOperands(arguments, 0, 2)));
+  }
+  const Signature signature(GetMarkerSignature(name, arguments));
+  if (!signature.Accepts(arguments.size())) return OkStatus();
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    const ParameterType expected = GetLetterType(signature.GetLetter(i));
+    TL_RETURN_IF_ERROR(DeriveFromType(expected.type, arguments[i], expected.usage));
+  }
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveFromTypedPeer(const Operands& operands) {
+  const auto base = std::ranges::find_if(operands, [](auto* item) { return !IsUntyped(*item); });
+  if (base == operands.end()) return OkStatus();
+  for (ExpressionPtr* operand : operands) {
+    TL_RETURN_IF_ERROR(DeriveFromType((**base)->type(), *operand));
+  }
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionList& arguments) {
+  const auto base = std::ranges::find_if_not(arguments, IsUntyped);
+  if (base == arguments.end() && IsArithmetic(name)) return OkStatus();
+  const DataType context =
+      base != arguments.end() ? (*base)->type() : GetLetterType(name == "div" ? 'i' : 'b').type;
+  // The operand of `date + ?` need not be a date, nor that of `json + ?` a document.
+  const Usage usage = context.IsTemporal()          ? Usage::kNumeric
+                      : context.id == TypeId::kJson ? Usage::kInput
+                                                    : Usage::kOperand;
+  for (ExpressionPtr& argument : arguments) {
+    TL_RETURN_IF_ERROR(DeriveFromType(context, argument, usage));
+  }
+  return OkStatus();
+}
+
+Status ParameterDerivation::DeriveCase(bool has_operand, ExpressionList& arguments) {
+  const size_t first_test = has_operand ? 1 : 0;
+  Operands tests = SelectOperands(arguments, first_test, 2, arguments.size() - 1);
+  if (has_operand) tests.insert(tests.begin(), arguments.data());
+  TL_RETURN_IF_ERROR(DeriveFromPeers(tests));
+  Operands results = SelectOperands(arguments, first_test + 1, 2);
+  // The parser adds the NULL of an omitted ELSE, which is no context.
+  ExpressionPtr& last_result = arguments.back();
+  if (last_result->type().id != TypeId::kNull || IsUntyped(last_result)) {
+    results.push_back(&last_result);
+  }
+  return DeriveFromTypedPeer(results);
+}
+
+ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const ParameterType& derived,
+                                   bool fits, Collation collation) {
+  const DataType& target = derived.type;
+  DataType type = value.is_null() ? target : GetParameterType(value);
+  if (type.IsString()) {
+    type.collation = target.IsBinaryString() ? Collation::kBinary : collation;
+  } else if (derived.usage == Usage::kOperand || derived.usage == Usage::kNumeric) {
+    type = ParameterType::Derive(type).type.WithNullable(type.nullable);
+  } else if (derived.usage == Usage::kInput && type.IsTemporal() && target.IsString()) {
+    type.scale = 0;  // MySQL gives a text column no fractional seconds.
+  }
+  ExpressionPtr parameter = MakeParameter(index, type);
+  if (fits && derived.usage == Usage::kNumeric)
+    return MakeCast(std::move(parameter), GetArithmeticType(target));
+  if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target)) {
+    return parameter;
+  }
+  // The value is invalid for its type, which the cast reports if the statement reads it.
+  return MakeCast(std::move(parameter),
+                  target.IsInteger()
+                      ? DataType::BigInt(target.is_unsigned && target.id != TypeId::kYear)
+                      : target);
+}
+
+}  // namespace twinleaf::expression

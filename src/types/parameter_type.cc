@@ -1,0 +1,132 @@
+#include "types/parameter_type.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "types/coercion.h"
+
+namespace twinleaf {
+namespace {
+
+using Usage = ParameterType::Usage;
+
+bool IsNumber(ValueKind kind) { return kind >= ValueKind::kInt && kind <= ValueKind::kDecimal; }
+
+bool FitsType(ValueKind kind, const DataType& type) {
+  if (kind == ValueKind::kNull || kind == ValueKind::kString || kind == GetValueKind(type)) {
+    return true;
+  }
+  switch (type.id) {
+    case TypeId::kYear:
+    case TypeId::kDecimal:
+      return kind <= ValueKind::kUint;
+    case TypeId::kDouble:
+    case TypeId::kDate:
+      return IsNumber(kind);
+    case TypeId::kTime:
+      return kind != ValueKind::kDate;
+    default:
+      return type.id == TypeId::kDateTime;
+  }
+}
+
+// Replaces a text by the narrowest of an integer, a DECIMAL and a DOUBLE that is as wide as `type`.
+void ParseNumber(const DataType& type, Value* value) {
+  const std::string_view text = value->GetString();
+  NumberSyntax syntax{};
+  if (type.IsInteger()) {
+    // MySQL reads a negative integer as a DECIMAL.
+    const Int128 number = ParseIntegerPrefix(text, &syntax);
+    if (syntax == NumberSyntax::kComplete && number >= 0 && number <= GetIntegerRange(type).max) {
+      return value->SetScalar(GetValueKind(type), static_cast<uint64_t>(number));
+    }
+  }
+  if (!type.IsFloatingPoint()) {
+    const Decimal number = ParseDecimalPrefix(text, &syntax);
+    if (syntax == NumberSyntax::kComplete && number.GetIntegerDigits() <= kMaxDecimalPrecision) {
+      return value->SetDecimal(number.Rescale(std::min(number.scale(), kMaxDecimalScale)));
+    }
+  }
+  const double number = ParseDoublePrefix(text, &syntax);
+  if (syntax == NumberSyntax::kComplete) value->SetDouble(number);
+}
+
+void ParseValue(const ParameterType& derived, const ConversionContext& context, Value* value) {
+  const DataType& type = derived.type;
+  const bool is_text = value->kind() == ValueKind::kString;
+  if (!is_text && !IsNumber(value->kind())) return;
+  if (type.HasDate()) {
+    const std::optional<ParsedDateTime> date = ConvertToDateTime(*value, context);
+    if (!date || date->has_trailing_text) return;
+    // A TIMESTAMP column needs the offset, because the local time can be ambiguous.
+    if (date->utc_offset_seconds && derived.usage == Usage::kInput) return;
+    const bool has_time = date->has_time || (!is_text && date->value == DateTime());
+    *value = has_time ? Value::FromDateTime(date->value) : Value::FromDate(date->value);
+  } else if (type.id == TypeId::kTime) {
+    const std::optional<ParsedTime> time = ConvertToTime(*value, context);
+    if (!time || time->has_trailing_text || std::abs(time->value) > kMaxTime) return;
+    *value = Value::Time(time->value);
+  } else if (is_text && type.IsNumeric() && type.id != TypeId::kYear && type.id != TypeId::kBit) {
+    ParseNumber(type, value);
+  }
+}
+
+void WidenValue(const DataType& type, ConversionContext& context, Value* value) {
+  const ValueKind kind = value->kind();
+  if (kind == GetValueKind(type) || kind == ValueKind::kString) return;
+  if (IsNumber(kind) != type.IsNumeric() || type.id == TypeId::kYear) return;
+  if (type.id == TypeId::kDecimal) return value->SetDecimal(ConvertToDecimal(*value));
+  // A cast to DOUBLE, or between temporal types, cannot fail.
+  CastValue(GetParameterType(*value), type, context, value).IgnoreError();
+}
+
+}  // namespace
+
+ParameterType ParameterType::Derive(const DataType& context, Usage usage) {
+  if (context.id == TypeId::kYear || context.id == TypeId::kJson) {
+    return {context.WithNullable(true), usage};
+  }
+  if (context.id == TypeId::kBit) return {DataType::Bit(64), usage};
+  if (context.IsInteger()) return {DataType::BigInt(context.is_unsigned), usage};
+  if (context.IsFloatingPoint()) return {DataType::Double(), usage};
+  if (context.IsNumeric()) {
+    return {DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale), usage};
+  }
+  if (context.IsTemporal()) {
+    const TypeId id = context.id == TypeId::kTimestamp ? TypeId::kDateTime : context.id;
+    return {DataType::Temporal(id, kMaxFractionalDigits), usage};
+  }
+  const Collation collation = context.IsBinaryString() ? Collation::kBinary : kDefaultCollation;
+  return {DataType::Varchar(kStringParameterLength, collation), usage};
+}
+
+bool NeedsParameterConversion(ParameterTypes types, RowView values) {
+  // A column parses text as a parameter would. So a plain INSERT needs no plan for each combination
+  // of signs and scales among its values.
+  if (std::ranges::all_of(types, [](const auto& item) { return item.usage == Usage::kInput; })) {
+    return false;
+  }
+  for (size_t i = 0; i < types.size(); ++i) {
+    const DataType& type = types[i].type;
+    const ValueKind kind = values[i].kind();
+    if (kind == ValueKind::kNull || kind == GetValueKind(type)) continue;
+    if (FitsType(kind, type) && (type.IsNumeric() || type.IsTemporal())) return true;
+  }
+  return false;
+}
+
+void ConvertParameters(ParameterTypes types, ConversionContext context, std::span<Value> values) {
+  for (size_t i = 0; i < types.size(); ++i) ParseValue(types[i], context, &values[i]);
+  if (!FitDerivedTypes(types, values)) return;
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (types[i].usage == Usage::kOperand) WidenValue(types[i].type, context, &values[i]);
+  }
+}
+
+bool FitDerivedTypes(ParameterTypes types, RowView values) {
+  return std::ranges::equal(types, values, [](const ParameterType& type, const Value& value) {
+    return type.usage == Usage::kPinned || FitsType(value.kind(), type.type);
+  });
+}
+
+}  // namespace twinleaf

@@ -1,0 +1,83 @@
+"""Replaces literals of a statement by parameters, in the wire types that drivers use for them."""
+
+import dataclasses
+import random
+import re
+
+from tests.differential.binary_protocol import Parameter
+from tests.differential.outcome import Statement
+
+REPLACEMENT_PROBABILITY = 0.7
+DATA_STATEMENT_PREFIXES = ("SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DELETE")
+STRING_TYPES = ("VARCHAR", "VAR_STRING", "STRING")
+INTEGER_BIT_COUNTS = {"TINY": 8, "SHORT": 16, "LONG": 32, "LONGLONG": 64}
+
+# The first alternative matches the numbers and strings that are no values, and the first
+# argument of ADDTIME, which loses its date as a parameter.
+TOKEN_PATTERN = re.compile(
+    r"""(?P<verbatim>/\*.*?\*/ | x'\w*' | (?:DECIMAL|CHAR|DATETIME|NTILE|NOW)\([\d,]+\)
+        | \d+\ (?:PRECEDING|FOLLOWING) | LEAD\([\w.]+,\ \d+
+        | BY\ (?:(?:COUNT\(\*\)|\d+)(?:\ DESC)?(?:,\ )?)+ | IS\ +(?:NOT\ )?NULL
+        | ADDTIME\(TIMESTAMP'.*?')
+      | (?P<prefix>\b(?:DATE|TIME|TIMESTAMP|_binary))?'(?P<string>[^']*)'
+      | (?P<number>(?<![\w.])-?\d+(?:\.\d+)?(?:e-?\d+)?)
+      | \bNULL\b""",
+    re.VERBOSE,
+)
+
+
+def list_number_parameters(text: str) -> list[Parameter]:
+    """Returns the representations of a numeric literal, the most usual one first."""
+    if "e" in text:
+        fits_float = abs(float(text)) < 1e38
+        return [Parameter("DOUBLE", text), Parameter("FLOAT" if fits_float else "DOUBLE", text)]
+    fractions = [Parameter("NEWDECIMAL", text), Parameter("DOUBLE", text)]
+    if "." in text:
+        return fractions
+    number = int(text)
+    integers = [
+        Parameter(name, text, is_unsigned)
+        for is_unsigned in (False, True)
+        for name, bit_count in INTEGER_BIT_COUNTS.items()
+        if number.bit_length() < bit_count + is_unsigned and not (is_unsigned and number < 0)
+    ]
+    return integers + fractions
+
+
+def list_string_parameters(prefix: str | None, text: str) -> list[Parameter]:
+    """The same for a quoted literal."""
+    names = {None: STRING_TYPES, "_binary": ["STRING"], "TIMESTAMP": ["DATETIME", "TIMESTAMP"]}
+    decoded = text.replace("\\0", "\0").replace("\\\\", "\\")
+    return [Parameter(name, decoded) for name in names.get(prefix, [str(prefix)])]
+
+
+def extract_parameters(statement: Statement, generator: random.Random) -> Statement:
+    if statement.is_setup or not statement.sql.startswith(DATA_STATEMENT_PREFIXES):
+        return statement
+    # PHP sends only strings, Go and Node send some, and JDBC sends none.
+    string_probability = generator.choice([0, 0.5, 1])
+    parameters = []
+
+    def replace_literal(match: re.Match[str]) -> str:
+        # Beside a NULL literal, MySQL would describe a text parameter as binary.
+        if match[0] == "NULL":
+            parameters.append(Parameter("NULL"))
+            return "?"
+        if match["verbatim"] or generator.random() > REPLACEMENT_PROBABILITY:
+            return match[0]
+        candidates = (
+            list_number_parameters(match["number"])
+            if match["number"]
+            else list_string_parameters(match["prefix"], match["string"])
+        )
+        if statement.sql.endswith(("LIMIT ", "OFFSET ", "LIMIT 5, "), 0, match.start()):
+            del candidates[-2:]  # Only Twinleaf accepts a DECIMAL or DOUBLE there.
+        if generator.random() < string_probability:
+            text = candidates[0].text.removesuffix("e0")
+            parameters.append(Parameter(generator.choice(STRING_TYPES), text))
+        else:
+            parameters.append(generator.choice([candidates[0], generator.choice(candidates)]))
+        return "?"
+
+    sql = TOKEN_PATTERN.sub(replace_literal, statement.sql)
+    return dataclasses.replace(statement, sql=sql, parameters=tuple(parameters))
