@@ -12,6 +12,8 @@
 #include "ddl/table_editor.h"
 #include "ddl/transition.h"
 #include "planner/errors.h"
+#include "types/errors.h"
+#include "types/format.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -88,6 +90,7 @@ class Alteration {
     TL_RETURN_IF_ERROR(UpdateColumnNames());
     TL_RETURN_IF_ERROR(AddNewConstraints());
     TL_RETURN_IF_ERROR(PlanColumnData());
+    if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
     if (moves_rows_) ReplaceIndexes();
     TL_RETURN_IF_ERROR(FinishTable(table_));
     TL_RETURN_IF_ERROR(ValidateForeignKeys());
@@ -114,6 +117,35 @@ class Alteration {
       if (table_.HasHiddenKey()) transition_.computed_columns.insert(table_.columns.back().id);
     }
     for (Index& index : table_.indexes) index.id = builder_.AllocateId();
+  }
+
+  // A sequence never goes back, so a lower AUTO_INCREMENT value needs a new one.
+  Status PlanSequenceRestart() {
+    const std::optional<uint32_t> position = table_.FindAutoIncrementColumn();
+    if (!position.has_value()) return OkStatus();
+    Column& column = table_.columns[*position];
+    if (std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) == 0)
+      return OkStatus();
+    if (const auto& read_value = builder_.session().read_auto_increment_value) {
+      TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value, read_value(old_));
+      if (table_.auto_increment_start >= value.next) return OkStatus();
+    }
+    column.sequence_id = builder_.AllocateId();
+    transition_.restarts_sequence = true;
+    return OkStatus();
+  }
+
+  // Existing rows would get the zero date in an added `column` without a default.
+  void RefuseZeroDates(const Column& column) {
+    const SessionContext& session = builder_.session();
+    if (column.type.nullable || column.default_expression || !column.type.HasDate() ||
+        column.type.id == TypeId::kTimestamp || session.allow_zero_dates ||
+        !session.plan_settings.is_strict) {
+      return;
+    }
+    transition_.failure_unless_empty = MakeError(
+        errors::kIncorrectValue, "Incorrect {} value: '{}' for column '{}' at row 1",
+        GetTypeName(column.type), FormatValue(GetZeroValue(column.type), column.type), column.name);
   }
 
   Status ApplyOptions() {
@@ -359,6 +391,7 @@ class Alteration {
         }
         TL_ASSIGN_OR_RETURN(const std::optional<std::string> initial_value,
                             ComputeInitialValue(column, table_, builder_.evaluation()));
+        RefuseZeroDates(column);
         column.initial_value = initial_value.value_or("");
         if (!initial_value.has_value()) transition_.computed_columns.insert(column.id);
         continue;

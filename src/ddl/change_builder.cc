@@ -12,7 +12,7 @@ ChangeBuilder::ChangeBuilder(const CatalogSnapshot& snapshot, const SessionConte
                              WallTime now)
     : snapshot_(snapshot), session_(session), editor_(*snapshot.catalog) {
   evaluation_.time_zone = session.time_zone;
-  evaluation_.statement_time = now;
+  evaluation_.statement_time = session.timestamp != WallTime() ? session.timestamp : now;
   evaluation_.strict = true;
   evaluation_.allow_zero_dates = evaluation_.allow_zero_date_parts = session.allow_zero_dates;
 }

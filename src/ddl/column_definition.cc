@@ -2,6 +2,7 @@
 
 #include "catalog/timestamp_default.h"
 #include "ddl/names.h"
+#include "expression/call_coercion.h"
 #include "planner/planner.h"
 #include "planner/type_name.h"
 #include "sql/formatter.h"
@@ -114,7 +115,8 @@ StatusOr<std::optional<std::string>> ComputeInitialValue(
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
     value = *timestamp;
   } else if (column.default_expression.has_value()) {
-    TL_ASSIGN_OR_RETURN(const auto bound, BindStoredExpression(*column.default_expression, table));
+    TL_ASSIGN_OR_RETURN(auto bound, BindStoredExpression(*column.default_expression, table));
+    TL_ASSIGN_OR_RETURN(bound, expression::MakeAutomaticValue(bound, column.type));
     if (bound->HasAny(expression::kVolatile | expression::kUsesColumns)) return std::nullopt;
     TL_ASSIGN_OR_RETURN(value, EvaluateForColumn(*bound, column, evaluation));
   }

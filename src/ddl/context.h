@@ -8,6 +8,7 @@
 
 #include "access/data_session.h"
 #include "base/status.h"
+#include "execution/schema_change.h"
 #include "execution/sequence_cache.h"
 #include "io/environment.h"
 #include "planner/planner.h"
@@ -37,12 +38,16 @@ struct SessionContext {
   bool foreign_key_checks = true;
   bool allow_zero_dates = false;
   TimeZone time_zone;
+  WallTime timestamp;  // Replaces the time of the statement in defaults, unless it is zero.
   // For the query of a view.
   planner::PlanSettings plan_settings;
   planner::VirtualTableFinder find_virtual_table = nullptr;
   // Optional. Fails unless the user may read a table. Readers of a view need no privilege on its
   // tables, so its creator does.
   std::function<Status(const sql::TableName&)> check_select_privilege;
+  // Optional. Returns the next AUTO_INCREMENT value of a table, so that raising it blocks no write.
+  std::function<StatusOr<execution::AutoIncrementValue>(const catalog::Table&)>
+      read_auto_increment_value;
   // Optional. Polled while the statement waits. An error cancels the change if it can still be
   // rolled back, and then becomes the statement's result.
   std::function<Status()> check_interrupt;

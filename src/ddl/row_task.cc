@@ -11,8 +11,12 @@
 #include "ddl/column_definition.h"
 #include "ddl/job.h"
 #include "execution/schema_change.h"
+#include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
+#include "planner/planner.h"
+#include "sql/formatter.h"
+#include "sql/parser.h"
 #include "types/conversion.h"
 
 namespace twinleaf::ddl {
@@ -21,6 +25,15 @@ namespace {
 // A batch holds its row locks for a few milliseconds. See journal/online-schema-changes.md.
 constexpr uint32_t kMaxBatchRowCount = 1024;
 constexpr uint32_t kMaxBatchSizeShift = std::countr_zero(kMaxBatchRowCount);
+
+struct ValueSink final : execution::ResultSink {
+  Status AddRow(const execution::ResultRow& row) override {
+    value = row[0];
+    return OkStatus();
+  }
+
+  Value value;
+};
 
 class Batch {
  public:
@@ -50,6 +63,10 @@ class Batch {
         return VisitRows([this](RowView) { return DecodeStatus(task_.failure()); });
       case RowTask::ADVANCE_SEQUENCE:
         return AdvanceSequence();
+      case RowTask::RESTART_SEQUENCE:
+        if (position_.partition == 0) TL_RETURN_IF_ERROR(RestartSequence(catalog));
+        position_.partition = resources_.data_client->GetPartitionCount();
+        return OkStatus();
       default:
         return MakeMismatchError();
     }
@@ -151,10 +168,34 @@ class Batch {
       if (!row[*position].is_null()) maximum = std::max(maximum, ConvertToInteger(row[*position]));
       return OkStatus();
     }));
-    if (maximum == 0) return OkStatus();
+    return AdvancePast(*position, maximum);
+  }
+
+  Status RestartSequence(const catalog::Catalog& catalog) {
+    const std::optional<uint32_t> position = table_->FindColumn(task_.name());
+    if (!position.has_value()) return MakeMismatchError();
+    TL_ASSIGN_OR_RETURN(const sql::Statement query,
+                        sql::ParseStatement(fmt::format("SELECT MAX({}) FROM {}",
+                                                        sql::QuoteIdentifier(task_.name()),
+                                                        sql::QuoteIdentifier(table_->name)),
+                                            {}));
+    TL_ASSIGN_OR_RETURN(
+        const planner::StatementPlan plan,
+        planner::PlanStatement(query, {.catalog = &catalog, .database = table_->database}));
+    TL_ASSIGN_OR_RETURN(const auto executable,
+                        execution::CompileStatement(plan.statement, catalog));
+    execution::StatementContext context{
+        .client = resources_.data_client, .session = &session_, .evaluation = &evaluation_};
+    ValueSink maximum;
+    TL_RETURN_IF_ERROR(executable->Execute(context, &maximum).status());
+    return AdvancePast(*position, ConvertToInteger(maximum.value));
+  }
+
+  Status AdvancePast(uint32_t position, Int128 maximum) {
+    if (maximum <= 0) return OkStatus();
     catalog::Table table = *table_;  // The published version may not have the sequence yet.
-    table.columns[*position].sequence_id = task_.storage_id();
-    return resources_.sequences->AdvancePast(*resources_.data_client, {table, *position},
+    table.columns[position].sequence_id = task_.storage_id();
+    return resources_.sequences->AdvancePast(*resources_.data_client, {table, position},
                                              static_cast<uint64_t>(maximum));
   }
 

@@ -117,6 +117,14 @@ RowTask& AddTask(RowTask::Kind kind, const std::string& name, Step& step) {
   return task;
 }
 
+// Adds a step that fails with `failure` if the table has a row.
+Step& AddEmptinessCheck(const Status& failure, Job& job) {
+  Step& step = *job.add_steps();
+  step.set_is_reversible(true);
+  AddTask(RowTask::REQUIRE_EMPTY, "", step).set_failure(EncodeStatus(failure));
+  return step;
+}
+
 // The versions, of which those that would change nothing are skipped:
 //   1. The old definition, with new columns hidden and new indexes delete-only. Rows are rewritten.
 //   2. New indexes and constraints are write-only. They are backfilled and validated.
@@ -134,6 +142,8 @@ class TransitionPlanner {
         settings_{builder.evaluation().time_zone, builder.evaluation().statement_time} {}
 
   Status Plan() {
+    if (!transition_.failure_unless_empty.ok())
+      AddEmptinessCheck(transition_.failure_unless_empty, job_);
     TL_RETURN_IF_ERROR(AddPreparationStep());
     TL_RETURN_IF_ERROR(AddValidationStep());
     AddRollbackSteps();
@@ -249,7 +259,7 @@ class TransitionPlanner {
   // It runs before the sequence is used, and again for the values that were inserted meanwhile.
   void AddSequenceTask(Step& step) const {
     const std::optional<uint32_t> position = new_.FindAutoIncrementColumn();
-    if (!position.has_value()) return;
+    if (!position.has_value() || transition_.restarts_sequence) return;
     const Column& column = new_.columns[*position];
     if (transition_.computed_columns.contains(column.id) ||
         std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) != 0) {
@@ -271,11 +281,24 @@ class TransitionPlanner {
     AddForeignKeys(merged, step);
     AddSequenceTask(step);
     // The first version would replace a NULL that a writer with the new definition has assigned.
-    if (step.tasks().empty() && transition_.computed_columns.empty()) return OkStatus();
+    if (!step.tasks().empty() || !transition_.computed_columns.empty()) {
+      AddDefinition(merged, step);
+      AddParentVersions(step);
+      *job_.add_steps() = std::move(step);
+    }
+    if (transition_.restarts_sequence) AddSequenceRestartStep(std::move(merged));
+    return OkStatus();
+  }
+
+  // Writes wait during this step, or the two sequences could generate the same value.
+  void AddSequenceRestartStep(Table merged) {
+    merged.load_state = catalog::LoadState::kReadOnly;
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
     AddDefinition(merged, step);
     AddParentVersions(step);
-    *job_.add_steps() = std::move(step);
-    return OkStatus();
+    AddTask(RowTask::RESTART_SEQUENCE, old_.columns[*old_.FindAutoIncrementColumn()].name, step)
+        .set_storage_id(new_.columns[*new_.FindAutoIncrementColumn()].sequence_id);
   }
 
   void AddParentVersions(Step& step) const {
@@ -407,9 +430,7 @@ void PlanReplacement(const TableTransition& transition, const Status& failure,
   // The first pass changes nothing, so a table with rows is refused without disturbing writers.
   // The second runs once no row can be added.
   for (const bool refuses_rows : {false, true}) {
-    Step& step = *job.add_steps();
-    step.set_is_reversible(true);
-    AddTask(RowTask::REQUIRE_EMPTY, "", step).set_failure(EncodeStatus(failure));
+    Step& step = AddEmptinessCheck(failure, job);
     if (!refuses_rows) continue;
     Table closed = old_table;
     closed.checks.push_back({"table is being replaced ", "false", true, SchemaState::kWriteOnly});

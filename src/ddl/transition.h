@@ -31,6 +31,10 @@ struct TableTransition {
   // The new columns whose defaults or sequence values are computed for each row.
   std::set<catalog::ColumnId> computed_columns;
   std::vector<RowCondition> conditions;
+  // If it is an error, the job fails with it before any change unless the table is empty.
+  Status failure_unless_empty;
+  // Set if a new sequence replaces that of the AUTO_INCREMENT column, and may start below it.
+  bool restarts_sequence = false;
   // The names of the constraints that only the new definition has.
   std::set<std::string> added_foreign_keys;
   std::set<std::string> added_checks;

@@ -265,3 +265,28 @@ def test_show_describes_the_cluster(connection):
     assert len(query(connection, "SHOW AGGREGATORS WHERE role = 'master'")) == 1
     assert len(query(connection, "SHOW PARTITIONS WHERE state = 'healthy'")) == 16
     assert query(connection, "SELECT SUM(primary_count) FROM information_schema.leaves") == [(16,)]
+
+
+def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
+    cluster, database, connection
+):
+    # Without a unique key of its own, a repeated id would be stored.
+    query(connection, "CREATE TABLE t (id BIGINT AUTO_INCREMENT, KEY (id))")
+    is_finished = threading.Event()
+
+    def insert_rows(aggregator_index):
+        with cluster.connect(aggregator_index, database=database) as writer:
+            while not is_finished.is_set():
+                query(writer, "INSERT INTO t VALUES (), ()")
+
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(insert_rows, index) for index in range(3)]
+        try:
+            for _ in range(20):
+                query(connection, "ALTER TABLE t AUTO_INCREMENT = 1")
+        finally:
+            is_finished.set()
+    for writer in writers:
+        writer.result()
+    [(row_count, id_count)] = query(connection, "SELECT COUNT(*), COUNT(DISTINCT id) FROM t")
+    assert row_count == id_count > 0

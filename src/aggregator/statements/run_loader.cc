@@ -169,7 +169,7 @@ class RunPipeline {
   const Request& request_;
   SqlThread& thread_;
   ddl::ProgressReporter report_;
-  const WallTime statement_time_ = thread_.environment().clock->GetWallTime();
+  const WallTime statement_time_ = request_.session.GetStatementTime();
   OrderedSection input_section_;
   OrderedSection id_section_;  // Ids are generated in the order of the file.
   uint64_t batch_count_ = 0;

@@ -6,6 +6,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "execution/schema_change.h"
 #include "introspection/information_schema.h"
 
 namespace twinleaf::aggregator {
@@ -107,12 +108,17 @@ StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Se
       .foreign_key_checks = settings.checks_foreign_keys,
       .allow_zero_dates = settings.allows_zero_dates,
       .time_zone = settings.time_zone,
+      .timestamp = settings.timestamp,
       .plan_settings = settings.plan,
       .find_virtual_table = introspection::FindVirtualTable,
       .check_select_privilege =
           [&session](const sql::TableName& table) {
             return CheckPrivileges(session.account(), privilege::kSelect, table.database,
                                    table.name);
+          },
+      .read_auto_increment_value =
+          [&session](const catalog::Table& table) {
+            return execution::ReadAutoIncrementValue(session.thread().data_client(), table);
           },
       .check_interrupt = [&] { return is_interruptible ? session.CheckInterrupt() : OkStatus(); }};
   return session.thread().schema_service().Execute(statement, context);
