@@ -29,6 +29,12 @@ def write_every_partition(run: Experiment) -> None:
     retry_sql(run, f"INSERT INTO {run.database}.marker VALUES (1)")
 
 
+def save_running_disk(cluster: FaultCluster, leaf: str) -> None:
+    resume = freeze(cluster, [leaf])
+    cluster.save_disk(leaf)
+    resume()
+
+
 def restart_with_old_disk(
     run: Experiment, is_partner_down: bool, is_same_epoch: bool, is_partner_first: bool = False
 ) -> None:
@@ -74,9 +80,7 @@ def promote_dropped_partner(run: Experiment) -> None:
         return int(run.run_sql(sql)[0][0])
 
     with run.record([leaf, partner]):
-        resume = freeze(cluster, [leaf])
-        cluster.save_disk(leaf)
-        resume()
+        save_running_disk(cluster, leaf)
         cluster.wait_until_healthy()
         hold_fault(run, 1)
         write_every_partition(run)
@@ -102,20 +106,72 @@ def promote_dropped_partner(run: Experiment) -> None:
         hold_fault(run, 1)
 
 
-def restart_solo_leaf_with_old_disk(run: Experiment) -> None:
+def restart_everything_with_old_disk(run: Experiment) -> None:
+    """All processes die. A leaf returns with an old disk, and its partner much later."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    with run.record(cluster.leaves, cluster.aggregators):
+        save_running_disk(cluster, leaf)
+        cluster.wait_until_healthy()
+        hold_fault(run, 1)
+        cluster.kill_nodes(cluster.nodes)
+        cluster.restore_disk(leaf)
+        cluster.start_nodes([name for name in cluster.nodes if name != partner])
+        time.sleep(2 * STALL_SECONDS)
+        run.restart_outage_clock()
+        cluster.start_node(partner)
+
+
+def restart_one_leaf_of_pair(run: Experiment, is_solo: bool) -> None:
+    """The leaf has its own disk, and must serve without its partner and without an operator.
+
+    With `is_solo`, it has the only copy and every process dies. Otherwise only the pair does.
+    """
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    leaves, aggregators = (
+        (cluster.leaves, cluster.aggregators) if is_solo else ([leaf, partner], [])
+    )
+    with run.record(leaves, aggregators):
+        run.expected.allows_unknown_outcomes = True
+        allow_locked_rows(run)
+        if is_solo:
+            cluster.kill_nodes([partner])
+            hold_fault(run, STALL_SECONDS)
+        cluster.kill_nodes(cluster.find_running(leaves + aggregators))
+        names = [name for name in leaves + aggregators if name != partner]
+        cluster.start_nodes(names)
+        run.outage_start = max(map(cluster.get_start_time, names))
+        hold_fault(run, 1)
+        cluster.start_node(partner)
+
+
+def fail_witnesses(run: Experiment) -> None:
+    """While a leaf has the only copies, other nodes fail one after another."""
+    cluster, pairs = run.cluster, run.choose_pairs(3)
+    aggregators = run.choose_children(2)
+    with run.record([leaf for pair in pairs for leaf in pair], aggregators):
+        restart = kill(cluster, pairs[0][:1])
+        hold_fault(run, 1)
+        for name in [leaf for leaf, _ in pairs[1:]] + aggregators:
+            end_fault = run.random.choice([kill, freeze])(cluster, [name])
+            hold_fault(run, 1)
+            end_fault()
+        restart()
+
+
+def restart_solo_leaf_with_old_disk(run: Experiment, restarts_aggregators: bool = False) -> None:
     """The only in-sync copy lacks acknowledged writes, so it must not serve from that disk."""
     cluster, (stale_leaf, leaf) = run.cluster, run.choose_pair()
-    with run.record([stale_leaf, leaf]):
+    with run.record([stale_leaf, leaf], cluster.aggregators if restarts_aggregators else []):
         run.expected.allows_unknown_outcomes = True
         allow_locked_rows(run)
         cluster.kill_nodes([stale_leaf])
         hold_fault(run, 1)
-        resume = freeze(cluster, [leaf])
-        cluster.save_disk(leaf)
-        resume()
+        save_running_disk(cluster, leaf)
         hold_fault(run, 1)
         write_every_partition(run)
         cluster.kill_nodes([leaf])
+        if restarts_aggregators:
+            kill(cluster, cluster.aggregators)()
         current_disk = (cluster.directory / leaf).rename(cluster.directory / f"{leaf}.current")
         (cluster.directory / leaf).mkdir()
         cluster.restore_disk(leaf)

@@ -36,9 +36,12 @@ from tests.faults.disk_scenarios import (
     cut_power_of_pair,
     damage_files,
     fail_disk,
+    fail_witnesses,
     fill_disk,
     measure_copy_rate,
     promote_dropped_partner,
+    restart_everything_with_old_disk,
+    restart_one_leaf_of_pair,
     restart_solo_leaf_with_old_disk,
     restart_with_old_disk,
     stall_disk,
@@ -87,6 +90,13 @@ SCENARIOS: dict[str, Scenario] = {
         restart_with_old_disk, is_partner_down=True, is_same_epoch=True, is_partner_first=True
     ),
     "solo-leaf-old-disk": restart_solo_leaf_with_old_disk,
+    "solo-leaf-old-disk-new-aggregators": partial(
+        restart_solo_leaf_with_old_disk, restarts_aggregators=True
+    ),
+    "solo-leaf-everything-kill": partial(restart_one_leaf_of_pair, is_solo=True),
+    "solo-leaf-witnesses": fail_witnesses,
+    "pair-kill-one-returns": partial(restart_one_leaf_of_pair, is_solo=False),
+    "everything-kill-old-disk": restart_everything_with_old_disk,
     "leaf-copy-rate": measure_copy_rate,
     "leaf-damaged-log": partial(damage_files, pattern="shard-*/log/*.log"),
     "leaf-graceful-restart": restart_gracefully,

@@ -21,12 +21,13 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces n
     "scenarios",
     [
         ["leaf-old-disk", "promotion-master-kill-10ms", "aggregator-freeze", "everything-kill"],
+        ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"],
         pytest.param(
             ["stall-with-stale-routing", "leaf-cut-from-aggregators", "power-solo-leaf"],
             marks=needs_root,
         ),
     ],
-    ids=["processes", "links-and-disks"],
+    ids=["processes", "old-disks", "links-and-disks"],
 )
 def test_history_keeps_the_promises(scenarios, tmp_path):
     results_path = tmp_path / "results.json"
