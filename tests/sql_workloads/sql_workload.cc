@@ -153,25 +153,30 @@ class SqlWorkload final : public simulation::Workload {
     return ++restore_count_ == 1 ? OkStatus() : session.Execute("DROP DATABASE {}", name);
   }
 
+  Status CheckQuiescentDatabase() {
+    SqlSession session = Connect();
+    TL_RETURN_IF_ERROR(session.LogIn(kDatabase));
+    for (bool has_jobs = true; has_jobs; io::SleepFiber(kBurstPeriod)) {
+      TL_ASSIGN_OR_RETURN(
+          const Answer jobs,
+          session.Query("SHOW SCHEMA JOBS WHERE STATE NOT IN ('succeeded', 'failed')"));
+      has_jobs = !jobs.rows.empty();
+    }
+    TL_RETURN_IF_ERROR(application_->CheckInvariants(session, cluster_.now()));
+    TL_ASSIGN_OR_RETURN(const Answer copies, session.Query("CHECK REPLICAS"));
+    if (copies.text.find("different") == std::string::npos) return OkStatus();
+    return MakeError(kViolation, "copies differ: {}", copies.text);
+  }
+
   Status CheckFinalState() {
     if (!cluster_.WaitUntil([this] { return clients_.size() == 0; })) {
       return MakeError(kViolation, "a statement has not finished on the healthy cluster");
     }
     if (success_count_ == 0) return MakeError(kViolation, "no transaction has succeeded");
-    SqlSession session = Connect();
-    TL_RETURN_IF_ERROR(session.LogIn(kDatabase));
-    Status status;
-    cluster_.WaitUntil([&] {
-      status = session.ExpectNoRows("unfinished schema jobs",
-                                    "SELECT JOB_ID FROM information_schema.SCHEMA_JOBS WHERE STATE "
-                                    "NOT IN ('succeeded', 'failed')");
-      return status.ok();
-    });
-    TL_RETURN_IF_ERROR(status);
-    TL_RETURN_IF_ERROR(application_->CheckInvariants(session, cluster_.now()));
-    TL_ASSIGN_OR_RETURN(const Answer copies, session.Query("CHECK REPLICAS"));
-    if (copies.text.find("different") != std::string::npos)
-      return MakeError(kViolation, "copies differ: {}", copies.text);
+    clients_.Start([this] { ReportError(CheckQuiescentDatabase()); });
+    if (!cluster_.WaitUntil([this] { return clients_.size() == 0; })) {
+      return MakeError(kViolation, "a schema job has not finished on the healthy cluster");
+    }
     TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog,
                         catalog::Catalog::Decode(cluster_.GetMap().state().catalog()));
     return cluster_.RunClient(cluster_.GetAggregator(0), [catalog](access::DataClient& client) {
