@@ -196,7 +196,7 @@ class Formatter {
         if (options_.rename_column) return Write(Identifier{options_.rename_column(node.name)});
         [[fallthrough]];
       case Kind::kStar:
-        WriteQualifier(node.database);
+        WriteDatabase(node.database);
         WriteQualifier(node.table);
         return node.kind == Kind::kStar ? Write("*") : Write(Identifier{node.name});
       case Kind::kDefault:
@@ -282,7 +282,7 @@ class Formatter {
     if (table.kind == TableReference::Kind::kDerived) {
       Write("(", table.query, ")");
     } else {
-      WriteQualifier(table.table.database);
+      WriteDatabase(table.table.database);
       Write(Identifier{table.table.name});
     }
     if (!table.alias.empty()) Write(" ", Identifier{table.alias});
@@ -340,6 +340,11 @@ class Formatter {
     Write(query.locking);
   }
 
+  void WriteDatabase(const std::string& name) {
+    WriteQualifier(options_.rename_database && !name.empty() ? options_.rename_database(name)
+                                                             : name);
+  }
+
   const FormatOptions& options_;
   std::string output_;
 };
@@ -358,8 +363,7 @@ std::string FormatExpression(const Expression& expression, const FormatOptions& 
   return formatter.TakeOutput();
 }
 
-std::string FormatQuery(const Query& query) {
-  const FormatOptions options;
+std::string FormatQuery(const Query& query, const FormatOptions& options) {
   Formatter formatter(options);
   formatter.Write(query);
   return formatter.TakeOutput();

@@ -17,10 +17,12 @@ std::string QuoteIdentifier(std::string_view name);
 struct FormatOptions {
   // If set, gives the name to write for each column, which is then written without qualifiers.
   std::function<std::string(const std::string& name)> rename_column;
+  // If set, gives the name to write for each database that qualifies a table or a column.
+  std::function<std::string(const std::string& name)> rename_database;
 };
 
 std::string FormatExpression(const Expression& expression, const FormatOptions& options = {});
-std::string FormatQuery(const Query& query);
+std::string FormatQuery(const Query& query, const FormatOptions& options = {});
 
 }  // namespace twinleaf::sql
 

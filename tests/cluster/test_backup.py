@@ -310,3 +310,18 @@ def test_restore_and_dump_do_not_reuse_the_ids_of_deleted_rows(start_cluster):
         query(connection, "RESTORE DATABASE restored FROM 'ids'")
         query(connection, "INSERT INTO restored.orders VALUES ()")
         assert query(connection, "SELECT LAST_INSERT_ID()")[0][0] == 6
+
+
+def test_restored_view_reads_the_restored_tables(start_cluster):
+    with start_cluster(threads=1, partitions=8).connect(0) as connection:
+        query(connection, "CREATE DATABASE source")
+        query(connection, "CREATE TABLE source.source (id INT PRIMARY KEY)")
+        query(connection, "INSERT INTO source.source VALUES (1)")
+        query(
+            connection,
+            "CREATE VIEW source.ids AS SELECT source.id a, source.source.id FROM source.source",
+        )
+        query(connection, "BACKUP DATABASE source TO 'views'")
+        query(connection, "RESTORE DATABASE restored FROM 'views'")
+        query(connection, "DELETE FROM source.source")
+        assert list(query(connection, "SELECT * FROM restored.ids")) == [(1, 1)]

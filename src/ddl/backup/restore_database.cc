@@ -9,6 +9,8 @@
 #include "ddl/parallel.h"
 #include "ddl/statements.h"
 #include "ddl/table_editor.h"
+#include "sql/formatter.h"
+#include "sql/parser.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -94,6 +96,9 @@ class Restorer {
     TL_RETURN_IF_ERROR(ValidateNewDatabaseName(name_, builder.catalog()));
     const catalog::Database& source = source_->databases().begin()->second;
     const std::string hidden_name = MakeInternalName(name_);
+    const auto rename_database = [&](const std::string& name) {
+      return name == source.name ? name_ : name;
+    };
     Step& load = *builder.job().add_steps();
     Step& ingestion = *builder.job().add_steps();
     Step& ingestion_completion = *builder.job().add_steps();
@@ -109,7 +114,7 @@ class Restorer {
       table.database = name_;
       ReplaceStorage(table, builder);
       for (catalog::ForeignKey& key : table.foreign_keys) {
-        if (key.parent_database == source.name) key.parent_database = name_;
+        key.parent_database = rename_database(key.parent_database);
       }
       AddDefinition(table, publication);
       builder.AddParentVersions(table, publication);
@@ -131,7 +136,9 @@ class Restorer {
     entries.PutDatabase({name_, source.collation});
     for (auto [view_name, view] : source.views) {
       view.database = name_;
-      if (view.default_database == source.name) view.default_database = name_;
+      view.default_database = rename_database(view.default_database);
+      TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
+      view.query = sql::FormatQuery(*query, {.rename_database = rename_database});
       entries.PutView(view);
     }
     AddEntries(entries, publication);
