@@ -123,6 +123,9 @@ struct ChangeLog {
   std::vector<std::string> tracked_prefixes;
 };
 
+// Returns the key of the catalog entry that DataClient::RaiseMapCounter() writes.
+inline std::string MakeMapCounterKey(uint32_t id) { return "counter/" + std::to_string(id); }
+
 // One aggregator thread's access to all partitions. Calls that wait must be made on a fiber.
 class DataClient {
  public:
@@ -146,6 +149,16 @@ class DataClient {
   // Fences like FenceTable(), and then replaces the runs of a load (access/sorted_run.h) by their
   // entries.
   virtual Status FenceTableAndIngest(TableVersion minimum, LoadId load_id) = 0;
+
+  // Waits until the transactions that have locked or written rows of the table so far have ended,
+  // and reads see their writes. It delays no statement.
+  virtual Status WaitForTransactions(TableId table_id) = 0;
+
+  // A counter of the cluster map starts at zero, only rises, and needs no partition. It is for rare
+  // use: a raise needs the master, and is a new version of the catalog. A read needs the master or
+  // a majority of the voters, and sees every earlier raise. Both can fail with errors::kRetryable.
+  virtual Status RaiseMapCounter(uint32_t id, uint64_t value) = 0;
+  virtual StatusOr<uint64_t> ReadMapCounter(uint32_t id) = 0;
 };
 
 }  // namespace twinleaf::access

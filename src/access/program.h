@@ -39,6 +39,8 @@ struct Program {
   // What a kWrite program does, as far as sharing a row with other transactions is concerned.
   enum class Effect : uint8_t {
     kAny,
+    // It takes one lock, in whichever partition. A transaction's later calls of it are skipped.
+    kLockOnly,
     // It locks each key before it reads it, scans nothing, and has no output that is read.
     kInsertion,
     // It locks one row before it reads it, and changes or deletes only that row.

@@ -12,8 +12,8 @@ namespace twinleaf::aggregator {
 namespace {
 
 constexpr int kMaxRetryCount = 100;
-constexpr Duration kLoadPollPeriod = std::chrono::milliseconds(2);
-constexpr Duration kLoadDeadlockTimeout = std::chrono::milliseconds(500);
+constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kSnapshotLoadTimeout = std::chrono::milliseconds(500);
 constexpr Duration kStaleSchemaRetryDelay = std::chrono::milliseconds(20);
 
 // An object that another aggregator has just created or changed can cause these errors.
@@ -198,32 +198,28 @@ void Session::PinMetadata() {
   if (account_ == nullptr) account_ = &Account::default_instance();
 }
 
-Status Session::WaitForLoad(const Status& reason) {
-  // The load may be waiting for this transaction.
-  const bool may_deadlock = transaction_.IsOpen();
-  const Duration timeout = may_deadlock
-                               ? kLoadDeadlockTimeout
+Status Session::WaitForLoad(int retry_count, const Status& reason) {
+  // A snapshot from between the load's commit and its ingestion never gets the rows.
+  const bool has_snapshot = transaction_.data().IsSnapshotPinned();
+  const Duration timeout = has_snapshot
+                               ? kSnapshotLoadTimeout
                                : std::chrono::seconds(settings().lock_wait_timeout_seconds);
-  const uint64_t version = metadata_->version();
-  const MonotonicTime start_time = thread_->GetTime();
-  while (thread_->GetMetadata()->version() == version) {
-    if (thread_->GetTime() - start_time >= timeout) {
-      if (may_deadlock) transaction_.Rollback();
-      return MakeError(may_deadlock ? errors::kRetryable : errors::kLockWaitTimeout,
-                       "{}; try restarting transaction", GetMessage(reason));
-    }
-    TL_RETURN_IF_ERROR(Sleep(kLoadPollPeriod));
+  if (retry_count * kLoadRetryDelay >= timeout) {
+    return MakeError(has_snapshot ? errors::kRetryable : errors::kLockWaitTimeout,
+                     "{}; try restarting transaction", GetMessage(reason));
   }
+  TL_RETURN_IF_ERROR(Sleep(kLoadRetryDelay));
   PinMetadata();
   return OkStatus();
 }
 
-bool Session::PrepareRetry(int retry_count, Status* error) {
+bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
   const ErrorCode code = GetErrorCode(*error);
   if (code == catalog::kTableIsLoading) {
-    *error = WaitForLoad(*error);
+    *error = WaitForLoad(counts.for_loads++, *error);
     return error->ok();
   }
+  const int retry_count = counts.for_metadata++;
   if (code != errors::kStaleSchema) {
     if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
     const StatusOr<bool> has_changed = thread_->SynchronizeMetadata(metadata_->version());

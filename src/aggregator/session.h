@@ -98,7 +98,7 @@ class Session final : public expression::SessionAccess,
   template <typename Attempt>
   Status RunWithCurrentMetadata(Attempt attempt) {
     Status status = attempt();
-    for (int retry_count = 0; !status.ok() && PrepareRetry(retry_count, &status); ++retry_count) {
+    for (RetryCounts counts; !status.ok() && PrepareRetry(counts, &status);) {
       status = attempt();
     }
     return status;
@@ -144,11 +144,16 @@ class Session final : public expression::SessionAccess,
     Collation collation = kDefaultCollation;  // Of a string.
   };
 
+  struct RetryCounts {
+    int for_loads = 0;
+    int for_metadata = 0;
+  };
+
   void PinMetadata();
   // Returns false, and may replace `*error`, if the statement has failed for good.
-  bool PrepareRetry(int retry_count, Status* error);
-  // Waits for the next version of the metadata, because a table is being loaded.
-  Status WaitForLoad(const Status& reason);
+  bool PrepareRetry(RetryCounts& counts, Status* error);
+  // Waits before the next attempt of a statement that has met a load, or fails after a timeout.
+  Status WaitForLoad(int retry_count, const Status& reason);
   // Returns NULL unless `name` reports the state of the server or of this session.
   Value FindComputedVariable(std::string_view name) const;
 

@@ -1,6 +1,7 @@
 #include "aggregator/sql_thread.h"
 
 #include "base/errors.h"
+#include "io/await_callback.h"
 
 namespace twinleaf::aggregator {
 
@@ -30,11 +31,9 @@ const topology::Node* SqlThread::FindLocalNode() const {
 
 StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
   const Status status =
-      AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); });
+      io::AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); });
   if (!status.ok()) {
-    AwaitCallback<bool>([&](auto callback) {
-      control().FetchMapFromPeers([callback]() mutable { callback(true); });
-    });
+    io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
   }
   if (GetMetadata()->version() > known_version) return true;
   TL_RETURN_IF_ERROR(status);
@@ -42,7 +41,7 @@ StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
 }
 
 Status SqlThread::SubmitChange(topology::MapChange change) {
-  return AwaitCallback<Status>(
+  return io::AwaitCallback<Status>(
       [&](auto callback) { control().SubmitChange(std::move(change), callback); });
 }
 
@@ -50,7 +49,7 @@ Status SqlThread::ChangeCatalog(
     absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit) {
   while (true) {
     TL_RETURN_IF_ERROR(
-        AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); }));
+        io::AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); }));
     const MetadataPointer metadata = GetMetadata();
     catalog::CatalogEditor editor(*metadata->catalog);
     TL_RETURN_IF_ERROR(edit(*metadata, editor));
@@ -62,7 +61,7 @@ Status SqlThread::ChangeCatalog(
 }
 
 topology::ClusterStatus SqlThread::QueryClusterStatus() {
-  return AwaitCallback<topology::ClusterStatus>(
+  return io::AwaitCallback<topology::ClusterStatus>(
       [&](auto callback) { control().QueryClusterStatus(callback); });
 }
 

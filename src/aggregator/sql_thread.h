@@ -88,19 +88,6 @@ class SqlThread {
   ddl::SchemaService schema_service_;
 };
 
-// Passes a callback to `start`, suspends the fiber until it has run, and returns its argument.
-template <typename Result, typename Start>
-Result AwaitCallback(Start start) {
-  Result result;
-  io::FiberEvent event;
-  start([&](Result value) {
-    result = std::move(value);
-    event.Notify();
-  });
-  event.Wait();
-  return result;
-}
-
 }  // namespace twinleaf::aggregator
 
 #endif  // TWINLEAF_AGGREGATOR_SQL_THREAD_H_

@@ -74,6 +74,7 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
     }
   }
   for (const auto& [id, child] : catalog->tables_) {
+    if (child->lock.has_value()) catalog->table_locks_.push_back(*child->lock);
     for (const ForeignKey& key : child->foreign_keys) {
       const TablePointer parent = catalog->FindTable(key.parent_database, key.parent_table);
       if (parent != nullptr) catalog->referencing_keys_[parent->id].push_back({child, &key});

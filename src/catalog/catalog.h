@@ -55,6 +55,8 @@ class Catalog {
   uint64_t version() const { return version_; }
   const NameMap<Database>& databases() const { return databases_; }
   const std::map<TableId, TablePointer>& tables() const { return tables_; }
+  // The locks of all tables that have one.
+  const std::vector<TableLock>& table_locks() const { return table_locks_; }
 
   // These return null if there is no such object.
   const Database* FindDatabase(std::string_view name) const;
@@ -75,6 +77,7 @@ class Catalog {
   uint32_t next_id_ = 1;
   NameMap<Database> databases_;
   std::map<TableId, TablePointer> tables_;
+  std::vector<TableLock> table_locks_;
   std::map<TableId, std::vector<ForeignKeyReference>> referencing_keys_;
 };
 

@@ -223,6 +223,10 @@ std::string EncodeTable(const Table& table) {
   output.set_auto_increment_start(table.auto_increment_start);
   output.set_collation(table.collation);
   output.set_comment(table.comment);
+  if (table.lock.has_value()) {
+    output.set_lock_storage_id(table.lock->storage_id);
+    output.set_is_lock_of_load(table.lock->is_load);
+  }
   output.set_load_state(static_cast<uint32_t>(table.load_state));
   if (const std::optional<ChangeSettings>& settings = table.change_settings) {
     stored::ChangeSettings& stored_settings = *output.mutable_change_settings();
@@ -258,6 +262,9 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->auto_increment_start = input.auto_increment_start();
   table->collation = input.collation();
   table->comment = input.comment();
+  if (input.lock_storage_id() != 0) {
+    table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
+  }
   table->load_state = static_cast<LoadState>(input.load_state());
   if (input.has_change_settings()) {
     const stored::ChangeSettings& settings = input.change_settings();

@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/time.h"
+#include "catalog/table_lock.h"
 #include "types/data_type.h"
 #include "types/time_zone.h"
 
@@ -129,9 +130,9 @@ struct CheckConstraint {
   SchemaState state = SchemaState::kPublic;
 };
 
-// While a load adds its rows to a table, statements wait that the state does not permit.
+// Statements wait that the state does not permit. Only load jobs that 0.2.0 has started set it.
 enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
-// Internal: plan the statement again when the table has a new version.
+// Internal: plan and run the statement again after a short delay.
 inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
 
 // The settings of the session that started a schema change. Whoever computes a value or tests a
@@ -186,6 +187,7 @@ struct Table {
   // The name of the default collation of new columns.
   std::string collation;
   std::string comment;
+  std::optional<TableLock> lock;
   LoadState load_state = LoadState::kOpen;
   // Set in the intermediate versions of a schema change.
   std::optional<ChangeSettings> change_settings;

@@ -10,8 +10,6 @@
 namespace twinleaf::ddl {
 namespace {
 
-using catalog::LoadState;
-
 constexpr int kMaxRetryCount = std::chrono::seconds(15) / kRetryDelay;
 // A batch writes to this share of the partitions at a time, so that it queues little on a shard.
 constexpr uint32_t kPartitionsPerWriter = 4;
@@ -33,6 +31,44 @@ Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
                        });
 }
 
+// Leaves out what another load changes.
+std::string EncodeDefinition(catalog::Table table) {
+  table.version = 0;
+  table.lock.reset();
+  return catalog::EncodeTable(table);
+}
+
+}  // namespace
+
+access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_table_error,
+                        ChangeBuilder& builder) {
+  const access::LoadId load_id = builder.AllocateId();
+  builder.DescribeJob("LOAD DATA", {table.database, table.name});
+  Job& job = builder.job();
+  job.set_table_id(table.id);
+  job.add_steps()->set_is_reversible(true);
+
+  catalog::Table lockable_table = table;
+  lockable_table.lock = {.table_id = table.id, .storage_id = load_id, .is_load = true};
+  Step& publication = *job.add_steps();
+  publication.set_is_reversible(true);
+  AddDefinition(lockable_table, publication);
+
+  // This step has no fence, so a lost pair does not keep it from finding an earlier outcome.
+  RowTask& task = *job.add_steps()->add_tasks();
+  task.set_kind(RowTask::COMMIT_LOAD);
+  task.set_storage_id(load_id);
+  if (!nonempty_table_error.ok()) task.set_failure(EncodeStatus(nonempty_table_error));
+
+  AddDefinition(lockable_table, *job.add_steps()).add_ingested_load_ids(load_id);
+  for (Step* last_step : {job.add_steps(), job.add_rollback_steps()}) {
+    TableChange& change = AddDefinition(table, *last_step);
+    change.add_obsolete_load_ids(load_id);
+    change.add_obsolete_storage_ids(load_id);
+  }
+  return load_id;
+}
+
 Status AdvanceLoad(const Resources& resources, const catalog::Table& table, PartitionId partition,
                    access::LoadId load_id, access::LoadStage stage,
                    absl::FunctionRef<Status()> check_interrupt) {
@@ -41,43 +77,6 @@ Status AdvanceLoad(const Resources& resources, const catalog::Table& table, Part
   return execution::ExplainDuplicateEntry(
       resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt), table);
 }
-
-// Leaves out what another load changes.
-std::string EncodeDefinition(catalog::Table table) {
-  table.version = 0;
-  table.load_state = LoadState::kOpen;
-  return catalog::EncodeTable(table);
-}
-
-// Every step is fenced in all partitions before the next is published.
-void PlanLoad(const catalog::Table& table, access::LoadId load_id, ChangeBuilder& builder) {
-  builder.DescribeJob("LOAD DATA", {table.database, table.name});
-  Job& job = builder.job();
-  job.set_table_id(table.id);
-  const auto add_step = [&](LoadState state) -> Step& {
-    catalog::Table definition = table;
-    definition.load_state = state;
-    Step& step = *job.add_steps();
-    AddDefinition(definition, step);
-    return step;
-  };
-  const auto add_task = [&](RowTask::Kind kind, Step& step) {
-    RowTask& task = *step.add_tasks();
-    task.set_kind(kind);
-    task.set_storage_id(load_id);
-  };
-  job.add_steps()->set_is_reversible(true);
-  Step& check = add_step(LoadState::kReadOnly);
-  check.set_is_reversible(true);
-  add_task(RowTask::CHECK_LOADED_KEYS, check);
-  add_task(RowTask::INGEST_RUNS, add_step(LoadState::kClosed));
-  // A copy that has missed the task ingests the runs when it applies the record of this fence.
-  add_step(LoadState::kClosed).mutable_tables(0)->add_ingested_load_ids(load_id);
-  add_step(LoadState::kOpen);
-  AddDefinition(table, *job.add_rollback_steps()).add_obsolete_load_ids(load_id);
-}
-
-}  // namespace
 
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job) {
   access::LoadId load_id = 0;
@@ -89,8 +88,7 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
     if (current == nullptr || EncodeDefinition(*current) != EncodeDefinition(*table)) {
       return MakeError(errors::kStaleSchema, "Table '{}' has changed", table->name);
     }
-    load_id = builder.AllocateId();
-    PlanLoad(*current, load_id, builder);
+    load_id = PlanLoad(*current, OkStatus(), builder);
     TL_ASSIGN_OR_RETURN(catalog, catalog::Catalog::Decode(
                                      job.resources().control_client->GetMap()->state().catalog()));
     return OkStatus();
@@ -119,6 +117,21 @@ Status StoreRuns(const Resources& resources, const catalog::Table& table,
         const std::string_view run = builder.GetRun(partition);
         return run.empty() ? OkStatus() : execution::StoreRun(client, table, partition, run);
       });
+}
+
+Status CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy, OwnedJob& job) {
+  access::DataClient& client = *job.resources().data_client;
+  std::vector<std::string> next_keys(client.GetPartitionCount(),
+                                     execution::MakeKeyPrefix(copy.source_id));
+  return RunInEachPartition(job.resources(), next_keys.size() / kPartitionsPerWriter,
+                            [&](PartitionId partition) -> Status {
+                              for (std::string& key = next_keys[partition]; !key.empty();) {
+                                TL_RETURN_IF_ERROR(job.CheckRunning());
+                                TL_ASSIGN_OR_RETURN(key, execution::CopyEntriesToRun(
+                                                             client, table, partition, copy, key));
+                              }
+                              return OkStatus();
+                            });
 }
 
 Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job) {

@@ -16,6 +16,13 @@
 // All functions must be called on a fiber.
 namespace twinleaf::ddl {
 
+class ChangeBuilder;
+
+// Adds the steps of a load to the builder's job, whose owner stores and builds the runs in the
+// first one. Unless `nonempty_table_error` is OK, the load fails with it if the table gets a row.
+access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_table_error,
+                        ChangeBuilder& builder);
+
 // Stores the runs of the load with StoreRuns(), and returns the number of rows. `catalog` has the
 // current version of the table.
 using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
@@ -29,9 +36,17 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
 Status StoreRuns(const Resources& resources, const catalog::Table& table,
                  const execution::RunBuilder& builder);
 
+// Stores the runs of `copy` in all partitions, for a load that `job` owns.
+Status CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy, OwnedJob& job);
+
 // Makes the in-sync copies of all partitions merge the complete runs of a load that `job` owns.
 // The version of `table` is the one that fences the load.
 Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job);
+
+// Stores the marker of `stage`, and waits until the in-sync copies of `partition` have reached it.
+Status AdvanceLoad(const Resources& resources, const catalog::Table& table, PartitionId partition,
+                   access::LoadId load_id, access::LoadStage stage,
+                   absl::FunctionRef<Status()> check_interrupt);
 
 // Carries out a task of a load's job in all partitions of `cursor`.
 Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/data_session.h"
 #include "catalog/entry_format.h"
 
 namespace twinleaf::ddl {
@@ -138,6 +139,9 @@ Status JobEditor::PublishFirstStep(Job job) {
     for (TableChange& change : *step.mutable_tables()) {
       catalog::TablePointer table = snapshot_.catalog->FindTable(change.table_id());
       has_work |= table != nullptr;
+      for (const catalog::StorageId id : change.obsolete_storage_ids()) {
+        editor_.DeleteEntry(access::MakeMapCounterKey(id));
+      }
       change.set_version(table == nullptr ? 1 : table->version + 1);
       if (change.is_dropped()) {
         editor_.DeleteTable(change.table_id());

@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr uint32_t kMaxPartitionsPerCursor = 32;
 constexpr uint32_t kMinCursorCount = 8;
 constexpr size_t kConcurrentFenceCount = 4;
+constexpr Duration kMinTableLockTimeout = 100ms;
+constexpr Duration kMaxTableLockTimeout = 20s;
 
 // Returns whether two states of one job are at the same task of the same step.
 bool IsSameTask(const Job& left, const Job& right) {
@@ -84,7 +86,16 @@ void JobRunner::RunJob(uint64_t job_id) {
 Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) {
   Job next_job = job;
   Status failure;
-  if (job.owner_node_id() != 0) {
+  const Step& step = job.steps(0);
+  const bool commits_load = !step.tasks().empty() && step.tasks(0).kind() == RowTask::COMMIT_LOAD;
+  const catalog::TablePointer table = snapshot.catalog->FindTable(job.table_id());
+  if ((commits_load || step.ends_under_table_lock()) && (table == nullptr || !table->lock)) {
+    return MakeError(errors::kCorruption, "The table of schema job {} has no lock", job.id());
+  }
+  if (commits_load) {
+    TL_RETURN_IF_ERROR(DecideLoad(
+        resources_, table, step.tasks(0), [&] { return LockTable(job, *table); }, &failure));
+  } else if (job.owner_node_id() != 0) {
     if (IsOwnerAlive(job, *resources_.control_client->GetMap())) {
       store_.WaitForChange(snapshot.catalog->version(), 1s);
       return OkStatus();
@@ -96,8 +107,8 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(FenceTables(job.steps(0)));
     if (!job.steps(0).tasks().empty()) failure = RunTaskSlice(next_job);
   }
-  if (!failure.ok() && !IsReversible(job)) return failure;
-  return store_.UpdateJob(job.id(), [&](const Job& stored_job, JobEditor& editor) -> Status {
+  if (!failure.ok() && !IsReversible(job) && !commits_load) return failure;
+  const auto store_progress = [&](const Job& stored_job, JobEditor& editor) -> Status {
     if (!IsSameTask(stored_job, job)) {
       return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
     }
@@ -105,7 +116,34 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     if (std::ranges::all_of(next_job.cursors(), IsFinished)) return editor.AdvanceJob(next_job);
     editor.PutJob(next_job);
     return OkStatus();
-  });
+  };
+  if (!step.ends_under_table_lock()) return store_.UpdateJob(job.id(), store_progress);
+
+  TL_ASSIGN_OR_RETURN(const execution::ExclusiveTableLock lock, LockTable(job, *table));
+  TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), store_progress));
+  return resources_.data_client->FenceTable({table->id, table->version + 1}, {});
+}
+
+Status JobRunner::CheckTask(const Job& job) {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  const Job* stored_job = snapshot->FindJob(job.id());
+  if (IsMaster() && stored_job != nullptr && IsSameTask(*stored_job, job)) return OkStatus();
+  return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+}
+
+// New transactions queue behind a request for the lock. So it first waits out the open ones without
+// the lock, and its timeout grows only as far as the later ones require.
+StatusOr<execution::ExclusiveTableLock> JobRunner::LockTable(const Job& job,
+                                                             const catalog::Table& table) {
+  access::DataClient& client = *resources_.data_client;
+  for (Duration timeout = kMinTableLockTimeout;;
+       timeout = std::min(2 * timeout, kMaxTableLockTimeout)) {
+    TL_RETURN_IF_ERROR(client.WaitForTransactions(table.id));
+    TL_RETURN_IF_ERROR(CheckTask(job));
+    auto lock = execution::ExclusiveTableLock::Acquire(client, *table.lock, timeout);
+    if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout)) return lock;
+    io::SleepFiber(timeout);
+  }
 }
 
 Status JobRunner::FenceTables(const Step& step) {

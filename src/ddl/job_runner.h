@@ -8,6 +8,7 @@
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
+#include "ddl/load_commit.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {
@@ -28,6 +29,10 @@ class JobRunner {
   // Makes some progress with the current step of `job`, and stores it.
   Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot);
   Status FenceTables(const Step& step);
+  // Fails if `job` has left its current task.
+  Status CheckTask(const Job& job);
+  // Takes the lock of the job's `table`, which delays its writers.
+  StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
   // Runs the current task for a limited time, and updates the cursors of `job`.
   Status RunTaskSlice(Job& job);
   Status RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadline);
@@ -35,6 +40,7 @@ class JobRunner {
   const Resources& resources_;
   CatalogStore& store_;
   std::set<uint64_t> running_job_ids_;
+  LoadWatcher load_watcher_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
   io::FiberGroup fibers_;
 };

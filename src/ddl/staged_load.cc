@@ -2,7 +2,7 @@
 
 #include "base/errors.h"
 #include "ddl/backup/owned_job.h"
-#include "ddl/transition.h"
+#include "ddl/bulk_load.h"
 #include "execution/schema_change.h"
 
 namespace twinleaf::ddl {
@@ -10,29 +10,35 @@ namespace {
 
 constexpr ErrorCode kConcurrentChange{1020, "HY000"};
 
-// Adds the steps to the builder's job, and returns the catalog for the loader.
-StatusOr<catalog::CatalogPointer> PlanLoad(const catalog::TablePointer& table,
-                                           const Resources& resources, ChangeBuilder& builder) {
-  builder.DescribeJob("LOAD DATA", {table->database, table->name});
-  builder.job().set_table_id(table->id);
-  TableTransition transition{table, *table};
-  for (catalog::Index& index : transition.new_table.indexes) index.id = builder.AllocateId();
-  builder.job().add_steps()->set_is_reversible(true);
-  PlanReplacement(transition,
-                  MakeError(kConcurrentChange,
-                            "Another statement added rows to '{}' while a large file was being "
-                            "loaded into it; no row of the file was loaded",
-                            table->name),
-                  builder);
-  // The staged definition has the version of the published one, so the rollback fences the loader.
-  TableChange& rollback = AddDefinition(*table, *builder.job().mutable_rollback_steps(0));
-  for (const catalog::Index& index : transition.new_table.indexes) {
-    rollback.add_obsolete_storage_ids(index.id);
-  }
+struct StagedLoad {
+  access::LoadId load_id = 0;
+  // It has the version of the published definition, so a rollback fences the loader.
+  catalog::Table staged_table;
+};
 
+StagedLoad PlanStagedLoad(const catalog::Table& table, ChangeBuilder& builder) {
+  const Status nonempty_table_error =
+      MakeError(kConcurrentChange,
+                "Another statement added rows to '{}' while a large file was being loaded into "
+                "it; no row of the file was loaded",
+                table.name);
+  StagedLoad load{PlanLoad(table, nonempty_table_error, builder), table};
+  Job& job = builder.job();
+  for (catalog::Index& index : load.staged_table.indexes) {
+    index.id = builder.AllocateId();
+    for (auto* steps : {job.mutable_steps(), job.mutable_rollback_steps()}) {
+      steps->rbegin()->mutable_tables(0)->add_obsolete_storage_ids(index.id);
+    }
+  }
+  return load;
+}
+
+StatusOr<catalog::CatalogPointer> MakeStagingCatalog(const catalog::Table& staged_table,
+                                                     const Resources& resources,
+                                                     const ChangeBuilder& builder) {
   topology::CatalogState state = resources.control_client->GetMap()->state().catalog();
   catalog::CatalogEditor editor(builder.catalog());
-  editor.PutTable(transition.new_table);
+  editor.PutTable(staged_table);
   for (const auto& [key, value] : editor.change().puts()) (*state.mutable_entries())[key] = value;
   return catalog::Catalog::Decode(state);
 }
@@ -54,15 +60,17 @@ StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader lo
   TL_RETURN_IF_ERROR(has_rows.status());
   if (*has_rows) return false;
 
+  StagedLoad plan;
   catalog::CatalogPointer staging;
-  const Status status = job.Start([&](ChangeBuilder& builder) -> Status {
+  Status status = job.Start([&](ChangeBuilder& builder) -> Status {
     // This waits for another load of the table, which then gives it a new version.
     TL_RETURN_IF_ERROR(builder.LockTable(*table));
     const catalog::TablePointer current = builder.catalog().FindTable(table->id);
     if (current == nullptr || current->version != table->version) {
       return MakeError(errors::kStaleSchema, "Table '{}' has changed", table->name);
     }
-    TL_ASSIGN_OR_RETURN(staging, PlanLoad(table, resources, builder));
+    plan = PlanStagedLoad(*table, builder);
+    TL_ASSIGN_OR_RETURN(staging, MakeStagingCatalog(plan.staged_table, resources, builder));
     return OkStatus();
   });
   if (HasErrorCode(status, errors::kStaleSchema) || HasErrorCode(status, errors::kNoMaster)) {
@@ -74,7 +82,13 @@ StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader lo
     job.ReportProgress(loaded_count);
     return job.CheckRunning();
   });
-  TL_RETURN_IF_ERROR(job.Finish(row_count.status(), row_count.value_or(0)));
+  status = row_count.status();
+  for (size_t i = 0; status.ok() && i < table->indexes.size(); ++i) {
+    status = CopyIndexToRuns(
+        *table, {plan.load_id, plan.staged_table.indexes[i].id, table->indexes[i].id}, job);
+  }
+  if (status.ok()) status = BuildRuns(*table, plan.load_id, job);
+  TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
   return true;
 }
 

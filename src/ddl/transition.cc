@@ -128,6 +128,7 @@ Step& AddEmptinessCheck(const Status& failure, Job& job) {
 // The versions, of which those that would change nothing are skipped:
 //   1. The old definition, with new columns hidden and new indexes delete-only. Rows are rewritten.
 //   2. New indexes and constraints are write-only. They are backfilled and validated.
+//      With a new primary key, a further version adds the table lock.
 //   3. The new definition, with old columns hidden and old indexes write-only. No way back.
 //   4. Old unique indexes are delete-only.
 //   5. The new definition. Old indexes are deleted.
@@ -146,6 +147,7 @@ class TransitionPlanner {
       AddEmptinessCheck(transition_.failure_unless_empty, job_);
     TL_RETURN_IF_ERROR(AddPreparationStep());
     TL_RETURN_IF_ERROR(AddValidationStep());
+    TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
     AddPublicationSteps();
     return OkStatus();
@@ -299,6 +301,21 @@ class TransitionPlanner {
     AddParentVersions(step);
     AddTask(RowTask::RESTART_SEQUENCE, old_.columns[*old_.FindAutoIncrementColumn()].name, step)
         .set_storage_id(new_.columns[*new_.FindAutoIncrementColumn()].sequence_id);
+  }
+
+  // The definitions identify a row by different keys, so their row locks do not exclude each other,
+  // and their writers would lock the row's two entries in opposite orders.
+  Status AddLockStep() {
+    if (HaveSamePrimaryIndex(old_, new_)) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer validated,
+                        catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
+    Table lockable = *validated;
+    lockable.lock = {.table_id = old_.id, .storage_id = builder_.AllocateId()};
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
+    step.set_ends_under_table_lock(true);
+    AddDefinition(lockable, step);
+    return OkStatus();
   }
 
   void AddParentVersions(Step& step) const {

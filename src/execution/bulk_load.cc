@@ -22,6 +22,7 @@ constexpr uint64_t kMaxLineCount = (uint64_t{1} << kLineCountBitCount) - 1;
 // Stepping over this many entries costs about as much as a new cursor.
 constexpr int kMaxStepCount = 32;
 constexpr uint64_t kEntriesPerYield = 1024;
+constexpr size_t kMaxCopiedRunSize = 1 << 20;
 
 // Looks up ascending keys of one index.
 class KeyProbe {
@@ -89,6 +90,42 @@ class KeyCheckProgram : public access::LoadedProgram {
   }
 };
 
+// The arguments are the id of a load, the prefixes of the source and of the target index, and the
+// first key to copy. The output is the first key of the next run, unless this one is the last.
+class RunCopyProgram : public access::LoadedProgram {
+ public:
+  Status Run(access::ProgramContext& context) const override {
+    access::PartitionAccess& partition = context.GetPartition(0);
+    ByteReader arguments(context.GetSharedArguments());
+    const auto load_id = arguments.ReadFixed<access::LoadId>();
+    const std::string_view source_prefix = arguments.ReadString();
+    const std::string target_prefix(arguments.ReadString());
+    KeyRange range = MakePrefixRange(source_prefix);
+    range.begin = arguments.ReadString();
+    if (!arguments.ok() || !range.begin.starts_with(source_prefix)) {
+      return MakeMalformedError("request to copy a run");
+    }
+    access::RunWriter run;
+    std::string key;
+    const std::unique_ptr<Cursor> entries = partition.Scan(range, ScanDirection::kForward);
+    for (size_t size = 0; entries->Next(); size += key.size() + entries->value().size()) {
+      if (size >= kMaxCopiedRunSize) {
+        context.GetOutput() = entries->key();
+        break;
+      }
+      key.assign(target_prefix).append(entries->key().substr(source_prefix.size()));
+      run.AddEntry(key, entries->value());
+    }
+    Status status = entries->status();
+    run.Finish(load_id, 0, kMaxBlockSize, [&](std::string_view block_key, std::string_view block) {
+      if (!status.ok()) return;
+      status = partition.Lock(block_key, access::LockMode::kExclusive, access::LockWait::kWait);
+      if (status.ok()) status = partition.Put(block_key, block);
+    });
+    return status;
+  }
+};
+
 void AppendPair(std::string_view key, std::string_view value, std::string* run) {
   ByteWriter writer(run);
   writer.WriteString(key);
@@ -98,6 +135,8 @@ void AppendPair(std::string_view key, std::string_view value, std::string* run) 
 }  // namespace
 
 LoadedProgramPointer LoadKeyCheckProgram() { return std::make_shared<KeyCheckProgram>(); }
+
+LoadedProgramPointer LoadRunCopyProgram() { return std::make_shared<RunCopyProgram>(); }
 
 RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count,
                        const std::vector<bool>& is_included)
@@ -137,7 +176,7 @@ Status StoreRun(access::DataClient& client, const catalog::Table& table, Partiti
                 std::string_view run) {
   const std::unique_ptr<access::DataSession> session = client.CreateSession();
   const ProgramPointer program = MakeMutationProgram({{table.id, table.version}});
-  CallChannel channel(session.get(), client.GetPartitionCount());
+  CallChannel channel(session.get(), client.GetPartitionCount(), {.needs_outcome = false});
   RemoteEntryWriter entries(channel, program);
   Status status;
   for (ByteReader reader(run); status.ok() && !reader.empty();) {
@@ -145,6 +184,31 @@ Status StoreRun(access::DataClient& client, const catalog::Table& table, Partiti
         partition, {Mutation::Kind::kLockAndPut, reader.ReadString(), reader.ReadString()}, {});
   }
   return channel.Finish(status.ok() ? entries.Finish() : status);
+}
+
+StatusOr<std::string> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
+                                       PartitionId partition, const RunCopy& copy,
+                                       std::string_view first_key) {
+  std::string arguments;
+  ByteWriter writer(&arguments);
+  writer.WriteFixed(copy.load_id);
+  writer.WriteString(MakeKeyPrefix(copy.source_id));
+  writer.WriteString(MakeKeyPrefix(copy.target_id));
+  writer.WriteString(first_key);
+  const auto program = std::make_shared<access::Program>(
+      access::Program::Kind::kWrite, std::vector<access::TableVersion>{{table.id, table.version}},
+      MakeProgramHeader(ProgramKind::kRunCopy));
+  const std::unique_ptr<access::DataSession> session = client.CreateSession();
+  CallChannel channel(session.get(), client.GetPartitionCount(), {.needs_outcome = false});
+  const access::Target target{partition};
+  std::string next_key;
+  TL_RETURN_IF_ERROR(channel.Finish([&]() -> Status {
+    TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                        channel.Call(program, arguments, {&target, 1}, /*is_last=*/true));
+    TL_ASSIGN_OR_RETURN(next_key, result->ReadChunk(0));
+    return OkStatus();
+  }()));
+  return next_key;
 }
 
 Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,

@@ -52,6 +52,19 @@ class RunBuilder {
 Status StoreRun(access::DataClient& client, const catalog::Table& table, PartitionId partition,
                 std::string_view run);
 
+// The entries of the storage `source_id` become entries of the index `target_id` in a load.
+struct RunCopy {
+  access::LoadId load_id = 0;
+  catalog::StorageId source_id = 0;
+  catalog::StorageId target_id = 0;
+};
+
+// Stores one run with the entries from `first_key` on. Returns the first key of the next run, or an
+// empty string after the last. The source must not change between two calls.
+StatusOr<std::string> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
+                                       PartitionId partition, const RunCopy& copy,
+                                       std::string_view first_key);
+
 Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,
                        PartitionId partition, access::LoadId load_id, access::LoadStage stage);
 

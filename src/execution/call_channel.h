@@ -14,6 +14,7 @@
 #include "access/data_session.h"
 #include "base/bytes.h"
 #include "base/status.h"
+#include "execution/table_lock.h"
 
 namespace twinleaf::execution {
 
@@ -33,8 +34,12 @@ Status ReadRecords(access::CallResult& result, absl::FunctionRef<Status(ByteRead
 class CallChannel {
  public:
   CallChannel(access::DataSession* session, uint32_t partition_count,
-              access::StatementOptions options = {})
-      : session_(session), partition_count_(partition_count), options_(options) {}
+              access::StatementOptions options = {},
+              std::span<const catalog::TableLock> table_locks = {})
+      : session_(session),
+        partition_count_(partition_count),
+        options_(options),
+        table_locks_(table_locks) {}
 
   access::DataSession& session() const { return *session_; }
   uint32_t partition_count() const { return partition_count_; }
@@ -45,12 +50,17 @@ class CallChannel {
   // `is_last` promises that no call follows, and that the statement succeeds if a write does.
   StatusOr<CallResultPointer> Call(const ProgramPointer& program, std::string_view shared_arguments,
                                    std::span<const access::Target> targets, bool is_last) {
+    const bool is_locked = !table_locks_.empty() && UsesLockedTable(*program, table_locks_);
     if (!has_begun_) {
       has_begun_ = true;
-      options_.is_single_call = is_last;
+      options_.is_single_call =
+          is_last && !(is_locked && program->kind == access::Program::Kind::kWrite);
       session_->BeginStatement(options_);
     }
     target_count_ += targets.size();
+    if (is_locked) [[unlikely]] {
+      return CallUnderTableLocks(*session_, table_locks_, program, shared_arguments, targets);
+    }
     return session_->Call(program, shared_arguments, targets);
   }
 
@@ -69,6 +79,7 @@ class CallChannel {
   access::DataSession* session_;
   uint32_t partition_count_;
   access::StatementOptions options_;
+  std::span<const catalog::TableLock> table_locks_;
   uint64_t target_count_ = 0;
   bool has_begun_ = false;
 };

@@ -31,6 +31,12 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadBackupScanProgram();
     case ProgramKind::kKeyCheck:
       return LoadKeyCheckProgram();
+    case ProgramKind::kRunCopy:
+      return LoadRunCopyProgram();
+    case ProgramKind::kTableLock:
+      return LoadTableLockProgram(reader);
+    case ProgramKind::kLoadGuard:
+      return LoadGuardedProgram(reader);
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

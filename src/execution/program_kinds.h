@@ -18,7 +18,10 @@ enum class ProgramKind : uint8_t {
   kSequence,
   kRowBatch,
   kBackupScan,
-  kKeyCheck
+  kKeyCheck,
+  kRunCopy,
+  kTableLock,
+  kLoadGuard
 };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
@@ -32,6 +35,9 @@ LoadedProgramPointer LoadMutationProgram();
 LoadedProgramPointer LoadSequenceProgram();
 LoadedProgramPointer LoadBackupScanProgram();
 LoadedProgramPointer LoadKeyCheckProgram();
+LoadedProgramPointer LoadRunCopyProgram();
+StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

@@ -72,13 +72,9 @@ ValueRange GetStripe(uint64_t value) {
   return {begin, begin + size};
 }
 
-Status MakeAllocatorsUnavailableError() {
-  return MakeError(errors::kRetryable,
-                   "Too few of the partitions that allocate AUTO_INCREMENT values are available");
-}
-
 SequenceAllocators::SequenceAllocators(access::DataClient& client, Sequence sequence)
-    : session_(client.CreateSession()),
+    : client_(client),
+      session_(client.CreateSession()),
       sequence_id_(sequence.table.columns[sequence.position].sequence_id),
       partition_count_(client.GetPartitionCount()),
       allocator_count_(std::min(partition_count_, kMaxAllocatorCount)),
@@ -88,57 +84,68 @@ SequenceAllocators::SequenceAllocators(access::DataClient& client, Sequence sequ
           MakeProgramHeader(ProgramKind::kSequence))) {}
 
 StatusOr<ValueRange> SequenceAllocators::Claim(uint64_t floor, uint64_t count, ClaimKind kind) {
-  for (uint32_t failure_count = 0; failure_count < kMaxAllocatorCount;) {
+  while (true) {
+    TL_RETURN_IF_ERROR(CheckAvailability());
     if (floor > kMaxSequenceValue) return ValueRange{floor, floor + 1};
     const ValueRange stripe = GetStripe(floor);
     const auto owner =
         static_cast<uint32_t>(stripe.begin / (stripe.end - stripe.begin) % allocator_count_);
     TL_ASSIGN_OR_RETURN(const std::optional<State> previous,
                         Advance(owner, floor, count, stripe.end, kind));
-    if (!previous) ++failure_count;
     floor = std::max(floor, previous ? previous->value : stripe.end);
     if (floor >= stripe.end) continue;
     const ValueRange range{floor, std::min(floor + count, stripe.end)};
     if (kind == ClaimKind::kPlain) return range;
-    TL_ASSIGN_OR_RETURN(floor, ReadWitnesses(owner));
+    TL_ASSIGN_OR_RETURN(floor, ReadMissedFloor(owner));
     if (floor <= range.begin) return range;
   }
-  return MakeAllocatorsUnavailableError();
 }
 
 StatusOr<SequenceAllocators::Summary> SequenceAllocators::RaiseAll(uint64_t floor) {
   Summary summary;
-  uint32_t unavailable_count = 0;
   for (uint32_t allocator = 0; allocator < allocator_count_; ++allocator) {
     TL_ASSIGN_OR_RETURN(const std::optional<State> previous, Advance(allocator, floor, 0, floor));
     if (!previous) {
-      ++unavailable_count;
       summary.lease_count.reset();
       continue;
     }
     summary.highest = std::max(summary.highest, previous->value);
     if (summary.lease_count) *summary.lease_count += previous->lease_count;
   }
-  summary.has_quorum = unavailable_count <= GetWitnessCount();
   return summary;
 }
 
-StatusOr<uint64_t> SequenceAllocators::ReadWitnesses(uint32_t owner) {
-  uint64_t highest = 0;
-  uint32_t missing_count = GetWitnessCount();
-  for (uint32_t distance = 1; distance < allocator_count_ && missing_count > 0; ++distance) {
-    TL_ASSIGN_OR_RETURN(const std::optional<State> state,
-                        Advance((owner + distance) % allocator_count_, 0, 0, 0));
-    if (!state) continue;
-    highest = std::max(highest, state->value);
-    --missing_count;
+StatusOr<SequenceAllocators::Summary> SequenceAllocators::RaiseFloor(uint64_t floor) {
+  TL_ASSIGN_OR_RETURN(const Summary summary, RaiseAll(floor));
+  TL_RETURN_IF_ERROR(CheckAvailability());
+  if (!unavailable_allocators_.empty()) {
+    TL_RETURN_IF_ERROR(client_.RaiseMapCounter(sequence_id_, floor));
   }
-  if (missing_count > 0) return MakeAllocatorsUnavailableError();
-  return highest;
+  return summary;
+}
+
+// Such a floor is in the cluster map, and in at least one other allocator.
+StatusOr<uint64_t> SequenceAllocators::ReadMissedFloor(uint32_t owner) {
+  uint64_t highest = 0;
+  for (uint32_t allocator = 0; allocator < allocator_count_; ++allocator) {
+    if (allocator == owner) continue;
+    TL_ASSIGN_OR_RETURN(const std::optional<State> state, Advance(allocator, 0, 0, 0));
+    if (state) highest = std::max(highest, state->value);
+  }
+  if (unavailable_allocators_.empty()) return highest;
+  TL_ASSIGN_OR_RETURN(const uint64_t floor, client_.ReadMapCounter(sequence_id_));
+  return std::max(highest, floor);
+}
+
+Status SequenceAllocators::CheckAvailability() const {
+  if (unavailable_allocators_.size() < allocator_count_) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "None of the partitions that allocate AUTO_INCREMENT values is available");
 }
 
 StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
     uint32_t allocator, uint64_t floor, uint64_t count, uint64_t limit, ClaimKind kind) {
+  if (unavailable_allocators_.contains(allocator)) return std::nullopt;
   // The allocators differ both in the quotient and in the remainder of their partition ids, so they
   // are on different pairs whether placement assigns partitions in ranges or in turn.
   const uint32_t stride = partition_count_ / allocator_count_;
@@ -152,7 +159,8 @@ StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
   writer.WriteVarint(limit);
   writer.WriteBool(kind == ClaimKind::kLeased);
 
-  CallChannel channel(session_.get(), partition_count_, {.timeout = kAllocatorTimeout});
+  CallChannel channel(session_.get(), partition_count_,
+                      {.needs_outcome = false, .timeout = kAllocatorTimeout});
   std::optional<State> previous;
   const Status status = channel.Finish([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result,
@@ -162,7 +170,10 @@ StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
       return OkStatus();
     });
   }());
-  if (IsAllocatorUnavailable(status)) return std::nullopt;
+  if (IsAllocatorUnavailable(status)) {
+    unavailable_allocators_.insert(allocator);
+    return std::nullopt;
+  }
   TL_RETURN_IF_ERROR(status);
   return previous;
 }

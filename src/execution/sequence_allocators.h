@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "access/data_session.h"
@@ -28,19 +29,17 @@ struct ValueRange {
 // wastes little of a small column type. They are a stored format.
 ValueRange GetStripe(uint64_t value);
 
-// Returns the retryable error for too few available allocators.
-Status MakeAllocatorsUnavailableError();
-
 // The durable state of one sequence. Up to eight allocators, on different partitions, own its
 // stripes in turn. Each stores the lowest value that it may still hand out. A claim skips the
 // stripes of unavailable allocators, so it depends neither on the master nor on any one pair.
-// Each step is a transaction of its own.
+// A floor that some allocator has missed is a counter of the cluster map. Each step is a
+// transaction of its own. An object serves one operation, and asks no allocator again that failed.
 class SequenceAllocators {
  public:
   enum class ClaimKind : uint8_t {
     kPlain,
     // Values are generated from the range under a lease. The claim is counted, and its range lies
-    // above the floor of every earlier RaiseAll() that had a quorum.
+    // above the floor of every earlier RaiseFloor().
     kLeased,
   };
 
@@ -49,7 +48,6 @@ class SequenceAllocators {
     uint64_t highest = 0;
     // The number of kLeased ranges ever handed out; nothing if an allocator is unavailable.
     std::optional<uint64_t> lease_count = 0;
-    bool has_quorum = false;
   };
 
   SequenceAllocators(access::DataClient& client, Sequence sequence);
@@ -60,29 +58,34 @@ class SequenceAllocators {
   // Makes the available allocators hand out nothing below `floor`.
   StatusOr<Summary> RaiseAll(uint64_t floor);
 
+  // Like RaiseAll(), and no later kLeased claim is below `floor`. Needs the master if an allocator
+  // is unavailable.
+  StatusOr<Summary> RaiseFloor(uint64_t floor);
+
  private:
   struct State {
     uint64_t value = 0;
     uint64_t lease_count = 0;
   };
 
-  // A kLeased claim reads this many allocators beside the owner of its stripe. All others make a
-  // quorum, so a witness has seen each RaiseAll() with a quorum that the owner missed.
-  uint32_t GetWitnessCount() const { return (allocator_count_ - 1) / 2; }
+  // Returns a value at or above the floor of every earlier RaiseFloor() that `owner` has missed.
+  StatusOr<uint64_t> ReadMissedFloor(uint32_t owner);
 
-  // Returns the highest value of GetWitnessCount() allocators other than `owner`.
-  StatusOr<uint64_t> ReadWitnesses(uint32_t owner);
+  // Fails if all allocators are unavailable.
+  Status CheckAvailability() const;
 
   // Sets the value of `allocator` to min(max(value, floor) + count, limit), unless that is lower.
   // Returns the previous state, or nothing if the allocator is unavailable.
   StatusOr<std::optional<State>> Advance(uint32_t allocator, uint64_t floor, uint64_t count,
                                          uint64_t limit, ClaimKind kind = ClaimKind::kPlain);
 
+  access::DataClient& client_;
   std::unique_ptr<access::DataSession> session_;
   catalog::StorageId sequence_id_;
   uint32_t partition_count_;
   uint32_t allocator_count_;
   ProgramPointer program_;
+  std::set<uint32_t> unavailable_allocators_;
 };
 
 }  // namespace twinleaf::execution

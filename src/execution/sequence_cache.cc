@@ -115,8 +115,7 @@ Status SequenceCache::WaitForOtherLeases(access::DataClient& client, Sequence se
   const Block earlier = block;
   lock.unlock();
   TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary,
-                      SequenceAllocators(client, sequence).RaiseAll(earlier.end));
-  if (!summary.has_quorum) return MakeAllocatorsUnavailableError();
+                      SequenceAllocators(client, sequence).RaiseFloor(earlier.end));
   lock.lock();
   if (summary.lease_count != earlier.own_lease_count + earlier.expired_lease_count) {
     // A concurrent claim of this process may or may not be in the count.

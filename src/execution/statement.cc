@@ -40,7 +40,8 @@ class QueryBody : public StatementBody {
     for (size_t i = 0; i < held_rows.size() && status.ok(); ++i) status = send_row(held_rows[i]);
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
-                               HasErrorCode(status, errors::kStaleSchema);
+                               HasErrorCode(status, errors::kStaleSchema) ||
+                               HasErrorCode(status, catalog::kTableIsLoading);
     if (!needs_restart || result.affected_rows == 0) return status;
     return MakeError(errors::kRetryable,
                      "A concurrent change interrupted the query after its first rows: {}",
@@ -65,6 +66,7 @@ class StatementRunner : public CompiledStatement {
     TL_ASSIGN_OR_RETURN(
         body_, std::visit([&](const auto& node) { return MakeBody(node, catalog, builder); },
                           statement.body));
+    table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
     has_side_effects_ = builder.has_side_effects();
     return OkStatus();
@@ -77,7 +79,8 @@ class StatementRunner : public CompiledStatement {
       CallChannel channel(context.session, context.client->GetPartitionCount(),
                           {.is_restartable = attempt == 1 && !has_side_effects_,
                            .timeout = context.timeout,
-                           .lock_wait_timeout = context.lock_wait_timeout});
+                           .lock_wait_timeout = context.lock_wait_timeout},
+                          table_locks_);
       Frame frame(layout_, context, channel, is_single_call_);
       StatusOr<StatementResult> result = body_->Run(frame, sink);
       Status status = result.status();
@@ -107,6 +110,7 @@ class StatementRunner : public CompiledStatement {
 
   FrameLayout layout_;
   StatementBodyPointer body_;
+  std::vector<catalog::TableLock> table_locks_;
   bool is_single_call_ = false;
   bool has_side_effects_ = false;
 };

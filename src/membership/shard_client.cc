@@ -40,11 +40,9 @@ void ShardClient::SynchronizeMap(StatusCallback callback) {
   });
 }
 
-void ShardClient::FetchMapFromPeers(Task callback) {
-  services_.loop->Post([this, callback = std::move(callback)]() mutable {
-    services_.version_poller->FetchNewestMap([this, callback = std::move(callback)]() mutable {
-      environment_.loop->Post(std::move(callback));
-    });
+void ShardClient::FetchMapFromPeers(VersionCallback callback) {
+  services_.loop->Post([this, callback = BindToShard(std::move(callback))]() mutable {
+    services_.version_poller->FetchNewestMap(std::move(callback));
   });
 }
 

@@ -45,7 +45,7 @@ class ShardClient final : public topology::ControlClient {
   bool HasMaster() const override { return has_master_.load(std::memory_order_relaxed); }
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
-  void FetchMapFromPeers(Task callback) override;
+  void FetchMapFromPeers(VersionCallback callback) override;
   void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override;

@@ -22,7 +22,7 @@ VersionPoller::VersionPoller(const io::Environment& environment, rpc::Transport*
       query_id_((*environment.random)()),
       tick_timer_(environment.loop) {}
 
-void VersionPoller::FetchNewestMap(Task callback) {
+void VersionPoller::FetchNewestMap(Callback callback) {
   next_callbacks_.push_back(std::move(callback));
   if (callbacks_.empty()) StartPoll();
 }
@@ -40,7 +40,10 @@ void VersionPoller::HandleReply(NodeId node_id, const VersionReply& reply) {
     newest_version_ = reply.map_version();
     newest_node_id_ = node_id;
   }
-  if (reply.query_id() == query_id_) awaited_ids_.erase(node_id);
+  if (reply.query_id() == query_id_) {
+    awaited_ids_.erase(node_id);
+    reported_versions_[node_id] = reply.map_version();
+  }
   AdvancePoll();
 }
 
@@ -53,6 +56,7 @@ void VersionPoller::HandleMapChange() { AdvancePoll(); }
 void VersionPoller::StartPoll() {
   callbacks_ = std::exchange(next_callbacks_, {});
   newest_version_ = 0;
+  reported_versions_.clear();
   tick_count_ = 0;
   tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
   MembershipMessage message;
@@ -86,9 +90,22 @@ void VersionPoller::AdvancePoll() {
   }
 }
 
+uint64_t VersionPoller::GetMajorityVersion() const {
+  const topology::ClusterState& state = distributor_->map()->state();
+  if (state.version() < newest_version_ || state.voter_ids().empty()) return 0;
+  std::vector<uint64_t> versions;
+  for (const NodeId voter_id : state.voter_ids()) {
+    const auto entry = reported_versions_.find(voter_id);
+    versions.push_back(entry == reported_versions_.end() ? 0 : entry->second);
+  }
+  std::ranges::sort(versions);
+  return versions[(versions.size() - 1) / 2];
+}
+
 void VersionPoller::FinishPoll() {
   tick_timer_.Cancel();
-  for (Task& callback : std::exchange(callbacks_, {})) callback();
+  const uint64_t version = GetMajorityVersion();
+  for (Callback& callback : std::exchange(callbacks_, {})) callback(version);
   if (!next_callbacks_.empty() && callbacks_.empty()) StartPoll();
 }
 

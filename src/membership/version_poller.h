@@ -2,6 +2,7 @@
 #define TWINLEAF_MEMBERSHIP_VERSION_POLLER_H_
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -10,6 +11,7 @@
 #include "io/environment.h"
 #include "membership/map_distributor.h"
 #include "rpc/transport.h"
+#include "topology/control_client.h"
 
 namespace twinleaf::membership {
 
@@ -17,11 +19,13 @@ namespace twinleaf::membership {
 // Concurrent calls share one poll.
 class VersionPoller {
  public:
+  using Callback = topology::ControlClient::VersionCallback;
+
   VersionPoller(const io::Environment& environment, rpc::Transport* transport,
                 MapDistributor* distributor);
 
   // As ControlClient::FetchMapFromPeers().
-  void FetchNewestMap(Task callback);
+  void FetchNewestMap(Callback callback);
 
   void HandleQuery(NodeId node_id, uint64_t query_id);
   void HandleReply(NodeId node_id, const VersionReply& reply);
@@ -34,15 +38,17 @@ class VersionPoller {
   // Fetches the newest reported version, or ends the poll if nothing is missing.
   void AdvancePoll();
   void FinishPoll();
+  uint64_t GetMajorityVersion() const;
 
   rpc::Transport* transport_;
   MapDistributor* distributor_;
   uint64_t query_id_;
-  std::vector<Task> callbacks_;  // Not empty during a poll.
-  std::vector<Task> next_callbacks_;
+  std::vector<Callback> callbacks_;  // Not empty during a poll.
+  std::vector<Callback> next_callbacks_;
   std::set<NodeId> awaited_ids_;
   // These have not answered an earlier poll, so later polls ask them but do not wait for them.
   std::set<NodeId> silent_ids_;
+  std::map<NodeId, uint64_t> reported_versions_;  // In this poll.
   uint64_t newest_version_ = 0;
   NodeId newest_node_id_ = 0;
   int tick_count_ = 0;

@@ -30,6 +30,7 @@ struct ShardProgress {
 class ControlClient {
  public:
   using StatusProvider = absl::AnyInvocable<void(NodeStatus&)>;
+  using VersionCallback = absl::AnyInvocable<void(uint64_t)>;
   using ClusterStatusCallback = absl::AnyInvocable<void(ClusterStatus)>;
   using EpochCallback = absl::AnyInvocable<void(std::vector<Epoch>)>;
 
@@ -56,7 +57,8 @@ class ControlClient {
 
   // Runs `callback` once GetMap() is as new as the map of every aggregator and voter that answers
   // within a short timeout. Needs no master. The aggregator that acknowledged a change has it.
-  virtual void FetchMapFromPeers(Task callback) = 0;
+  // Its argument is the newest version that a majority of the voters has reported, or zero.
+  virtual void FetchMapFromPeers(VersionCallback callback) = 0;
 
   // Runs `callback` with an epoch for each partition id that is no lower than any that was
   // committed before this node started. Waits until a master or a quorum of the voters answers.

@@ -1,5 +1,6 @@
 #include "transaction/coordinator.h"
 
+#include "transaction/client/map_counter.h"
 #include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
 #include "transaction/client/session.h"
@@ -11,7 +12,7 @@ class RoutingCoordinator final : public Coordinator {
  public:
   RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
                      topology::ControlClient* control)
-      : router_(environment, transport, control) {}
+      : control_(control), router_(environment, transport, control) {}
 
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
 
@@ -38,6 +39,19 @@ class RoutingCoordinator final : public Coordinator {
   Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
     Fence message{.minimum = {minimum.table_id, minimum.version}, .ingested_load_id = load_id};
     return FenceAllPartitions(message);
+  }
+
+  Status WaitForTransactions(TableId table_id) override {
+    Fence message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
+    return FenceAllPartitions(message);
+  }
+
+  Status RaiseMapCounter(uint32_t id, uint64_t value) override {
+    return MapCounter(router_.environment().clock, control_, id).Raise(value);
+  }
+
+  StatusOr<uint64_t> ReadMapCounter(uint32_t id) override {
+    return MapCounter(router_.environment().clock, control_, id).Read();
   }
 
  private:
@@ -81,6 +95,7 @@ class RoutingCoordinator final : public Coordinator {
     return remaining;
   }
 
+  topology::ControlClient* control_;
   Router router_;
 };
 

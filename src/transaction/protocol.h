@@ -340,8 +340,10 @@ struct Fence {
   List<Range> obsolete_ranges;
   List<PartitionEpoch> partitions;
   ChangeLog change_log;
-  uint32_t ingested_load_id = 0;  // Zero for none.
-  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log, ingested_load_id)
+  uint32_t ingested_load_id = 0;        // Zero for none.
+  bool waits_for_all_versions = false;  // See access::DataClient::WaitForTransactions().
+  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log, ingested_load_id,
+                    waits_for_all_versions)
 };
 
 // States that `initiator` waits, directly or not, for `target`. A shard sends it to the

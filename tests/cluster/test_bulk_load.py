@@ -184,7 +184,7 @@ def test_shuffled_text_keys_and_session_expressions(cluster, database, tmp_path,
 
 
 @pytest.mark.parametrize("victim", ["leaf-0", "master"])
-def test_failure_while_the_table_is_read_only(start_cluster, tmp_path, victim):
+def test_failure_while_the_job_waits_for_a_transaction(start_cluster, tmp_path, victim):
     cluster = start_cluster(partitions=8, threads=1)
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
@@ -197,21 +197,16 @@ def test_failure_while_the_table_is_read_only(start_cluster, tmp_path, victim):
         cluster.connect(index, database="shop") as writer,
         ThreadPoolExecutor(1) as pool,
     ):
-        # The job waits for this transaction once it has made the table read-only.
+        # The job waits for this transaction once its runs are built, and other writers go on.
         query(blocker, "BEGIN")
         query(blocker, "INSERT INTO t (line) VALUES (-1)")
         result = pool.submit(load.finish)
-
-        def is_read_only():
-            try:
-                query(writer, "BEGIN")
-                query(writer, "DELETE FROM t WHERE line = -2")
-                query(writer, "ROLLBACK")
-            except pymysql.OperationalError as error:
-                return "LOAD DATA is adding rows" in str(error)
-            return False
-
-        wait_until(is_read_only, "the table to become read-only")
+        wait_until(
+            lambda: "wait for older transactions" in str(query(writer, "SHOW SCHEMA JOBS")),
+            "the job to wait for the transaction",
+        )
+        for statement in ("BEGIN", "INSERT INTO t (line) VALUES (-2)", "ROLLBACK"):
+            query(writer, statement)
         assert query(writer, "SELECT COUNT(*) FROM t") == [(0,)]
         # A restarted leaf has lost the files that it has built.
         node = master if victim == "master" else victim

@@ -11,7 +11,6 @@ from tests.faults.experiment import Experiment
 from tests.faults.fault_cluster import FaultCluster
 from tests.faults.injection import (
     STALL_SECONDS,
-    allow_locked_rows,
     erase,
     freeze,
     hold_fault,
@@ -57,7 +56,6 @@ def restart_with_old_disk(
         cluster.start_node(leaf)
         if is_partner_down:
             run.expected.allows_unknown_outcomes = True
-            allow_locked_rows(run)
             time.sleep(5)
             run.restart_outage_clock()
             cluster.start_node(partner)
@@ -85,7 +83,6 @@ def promote_dropped_partner(run: Experiment) -> None:
         hold_fault(run, 1)
         write_every_partition(run)
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         cluster.cut([leaf], cluster.aggregators, both_ways=True)
         cluster.kill_nodes([partner])
         wait_until(count_unavailable_sole_copies, f"the copies of {partner} to be dropped")
@@ -163,7 +160,6 @@ def restart_solo_leaf_with_old_disk(run: Experiment, restarts_aggregators: bool 
     cluster, (stale_leaf, leaf) = run.cluster, run.choose_pair()
     with run.record([stale_leaf, leaf], cluster.aggregators if restarts_aggregators else []):
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         cluster.kill_nodes([stale_leaf])
         hold_fault(run, 1)
         save_running_disk(cluster, leaf)
@@ -281,7 +277,6 @@ def cut_power_of_pair(run: Experiment, is_solo: bool) -> None:
     cluster, pair = run.cluster, run.choose_pair()
     with cluster.use_separate_disk(pair) as disk, run.record(pair):
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         if is_solo:
             cluster.kill_nodes(pair[:1])
         hold_fault(run, 1.5)

@@ -85,7 +85,7 @@ def repeat_steps(steps: Sequence[Callable[[], object]], pause_seconds: float) ->
 
 
 def allow_locked_rows(run: Experiment) -> None:
-    """A transfer with an unavailable participant keeps its rows in other partitions locked."""
+    """A transfer keeps its rows on healthy pairs locked if both a pair and its aggregator fail."""
     affected_keys = set(run.expected.affected_keys)
     groups = [group for group in run.plan.groups if affected_keys.intersection(group)]
     run.expected.affected_keys = affected_keys.union(*groups)

@@ -12,7 +12,6 @@ from tests.faults.experiment import Experiment
 from tests.faults.injection import (
     STALL_SECONDS,
     Fault,
-    allow_locked_rows,
     find_voters,
     hold_fault,
     repeat_steps,
@@ -105,7 +104,6 @@ def fail_pair(run: Experiment, fault: Fault, seconds: float) -> None:
     pair = run.choose_pair()
     with run.record(pair):
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         end_fault = fault(run.cluster, pair)
         time.sleep(seconds)
         run.restart_outage_clock()
@@ -116,7 +114,6 @@ def return_stale_partner_first(run: Experiment) -> None:
     cluster, (stale_leaf, solo_leaf) = run.cluster, run.choose_pair()
     with run.record([stale_leaf, solo_leaf]):
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         cluster.kill_nodes([stale_leaf])
         hold_fault(run, 1.5)
         cluster.kill_nodes([solo_leaf])

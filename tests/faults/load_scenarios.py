@@ -6,19 +6,23 @@ import contextlib
 import itertools
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
+from pathlib import Path
 
 import pymysql
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
+from tests.faults.availability_checks import PROMISED_OUTAGE_SECONDS
 from tests.faults.experiment import Experiment
 from tests.faults.history import DUPLICATE_KEY_ERROR
 from tests.faults.injection import (
     NO_MASTER_ERROR,
+    Fault,
     hold_fault,
     inject_random_faults,
     kill,
+    make_master,
     repeat_steps,
     retry_sql,
 )
@@ -35,6 +39,14 @@ def ignore_refusal() -> Iterator[None]:
     except pymysql.MySQLError as error:
         if error.args[0] != RETRYABLE_ERROR:
             raise
+
+
+def write_file(run: Experiment, path: Path) -> None:
+    """Its fields are an account, a row id and a payload."""
+    accounts = itertools.cycle([*run.plan.monitored, *run.plan.others[:256]])
+    with path.open("w") as output:
+        for row_id in range(FILE_ROW_COUNT):
+            print(next(accounts), row_id, "x" * FILE_PAYLOAD_BYTES, sep="\t", file=output)
 
 
 def load_files(run: Experiment, seconds: float) -> None:
@@ -81,10 +93,7 @@ def load_files(run: Experiment, seconds: float) -> None:
             " PRIMARY KEY (account, id, file), KEY (file), SHARD KEY (account))"
         )
         run.run_sql(f"INSERT INTO {table} VALUES (0, 0, 0, 0, '')")
-        accounts = itertools.cycle([*run.plan.monitored, *run.plan.others[:256]])
-        with path.open("w") as output:
-            for row_id in range(FILE_ROW_COUNT):
-                print(next(accounts), row_id, "x" * FILE_PAYLOAD_BYTES, sep="\t", file=output)
+        write_file(run, path)
         faults = pool.submit(inject_random_faults, run, list(pair), master, seconds)
         file = 0
         with repeat_steps([partial(count_rows, "PRIMARY"), partial(count_rows, "file")], 0.05):
@@ -108,6 +117,85 @@ def load_files(run: Experiment, seconds: float) -> None:
         run.report("file too small for a schema job", table, is_safety=False)
     run.result.figures.update(load_count=len(loaded_files), refused_count=file - len(loaded_files))
     run.run_sql(f"DROP TABLE {table}")
+
+
+def interrupt_loads(run: Experiment, is_master_lost: bool) -> None:
+    """The table stays usable while a pair, or the master, is lost in the last steps of a load."""
+    cluster, pair, master = run.cluster, run.choose_pair(), run.cluster.wait_for_master()
+    table, path = f"{run.database}.loaded", cluster.directory / "rows.tsv"
+    leaves, aggregators = ([], [master]) if is_master_lost else (list(pair), [])
+    progress_sql = (
+        "SELECT COUNT(*) FROM information_schema.schema_jobs WHERE operation = 'LOAD DATA'"
+        f" AND table_schema = '{run.database}' AND NOT current_task <=> 'copy rows'"
+    )
+
+    def load_file(file: int) -> None:
+        aggregator_index = cluster.aggregators.index(run.healthy_aggregators[0])
+        clauses = f"INTO TABLE {table} (account, id, payload) SET file = {file}"
+        with cluster.connect(aggregator_index, local_infile=True) as connection:
+            query(connection, f"LOAD DATA LOCAL INFILE '{path}' {clauses}")
+
+    run.run_sql("SET GLOBAL auto_master_election = OFF")
+    with run.record(leaves, aggregators), ThreadPoolExecutor() as pool:
+        run.expected.allows_unknown_outcomes = not is_master_lost
+        run.run_sql(
+            f"CREATE TABLE {table} (account INT, file INT, id INT, payload TEXT,"
+            " PRIMARY KEY (account, id, file), SHARD KEY (account))"
+        )
+        write_file(run, path)
+        account = next(key for key in run.plan.others if key not in run.expected.affected_keys)
+        for file, delay_seconds in enumerate((0, 0.01, 0.03, 0.1), start=1):
+            load = pool.submit(load_file, file)
+            while not load.done() and run.run_sql(progress_sql) != [(file,)]:
+                time.sleep(0.002)
+            time.sleep(delay_seconds)
+            restart = kill(cluster, leaves + aggregators)
+            for sql in (
+                f"SELECT COUNT(*) FROM {table} WHERE account = {account}",
+                f"INSERT INTO {table} VALUES ({account}, {file}, -1, '')",
+            ):
+                statement = pool.submit(run.run_sql, sql)
+                if wait([statement], PROMISED_OUTAGE_SECONDS).not_done or statement.exception():
+                    run.report("table blocked by a load", f"{sql}: {statement}")
+            run.restart_outage_clock()
+            restart()
+            make_master(cluster, master)
+            load.result()
+            cluster.wait_until_healthy()
+            rows = run.run_sql(f"SELECT COUNT(*) FROM {table} WHERE file = {file}")
+            if rows != [(FILE_ROW_COUNT + 1,)]:
+                run.report("partial load", f"file {file} has {rows} rows")
+    path.unlink()
+    run.run_sql("SET GLOBAL auto_master_election = ON")
+    run.run_sql(f"DROP TABLE {table}")
+
+
+def insert_beside_lost_pairs(run: Experiment, fault: Fault) -> None:
+    """An explicit value and the next generated one are inserted while different pairs are lost.
+
+    With up to three pairs, no allocator is available to both statements.
+    """
+    cluster, table, pairs = run.cluster, f"{run.database}.serials", run.choose_pairs(3)
+    leaves = [leaf for pair in pairs for leaf in pair]
+    with run.record(leaves):
+        run.expected.allows_unknown_outcomes = True
+        run.run_sql(
+            f"CREATE TABLE {table} (account INT, id INT AUTO_INCREMENT, KEY (id),"
+            " SHARD KEY (account))"
+        )
+        explicit_value = 0
+        for index, pair in enumerate(pairs):
+            account, aggregator = min(run.find_keys(pair)), cluster.aggregators[index]
+            end_fault = fault(cluster, [leaf for leaf in leaves if leaf not in pair])
+            cluster.run_sql(aggregator, f"INSERT INTO {table} VALUES ({account}, NULL)")
+            [(value,)] = run.run_sql(f"SELECT id FROM {table} WHERE account = {account}")
+            if value <= explicit_value:
+                run.report("AUTO_INCREMENT value too low", f"{value} after {explicit_value}")
+            explicit_value = value + 100_000
+            cluster.run_sql(aggregator, f"INSERT INTO {table} VALUES ({account}, {explicit_value})")
+            run.restart_outage_clock()
+            end_fault()
+            cluster.wait_until_healthy()
 
 
 def generate_serials(run: Experiment) -> None:

@@ -75,7 +75,12 @@ from tests.faults.leaf_scenarios import (
     stall_with_stale_routing,
 )
 from tests.faults.ledger_scenarios import post_entries, share_counters
-from tests.faults.load_scenarios import generate_serials, load_files
+from tests.faults.load_scenarios import (
+    generate_serials,
+    insert_beside_lost_pairs,
+    interrupt_loads,
+    load_files,
+)
 
 Scenario = Callable[[Experiment], None]
 
@@ -143,7 +148,11 @@ STATEMENT_SCENARIOS: dict[str, Scenario] = {
     "inserts-and-scans": partial(post_entries, seconds=10, is_pair_lost=False),
     "inserts-and-scans-pair-kill": partial(post_entries, seconds=3, is_pair_lost=True),
     "bulk-load": partial(load_files, seconds=10),
+    "bulk-load-pair-kill": partial(interrupt_loads, is_master_lost=False),
+    "bulk-load-no-master": partial(interrupt_loads, is_master_lost=True),
     "auto-increment": generate_serials,
+    "auto-increment-pairs-kill": partial(insert_beside_lost_pairs, fault=kill),
+    "auto-increment-pairs-freeze": partial(insert_beside_lost_pairs, fault=freeze),
     "backup-parallel": partial(back_up_in_parallel, seconds=10),
     "primary-key": partial(change_keys, seconds=3, has_faults=False, is_primary=True),
     "primary-key-with-faults": partial(change_keys, seconds=8, has_faults=True, is_primary=True),

@@ -78,7 +78,7 @@ TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMa
     is_frozen ? master.SetPaused(true) : master.Kill();
     cluster_->StartNode(stale);
     std::optional<bool> has_entry;
-    stale.control().FetchMapFromPeers([&] {
+    stale.control().FetchMapFromPeers([&](uint64_t) {
       has_entry = stale.control().GetMap()->state().catalog().entries().contains("table");
     });
     cluster_->RunFor(milliseconds(100));

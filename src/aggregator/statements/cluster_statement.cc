@@ -8,6 +8,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "io/await_callback.h"
 #include "topology/placement.h"
 #include "types/conversion.h"
 
@@ -113,7 +114,7 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
       change.mutable_restore_redundancy();
       return thread.SubmitChange(std::move(change));
     case Kind::kSetAsMaster:
-      return AwaitCallback<Status>(
+      return io::AwaitCallback<Status>(
           [&](auto callback) { thread.control().BecomeMaster(statement.is_forced, callback); });
     case Kind::kCheckReplicas:
       break;
@@ -148,8 +149,8 @@ Status RunCommand(const sql::ClusterStatement& statement, Session& session) {
   }
   const MonotonicTime deadline = thread.GetTime() + kElectionTimeout;
   while (thread.GetTime() < deadline && session.Sleep(kProgressInterval).ok()) {
-    Status status =
-        AwaitCallback<Status>([&](auto callback) { thread.control().SynchronizeMap(callback); });
+    Status status = io::AwaitCallback<Status>(
+        [&](auto callback) { thread.control().SynchronizeMap(callback); });
     if (status.ok() && !HasRemovalStarted(statement, *before, *thread.control().GetMap())) {
       status = SubmitCommand(statement, thread);
     }

@@ -127,7 +127,11 @@ class BackupWriter {
     for (const auto& [name, source] : database_.tables) {
       TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
                           execution::ReadAutoIncrementValue(client_, *source));
-      if (!value.has_all_allocators) return execution::MakeAllocatorsUnavailableError();
+      if (!value.has_all_allocators) {
+        return MakeError(errors::kRetryable,
+                         "A partition that allocates AUTO_INCREMENT values for '{}' is unavailable",
+                         name);
+      }
       catalog::Table table = *source;
       table.auto_increment_start = value.next;
       entries.PutTable(table);

@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <span>
+#include <vector>
 
 #include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
@@ -50,6 +51,8 @@ class OpenTransaction {
   bool has_branches() const { return !branch_links_.empty(); }
 
   uint64_t last_dependent_call_number = 0;  // See Prepare.
+  // The programs with Effect::kLockOnly that have succeeded.
+  std::vector<access::Program::Id> lock_program_ids;
   // The partitions in which it has increments.
   absl::InlinedVector<PartitionId, 4> increment_partitions;
   // The partitions in which it has got a lock from a transaction that was still committing.

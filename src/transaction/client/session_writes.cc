@@ -43,6 +43,11 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   }
   if (state_.transaction == nullptr)
     state_.transaction = std::make_unique<OpenTransaction>(router_);
+  const bool is_lock_only = invocation.program.effect == Effect::kLockOnly;
+  if (is_lock_only &&
+      std::ranges::count(state_.transaction->lock_program_ids, invocation.program.id) != 0) {
+    return result;
+  }
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -56,6 +61,9 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
     indexes.erase(indexes.begin());
   }
   if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
+  if (status.ok() && is_lock_only) {
+    state_.transaction->lock_program_ids.push_back(invocation.program.id);
+  }
   if (status.ok()) return result;
   state_.transaction->UndoCalls(last_call_number_);
   return status;

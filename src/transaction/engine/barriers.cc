@@ -68,6 +68,9 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
   const uint64_t request_id = request.request_id;
   const Operation operation(&shard, peer, request_id);
   const access::TableVersion minimum{request.minimum.id, request.minimum.version};
+  const access::TableVersion awaited{minimum.table_id,
+                                     request.waits_for_all_versions ? UINT64_MAX : minimum.version};
+  const access::LoadId load_id = request.ingested_load_id;
   const StatusOr<std::string> deletions = EncodeRangeDeletions(request);
   if (!deletions.ok()) return operation.SendStatus(deletions.status());
   if (storage::IsMetadataKey(request.change_log.key_prefix)) {
@@ -87,13 +90,16 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
   for (const auto& partition : partitions) partition->RaiseFence(minimum, request.change_log);
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
-      for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, minimum);
+      for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, awaited);
            delay = std::min(2 * delay, kMaxFencePollPeriod)) {
         io::SleepFiber(delay);
         if (operation.is_cancelled()) return;
       }
     }
     if (!partition->is_writable()) return refuse(*partition);
+    if (load_id != 0 && std::exchange(partition->last_ingested_load_id, load_id) == load_id) {
+      continue;
+    }
     if (!deletions->empty()) partition->Append(*deletions, {}, 0, Partition::Urgency::kImmediate);
   }
   Reply reply;

@@ -67,6 +67,12 @@ void CommitParticipant::SendToLeaf(rpc::Endpoint receiver, const auto& message) 
                           [&](ByteWriter& writer) { EncodeMessage(message, writer); });
 }
 
+void CommitParticipant::ReportToLeaf(rpc::Endpoint receiver, ResolveReply reply) {
+  reply.partition.output = {};
+  shard_->log->RunWhenWitnessed(reply.partition.id,
+                                [this, receiver, reply] { SendToLeaf(receiver, reply); });
+}
+
 CommitParticipant::CommitParticipant(ShardState* shard)
     : shard_(shard),
       resolver_(shard->environment, shard->control,
@@ -429,6 +435,10 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
             {sender, 0, partition, ProvePrimacy(*partition, request.transaction), reply});
         continue;
       }
+      if (peer == nullptr && reply.state != TransactionState::kUnavailable) {
+        ReportToLeaf(sender, reply);
+        continue;
+      }
     }
     peer != nullptr ? peer->channel.Send(reply) : SendToLeaf(sender, reply);
   }
@@ -487,7 +497,7 @@ void CommitParticipant::SendAcknowledgements() {
       return entry.partition->is_stopped() || !entry.partition->CanAnswer(0);
     }
     if (entry.peer_id == 0) {
-      SendToLeaf(entry.receiver, entry.reply);
+      ReportToLeaf(entry.receiver, entry.reply);
     } else if (Peer* peer = shard_->FindPeer(entry.peer_id)) {
       peer->channel.Defer(entry.reply);
     }

@@ -83,6 +83,8 @@ class CommitParticipant {
   ResolveReply AnswerQuery(Partition& partition, const Resolve& request);
   void SendAcknowledgements();
   void SendToLeaf(rpc::Endpoint receiver, const auto& message);
+  // Sends an answer that describes committed records, once an old disk could not contradict it.
+  void ReportToLeaf(rpc::Endpoint receiver, ResolveReply reply);
 
   // Asks all participants with `action`, which is kQuery and then kCountVote.
   void ResolveAsAnchor(const BranchPointer& branch, Resolve::Action action);

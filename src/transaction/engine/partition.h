@@ -137,6 +137,8 @@ class Partition {
   uint64_t request_count = 0;
   // During a drain, transactions that started after this are refused. Zero otherwise.
   Timestamp drain_timestamp = 0;
+  // A job repeats its fence while another partition is unavailable, and each ingestion flushes.
+  uint32_t last_ingested_load_id = 0;
   // False at the end of a drain.
   bool accepts_pins = true;
   // Outcomes at or below this are old enough for the next sweep.

@@ -33,11 +33,12 @@ class DelayingControlClient final : public topology::ControlClient {
   void SynchronizeMap(StatusCallback callback) override {
     client_->SynchronizeMap(Delay(std::move(callback)));
   }
-  void FetchMapFromPeers(Task callback) override {
-    client_->FetchMapFromPeers(
-        [delayed = Delay([callback = std::move(callback)](const Status&) mutable {
-           callback();
-         })]() mutable { delayed(OkStatus()); });
+  void FetchMapFromPeers(VersionCallback callback) override {
+    client_->FetchMapFromPeers([this, callback = std::move(callback)](uint64_t version) mutable {
+      Delay([callback = std::move(callback), version](const Status&) mutable {
+        callback(version);
+      })(OkStatus());
+    });
   }
   void QueryEpochs(EpochCallback callback) override { client_->QueryEpochs(std::move(callback)); }
   void SubmitChange(topology::MapChange change, StatusCallback callback) override {

@@ -34,6 +34,13 @@ class InstrumentedDataClient final : public access::DataClient {
   Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
     return client_->FenceTableAndIngest(minimum, load_id);
   }
+  Status WaitForTransactions(TableId table_id) override {
+    return client_->WaitForTransactions(table_id);
+  }
+  Status RaiseMapCounter(uint32_t id, uint64_t value) override {
+    return client_->RaiseMapCounter(id, value);
+  }
+  StatusOr<uint64_t> ReadMapCounter(uint32_t id) override { return client_->ReadMapCounter(id); }
 
  private:
   class Session;

@@ -177,11 +177,11 @@ TEST_F(LeasedSequenceTest, GeneratesAboveAcknowledgedValuesWhileAllocatorsFail) 
   std::set<uint64_t> generated_values = {0};
   uint64_t highest_explicit_value = 0;
   const auto run_step = [&](SequenceCache& cache) {
-    // For each of the concurrent steps, one of four pairs is unavailable, or none.
+    // For each of the concurrent steps, any of four pairs are unavailable, but not all.
     simulation::InstrumentedDataClient client(&database_.client());
-    const uint32_t failed_pair = random() % 5;
+    const uint32_t failed_pair_mask = random() % 15;
     for (PartitionId id = 0; id < 16; ++id) {
-      client.SetPartitionAvailable(id, id / 4 != failed_pair);
+      client.SetPartitionAvailable(id, (failed_pair_mask >> (id / 4) & 1) == 0);
     }
     if (random() % 50 == 0) {
       const uint64_t value = *generated_values.rbegin() + 1 + random() % 20;

@@ -80,7 +80,7 @@ class FakeControlClient final : public topology::ControlClient {
   void AddMapListener(Task listener) override { listeners_.push_back(std::move(listener)); }
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback callback) override;
-  void FetchMapFromPeers(Task callback) override { loop_->Post(std::move(callback)); }
+  void FetchMapFromPeers(VersionCallback) override {}
   void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override { reported_node_ids.insert(node_id); }

@@ -36,7 +36,7 @@ class ScriptedCluster::Control final : public topology::ControlClient {
   void AddMapListener(Task listener) override { listeners.push_back(std::move(listener)); }
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback) override {}
-  void FetchMapFromPeers(Task) override {}
+  void FetchMapFromPeers(VersionCallback) override {}
   void QueryEpochs(EpochCallback) override {}
   void SubmitChange(topology::MapChange, StatusCallback) override {}
   void ReportUnresponsiveNode(NodeId) override {}

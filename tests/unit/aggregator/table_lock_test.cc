@@ -1,0 +1,174 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "catalog/catalog.h"
+#include "tests/simulated_aggregator/test_client.h"
+#include "tests/simulation/harness/simulated_cluster.h"
+
+// The steps that schema jobs take under a table lock, with failures and concurrent transactions.
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Two pairs, the empty table t, and no automatic election.
+class TableCluster {
+ public:
+  TableCluster() {
+    EXPECT_EQ(cluster.WaitUntilHealthy(), OkStatus());
+    client = Connect(1, "");
+    for (const char* sql : {"SET GLOBAL auto_master_election = OFF", "CREATE DATABASE d", "USE d",
+                            "CREATE TABLE t (id INT PRIMARY KEY, value INT, payload MEDIUMTEXT)"}) {
+      EXPECT_THAT(client->Query(sql), testing::StartsWith("OK")) << sql;
+    }
+  }
+
+  std::unique_ptr<TestClient> Connect(int aggregator_index, std::string_view database = "d") {
+    auto connection =
+        std::make_unique<TestClient>(&cluster.simulator(), cluster.client_environment(),
+                                     cluster.GetAggregator(aggregator_index).GetMysqlAddress());
+    EXPECT_EQ(connection->LogIn("root", "password", database), "OK");
+    return connection;
+  }
+
+  void WaitForTableLock() {
+    for (const Duration deadline = cluster.now() + 60s; cluster.now() < deadline;) {
+      if (!(*catalog::Catalog::Decode(cluster.GetMap().state().catalog()))->table_locks().empty()) {
+        return;
+      }
+      cluster.RunFor(1ms);
+    }
+    FAIL() << "the table got no lock";
+  }
+
+  simulation::SimulatedCluster cluster{{.partition_count = 4, .replication = {}}};
+  std::unique_ptr<TestClient> client;
+};
+
+struct LoadFault {
+  bool is_master_lost = false;
+  std::string_view modifier;
+};
+
+class InterruptedLoadTest : public testing::TestWithParam<LoadFault> {
+ protected:
+  static constexpr int kRowCount = 320;
+  static constexpr size_t kPayloadSize = 60'000;
+
+  // Returns whether the load had committed when the fault came, `delay` after the table got a lock.
+  static bool InterruptLoad(Duration delay) {
+    TableCluster test;
+    simulation::SimulatedCluster& cluster = test.cluster;
+    const std::unique_ptr<TestClient> loader = test.Connect(2);
+    std::string file;
+    for (int id = 1; id <= kRowCount; ++id)
+      file += fmt::format("{}\t0\t{:x>{}}\n", id, "", kPayloadSize);
+    loader->SetLocalFile(std::move(file));
+    std::string answer;
+    io::FiberGroup fibers(cluster.client_environment().loop);
+    fibers.Start([&] {
+      answer = loader->Query(
+          fmt::format("LOAD DATA LOCAL INFILE 'rows' {} INTO TABLE t", GetParam().modifier));
+    });
+    test.WaitForTableLock();
+    cluster.RunFor(delay);
+
+    std::vector<simulation::SimulatedNode*> lost_nodes = {&cluster.GetMaster()};
+    if (!GetParam().is_master_lost) {
+      lost_nodes = {&cluster.GetLeaf(0), cluster.FindPartner(cluster.GetLeaf(0))};
+    }
+    for (simulation::SimulatedNode* node : lost_nodes) node->Kill();
+    const Duration fault_time = cluster.now();
+    cluster.RunFor(100ms);
+    std::multiset<std::string> answers;
+    for (int id = 1; id <= 16; ++id) {
+      const std::string update =
+          test.client->Query(fmt::format("UPDATE t SET value = 1 WHERE id = {}", id));
+      if (!GetParam().is_master_lost && update.find("is unavailable") != std::string::npos)
+        continue;
+      answers.insert(update);
+      EXPECT_EQ(test.client->Query(fmt::format("SELECT COUNT(*) FROM t WHERE id = {}", id)),
+                update == "OK 1" ? "1" : "0");
+    }
+    EXPECT_LT(cluster.now() - fault_time, 5s);
+    EXPECT_GE(answers.size(), 4);
+    EXPECT_THAT(answers, testing::AnyOf(testing::Each("OK"), testing::Each("OK 1")));
+
+    for (simulation::SimulatedNode* node : lost_nodes) cluster.StartNode(*node);
+    EXPECT_TRUE(cluster.WaitUntil([&] { return fibers.size() == 0; }));
+    EXPECT_EQ(answer, fmt::format("OK {}", kRowCount));
+    EXPECT_EQ(cluster.WaitUntilHealthy(), OkStatus());
+    EXPECT_EQ(test.client->Query("SELECT COUNT(*), SUM(value) FROM t"),
+              fmt::format("{},{}", kRowCount, answers.count("OK 1")));
+    return answers.contains("OK 1");
+  }
+};
+
+TEST_P(InterruptedLoadTest, AvailablePartitionsServeTheTableWithAllOrNoneOfTheRows) {
+  // The first fault after the commit comes before the ingestion.
+  Duration delay = 0ms;
+  for (; !HasFailure() && !InterruptLoad(delay); delay += 3ms) ASSERT_LT(delay, 200ms);
+  EXPECT_GT(delay, 0ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(MasterAndPair, InterruptedLoadTest,
+                         testing::Values(LoadFault{true, ""}, LoadFault{false, ""},
+                                         LoadFault{true, "IGNORE"}));
+
+constexpr std::string_view kKeyChange = "ALTER TABLE t MODIFY id DECIMAL(10, 0)";
+
+TEST(PrimaryKeyChangeTest, TransactionsOfOneRowNeitherDeadlockNorShareItsLock) {
+  TableCluster test;
+  ASSERT_EQ(test.client->Query("INSERT INTO t VALUES (1, 0, '')"), "OK 1");
+  bool is_finished = false;
+  int holder_count = 0;
+  int commit_count = 0;
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int i = 0; i < 6; ++i) {
+    fibers.Start([&, writer = test.Connect(i % 3)] {
+      for (; !is_finished; ++commit_count) {
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        ASSERT_EQ(writer->Query("SELECT id FROM t WHERE id = 1 FOR UPDATE"), "1");
+        EXPECT_EQ(++holder_count, 1);
+        io::SleepFiber(20ms);
+        --holder_count;
+        ASSERT_EQ(writer->Query("UPDATE t SET value = value + 1 WHERE id = 1"), "OK 1");
+        ASSERT_EQ(writer->Query("COMMIT"), "OK");
+        io::SleepFiber(100ms);
+      }
+    });
+  }
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(test.client->Query(kKeyChange), "OK");
+    EXPECT_EQ(test.client->Query("ALTER TABLE t MODIFY id INT"), "OK");
+  }
+  is_finished = true;
+  ASSERT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
+  EXPECT_EQ(test.client->Query("SELECT value FROM t"), std::to_string(commit_count));
+}
+
+TEST(PrimaryKeyChangeTest, WritersDoNotQueueBehindAnIdleTransaction) {
+  TableCluster test;
+  const std::unique_ptr<TestClient> idle = test.Connect(0);
+  const std::unique_ptr<TestClient> writer = test.Connect(2);
+  test.client->SendQuery(kKeyChange);
+  ASSERT_EQ(idle->Query("BEGIN"), "OK");
+  test.WaitForTableLock();
+  ASSERT_EQ(idle->Query("INSERT INTO t VALUES (0, 0, '')"), "OK 1");
+  for (int id = 1; id <= 100; ++id) {
+    const Duration start_time = test.cluster.now();
+    ASSERT_EQ(writer->Query(fmt::format("INSERT INTO t VALUES ({}, 0, '')", id)), "OK 1");
+    ASSERT_LT(test.cluster.now() - start_time, 250ms);
+    test.cluster.RunFor(50ms);
+  }
+  EXPECT_THAT(writer->Query("SHOW SCHEMA JOBS"), testing::HasSubstr("running"));
+  ASSERT_EQ(idle->Query("COMMIT"), "OK");
+  EXPECT_EQ(test.client->ReadAnswer(), "OK");
+  EXPECT_EQ(writer->Query("SELECT COUNT(*) FROM t"), "101");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
