@@ -134,19 +134,30 @@ void MasterLink::SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartb
   master::SendMessage(*transport_, node_id, message);
 }
 
-void MasterLink::SearchForMaster(const master::Heartbeat& heartbeat) {
+// Dialing an address replaces any link to the node there, so it is the last resort.
+void MasterLink::DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_wide) {
   const topology::ClusterState& state = distributor_->map()->state();
-  const bool is_wide = tick_count_ % kWideSearchPeriod == 0;
-  // Dialing an address replaces any link to the node there, so it is the last resort.
   const bool is_isolated = tick_count_ - answer_tick_ >= kReconnectTickCount;
-  if (state.version() == 0 || (is_wide && is_isolated) ||
-      (tick_count_ == 0 && state.voter_ids_size() == 1)) {
-    master::MasterMessage message;
-    *message.mutable_heartbeat() = heartbeat;
-    for (const std::string& address : join_addresses_) {
+  const bool dials_all = state.version() == 0 || (is_wide && is_isolated) ||
+                         (tick_count_ == 0 && state.voter_ids_size() == 1);
+  // An election can need a node whose new address only a master could publish. The random time
+  // keeps two nodes from dialing each other at once again and again.
+  const bool dials_unknown = silent_tick_count_ >= kReconnectTickCount &&
+                             (*environment_.random)() % kReconnectTickCount == 0;
+  for (const std::string& address : join_addresses_) {
+    if (dials_all || (dials_unknown &&
+                      std::ranges::count(state.nodes(), address, &topology::Node::address) == 0)) {
+      master::MasterMessage message;
+      *message.mutable_heartbeat() = heartbeat;
       transport_->SendToAddress(address, rpc::Service::kMaster, message.SerializeAsString());
     }
   }
+}
+
+void MasterLink::SearchForMaster(const master::Heartbeat& heartbeat) {
+  const topology::ClusterState& state = distributor_->map()->state();
+  const bool is_wide = tick_count_ % kWideSearchPeriod == 0;
+  DialJoinAddresses(heartbeat, is_wide);
   // Voters are the first to learn of a master. Aggregators are asked in case the voters have
   // changed, and no others, which would open a link between any two nodes.
   std::vector<NodeId> node_ids(state.voter_ids().begin(), state.voter_ids().end());

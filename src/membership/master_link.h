@@ -62,6 +62,7 @@ class MasterLink {
 
   bool IsMasterExpected() const;
   void SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartbeat);
+  void DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_wide);
   void SearchForMaster(const master::Heartbeat& heartbeat);
   // Sends, completes or fails each request, as far as that is possible now.
   void AdvanceRequests();

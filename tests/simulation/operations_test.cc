@@ -308,14 +308,16 @@ TEST_F(OperationsTest, RemovedAggregatorWithAnOldMapDoesNotBecomeMaster) {
 }
 
 TEST_F(OperationsTest, NodesRestartAtNewAddresses) {
-  StartCluster();
-  for (SimulatedNode& node : cluster_->nodes()) {
-    node.Kill();
-    node.options().agent.listen_address = node.name() + ":2";
-    node.options().agent.join_addresses = {"aggregator-1:2", "leaf-0:2"};
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    StartCluster({.seed = seed});
+    for (SimulatedNode& node : cluster_->nodes()) {
+      node.Kill();
+      node.options().agent.listen_address = node.name() + ":2";
+      node.options().agent.join_addresses = {"aggregator-1:2", "leaf-0:2"};
+    }
+    for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
+    ExpectHealthy();
   }
-  for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
-  ExpectHealthy();
 }
 
 TEST_F(OperationsTest, NodeWithUnusableOptionsDoesNotStart) {
