@@ -3,6 +3,7 @@
 
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
+#include "tests/simulation/harness/fault_injector.h"
 
 namespace twinleaf::simulation {
 namespace {
@@ -20,14 +21,8 @@ class DegradationTest : public ControlPlaneFixture {
     partner_ = cluster_->FindPartner(*leaf_);
   }
 
-  // Pauses and resumes `node` until `is_starving_` is reset.
-  void Starve(SimulatedNode& node, Duration pause_time, Duration run_time) {
-    is_starving_ = true;
-    node.SetPaused(true);
-    cluster_->simulator().Schedule(pause_time, [&node] { node.SetPaused(false); });
-    cluster_->simulator().Schedule(pause_time + run_time, [this, &node, pause_time, run_time] {
-      if (is_starving_) Starve(node, pause_time, run_time);
-    });
+  Task Starve(SimulatedNode& node, Duration pause_time, Duration run_time) {
+    return PauseRepeatedly(cluster_->simulator(), node, pause_time, run_time);
   }
 
   bool IsDegraded(const SimulatedNode& node) const {
@@ -61,7 +56,6 @@ class DegradationTest : public ControlPlaneFixture {
   std::optional<AvailabilityProbe> probe_;
   SimulatedNode* leaf_ = nullptr;
   SimulatedNode* partner_ = nullptr;
-  bool is_starving_ = false;
 };
 
 TEST_F(DegradationTest, DemotesAndReadmitsAStarvedLeaf) {
@@ -69,9 +63,9 @@ TEST_F(DegradationTest, DemotesAndReadmitsAStarvedLeaf) {
        {std::pair(350ms, 20ms), {200ms, 50ms}, {97ms, 3ms}, {1000ms, 1000ms}}) {
     SCOPED_TRACE(pause_time.count());
     StartLoadedCluster();
-    Starve(*leaf_, pause_time, run_time);
+    Task end_fault = Starve(*leaf_, pause_time, run_time);
     ExpectDemotion("starved CPU");
-    is_starving_ = false;
+    end_fault();
     ExpectHealthy();
   }
 }
@@ -149,11 +143,11 @@ TEST_F(DegradationTest, NewMasterKeepsTheLeafOutAndASpareReplacesIt) {
 TEST_F(DegradationTest, StarvedMasterHandsOverItsRole) {
   StartLoadedCluster();
   SimulatedNode& master = cluster_->GetMaster();
-  Starve(master, 350ms, 20ms);
+  Task end_fault = Starve(master, 350ms, 20ms);
   EXPECT_TRUE(cluster_->WaitUntil([&] { return &cluster_->GetMaster() != &master; }, 10s));
   EXPECT_TRUE(IsDegraded(master));
   EXPECT_EQ(CountEvents("leaf_failed") + CountEvents("leaf_degraded"), 0);
-  is_starving_ = false;
+  end_fault();
   EXPECT_TRUE(cluster_->WaitUntil([&] { return !IsDegraded(master); }));
 }
 

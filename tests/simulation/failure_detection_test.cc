@@ -62,6 +62,32 @@ TEST_F(FailureDetectionTest, OutageIsShortIfTheMasterFreezesDuringThePromotion) 
   }
 }
 
+TEST_F(FailureDetectionTest, PairOfAFailedLeafRefusesAtOnceWithoutAMaster) {
+  for (const auto fail : {&SimulatedNode::Kill, &SimulatedNode::LosePower}) {
+    StartCluster({.aggregator_count = 5});
+    SetElectionManual(true);
+    SimulatedNode& leaf = cluster_->GetLeaf(0);
+    const int64_t pair_partition_count = 2 * CountPrimaries(leaf);
+    cluster_->GetMaster().Kill();
+    (leaf.*fail)();
+    cluster_->RunFor(seconds(1));
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+    cluster_->RunFor(seconds(1));
+    const uint64_t first_error_count = probe.GetErrorCount();
+    cluster_->RunFor(seconds(1));
+    // Each client tries up to 50 times per second.
+    EXPECT_GE(probe.GetErrorCount() - first_error_count, 40 * pair_partition_count);
+    EXPECT_EQ(cluster_->QueryStatus(cluster_->GetAggregator(1))->CountUnavailablePartitions(),
+              pair_partition_count);
+    cluster_->StartNode(leaf);
+    cluster_->RunFor(seconds(5));
+    const uint64_t last_error_count = probe.GetErrorCount();
+    cluster_->RunFor(seconds(1));
+    EXPECT_EQ(probe.GetErrorCount(), last_error_count);
+    EXPECT_EQ(cluster_->QueryStatus(cluster_->GetAggregator(1))->CountUnavailablePartitions(), 0);
+  }
+}
+
 TEST_F(FailureDetectionTest, KeepsOneOfTwoPartnersThatLoseOnlyEachOther) {
   StartCluster();
   const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));

@@ -79,6 +79,10 @@ void Engine::HandleLeaseRestored(PartitionId id) {
   if (const auto& partition = shard_.FindPartition(id)) partition->HandleLeaseRestored();
 }
 
+void Engine::HandleBlockedChanged(PartitionId id, bool is_blocked) {
+  if (const auto& partition = shard_.FindPartition(id)) partition->HandleBlockedChanged(is_blocked);
+}
+
 void Engine::HandleDrainRequested(PartitionId id, Task drained) {
   const auto& partition = shard_.FindPartition(id);
   if (partition == nullptr) return;

@@ -30,6 +30,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandlePrimaryStopped(PartitionId id) override;
   void HandleCommitted(PartitionId id, Lsn lsn) override;
   void HandleLeaseRestored(PartitionId id) override;
+  void HandleBlockedChanged(PartitionId id, bool is_blocked) override;
   void HandleDrainRequested(PartitionId id, Task drained) override;
   void FillStatus(topology::NodeStatus& status) const override;
 

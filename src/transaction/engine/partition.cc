@@ -211,6 +211,11 @@ void Partition::WakeWaiters(Lsn lsn) {
   waiters_.erase(waiters_.begin(), end);
 }
 
+void Partition::HandleBlockedChanged(bool is_blocked) {
+  is_blocked_ = is_blocked;
+  WakeWaiters(std::numeric_limits<Lsn>::max());
+}
+
 void Partition::StopWriting() {
   const Timestamp last_timestamp =
       std::max({clock_->latest(), max_appended_timestamp_, inherited_ceiling_});

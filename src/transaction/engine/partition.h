@@ -83,8 +83,8 @@ class Partition {
   // Waits until CanAnswer(lsn). Returns false if the partition stops or stalls first.
   bool WaitUntilCanAnswer(Lsn lsn);
 
-  // Returns whether waiters have timed out and the log has not recovered since.
-  bool IsStalled() { return is_stalled_ && !CanAnswer(last_lsn_); }
+  // Returns whether the log is blocked, or waiters have timed out and it has not recovered since.
+  bool IsStalled() { return is_blocked_ || (is_stalled_ && !CanAnswer(last_lsn_)); }
 
   // Returns the partition's entry of a reply.
   Reply::Partition DescribePosition(std::string_view output = {}) const;
@@ -100,6 +100,7 @@ class Partition {
   void HandleCommitted(Lsn lsn);
   void HandleLeaseRestored() { WakeWaiters(committed_lsn_); }
   // Also lowers the ceiling to the timestamps in use, so that the next primary need not wait.
+  void HandleBlockedChanged(bool is_blocked);
   void StopWriting();
   void Stop();
 
@@ -166,6 +167,7 @@ class Partition {
   bool is_writable_ = true;
   bool is_stopped_ = false;
   bool is_stalled_ = false;
+  bool is_blocked_ = false;
 
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;

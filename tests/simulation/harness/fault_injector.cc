@@ -18,6 +18,32 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 using topology::NodeChange;
 
+namespace {
+
+void SchedulePause(simulated_io::Scheduler& scheduler, SimulatedNode& node, Duration pause_time,
+                   Duration run_time, const std::shared_ptr<bool>& has_ended) {
+  if (*has_ended) return;
+  node.SetPaused(true);
+  scheduler.Schedule(pause_time, [&node, has_ended] {
+    if (!*has_ended) node.SetPaused(false);
+  });
+  scheduler.Schedule(pause_time + run_time, [=, &scheduler, &node] {
+    SchedulePause(scheduler, node, pause_time, run_time, has_ended);
+  });
+}
+
+}  // namespace
+
+Task PauseRepeatedly(simulated_io::Scheduler& scheduler, SimulatedNode& node, Duration pause_time,
+                     Duration run_time) {
+  const auto has_ended = std::make_shared<bool>(false);
+  SchedulePause(scheduler, node, pause_time, run_time, has_ended);
+  return [&node, has_ended] {
+    *has_ended = true;
+    node.SetPaused(false);
+  };
+}
+
 const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
   static const std::vector<Fault> faults = {
       {"kill", Effect::kRestart, &FaultInjector::KillNode},
@@ -35,6 +61,9 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"reset", Effect::kTransient, &FaultInjector::BreakConnections},
       {"latency", Effect::kTransient, &FaultInjector::SlowNetwork},
       {"disk-stall", Effect::kTransient, &FaultInjector::StallDisk},
+      {"disk-slow", Effect::kTransient, &FaultInjector::SlowDisk},
+      {"write-stall", Effect::kTransient, &FaultInjector::BlockCompaction},
+      {"starve", Effect::kTransient, &FaultInjector::StarveNode},
       {"clock", Effect::kTransient, &FaultInjector::DisturbClock},
       {"old-map", Effect::kTransient, &FaultInjector::WithholdMaps},
       {"handover", Effect::kTransient, &FaultInjector::HandOverMaster},
@@ -229,6 +258,24 @@ void FaultInjector::StallDisk() {
   SimulatedNode& node = DrawNode();
   node.disk().SetStalled(true);
   EndLater([&node] { node.disk().SetStalled(false); });
+}
+
+void FaultInjector::SlowDisk() {
+  SimulatedNode& node = DrawNode();
+  node.disk().SetExtraLatency(milliseconds(1 + DrawIndex(100)));
+  EndLater([&node] { node.disk().SetExtraLatency({}); });
+}
+
+void FaultInjector::BlockCompaction() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  leaf.disk().SetCompactionBlocked(true);
+  EndLater([&leaf] { leaf.disk().SetCompactionBlocked(false); });
+}
+
+void FaultInjector::StarveNode() {
+  SimulatedNode& node = DrawNode();
+  EndLater(PauseRepeatedly(cluster_->simulator(), node, milliseconds(50 + DrawIndex(500)),
+                           milliseconds(20)));
 }
 
 void FaultInjector::DisturbClock() {

@@ -12,6 +12,10 @@
 
 namespace twinleaf::simulation {
 
+// Starves `node` of CPU time until the returned task is called.
+Task PauseRepeatedly(simulated_io::Scheduler& scheduler, SimulatedNode& node, Duration pause_time,
+                     Duration run_time);
+
 // Injects seeded faults in episodes: up to four overlapping faults, which all end.
 //
 // The faults stay within what the cluster promises to survive. A disk is damaged only in a healthy
@@ -53,6 +57,9 @@ class FaultInjector {
   void BreakConnections();
   void SlowNetwork();
   void StallDisk();
+  void SlowDisk();
+  void BlockCompaction();
+  void StarveNode();
   void DisturbClock();
   void WithholdMaps();
   void HandOverMaster();
