@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "aggregator/connection_set.h"
+#include "base/barrier_task.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 
@@ -39,6 +40,16 @@ AggregatorServer::AggregatorServer(const io::Clock* clock)
 AggregatorServer::~AggregatorServer() = default;
 
 ServerStatistics AggregatorServer::GetStatistics() const { return state_->SumStatistics(); }
+
+void AggregatorServer::Drain(Task callback) {
+  connection_sets_.front()->loop().Post([this, callback = std::move(callback)]() mutable {
+    listener_.reset();
+    const BarrierTask drained(connection_sets_.size(), std::move(callback));
+    for (const auto& connections : connection_sets_) {
+      connections->loop().Post([&connections, drained] { connections->Drain(drained); });
+    }
+  });
+}
 
 void AggregatorServer::AssignConnection(std::unique_ptr<io::Socket> socket) {
   size_t index = 0;

@@ -37,6 +37,8 @@ struct ServerOptions {
   uint32_t max_prepared_statement_count = 16382;
   // The time from a connection's start to the end of its authentication.
   Duration connect_timeout = std::chrono::seconds(10);
+  // How long Drain() lets open transactions and running statements continue.
+  uint32_t drain_timeout_seconds = 30;
 };
 
 // What one SQL thread uses. All of it belongs to `environment.loop` and outlives the server.
@@ -65,6 +67,10 @@ class AggregatorServer {
 
   // Thread-safe.
   ServerStatistics GetStatistics() const;
+
+  // Stops listening, and closes each connection once it has no transaction and no statement. Runs
+  // `callback` on a SQL thread when none is left. Thread-safe.
+  void Drain(Task callback);
 
  private:
   explicit AggregatorServer(const io::Clock* clock);

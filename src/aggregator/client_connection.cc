@@ -16,6 +16,7 @@ namespace {
 using mysql::Command;
 
 constexpr ErrorCode kUnknownCommand{1047, "08S01"};
+constexpr ErrorCode kServerShutdown{1053, "08S01"};
 constexpr ErrorCode kLoginTimeout{1159, "08S01"};
 constexpr ErrorCode kTooManyPlaceholders{1390, "HY000"};
 constexpr ErrorCode kNoOpenCursor{1421, "HY000"};
@@ -61,6 +62,7 @@ void ClientConnection::HandleTick() {
     return;
   }
   ++seconds_without_progress_;
+  if (!channel_.is_in_exchange() && CloseIfDrained()) return;
   if (!session_) return;
   const SessionSettings& settings = session_->settings();
   if (!channel_.is_in_exchange() && seconds_without_progress_ >= settings.idle_timeout_seconds) {
@@ -102,9 +104,20 @@ void ClientConnection::HandleDisconnect() {
   thread_->environment().loop->Defer(std::move(destroy_));
 }
 
+bool ClientConnection::CloseIfDrained() {
+  if (drain_state_ == DrainState::kNone) [[likely]]
+    return false;
+  if (drain_state_ == DrainState::kAwaitingTransaction && session_ &&
+      session_->transaction().IsOpen())
+    return false;
+  channel_.CloseWithError(
+      MakeError(kServerShutdown, "Server shutdown in progress: the command did not run"));
+  return true;
+}
+
 void ClientConnection::RunExchange() {
   if (session_) [[likely]] {
-    RunCommand(channel_.message());
+    if (!CloseIfDrained()) RunCommand(channel_.message());
   } else {
     LogIn(ReadHandshakeResponse());
   }

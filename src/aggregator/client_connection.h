@@ -31,16 +31,28 @@ class ClientConnection final : private ClientChannel::Handler {
     channel_.is_in_exchange() ? channel_.Close() : channel_.CloseWithError(reason);
   }
 
+  // For a shutdown. The connection closes once it is idle outside a transaction. A command that
+  // arrives first does not run, and gets an error that says so.
+  void CloseAfterTransaction() { drain_state_ = DrainState::kAwaitingTransaction; }
+  // The same, but interrupts the running statement and does not wait for its transaction.
+  void CloseAfterInterruption() {
+    drain_state_ = DrainState::kAwaitingStatement;
+    Interrupt();
+  }
+
   // Empty before the login.
   std::string_view GetUser() const;
   void Describe(Process* process) const;
 
  private:
   using PreparedStatement = PreparedStatementTable::Statement;
+  enum class DrainState : uint8_t { kNone, kAwaitingTransaction, kAwaitingStatement };
 
   void HandleExchange() override;
   void HandleDisconnect() override;
 
+  // Closes the connection and returns true if a shutdown need not wait for it any longer.
+  bool CloseIfDrained();
   void RunExchange();
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
@@ -85,6 +97,7 @@ class ClientConnection final : private ClientChannel::Handler {
   uint32_t observed_progress_count_ = 0;
   uint32_t seconds_without_progress_ = 0;
   uint32_t seconds_since_connect_ = 0;
+  DrainState drain_state_ = DrainState::kNone;
 };
 
 }  // namespace twinleaf::aggregator

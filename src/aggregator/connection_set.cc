@@ -10,6 +10,8 @@ namespace twinleaf::aggregator {
 namespace {
 
 constexpr ErrorCode kTooManyConnections{1040, "08004"};
+// How long interrupted statements may take to end. A commit that is in doubt takes up to 20 s.
+constexpr Duration kInterruptionTimeout = std::chrono::seconds(25);
 
 }  // namespace
 
@@ -18,6 +20,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
       thread_(server, index, resources,
               [this](const PeerRequest& request) { return HandlePeerRequest(request); }),
       tick_timer_(resources.environment.loop),
+      drain_timer_(resources.environment.loop),
       fibers_(resources.environment.loop) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
@@ -50,6 +53,21 @@ void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limi
   thread_.statistics().open_connection_count.Add();
 }
 
+void ConnectionSet::Drain(Task callback) {
+  drain_callback_ = std::move(callback);
+  if (connections_.empty()) return FinishDrain();
+  for (const auto& [id, connection] : connections_) connection->CloseAfterTransaction();
+  drain_timer_.Start(std::chrono::seconds(thread_.options().drain_timeout_seconds), [this] {
+    for (const auto& [id, connection] : connections_) connection->CloseAfterInterruption();
+    drain_timer_.Start(kInterruptionTimeout, [this] { FinishDrain(); });
+  });
+}
+
+// The callback runs in a later iteration, so that the last rollbacks are sent first.
+void ConnectionSet::FinishDrain() {
+  drain_timer_.Start(Duration::zero(), std::exchange(drain_callback_, nullptr));
+}
+
 // Each thread uses the serial numbers with its own remainder.
 uint32_t ConnectionSet::AllocateId(uint32_t ordinal) {
   const size_t thread_count = thread_.server().threads.size();
@@ -64,6 +82,7 @@ void ConnectionSet::Remove(uint32_t id) {
   connections_.erase(id);
   thread_.statistics().open_connection_count.Add(-1);
   --thread_.server().threads[index_].assigned_connection_count;
+  if (drain_callback_ && connections_.empty()) FinishDrain();
 }
 
 void ConnectionSet::CloseHoldersOfLostLocks() {

@@ -21,9 +21,13 @@ class ConnectionSet {
   // Serves `socket`, or tells it why not. The caller has counted it as assigned to this thread.
   void Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limit);
 
+  // As AggregatorServer::Drain(). No further connection may arrive.
+  void Drain(Task callback);
+
  private:
   uint32_t AllocateId(uint32_t ordinal);
   void Remove(uint32_t id);
+  void FinishDrain();
   void CloseHoldersOfLostLocks();
   PeerReply HandlePeerRequest(const PeerRequest& request);
 
@@ -32,6 +36,8 @@ class ConnectionSet {
   uint64_t accepted_count_ = 0;
   std::map<uint32_t, std::unique_ptr<ClientConnection>> connections_;
   io::Timer tick_timer_;
+  io::Timer drain_timer_;
+  Task drain_callback_;
   io::FiberGroup fibers_;
   WeakPointerFactory<ConnectionSet> weak_factory_{this};
 };

@@ -22,6 +22,7 @@ constexpr uint32_t kMaxPartitionCount = 16384;
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxNodeCount = 1000;
 constexpr uint32_t kMaxConnectionCount = 1'000'000;
+constexpr uint32_t kMaxDrainSeconds = 86400;
 constexpr uint32_t kMinPacketLimit = 1 << 16;
 constexpr uint32_t kMaxPacketLimit = 1 << 30;
 constexpr size_t kMinMemoryLimit = size_t{16} << 20;
@@ -126,6 +127,16 @@ void AddServerOptions(CLI::App& command, NodeOptions& options) {
   command
       .add_option("--max-prepared-statements", server.max_prepared_statement_count,
                   "Of one connection")
+      ->capture_default_str();
+  command
+      .add_option("--drain-delay", options.drain_delay_seconds,
+                  "Seconds after SIGTERM for load balancers to see /health/ready fail")
+      ->check(CLI::Range(0U, kMaxDrainSeconds))
+      ->capture_default_str();
+  command
+      .add_option("--drain-timeout", server.drain_timeout_seconds,
+                  "Further seconds for open transactions to end")
+      ->check(CLI::Range(0U, kMaxDrainSeconds))
       ->capture_default_str();
 }
 

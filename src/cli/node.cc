@@ -139,9 +139,7 @@ class Process {
     TL_RETURN_IF_ERROR(LoadSecret());
     const io::Environment environment = runtime_.CreateLoop("control", Priority::kNormal);
     TL_RETURN_IF_ERROR(LockDataDirectory(*environment.disk));
-    if (is_leaf()) {
-      TL_RETURN_IF_ERROR(io::LinuxDisk::CheckDirectWrites(options_.control.data_directory));
-    }
+    TL_RETURN_IF_ERROR(io::LinuxDisk::CheckDirectWrites(options_.control.data_directory));
     TL_ASSIGN_OR_RETURN(agent_, membership::ControlAgent::Open(environment, options_.control));
     ConfigureMemoryBudget(is_leaf()
                               ? GetLeafMemoryBudget(options_.memory_limit, agent_->GetShardCount())
@@ -166,7 +164,7 @@ class Process {
                  options_.control.listen_address);
     int signal_number = 0;
     sigwait(&stop_signals, &signal_number);
-    if (signal_number == SIGTERM) {
+    if (signal_number == SIGTERM && WaitForLoadBalancers(stop_signals)) {
       node_->PrepareToStop([] { ExitProcess(); });
       sigwait(&stop_signals, &signal_number);
     }
@@ -178,6 +176,16 @@ class Process {
     spdlog::info("stopped");
     spdlog::default_logger()->flush();
     std::_Exit(EXIT_SUCCESS);
+  }
+
+  // Fails the readiness check, and lets load balancers that use it notice. Returns false if a stop
+  // signal arrives meanwhile.
+  bool WaitForLoadBalancers(const sigset_t& stop_signals) {
+    if (http_server_ == nullptr) return true;
+    http_server_->FailReadinessCheck();
+    if (is_leaf() || !http_server_->HasReportedReadiness()) return true;
+    const timespec delay{.tv_sec = options_.drain_delay_seconds};
+    return sigtimedwait(&stop_signals, nullptr, &delay) < 0;
   }
 
   bool is_leaf() const { return options_.control.role == topology::Node::LEAF; }

@@ -29,6 +29,8 @@ struct NodeOptions {
   // Zero selects half of the memory of the machine or cgroup.
   size_t memory_limit = 0;
   std::string secret_file;
+  // How long an aggregator serves as usual after SIGTERM has failed its readiness check.
+  uint32_t drain_delay_seconds = 10;
   // PEM files for client connections.
   std::string tls_certificate_file;
   std::string tls_key_file;

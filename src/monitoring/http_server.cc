@@ -4,6 +4,7 @@
 #include <httplib.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <future>
 #include <mutex>
@@ -85,6 +86,9 @@ class ThreadedHttpServer final : public HttpServer {
     if (listener_.joinable()) listener_.join();
   }
 
+  void FailReadinessCheck() override { is_stopping_ = true; }
+  bool HasReportedReadiness() const override { return has_reported_readiness_; }
+
   Status Listen(const std::string& address) {
     const size_t colon = address.rfind(':');
     std::string host = address.substr(0, colon);
@@ -159,9 +163,10 @@ class ThreadedHttpServer final : public HttpServer {
       return other.id() == node_id_;
     });
     if (node == nodes.end()) return Refuse(response, "the node has not joined its cluster");
-    if (node->is_stopping()) return Refuse(response, "the node is stopping");
+    if (is_stopping_ || node->is_stopping()) return Refuse(response, "the node is stopping");
     if (node->is_degraded()) return Refuse(response, "the master has declared the node degraded");
     if (node->is_down()) return Refuse(response, "the master has declared the node down");
+    has_reported_readiness_ = true;
     response.set_content("ready\n", "text/plain");
   }
 
@@ -192,6 +197,8 @@ class ThreadedHttpServer final : public HttpServer {
 
   NodeSources sources_;
   NodeId node_id_;
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_reported_readiness_ = false;
   std::mutex mutex_;
   std::optional<topology::ClusterStatus> status_;
   MonotonicTime status_time_;

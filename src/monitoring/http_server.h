@@ -27,6 +27,12 @@ class HttpServer {
                                                      const NodeSources& sources);
 
   virtual ~HttpServer() = default;
+
+  // Makes /health/ready fail from now on. Thread-safe.
+  virtual void FailReadinessCheck() = 0;
+
+  // Returns whether /health/ready has ever answered a request with success. Thread-safe.
+  virtual bool HasReportedReadiness() const = 0;
 };
 
 }  // namespace twinleaf::monitoring

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <atomic>
 #include <utility>
 
+#include "base/barrier_task.h"
 #include "base/errors.h"
 #include "execution/leaf_program.h"
 #include "execution/write/increment_update.h"
@@ -95,7 +95,7 @@ Status Node::OpenAggregator(const aggregator::ServerOptions& options) {
 
 void Node::PrepareToStop(Task callback) {
   agent_->PrepareToStop([this, callback = std::move(callback)]() mutable {
-    NotifyWhenShardsAreIdle(std::move(callback));
+    server_ ? server_->Drain(std::move(callback)) : NotifyWhenShardsAreIdle(std::move(callback));
   });
 }
 
@@ -104,14 +104,8 @@ topology::ControlClient* Node::CreateControlClient(const io::Environment& enviro
 }
 
 void Node::NotifyWhenShardsAreIdle(Task callback) {
-  if (shards_.empty()) return callback();
-  const auto busy_count = std::make_shared<std::atomic<size_t>>(shards_.size());
-  const auto shared_callback = std::make_shared<Task>(std::move(callback));
-  for (const auto& shard : shards_) {
-    shard->NotifyWhenIdle([busy_count, shared_callback] {
-      if (--*busy_count == 0) (*shared_callback)();
-    });
-  }
+  const BarrierTask idle(shards_.size(), std::move(callback));
+  for (const auto& shard : shards_) shard->NotifyWhenIdle(idle);
 }
 
 }  // namespace twinleaf::node

@@ -62,8 +62,8 @@ class Node {
   Status OpenLeaf(leaf::Shard::Options options);
   Status OpenAggregator(const aggregator::ServerOptions& options);
 
-  // Hands over the node's roles, and runs `callback` on one of its loops once the process may exit.
-  // Thread-safe.
+  // Hands over the node's roles and drains its clients. Runs `callback` on one of its loops once
+  // the process may exit. Thread-safe.
   void PrepareToStop(Task callback);
 
   // Null and empty on a leaf.

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 
+from tests.cluster.harness import RETRYABLE_ERROR
+from tests.faults.availability_checks import is_deadlock
 from tests.faults.experiment import Experiment
 from tests.faults.history import Outcome
 from tests.faults.injection import (
@@ -105,6 +107,46 @@ def run_without_master(run: Experiment, seconds: float) -> None:
     if (new_master := cluster.wait_for_master()) != run.healthy_aggregators[0]:
         run.report("wrong master", f"{new_master}, expected {run.healthy_aggregators[0]}")
     run.run_sql("SET GLOBAL auto_master_election = ON")
+
+
+def fail_leaf_without_master(run: Experiment) -> None:
+    """No failover is possible, so both leaves' partitions refuse at once and count as unavailable."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    master, partner_keys = cluster.wait_for_master(), run.find_keys([partner])
+    expected_count = sum(cluster.get_node(name)["primary_count"] for name in (leaf, partner))
+    run.run_sql("SET GLOBAL auto_master_election = OFF")
+    with run.record([leaf, partner], [master]):
+        allow_locked_rows(run)
+        cluster.kill_nodes([master, leaf])
+        time.sleep(1)
+        client = run.create_client(run.healthy_aggregators[0])
+        client.append(min(partner_keys))
+        write = client.operations[-1]
+        run.result.figures["write_refusal_ms"] = 1000 * (write.end - write.start)
+        if write.error_code != RETRYABLE_ERROR:
+            run.report("write not refused", str(write))
+        if (count := cluster.get_status()["unavailable_partition_count"]) != expected_count:
+            run.report("wrong status", f"{count} unavailable partitions, expected {expected_count}")
+        run.restart_outage_clock()
+        cluster.start_nodes([master, leaf])
+    run.run_sql("SET GLOBAL auto_master_election = ON")
+
+
+def restart_aggregator_gracefully(run: Experiment) -> None:
+    """No client of the master is left with an unknown outcome, and an open transaction commits."""
+    cluster = run.cluster
+    aggregator = cluster.wait_for_master()
+    with run.record(aggregators=[aggregator]), ThreadPoolExecutor() as pool:
+        client = run.create_client(aggregator)
+        pool.submit(client.transfer, run.plan.groups[-1][:2], 1, hold_seconds=2)
+        time.sleep(1)
+        cluster.kill_node(aggregator, signal.SIGTERM)
+        cluster.start_node(aggregator)
+    transfer = client.operations[-1]
+    if transfer.outcome != Outcome.OK and not is_deadlock(transfer):
+        run.report("transaction broken by a graceful stop", str(transfer))
+    for operation in run.find_operations(Outcome.UNKNOWN):
+        run.report("unknown outcome", str(operation))
 
 
 def fail_voter_majority(run: Experiment) -> None:

@@ -12,6 +12,7 @@ from tests.cluster.harness import RETRYABLE_ERROR
 from tests.faults.history import (
     CONNECTION_ERROR,
     OUTCOME_UNKNOWN_ERROR,
+    SHUTDOWN_ERROR,
     TABLE_CHANGED_ERROR,
     Kind,
     Operation,
@@ -22,6 +23,7 @@ from tests.faults.history import (
 PROMISED_OUTAGE_SECONDS = 10
 # An older refusal can belong to an earlier outage.
 SUSPICION_SECONDS = 0.5
+DISCONNECTION_ERRORS = (CONNECTION_ERROR, SHUTDOWN_ERROR)
 DEADLOCK_KINDS = (Kind.TRANSFER, Kind.ORDER, Kind.POSTING)
 
 
@@ -70,7 +72,7 @@ def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iter
         elif operation.error_code == TABLE_CHANGED_ERROR:
             if not (operation.is_repeatable_read and expected.has_schema_changes):
                 yield Violation("unexpected error", str(operation))
-        elif operation.error_code != CONNECTION_ERROR or not is_aggregator_affected:
+        elif operation.error_code not in DISCONNECTION_ERRORS or not is_aggregator_affected:
             yield Violation("unexpected error", str(operation))
 
 

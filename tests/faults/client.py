@@ -12,6 +12,7 @@ import pymysql
 from tests.cluster.harness import HOST, RETRYABLE_ERROR, query
 from tests.faults.history import (
     CONNECTION_ERROR,
+    SHUTDOWN_ERROR,
     WRITE_ID_LENGTH,
     WRONG_ROW_COUNT_ERROR,
     Kind,
@@ -24,6 +25,7 @@ from tests.faults.history import (
 TIMEOUT_SECONDS = 90
 FIRST_CLIENT_ERROR = 2000
 LAST_CLIENT_ERROR = 2999
+REFUSAL_ERRORS = (RETRYABLE_ERROR, SHUTDOWN_ERROR)
 
 
 def create_tables(connection: pymysql.Connection, database: str, key_count: int) -> None:
@@ -163,7 +165,7 @@ class Client:
         except (pymysql.MySQLError, OSError) as error:
             operation.error_code = get_error_code(error)
             operation.error_message = str(error.args[-1])
-            may_be_applied = self._is_commit_sent and operation.error_code != RETRYABLE_ERROR
+            may_be_applied = self._is_commit_sent and operation.error_code not in REFUSAL_ERRORS
             operation.outcome = Outcome.UNKNOWN if may_be_applied else Outcome.NOT_APPLIED
         operation.end = time.monotonic()
         self.operations.append(operation)

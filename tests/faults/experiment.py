@@ -128,6 +128,9 @@ class Experiment:
     def add_operation(self, operation: Operation) -> None:
         self._operations.append(operation)
 
+    def find_operations(self, outcome: Outcome) -> list[Operation]:
+        return [operation for operation in self._operations if operation.outcome == outcome]
+
     def report(self, check: str, detail: str, is_safety: bool = True) -> None:
         self.result.violations.append(Violation(check, detail, is_safety))
 

@@ -7,10 +7,12 @@ from functools import partial
 
 from tests.faults.aggregator_scenarios import (
     fail_aggregator,
+    fail_leaf_without_master,
     fail_master_during_promotion,
     fail_voter_majority,
     kill_everything,
     overlap_faults,
+    restart_aggregator_gracefully,
     restart_master_with_old_disk,
     run_without_master,
     split_cluster,
@@ -81,6 +83,7 @@ from tests.faults.load_scenarios import (
     interrupt_loads,
     load_files,
 )
+from tests.faults.storage_scenarios import refill_large_leaf
 
 Scenario = Callable[[Experiment], None]
 
@@ -103,6 +106,7 @@ SCENARIOS: dict[str, Scenario] = {
     "pair-kill-one-returns": partial(restart_one_leaf_of_pair, is_solo=False),
     "everything-kill-old-disk": restart_everything_with_old_disk,
     "leaf-copy-rate": measure_copy_rate,
+    "leaf-large-refill": refill_large_leaf,
     "leaf-damaged-log": partial(damage_files, pattern="shard-*/log/*.log"),
     "leaf-graceful-restart": restart_gracefully,
     "leaf-starved": partial(starve_leaf, pause_seconds=0.35, run_seconds=0.02),
@@ -117,7 +121,7 @@ SCENARIOS: dict[str, Scenario] = {
         f"promotion-master-{fault.__name__}-{milliseconds}ms": partial(
             fail_master_during_promotion, fault=fault, delay_seconds=milliseconds / 1000
         )
-        for fault, delays in ((kill, (0, 10, 300)), (freeze, (400, 600)))
+        for fault, delays in ((kill, (0, 10, 300)), (freeze, (400, 500, 600)))
         for milliseconds in delays
     },
     "master-freeze": partial(fail_aggregator, fault=freeze, is_master=True),
@@ -127,9 +131,11 @@ SCENARIOS: dict[str, Scenario] = {
     "master-descriptor-limit": exhaust_descriptors,
     "no-master": partial(run_without_master, seconds=60),
     "no-master-short": partial(run_without_master, seconds=2),
+    "no-master-leaf-kill": fail_leaf_without_master,
     "no-voter-majority": fail_voter_majority,
     "aggregator-kill": partial(fail_aggregator, fault=kill),
     "aggregator-freeze": partial(fail_aggregator, fault=freeze),
+    "aggregator-graceful-restart": restart_aggregator_gracefully,
     "vanished-clients": lose_clients,
     "everything-kill": kill_everything,
     "schema-changes": partial(change_schema, seconds=10),

@@ -20,6 +20,7 @@ constexpr int kClientCount = 6;
 // many conflicts.
 constexpr Duration kBurstPeriod = 300ms;
 constexpr Duration kMaxAdministrationInterval = 3s;
+constexpr int kServerShutdown = 1053;
 constexpr int kTableDefinitionChanged = 1412;
 
 const auto& GetFactories() {
@@ -94,7 +95,8 @@ class SqlWorkload final : public simulation::Workload {
     clients_.Start([this, operation] {
       while (!is_stopped_) {
         SleepUpTo(kBurstPeriod);
-        ReportError(IgnoreErrors(RunSession(operation), {errors::kNetwork.number}));
+        ReportError(
+            IgnoreErrors(RunSession(operation), {errors::kNetwork.number, kServerShutdown}));
       }
     });
   }
