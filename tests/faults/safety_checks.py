@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import bisect
+import graphlib
 import itertools
 import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
+from typing import Any
 
 from tests.faults.history import (
     FinalState,
@@ -22,10 +24,10 @@ LIST_WRITES = (Kind.APPEND, Kind.TRANSFER)
 
 
 def check_safety(operations: Sequence[Operation], final: FinalState) -> Iterator[Violation]:
-    yield from check_writes(operations, final)
-    yield from check_read_values(operations, final)
-    yield from check_linearizability(operations, final)
-    yield from check_snapshots(operations, final)
+    checks = (check_writes, check_read_values, check_linearizability, check_snapshots)
+    violations = [violation for check in checks for violation in check(operations, final)]
+    # Most of those are cycles too, and have a more precise report.
+    yield from violations or check_commit_order(operations, final)
     yield from check_totals(operations, final)
     for serial, count in Counter(final.payment_serials).items():
         if count > 1:
@@ -142,6 +144,48 @@ def check_snapshots(operations: Sequence[Operation], final: FinalState) -> Itera
                 for first_position, second_position in transfers.get((first, second), ())
             ):
                 yield Violation("half of a transfer read", f"{first} and {second}: {operation}")
+
+
+def check_commit_order(operations: Sequence[Operation], final: FinalState) -> Iterator[Violation]:
+    """One order of all writes explains every read of several accounts, and agrees with real time."""
+    lists = {key: split_write_ids(write_ids) for key, write_ids in final.lists.items()}
+    writes = {op.write_id: op for op in operations if op.kind in LIST_WRITES}
+    # A node is a write id, the index of a read, or a time.
+    predecessors: dict[str | int | tuple[float], list[Any]] = defaultdict(list)
+    for write_ids in lists.values():
+        for earlier, later in itertools.pairwise(write_ids):
+            predecessors[later].append(earlier)
+    for index, operation in enumerate(operations):
+        for seen in operation.observations if len(operation.observations) > 1 else ():
+            write_ids = lists[seen.key]
+            if seen.write_count > 0:
+                predecessors[index].append(write_ids[seen.write_count - 1])
+            if seen.write_count < len(write_ids):
+                predecessors[write_ids[seen.write_count]].append(index)
+
+    def describe_cycle() -> str:
+        try:
+            graphlib.TopologicalSorter(predecessors).prepare()
+        except graphlib.CycleError as error:
+            nodes = [node for node in error.args[1] if not isinstance(node, tuple)]
+            return " before ".join(
+                str(operations[node] if isinstance(node, int) else writes[node]) for node in nodes
+            )
+        return ""
+
+    if cycle := describe_cycle():
+        yield Violation("long fork", cycle)
+        return
+    acknowledged = [write for write in writes.values() if write.outcome == Outcome.OK]
+    end_times = sorted({(write.end,) for write in acknowledged})
+    for earlier_time, later_time in itertools.pairwise(end_times):
+        predecessors[later_time].append(earlier_time)
+    for write in acknowledged:
+        predecessors[(write.end,)].append(write.write_id)
+        if earlier_count := bisect.bisect_left(end_times, (write.start,)):
+            predecessors[write.write_id].append(end_times[earlier_count - 1])
+    if cycle := describe_cycle():
+        yield Violation("commits out of real-time order", cycle)
 
 
 def check_totals(operations: Sequence[Operation], final: FinalState) -> Iterator[Violation]:

@@ -105,6 +105,21 @@ def test_correct_history_is_accepted(operations, final):
             [TRANSFER, make_read({0: A, 1: ""}, 2, 3)],
             FinalState({0: A, 1: A}),
         ),
+        (
+            "long fork",
+            [
+                make_write(A, 1, 9),
+                make_write(B, 1, 9, keys=(1,)),
+                make_read({0: A, 1: ""}, 2, 8),
+                make_read({0: "", 1: B}, 2, 8),
+            ],
+            FinalState({0: A, 1: B}),
+        ),
+        (
+            "commits out of real-time order",
+            [WRITE, make_write(B, 3, 4, keys=(1,)), make_read({0: "", 1: B}, 0, 5)],
+            FinalState({0: A, 1: B}),
+        ),
         ("duplicate AUTO_INCREMENT value", [], FinalState({}, [], [7, 7])),
         ("partial fan-out", [make_total(1, 0, 0, 1, 2)], FinalState({0: "", 1: ""})),
         ("inconsistent fan-out", [make_total(1, 5, 0, 1, 2)], FinalState({0: ""})),

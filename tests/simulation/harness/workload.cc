@@ -5,6 +5,7 @@
 #include "tests/simulation/harness/catalog_workload.h"
 #include "tests/simulation/harness/data_workload.h"
 #include "tests/workloads/list_workload.h"
+#include "tests/workloads/order_workload.h"
 #include "tests/workloads/transfer_workload.h"
 
 namespace twinleaf::simulation {
@@ -26,6 +27,15 @@ std::vector<std::unique_ptr<Workload>> CreateWorkloads(SimulatedCluster* cluster
       std::make_unique<DataWorkload>(cluster, std::make_unique<workloads::TransferWorkload>(
                                                   scheduler, max_think_time, key_count / 4 + 1,
                                                   workloads::TransferWorkload::Kind::kIncrements)));
+  // No fault ever sets a clock right again.
+  const auto have_clocks_agreed = [cluster] {
+    const WallTime time = cluster->nodes().front().host().GetWallTime();
+    return std::ranges::all_of(
+        cluster->nodes(), [&](SimulatedNode& node) { return node.host().GetWallTime() == time; });
+  };
+  workloads.push_back(std::make_unique<DataWorkload>(
+      cluster,
+      std::make_unique<workloads::OrderWorkload>(scheduler, max_think_time, have_clocks_agreed)));
   return workloads;
 }
 
