@@ -106,6 +106,9 @@ class DataSession {
   // Returns whether the statement's reads use a snapshot that concurrent writes cannot invalidate.
   virtual bool IsSnapshotPinned() const { return true; }
 
+  // Returns null if the transaction has no write conflict with its snapshot.
+  virtual const WriteConflicts* GetWriteConflicts() const { return nullptr; }
+
   // Undoes the statement's writes if `status` is an error; otherwise keeps them, and commits them
   // outside a transaction. Returns the result that the client gets.
   virtual Status EndStatement(Status status) = 0;

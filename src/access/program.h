@@ -6,12 +6,14 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "access/increment.h"
+#include "access/write_conflicts.h"
 #include "base/cursor.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
@@ -90,6 +92,11 @@ class PartitionAccess {
   // Announces keys that Get() will soon be asked for, so that one cache miss loads them all. The
   // bytes stay valid until the next call of this function or the end of the run.
   virtual void AnnounceKeys(std::span<const std::string_view> /*keys*/) {}
+
+  // Returns nothing unless the transaction has written `key`. Only for read-only programs.
+  virtual StatusOr<std::optional<OwnWrite>> FindOwnWrite(std::string_view /*key*/) {
+    return std::nullopt;
+  }
 
   // A cursor does not see the writes that are made after it was created.
   virtual std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction) = 0;

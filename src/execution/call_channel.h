@@ -44,6 +44,9 @@ class CallChannel {
   access::DataSession& session() const { return *session_; }
   uint32_t partition_count() const { return partition_count_; }
 
+  // By storage id, the encoded IndexPatch of each index that the statement has read.
+  std::map<uint32_t, std::string>& index_patches() { return index_patches_; }
+
   // The sum over all calls.
   uint64_t target_count() const { return target_count_; }
 
@@ -81,6 +84,7 @@ class CallChannel {
   access::StatementOptions options_;
   std::span<const catalog::TableLock> table_locks_;
   uint64_t target_count_ = 0;
+  std::map<uint32_t, std::string> index_patches_;
   bool has_begun_ = false;
 };
 

@@ -67,6 +67,10 @@ class FragmentWriter {
 
   void TransferNode(const plan::NodePointer& node) {
     writer_.WriteVarint(node->operation.index());
+    if (const auto* scan = std::get_if<plan::Scan>(&node->operation)) {
+      const ScannedIndex index{scan->table, scan->index};
+      if (std::ranges::count(scanned_indexes_, index) == 0) scanned_indexes_.push_back(index);
+    }
     std::visit([this](auto operation) { Transfer(*this, operation); }, node->operation);
   }
 
@@ -91,6 +95,7 @@ class FragmentWriter {
     return {parameter_indexes_.begin(), parameter_indexes_.end()};
   }
 
+  const std::vector<ScannedIndex>& scanned_indexes() const { return scanned_indexes_; }
   bool is_volatile() const { return is_volatile_; }
   bool is_write() const { return is_write_; }
   const std::vector<access::TableVersion>& tables() const { return tables_; }
@@ -110,6 +115,7 @@ class FragmentWriter {
 
   ByteWriter writer_;
   std::vector<access::TableVersion> tables_;
+  std::vector<ScannedIndex> scanned_indexes_;
   std::vector<uint32_t> subquery_indexes_;
   std::set<uint32_t> parameter_indexes_;
   bool is_write_ = false;
@@ -236,7 +242,8 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
               writer.is_write() || fragment.reads_latest ? Kind::kWrite : read_kind,
               writer.tables(), std::move(code), GetFragmentEffect(fragment)),
           std::move(parameter_indexes),
-          !writer.is_write() && !fragment.reads_latest && !writer.is_volatile()};
+          !writer.is_write() && !fragment.reads_latest && !writer.is_volatile(),
+          writer.scanned_indexes()};
 }
 
 StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader) {

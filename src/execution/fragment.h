@@ -44,12 +44,20 @@ struct Fragment {
   plan::Insert::OnDuplicate on_duplicate = plan::Insert::OnDuplicate::kFail;
 };
 
+struct ScannedIndex {
+  bool operator==(const ScannedIndex&) const = default;
+
+  catalog::TablePointer table;
+  uint32_t position = 0;  // In the table's indexes.
+};
+
 struct EncodedFragment {
   ProgramPointer program;
   // The parameters of the statement that a call must send.
   std::vector<uint32_t> parameter_indexes;
   // It reads the statement's snapshot, and has no volatile expression.
   bool is_repeatable = false;
+  std::vector<ScannedIndex> scanned_indexes;
 };
 
 struct DecodedFragment {

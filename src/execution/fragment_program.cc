@@ -53,6 +53,7 @@ class FragmentProgram : public access::LoadedProgram {
 
     Frame frame(layout_, evaluation, context, partition_count, max_recursion_depth);
     if (fragment_.action != Action::kSelectBatch) frame.ReadSlots(fragment_.inputs, arguments);
+    while (!arguments.empty()) frame.index_patches().push_back(IndexPatch::Read(arguments));
     if (!arguments.ok() || partition_count == 0) return MakeMalformedError("fragment arguments");
     if (fragment_.action == Action::kSelect) {
       TL_RETURN_IF_ERROR(SelectRows(0, frame));

@@ -14,6 +14,7 @@
 #include "access/program.h"
 #include "base/status.h"
 #include "execution/call_channel.h"
+#include "execution/index_patch.h"
 #include "execution/memory_budget.h"
 #include "execution/statement.h"
 #include "expression/evaluation_context.h"
@@ -95,6 +96,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   // Null on an aggregator.
   access::ProgramContext* program() { return program_; }
   access::PartitionAccess* partition() { return partition_; }
+  std::vector<IndexPatch>& index_patches() { return index_patches_; }
   std::string_view GetPartitionArguments() const {
     return program_->GetPartitionArguments(partition_index_);
   }
@@ -179,6 +181,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   size_t partition_index_ = 0;
   PartitionRange partition_range_;
   absl::InlinedVector<Value, 48> slots_;
+  std::vector<IndexPatch> index_patches_;
   MemoryBudget memory_;
   std::vector<std::unique_ptr<OperatorState>> states_;
   std::map<const void*, std::shared_ptr<void>> run_states_;

@@ -37,6 +37,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadTableLockProgram(reader);
     case ProgramKind::kLoadGuard:
       return LoadGuardedProgram(reader);
+    case ProgramKind::kOwnWrites:
+      return LoadOwnWritesProgram();
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

@@ -21,7 +21,8 @@ enum class ProgramKind : uint8_t {
   kKeyCheck,
   kRunCopy,
   kTableLock,
-  kLoadGuard
+  kLoadGuard,
+  kOwnWrites,
 };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
@@ -35,6 +36,7 @@ LoadedProgramPointer LoadMutationProgram();
 LoadedProgramPointer LoadSequenceProgram();
 LoadedProgramPointer LoadBackupScanProgram();
 LoadedProgramPointer LoadKeyCheckProgram();
+LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);

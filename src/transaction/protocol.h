@@ -148,7 +148,7 @@ struct Call {
   uint64_t lock_wait_milliseconds = 0;
   // For reads. Without a snapshot they see the shard's present state. With `read_timestamp`, they
   // fail with errors::kRestartStatement unless they would have seen the same at that time.
-  uint64_t snapshot_id = 0;
+  uint64_t snapshot_id = 0;  // A write reports its conflicts with this snapshot.
   Timestamp read_timestamp = 0;
   uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
   std::string_view shared_arguments;
@@ -180,6 +180,13 @@ struct Reply {
     TL_ENCODED_FIELDS(id, epoch, lsn, output)
   };
 
+  // See access::WriteConflicts.
+  struct WriteConflict {
+    PartitionId partition = 0;
+    std::string_view key;
+    TL_ENCODED_FIELDS(partition, key)
+  };
+
   static constexpr MessageType kType = MessageType::kReply;
   uint64_t request_id = 0;
   Status status;
@@ -193,10 +200,12 @@ struct Reply {
   bool has_increments = false;
   bool has_previous_writer = false;  // See Branch::previous_writer.
   std::string_view chunk;
+  std::string_view write_conflicts;  // A sequence of WriteConflict.
   // For a write, its targets if it was started, so that they have branches, even if it failed.
   List<Partition> partitions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
-                    has_writes, has_increments, has_previous_writer, chunk, partitions)
+                    has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
+                    partitions)
 };
 
 struct AcknowledgeChunk {

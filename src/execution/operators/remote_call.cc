@@ -4,6 +4,7 @@
 #include <string>
 
 #include "execution/operators/key_intervals.h"
+#include "execution/own_rows.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
 
@@ -93,6 +94,10 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
     WriteValue(frame.evaluation().parameters[index], writer);
   }
   frame.WriteSlots(shared_inputs_, &arguments);
+  if (encoded_.program->kind != access::Program::Kind::kWrite &&
+      frame.channel()->session().GetWriteConflicts() != nullptr) {
+    TL_RETURN_IF_ERROR(AppendIndexPatches(encoded_.scanned_indexes, *frame.channel(), &arguments));
+  }
   return frame.channel()->Call(encoded_.program, arguments, targets, is_last);
 }
 

@@ -97,7 +97,11 @@ class ScanOperator : public Operator {
           frame_(frame),
           partition_(*frame.partition()),
           consume_(consume),
-          charge_(frame.memory()) {}
+          charge_(frame.memory()) {
+      for (const IndexPatch& patch : frame.index_patches()) {
+        if (patch.key_prefix == scan.codec_.key_prefix()) patch_ = &patch;
+      }
+    }
 
     // See plan::Scan::has_routed_intervals.
     Status ReadIntervals(std::string_view arguments) {
@@ -115,6 +119,7 @@ class ScanOperator : public Operator {
 
     Status ReadPoint(std::string_view key) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
+      if (patch_ != nullptr) return ReadRange({std::string(key), std::string(key) + '\0'});
       // Locking first saves a read, and waits for an uncommitted insertion of the key.
       if (node_.lock && !scan_.fetches_rows_) return LockAndEmit(key);
       TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value_));
@@ -122,7 +127,9 @@ class ScanOperator : public Operator {
     }
 
     Status ReadRange(const KeyRange& range) {
-      const std::unique_ptr<Cursor> cursor = partition_.Scan(range, node_.direction);
+      const std::unique_ptr<Cursor> cursor =
+          patch_ == nullptr ? partition_.Scan(range, node_.direction)
+                            : patch_->Scan(scan_.codec_, partition_, range, node_.direction);
       for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
         frame_.NoteScannedRows(batch.size());
         if (!node_.lock && !scan_.fetches_rows_) {
@@ -200,6 +207,7 @@ class ScanOperator : public Operator {
     const plan::Scan& node_;
     Frame& frame_;
     access::PartitionAccess& partition_;
+    const IndexPatch* patch_ = nullptr;
     RowConsumer consume_;
     std::string value_;
     std::string row_key_;

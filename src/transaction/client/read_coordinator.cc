@@ -85,6 +85,7 @@ class ReadResult final : public access::CallResult {
 
 void ReadCoordinator::EndTransaction() {
   has_transaction_snapshot_ = false;
+  if (snapshot_ != nullptr) conflicts_ = {};
   snapshot_ = nullptr;
 }
 
@@ -101,6 +102,16 @@ void ReadCoordinator::EndStatement() {
 Status ReadCoordinator::AcquireTransactionSnapshot() {
   if (!has_transaction_snapshot_ || snapshot_ != nullptr) return OkStatus();
   return AcquireSnapshot({});
+}
+
+void ReadCoordinator::AddWriteConflicts(const Request& request) {
+  if (GetTransactionSnapshotId() == 0) return;
+  conflicts_.written_partitions.insert(request.partitions.begin(), request.partitions.end());
+  for (ByteReader reader(request.write_conflicts); !reader.empty();) {
+    Reply::WriteConflict conflict;
+    Decode(reader, conflict);
+    conflicts_.keys.emplace(conflict.key, conflict.partition);
+  }
 }
 
 bool ReadCoordinator::NeedsSnapshot(std::span<const access::Target> targets) const {

@@ -25,7 +25,17 @@ class ReadCoordinator {
   // See access::DataSession.
   Status AcquireTransactionSnapshot();
   bool IsSnapshotPinned() const { return snapshot_ != nullptr; }
+  const access::WriteConflicts* GetWriteConflicts() const {
+    return conflicts_.keys.empty() ? nullptr : &conflicts_;
+  }
   StatusOr<std::unique_ptr<access::CallResult>> CallRead(const Invocation& invocation);
+
+  // Returns the value of Call::snapshot_id for a write.
+  uint64_t GetTransactionSnapshotId() const {
+    return has_transaction_snapshot_ && snapshot_ != nullptr ? snapshot_->id() : 0;
+  }
+  // Notes the reply to a write call.
+  void AddWriteConflicts(const Request& request);
 
   // Returns false if the snapshot lacks `partition`.
   bool CanRead(PartitionId partition) const {
@@ -46,6 +56,7 @@ class ReadCoordinator {
   // The statement reads from `snapshot_`, or else at `read_timestamp_` unless that is zero.
   std::unique_ptr<ClusterSnapshot> snapshot_;
   Timestamp read_timestamp_ = 0;
+  access::WriteConflicts conflicts_;
 };
 
 }  // namespace twinleaf::transaction

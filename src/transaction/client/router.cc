@@ -240,6 +240,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->has_writes = reply.has_writes;
   request->has_increments = reply.has_increments;
   request->has_previous_writer = reply.has_previous_writer;
+  if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
   for (const Reply::Partition& partition : reply.partitions) {
     if (partition.id >= routes_.size()) continue;

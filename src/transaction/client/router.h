@@ -61,6 +61,7 @@ struct Request {
   bool has_writes = false;
   bool has_increments = false;
   bool has_previous_writer = false;
+  std::string write_conflicts;
   List<PartitionId> partitions;
   // The unread chunks of a read, or the outputs of a write by index in `partitions`.
   List<std::string> outputs;

@@ -33,6 +33,9 @@ class Session final : public access::DataSession {
       const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
       std::span<const access::Target> targets) override;
   bool IsSnapshotPinned() const override { return reads_.IsSnapshotPinned(); }
+  const access::WriteConflicts* GetWriteConflicts() const override {
+    return reads_.GetWriteConflicts();
+  }
   Status EndStatement(Status status) override;
   void Interrupt() override;
 

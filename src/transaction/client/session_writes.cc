@@ -108,7 +108,8 @@ transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,
       .lock_wait_milliseconds = static_cast<uint64_t>(std::max<int64_t>(
-          std::chrono::duration_cast<std::chrono::milliseconds>(lock_wait_timeout_).count(), 0))};
+          std::chrono::duration_cast<std::chrono::milliseconds>(lock_wait_timeout_).count(), 0)),
+      .snapshot_id = reads_.GetTransactionSnapshotId()};
 }
 
 // Every write is awaited, also after an error, so that the transaction knows all its branches.
@@ -170,6 +171,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
                          invocation.GetRefusedPartition(request));
       }
       state_.transaction->AddBranches(request);
+      reads_.AddWriteConflicts(request);
       if (!request.status.ok()) continue;
       for (size_t i = 0; i < request.outputs.size(); ++i) {
         outputs[request.target_indexes[i]] = std::move(request.outputs[i]);

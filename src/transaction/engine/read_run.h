@@ -61,6 +61,10 @@ class ReadRun : public access::ProgramContext, public ReadController {
       run_->step_count_ += kSearchStepCount;
       return view.Get(key, value);
     }
+    StatusOr<std::optional<access::OwnWrite>> FindOwnWrite(std::string_view key) override {
+      run_->step_count_ += kSearchStepCount;
+      return view.FindOwnWrite(key);
+    }
     std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction) override {
       run_->step_count_ += kSearchStepCount;
       return view.Scan(range, direction);

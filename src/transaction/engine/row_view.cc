@@ -133,6 +133,23 @@ StatusOr<bool> RowView::Get(std::string_view key, std::string* value) {
   return exists;
 }
 
+StatusOr<std::optional<std::string>> RowView::GetCommitted(std::string_view key) {
+  const WriteBuffer* own_writes = std::exchange(sources_.own_writes, nullptr);
+  std::string value;
+  const StatusOr<bool> exists = Get(key, &value);
+  sources_.own_writes = own_writes;
+  if (!exists.ok()) return exists.status();
+  return *exists ? std::optional(std::move(value)) : std::nullopt;
+}
+
+StatusOr<std::optional<access::OwnWrite>> RowView::FindOwnWrite(std::string_view key) {
+  if (sources_.own_writes == nullptr) return std::nullopt;
+  const auto entry = sources_.own_writes->find(key);
+  if (entry == sources_.own_writes->end()) return std::nullopt;
+  TL_ASSIGN_OR_RETURN(std::optional<std::string> snapshot_value, GetCommitted(key));
+  return access::OwnWrite{entry->second, std::move(snapshot_value)};
+}
+
 std::unique_ptr<Cursor> RowView::Scan(const KeyRange& range, ScanDirection direction) {
   return std::make_unique<MergingCursor>(this, range, direction);
 }

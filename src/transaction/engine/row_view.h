@@ -62,6 +62,10 @@ class RowView {
       : sources_(sources), visibility_(visibility), controller_(controller) {}
 
   StatusOr<bool> Get(std::string_view key, std::string* value);
+  // Returns the value below the reader's own writes.
+  StatusOr<std::optional<std::string>> GetCommitted(std::string_view key);
+  // See access::PartitionAccess.
+  StatusOr<std::optional<access::OwnWrite>> FindOwnWrite(std::string_view key);
 
   // The cursor must not outlive this view.
   std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction);

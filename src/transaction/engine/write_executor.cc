@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/engine/write_conflicts.h"
 #include "transaction/engine/write_run.h"
 
 namespace twinleaf::transaction {
@@ -60,8 +61,8 @@ class WriteExecutor::Write final : public Operation {
     }
     if (--unfinished_count_ > 0) return;
     if (status_.ok() && call_->HasFlag(Call::kPrepares)) return PrepareBranches();
-    Reply reply{.status = status_};
-    size_t reply_size = 0;
+    Reply reply{.status = status_, .write_conflicts = write_conflicts_};
+    size_t reply_size = write_conflicts_.size();
     for (const Run& run : runs_) {
       reply.has_writes |= run.has_writes;
       reply.has_increments |= run.branch->escrow.has_increments();
@@ -75,6 +76,7 @@ class WriteExecutor::Write final : public Operation {
                                     kMaxReplySize));
     }
     if (!reply.status.ok()) {
+      reply.write_conflicts = {};
       for (Reply::Partition& partition : reply.partitions) partition.output = {};
     }
     SendReply(reply);
@@ -106,6 +108,9 @@ class WriteExecutor::Write final : public Operation {
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
     shard_.WaitForClock(*branch.partition);
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
+    if (status.ok() && call_->snapshot_id != 0) {
+      write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
+    }
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
     if (branch.is_decided()) return status;
     branch.SetState(Branch::State::kIdle);
@@ -127,6 +132,7 @@ class WriteExecutor::Write final : public Operation {
   const OwnedMessage<Call> call_;
   const CachedProgramPointer program_;
   List<Run> runs_;
+  std::string write_conflicts_;
   size_t unfinished_count_;
   Status status_;
 };

@@ -42,6 +42,9 @@ class InstrumentedDataClient::Session final : public access::DataSession {
     return session_->RollbackToSavepoint(savepoint);
   }
   PartitionId ChooseAvailablePartition() override { return session_->ChooseAvailablePartition(); }
+  const access::WriteConflicts* GetWriteConflicts() const override {
+    return session_->GetWriteConflicts();
+  }
   bool IsSnapshotPinned() const override { return session_->IsSnapshotPinned(); }
   Status EndStatement(Status status) override { return session_->EndStatement(std::move(status)); }
   void Interrupt() override { session_->Interrupt(); }
