@@ -11,6 +11,7 @@ namespace {
 
 // About 1 ms of parsing and planning.
 constexpr size_t kMaxInlineParsedSize = size_t{2} << 10;
+constexpr size_t kMaxInlineWork = 4096;
 
 // Upper bounds of the measurements in journal/heavy-clients.md.
 constexpr size_t kLiteralBytesPerNode = 112;
@@ -18,6 +19,7 @@ constexpr size_t kTreeBytesPerNode = 544;
 constexpr size_t kTreeBytesPerListNode = 1152;
 constexpr size_t kLiteralBytesPerTextByte = 2;
 constexpr size_t kTreeBytesPerTextByte = 1;
+constexpr size_t kBytesPerWorkUnit = 256;
 
 constexpr std::string_view kSubject = "Parsing and planning the statement";
 
@@ -73,8 +75,17 @@ StatusOr<StatementCompiler::StatementPointer> StatementCompiler::Parse(std::stri
 
 StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
     const sql::Statement& statement, const planner::PlanContext& context) {
-  if (long_statement_ == nullptr) return BuildPlan(statement, context);
   StatusOr<std::shared_ptr<ExecutablePlan>> plan;
+  if (long_statement_ == nullptr) {
+    // A short text can expand to a large plan, which shows only in an attempt.
+    planner::PlanContext bounded_context = context;
+    bounded_context.max_work = kMaxInlineWork;
+    plan = BuildPlan(statement, bounded_context);
+    if (!HasErrorCode(plan.status(), errors::kStatementTooLarge)) return plan;
+    TL_RETURN_IF_ERROR(io::WaitForMemory(
+        kSubject, std::min(context.max_work * kBytesPerWorkUnit, GetMemoryBudget() / 2),
+        GetLongStatement().tree_memory));
+  }
   RunStage([&] { plan = BuildPlan(statement, context); });
   if (plan.ok()) long_statement_->results.push_back(*plan);
   return plan;

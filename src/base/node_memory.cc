@@ -12,6 +12,7 @@ constexpr size_t kReleaseDivisor = 8;
 
 std::atomic<size_t> budget = kDefaultMemoryBudget;
 std::atomic<size_t> reserved_size = 0;
+std::atomic<size_t> stream_size = 0;
 std::atomic<uint64_t> released_size = 0;
 Task release_handler;
 
@@ -60,6 +61,19 @@ void MemoryReservation::ForceResize(size_t size) {
   if (size < size_) SubtractReservedMemory(size_ - size);
   size_ = size;
 }
+
+Status StreamReservation::Resize(size_t size) {
+  const size_t old_size = reservation_.size();
+  if ((size > old_size && stream_size + (size - old_size) > budget / 2) ||
+      !reservation_.TryResize(size, MemoryPriority::kShort)) {
+    return MakeMemoryError(
+        "Beside other unread results, which get half of the memory, a long result", size);
+  }
+  stream_size += size - old_size;
+  return OkStatus();
+}
+
+size_t StreamReservation::GetTotalSize() { return stream_size; }
 
 void AddReservedMemory(size_t size) { reserved_size += size; }
 

@@ -62,6 +62,26 @@ class MemoryReservation {
   size_t size_ = 0;
 };
 
+// The buffers of a result that streams to a client, who may never read it. All streams together get
+// at most half of the budget.
+class StreamReservation {
+ public:
+  StreamReservation() = default;
+  StreamReservation(const StreamReservation&) = delete;
+  StreamReservation& operator=(const StreamReservation&) = delete;
+  ~StreamReservation() {
+    if (reservation_.size() != 0) Resize(0).IgnoreError();
+  }
+
+  // Fails with errors::kOutOfMemory and changes nothing if an increase exceeds a limit.
+  Status Resize(size_t size);
+  // Returns the sum of all objects.
+  static size_t GetTotalSize();
+
+ private:
+  MemoryReservation reservation_;
+};
+
 // Like MemoryReservation::ForceResize(), for an allocation that stores its own size.
 void AddReservedMemory(size_t size);
 void SubtractReservedMemory(size_t size);

@@ -193,8 +193,10 @@ std::optional<std::string> RepeatText(std::string_view text, int64_t count) {
   std::string result;
   if (count <= 0 || text.empty()) return result;
   if (static_cast<size_t>(count) > kMaxStringSize / text.size()) return std::nullopt;
-  result.reserve(text.size() * count);
-  for (int64_t i = 0; i < count; ++i) result += text;
+  const size_t size = text.size() * count;
+  result.reserve(size);
+  result = text;
+  while (result.size() < size) result.append(result, 0, size - result.size());
   return result;
 }
 

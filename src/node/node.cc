@@ -15,8 +15,6 @@ namespace {
 
 using Priority = io::Runtime::Priority;
 
-// Of each leaf shard, so that the multi-row statements of a dump fit under any memory limit.
-constexpr size_t kMinTransactionMemory = size_t{32} << 20;
 // Leaves a quarter of the default vm.max_map_count for commits and everything else.
 constexpr size_t kMaxLeafFiberCount = 24000;
 
@@ -30,8 +28,6 @@ leaf::Shard::Options MakeShardOptions(size_t memory_limit, uint32_t shard_count)
   leaf::Shard::Options options{.program_loader = &execution::LoadProgram,
                                .field_codec = execution::GetRowFieldCodec()};
   options.engine.max_fiber_count = kMaxLeafFiberCount / shard_count;
-  options.engine.max_total_branch_size =
-      std::max(memory_limit / 4 / shard_count, kMinTransactionMemory);
   options.replication.FitToMemory(memory_limit / shard_count);
   return options;
 }

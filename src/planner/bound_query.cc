@@ -42,13 +42,12 @@ Expression ConvertTo(const Expression& value, const DataType& type) {
 }
 
 Status PlanningState::ChargeWork(size_t units) {
-  constexpr size_t kMaxWork = 500'000;
   work += units;
-  if (work <= kMaxWork) return OkStatus();
+  if (work <= max_work) return OkStatus();
   return MakeError(errors::kStatementTooLarge,
                    "The statement is too complex: its views, common table expressions and "
                    "subqueries expand to more than {} planning steps",
-                   kMaxWork);
+                   max_work);
 }
 
 Status PlanningState::ChargeCopy(const Expression& value) {

@@ -131,6 +131,7 @@ struct PlanningState {
   bool assigns_variables = false;
   size_t volatile_call_count = 0;
   size_t work = 0;
+  size_t max_work = 0;
 };
 
 }  // namespace twinleaf::planner

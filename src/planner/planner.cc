@@ -75,7 +75,7 @@ StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& co
 StatusOr<expression::ExpressionPtr> BindTableExpression(const sql::Expression& expression,
                                                         const catalog::Table& table) {
   const PlanContext context;
-  PlanningState state;
+  PlanningState state{.max_work = context.max_work};
   StatementPlan unused_plan;
   Binder binder(context, state, unused_plan);
   const BoundFrom from =

@@ -58,6 +58,9 @@ enum class ParameterStage : uint8_t {
   kConverted,  // The result of ConvertParameters().
 };
 
+// The limit on the steps that views, common tables and subqueries expand a statement to.
+inline constexpr size_t kMaxPlanningWork = 500'000;
+
 struct PlanContext {
   const catalog::Catalog* catalog = nullptr;
   std::string_view database;  // Empty if none is selected.
@@ -70,6 +73,7 @@ struct PlanContext {
   const VariableSource* variables = nullptr;        // Optional.
   VirtualTableFinder find_virtual_table = nullptr;  // Optional.
   const TableVisibility* visibility = nullptr;      // Optional.
+  size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 
 struct ResultColumn {

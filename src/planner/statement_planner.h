@@ -67,7 +67,7 @@ class StatementPlanner {
   Status Finish(plan::NodePointer* root, SlotSet required, std::span<plan::WriteTarget> targets);
 
   const PlanContext& context_;
-  PlanningState state_;
+  PlanningState state_{.max_work = context_.max_work};
   StatementPlan result_;
   Binder binder_;
   Optimizer optimizer_;

@@ -18,6 +18,10 @@ void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
         metadata.emplace_hint(entry, mutation.key, mutation.value);
       }
       break;
+    case Mutation::Kind::kAppend:
+      if (exists) entry->second.append(mutation.value);
+      break;
+    case Mutation::Kind::kMoveToRow:
     case Mutation::Kind::kDelete:
       if (exists) metadata.erase(entry);
       break;
@@ -72,6 +76,10 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
   Status status;
   bool has_ingested = false;
   const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
+    if (mutation.kind == Mutation::Kind::kMoveToRow) [[unlikely]] {
+      StageMutation(partition,
+                    {Mutation::Kind::kPut, mutation.value, state.metadata.at(mutation.key)});
+    }
     if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
     if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
     status = RequireIngestion(partition, mutation, state);

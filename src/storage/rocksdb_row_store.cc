@@ -243,6 +243,9 @@ class RocksDbRowStore final : public CheckpointingRowStore {
       case Mutation::Kind::kDelete:
         staged_status_.Update(ConvertStatus(staged_batch_.Delete(key)));
         break;
+      case Mutation::Kind::kAppend:
+      case Mutation::Kind::kMoveToRow:
+        break;  // Only for metadata.
       case Mutation::Kind::kIngest:
         reader_.InvalidatePartition(partition);
         [[fallthrough]];

@@ -14,7 +14,17 @@ namespace twinleaf::storage {
 struct Mutation {
   // kIngest puts the entries of the runs in the range of a load (access/sorted_run.h), and then
   // deletes that range. Only metadata mutations may precede it in a batch.
-  enum class Kind : uint8_t { kPut = 1, kDelete = 2, kDeleteRange = 3, kIngest = 4 };
+  //
+  // The last two are for metadata keys, and let several records build one large row. kAppend
+  // extends the key's value. kMoveToRow deletes the key, and puts its value at the row key `value`.
+  enum class Kind : uint8_t {
+    kPut = 1,
+    kDelete = 2,
+    kDeleteRange = 3,
+    kIngest = 4,
+    kAppend = 5,
+    kMoveToRow = 6
+  };
 
   Kind kind = Kind::kPut;
   std::string_view key;
@@ -36,7 +46,7 @@ bool VisitMutations(std::string_view batch, Visitor visit) {
     const Mutation mutation{reader.ReadFixed<Mutation::Kind>(), reader.ReadString(),
                             reader.ReadString()};
     if (!reader.ok() || mutation.kind < Mutation::Kind::kPut ||
-        mutation.kind > Mutation::Kind::kIngest) {
+        mutation.kind > Mutation::Kind::kMoveToRow) {
       return false;
     }
     visit(mutation);

@@ -30,6 +30,11 @@ constexpr int CountTicks(Duration duration) { return static_cast<int>(duration /
 // The programs that a link can name without sending their code. Slot 0 is for one call only.
 inline constexpr uint32_t kProgramSlotCount = 2048;
 
+// Of Call::chunk_window.
+inline constexpr size_t kChunkUnit = 32 << 10;
+// A larger chunk is sent in parts, so that other replies can pass between them.
+inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
+
 inline uint64_t MakeCoordinatorId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
 
 struct TransactionId {
@@ -68,6 +73,8 @@ enum class MessageType : uint8_t {
   kDeadlockProbe,
   kReportShedding,
   kFencingToken,
+  kCallPart,
+  kAcknowledgeCallPart,
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -92,6 +99,14 @@ struct DefineProgram {
     uint64_t version = 0;
     TL_ENCODED_FIELDS(id, version)
   };
+
+  static DefineProgram Describe(uint32_t slot, const access::Program& program) {
+    DefineProgram definition{slot, program.kind, {}, program.code};
+    for (const access::TableVersion& table : program.tables) {
+      definition.tables.push_back({table.table_id, table.version});
+    }
+    return definition;
+  }
 
   static constexpr MessageType kType = MessageType::kDefineProgram;
   uint32_t slot = 0;
@@ -136,6 +151,11 @@ struct Call {
     kAllowsHandover = 128,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
+  size_t GetArgumentSize() const {
+    size_t size = shared_arguments.size();
+    for (const Target& target : targets) size += target.arguments.size();
+    return size;
+  }
 
   static constexpr MessageType kType = MessageType::kCall;
   uint64_t request_id = 0;
@@ -167,6 +187,26 @@ struct FencingToken {
   uint64_t request_id = 0;
   uint64_t map_version = 0;
   TL_ENCODED_FIELDS(request_id, map_version)
+};
+
+// A part of a large call, which is an encoded DefineProgram followed by a Call. Other messages pass
+// between the parts, and later ones can overtake the call.
+struct CallPart {
+  static constexpr MessageType kType = MessageType::kCallPart;
+  uint64_t request_id = 0;
+  uint64_t offset = 0;
+  uint64_t total_size = 0;
+  uint64_t code_size = 0;  // Of the program.
+  std::string_view bytes;
+  TL_ENCODED_FIELDS(request_id, offset, total_size, code_size, bytes)
+};
+
+// Permits `credit` more parts. The first one follows the reservation of the call's memory.
+struct AcknowledgeCallPart {
+  static constexpr MessageType kType = MessageType::kAcknowledgeCallPart;
+  uint64_t request_id = 0;
+  uint32_t credit = 0;
+  TL_ENCODED_FIELDS(request_id, credit)
 };
 
 // Answers Call, PinSnapshot, Prepare and Fence.
@@ -201,11 +241,14 @@ struct Reply {
   bool has_previous_writer = false;  // See Branch::previous_writer.
   std::string_view chunk;
   std::string_view write_conflicts;  // A sequence of WriteConflict.
+  // If it is nonzero, `chunk` and the next ones are parts of a chunk of this size. All earlier
+  // chunks have been acknowledged.
+  uint64_t split_chunk_size = 0;
   // For a write, its targets if it was started, so that they have branches, even if it failed.
   List<Partition> partitions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
-                    partitions)
+                    split_chunk_size, partitions)
 };
 
 struct AcknowledgeChunk {

@@ -55,6 +55,7 @@ from tests.faults.environment_scenarios import (
     time_out_name_lookups,
 )
 from tests.faults.experiment import Experiment
+from tests.faults.heavy_scenarios import HEAVY_SCENARIOS
 from tests.faults.injection import (
     STALL_SECONDS,
     cut_from_aggregators,
@@ -159,6 +160,7 @@ STATEMENT_SCENARIOS: dict[str, Scenario] = {
     "auto-increment": generate_serials,
     "auto-increment-pairs-kill": partial(insert_beside_lost_pairs, fault=kill),
     "auto-increment-pairs-freeze": partial(insert_beside_lost_pairs, fault=freeze),
+    **HEAVY_SCENARIOS,
     "backup-parallel": partial(back_up_in_parallel, seconds=10),
     "primary-key": partial(change_keys, seconds=3, has_faults=False, is_primary=True),
     "primary-key-with-faults": partial(change_keys, seconds=8, has_faults=True, is_primary=True),

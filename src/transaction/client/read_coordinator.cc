@@ -7,6 +7,9 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/node_memory.h"
+#include "io/long_work.h"
+#include "transaction/client/call_upload.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -15,6 +18,10 @@ namespace {
 constexpr size_t kTotalChunkWindow = 64;
 constexpr size_t kMinChunkWindow = 2;
 constexpr size_t kMaxChunkWindow = 16;
+// Once streams take this part of the memory budget, new ones get the minimum window.
+constexpr size_t kWideWindowDivisor = 8;
+// A row is received, decoded and encoded for the client. The last two account for themselves.
+constexpr size_t kRowCopyCount = 3;
 constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
@@ -44,6 +51,21 @@ void SplitRequests(List<Request>& requests) {
   requests = std::move(parts);
 }
 
+uint32_t ChooseChunkWindow(size_t stream_count) {
+  if (StreamReservation::GetTotalSize() + kTotalChunkWindow * kChunkUnit >
+      GetMemoryBudget() / kWideWindowDivisor)
+    return kMinChunkWindow;
+  return std::clamp(kTotalChunkWindow / std::max<size_t>(stream_count, 1), kMinChunkWindow,
+                    kMaxChunkWindow);
+}
+
+// Returns whether a request of `invocation` may be sent in parts.
+bool IsLarge(const Invocation& invocation) {
+  size_t argument_size = invocation.shared_arguments.size();
+  for (const access::Target& target : invocation.targets) argument_size += target.arguments.size();
+  return IsLargeCall(invocation.program, argument_size);
+}
+
 class ReadResult final : public access::CallResult {
  public:
   explicit ReadResult(SessionState* session)
@@ -53,21 +75,64 @@ class ReadResult final : public access::CallResult {
 
   StatusOr<std::string_view> ReadChunk(size_t stream_index) override {
     Request& request = batch_.requests()[stream_index];
-    for (StatementWaiter& waiter = session_->waiter;; waiter.event.Wait()) {
-      TL_RETURN_IF_ERROR(waiter.interruption);
-      if (!request.status.ok()) return session_->NoteFailure(TranslateLateError(request.status));
-      if (!request.outputs.empty()) break;
-      if (!request.is_in_flight()) return std::string_view();
+    if (const size_t size = request.current_chunk.size(); size > kMaxUnsplitChunkSize)
+        [[unlikely]] {
+      std::string().swap(request.current_chunk);
+      split_chunk_memory_.ForceResize(split_chunk_memory_.size() -
+                                      std::min(size, split_chunk_memory_.size()));
     }
-    request.current_chunk = std::move(request.outputs.front());
-    request.outputs.erase(request.outputs.begin());
-    if (request.is_in_flight()) request.link->channel.Send(AcknowledgeChunk{request.id});
+    TL_RETURN_IF_ERROR(ReceiveChunk(request));
+    if (request.split_chunk_size != 0) [[unlikely]] {
+      TL_RETURN_IF_ERROR(JoinChunkParts(request));
+    }
     return request.current_chunk;
+  }
+
+  // Accounts for the windows of the streams that have not ended with their first reply.
+  Status ReserveWindows() {
+    const size_t stream_count = std::ranges::count_if(batch_.requests(), &Request::is_in_flight);
+    // The window, and the chunk that is being read.
+    return stream_count == 0
+               ? OkStatus()
+               : stream_memory_.Resize(stream_count * ChooseChunkWindow(GetStreamCount()) *
+                                       kChunkUnit * 3 / 2);
   }
 
   RequestBatch& batch() { return batch_; }
 
  private:
+  Status JoinChunkParts(Request& request) {
+    const size_t size = std::exchange(request.split_chunk_size, 0);
+    MemoryReservation memory;
+    TL_RETURN_IF_ERROR(io::WaitForMemory("Receiving a large row", size * kRowCopyCount, memory));
+    std::string chunk = std::move(request.current_chunk);
+    chunk.reserve(size);
+    while (chunk.size() < size) {
+      TL_RETURN_IF_ERROR(ReceiveChunk(request));
+      if (request.current_chunk.empty())
+        return MakeError(errors::kInternal, "a stream ended within a chunk");
+      chunk.append(request.current_chunk);
+    }
+    request.current_chunk = std::move(chunk);
+    split_chunk_memory_.ForceResize(split_chunk_memory_.size() + size);
+    return OkStatus();
+  }
+
+  // Sets `request.current_chunk`, which is empty at the end of the stream.
+  Status ReceiveChunk(Request& request) {
+    request.current_chunk.clear();
+    for (StatementWaiter& waiter = session_->waiter;; waiter.event.Wait()) {
+      TL_RETURN_IF_ERROR(waiter.interruption);
+      if (!request.status.ok()) return session_->NoteFailure(TranslateLateError(request.status));
+      if (!request.outputs.empty()) break;
+      if (!request.is_in_flight()) return OkStatus();
+    }
+    request.current_chunk = std::move(request.outputs.front());
+    request.outputs.erase(request.outputs.begin());
+    if (request.is_in_flight()) request.link->channel.Send(AcknowledgeChunk{request.id});
+    return OkStatus();
+  }
+
   // After the first chunk, the call cannot be repeated.
   static Status TranslateLateError(const Status& status) {
     if (!HasErrorCode(status, kInDoubt) && !HasErrorCode(status, errors::kRestartStatement)) {
@@ -79,6 +144,8 @@ class ReadResult final : public access::CallResult {
 
   SessionState* session_;
   RequestBatch batch_;
+  StreamReservation stream_memory_;
+  MemoryReservation split_chunk_memory_;
 };
 
 }  // namespace
@@ -171,7 +238,8 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
   // Only one call sees one present state, so several need a snapshot or a timestamp.
   const bool can_split = snapshot_ != nullptr || read_timestamp_ != 0;
-  if (is_scan && can_split && !invocation.targets.empty() && !invocation.program.has_long_output) {
+  if (is_scan && can_split && !invocation.targets.empty() && !invocation.program.has_long_output &&
+      !IsLarge(invocation)) {
     SplitRequests(batch.requests());
   }
   transaction::Call message{.read_timestamp = read_timestamp_};
@@ -184,9 +252,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
       message.flags |= Call::kHasNewerCatalog;
     }
   }
-  message.chunk_window =
-      std::clamp(kTotalChunkWindow / std::max<size_t>(batch.requests().size(), 1), kMinChunkWindow,
-                 kMaxChunkWindow);
+  message.chunk_window = ChooseChunkWindow(batch.requests().size());
   const uint8_t flags = message.flags;
   for (size_t i = 0; i < batch.requests().size(); ++i) {
     Request& request = batch.requests()[i];
@@ -244,6 +310,7 @@ StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
     }
     PartitionId refused = 0;
     Status status = SendReads(invocation, result->batch(), &refused);
+    if (status.ok()) status = result->ReserveWindows();
     if (status.ok()) return result;
     result->batch().Clear();
     const bool is_refused = HasErrorCode(status, kNotServing);

@@ -191,11 +191,7 @@ uint32_t Router::DefineProgramOnLink(Link& link, const access::Program& program)
   if (slot >= link.program_versions.size()) link.program_versions.resize(slot + 1);
   const uint32_t version = program_slots_[slot].version;
   if (slot == 0 || std::exchange(link.program_versions[slot], version) != version) {
-    DefineProgram definition{slot, program.kind, {}, program.code};
-    for (const access::TableVersion& table : program.tables) {
-      definition.tables.push_back({table.table_id, table.version});
-    }
-    link.channel.Defer(definition);
+    link.channel.Defer(DefineProgram::Describe(slot, program));
   }
   return slot;
 }
@@ -216,7 +212,7 @@ void Router::HandleMessages(const rpc::Message& message) {
   link.silent_tick_count = 0;
   link.is_suspected = false;
   link.has_answered = true;
-  if (!DispatchMessages<Reply, ResolveReply, Ping, DeadlockProbe>(
+  if (!DispatchMessages<Reply, ResolveReply, Ping, DeadlockProbe, AcknowledgeCallPart>(
           message.payload, [&](const auto& decoded) { Handle(link, decoded); })) {
     transport_->CloseLink(message.sender);
   }
@@ -227,13 +223,26 @@ void Router::RecordPosition(const Reply::Partition& partition) {
   acknowledgements_.RecordPosition(partition.id, {partition.epoch, partition.lsn});
 }
 
+Request* Router::FindRequest(const Link& link, uint64_t request_id) const {
+  const uint64_t index = request_id % kRequestSlotCount;
+  Request* request = index < request_slots_.size() ? request_slots_[index].request : nullptr;
+  return request != nullptr && request->id == request_id && request->link == &link ? request
+                                                                                   : nullptr;
+}
+
+void Router::Handle(Link& link, const AcknowledgeCallPart& acknowledgement) {
+  if (Request* request = FindRequest(link, acknowledgement.request_id)) {
+    request->call_part_credit += acknowledgement.credit;
+    request->event->Notify();
+  }
+}
+
 void Router::Handle(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   link.request_limit = reply.request_limit;
   link.scan_parallelism = reply.scan_parallelism;
-  const uint64_t index = reply.request_id % kRequestSlotCount;
-  Request* request = index < request_slots_.size() ? request_slots_[index].request : nullptr;
-  if (request == nullptr || request->id != reply.request_id || request->link != &link) return;
+  Request* request = FindRequest(link, reply.request_id);
+  if (request == nullptr) return;
   request->has_reply = true;
   request->status = reply.status;
   request->timestamp = reply.timestamp;
@@ -242,6 +251,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->has_previous_writer = reply.has_previous_writer;
   if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
+  request->split_chunk_size += reply.split_chunk_size;
   for (const Reply::Partition& partition : reply.partitions) {
     if (partition.id >= routes_.size()) continue;
     RecordPosition(partition);

@@ -65,7 +65,9 @@ struct Request {
   List<PartitionId> partitions;
   // The unread chunks of a read, or the outputs of a write by index in `partitions`.
   List<std::string> outputs;
-  std::string current_chunk;  // For the sender's use.
+  std::string current_chunk;      // For the sender's use.
+  uint64_t split_chunk_size = 0;  // See Reply. It applies to the first of `outputs`.
+  uint32_t call_part_credit = 1;  // See CallPart.
 };
 
 // The progress of one statement's retries.
@@ -157,6 +159,9 @@ class Router {
 
   Link& FindOrCreateLink(rpc::Endpoint endpoint);
   void HandleMessages(const rpc::Message& message);
+  // Returns null unless the request is in flight on `link`.
+  Request* FindRequest(const Link& link, uint64_t request_id) const;
+  void Handle(Link& link, const AcknowledgeCallPart& acknowledgement);
   void Handle(Link& link, const Reply& reply);
   void Handle(Link& link, const ResolveReply& reply);
   void Handle(Link& link, const Ping& ping);

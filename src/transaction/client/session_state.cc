@@ -1,6 +1,7 @@
 #include "transaction/client/session_state.h"
 
 #include "base/errors.h"
+#include "transaction/client/call_upload.h"
 
 namespace twinleaf::transaction {
 
@@ -9,12 +10,12 @@ PartitionId Invocation::GetRefusedPartition(const Request& request) const {
                                     : request.partitions[0];
 }
 
-void SessionState::SendCall(const Invocation& invocation, Call message, Request& request) const {
+void SessionState::SendCall(const Invocation& invocation, Call message, Request& request) {
   const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite ||
                                   message.HasFlag(Call::kSettlesLocks);
   router->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
-  message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
+
   message.shared_arguments = invocation.shared_arguments;
   message.targets.reserve(request.target_indexes.size());
   for (const uint32_t index : request.target_indexes) {
@@ -23,6 +24,11 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
         transaction != nullptr && transaction->FindBranchLink(target.partition) != nullptr;
     message.targets.push_back({router->GetEpoch(target.partition), has_branch, target.arguments});
   }
+  const size_t argument_size = message.GetArgumentSize();
+  if (IsLargeCall(invocation.program, argument_size)) [[unlikely]] {
+    return UploadCall(invocation.program, message, request, waiter);
+  }
+  message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
   request.link->channel.Send(message);
 }
 

@@ -25,8 +25,9 @@ struct Invocation {
 
 // What the reads and the writes of one session share.
 struct SessionState {
-  // Sends `message` with the targets of `request`, which is started here.
-  void SendCall(const Invocation& invocation, Call message, Request& request) const;
+  // Sends `message` with the targets of `request`, which is started here. A large call suspends the
+  // fiber.
+  void SendCall(const Invocation& invocation, Call message, Request& request);
 
   // Returns OK if the statement should try `partition` again.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry) const;

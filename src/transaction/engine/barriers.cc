@@ -19,10 +19,10 @@ constexpr Duration kSealTimeout = 200ms;
 // A transaction that was held back may have locks that an open one needs.
 constexpr Duration kDrainAdmissionPeriod = 100ms;
 
-// A recovered branch has no list of tables, so it may have used any. The batch of any prepared
-// branch was encoded for the change logs of the older version.
+// A recovered branch has no list of tables, so it may have used any. The batch of any prepared or
+// staged branch was encoded for the change logs of the older version.
 bool UsesOlderVersion(const Branch& branch, access::TableVersion minimum) {
-  if (branch.peer_id == 0 || branch.is_prepared()) return true;
+  if (branch.peer_id == 0 || branch.is_prepared() || branch.is_staged) return true;
   return std::ranges::any_of(branch.tables, [&](const access::TableVersion& table) {
     return table.table_id == minimum.table_id && table.version < minimum.version;
   });

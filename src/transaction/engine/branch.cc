@@ -11,6 +11,38 @@
 namespace twinleaf::transaction {
 namespace {
 
+// What the containers and the undo log take for a write or lock, beside the size that is charged.
+constexpr size_t kUnchargedEntrySize = 112;
+
+// Up to this size, with the arguments of its call, a branch can use the reserve of the memory
+// budget.
+constexpr size_t kMaxShortBranchSize = size_t{64} << 10;
+// The short branches of a shard always get this part of the budget, even while it is exceeded.
+constexpr size_t kGuaranteedShareDivisor = 32;
+constexpr Duration kMemoryPollPeriod = std::chrono::milliseconds(20);
+
+size_t GetReservationStep() { return GetMemoryBudget() / 1024; }
+
+std::string EncodeWrites(const WriteBuffer& writes) {
+  using Kind = storage::Mutation::Kind;
+  constexpr size_t kFramingSize = 6;
+  size_t batch_size = 0;
+  for (const auto& [key, value] : writes) {
+    batch_size += kFramingSize + key.size() + (value ? value->size() : 0);
+  }
+  std::string batch;
+  batch.reserve(batch_size);
+  for (const auto& [key, value] : writes) {
+    storage::AppendMutation(
+        value ? storage::Mutation{Kind::kPut, key, *value} : storage::Mutation{Kind::kDelete, key},
+        &batch);
+  }
+  return batch;
+}
+
+}  // namespace
+namespace {
+
 bool IsValidTransition(Branch::State from, Branch::State to) {
   using enum Branch::State;
   switch (to) {
@@ -70,6 +102,7 @@ void Branch::Write(std::string_view key, std::optional<std::string_view> value,
     undo_log.push_back({call_number, std::string(key), !is_new, std::move(entry->second)});
   }
   entry->second = value;
+  value_size += value.value_or("").size();
 }
 
 void Branch::WriteForEarlierCall(std::string_view key, std::string_view value,
@@ -110,23 +143,16 @@ void Branch::ReplaceCallWrites(const CallWrites& call) {
   for (const auto& [key, value] : call.writes) Write(key, value, call.call_number);
 }
 
-std::string Branch::EncodeWrites() const {
-  using Kind = storage::Mutation::Kind;
-  std::string batch;
-  if (writes == nullptr) return batch;
-  constexpr size_t kFramingSize = 6;
-  size_t batch_size = 0;
-  for (const auto& [key, value] : *writes) {
-    batch_size += kFramingSize + key.size() + (value ? value->size() : 0);
-  }
-  batch.reserve(batch_size);
-  for (const auto& [key, value] : *writes) {
-    storage::AppendMutation(
-        value ? storage::Mutation{Kind::kPut, key, *value} : storage::Mutation{Kind::kDelete, key},
-        &batch);
-  }
-  partition->change_logs().AppendEntries(&batch);
-  return batch;
+std::shared_ptr<WriteSet> EncodeWriteSet(TransactionId id, const WriteBuffer* writes,
+                                         std::string increments, const ChangeLogs& change_logs,
+                                         access::FieldCodec field_codec) {
+  std::string batch = writes == nullptr ? "" : EncodeWrites(*writes);
+  change_logs.AppendEntries(&batch);
+  batch.append(change_logs.EncodeEntries(increments));
+  auto write_set = std::make_shared<WriteSet>(id, std::move(batch));
+  write_set->increments = std::move(increments);
+  write_set->field_codec = field_codec;
+  return write_set;
 }
 
 BranchPointer BranchTable::FindBranch(TransactionId id, PartitionId partition) const {
@@ -154,8 +180,13 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
   branch.SetState(Branch::State::kEnded);
   branch.partition->escrow().ReleaseAll(branch.escrow);
   branch.partition->locks().ReleaseAll(branch);
-  TL_CHECK(total_size_ >= branch.size);
-  total_size_ -= branch.size;
+  TL_CHECK(total_memory_size_ >= branch.memory_size);
+  short_memory_size_ -= branch.short_memory_size;
+  ReleaseMemory(branch, branch.memory_size);
+  if (branch.size > options_->max_small_branch_size && branch.interruption.ok()) [[unlikely]] {
+    branch.DiscardUndoLog(*long_work_);
+    long_work_->DestroyInBackground(std::move(branch.writes));
+  }
   branches_.erase(std::pair(branch.id, branch.partition->id()));
 }
 
@@ -166,14 +197,68 @@ Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
                      "the transaction needs more than {} bytes in partition {}",
                      options_->max_branch_size, branch.partition->id());
   }
-  if (total_size_ + size > options_->max_total_branch_size) {
-    return MakeError(errors::kTransactionTooLarge,
-                     "open transactions need more than {} bytes on the leaf of partition {}",
-                     options_->max_total_branch_size, branch.partition->id());
+  const bool is_short = branch.size + size + branch.argument_size <= kMaxShortBranchSize;
+  const MemoryPriority priority = is_short ? MemoryPriority::kShort : MemoryPriority::kLong;
+  const auto has_room = [&] {
+    // The limit on fibers bounds the autocommit branches.
+    return (is_short && (branch.is_autocommit ||
+                         short_memory_size_ < GetMemoryBudget() / kGuaranteedShareDivisor)) ||
+           (!IsMemoryBudgetExceeded(priority) &&
+            (total_memory_size_ + size <= reservation_.size() ||
+             reservation_.TryResize(total_memory_size_ + size, priority)));
+  };
+  const auto is_ending = [](const auto& entry) {
+    const Branch& other = *entry.second;
+    return other.is_decided() && other.partition->is_writable() && !other.partition->IsStalled();
+  };
+  while (!has_room()) [[unlikely]] {
+      if (is_short || std::ranges::none_of(branches_, is_ending)) {
+        return MakeErrorFromText(
+            errors::kTransactionTooLarge,
+            GetMessage(MakeMemoryError(
+                fmt::format("In partition {}, the transaction", branch.partition->id()),
+                branch.memory_size + size)));
+      }
+      io::SleepFiber(kMemoryPollPeriod);
+      TL_RETURN_IF_ERROR(branch.interruption);
+    }
+  AddMemory(branch, size);
+  if (is_short && !branch.has_ended()) {
+    short_memory_size_ +=
+        branch.memory_size - std::exchange(branch.short_memory_size, branch.memory_size);
   }
-  branch.size += size;
-  total_size_ += size;
   return OkStatus();
+}
+
+void BranchTable::AddMemory(Branch& branch, size_t size) {
+  if (branch.has_ended()) return;
+  branch.size += size;
+  branch.memory_size += size + kUnchargedEntrySize;
+  total_memory_size_ += size + kUnchargedEntrySize;
+  if (total_memory_size_ > reservation_.size()) {
+    reservation_.ForceResize(total_memory_size_ + GetReservationStep());
+  }
+}
+
+void BranchTable::ReleaseMemory(Branch& branch, size_t size) {
+  branch.memory_size -= size;
+  total_memory_size_ -= size;
+  if (reservation_.size() > total_memory_size_ + 2 * GetReservationStep()) {
+    reservation_.ForceResize(total_memory_size_ + GetReservationStep());
+  }
+}
+
+void BranchTable::UndoCalls(Branch& branch, uint64_t first_call_number) {
+  if (branch.state() == Branch::State::kIdle &&
+      branch.size + branch.argument_size > options_->max_small_branch_size &&
+      !branch.undo_log.empty() && branch.undo_log.front().call_number >= first_call_number) {
+    branch.DiscardUndoLog(*long_work_);
+    long_work_->DestroyInBackground(std::move(branch.writes));
+    const size_t size = std::min(std::exchange(branch.value_size, 0), branch.size);
+    branch.size -= size;
+    ReleaseMemory(branch, size);
+  }
+  branch.UndoCalls(first_call_number);
 }
 
 BranchTable::BranchList BranchTable::ListRange(TransactionId first, TransactionId last) const {

@@ -10,6 +10,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/node_memory.h"
+#include "io/long_work.h"
 #include "transaction/engine/escrow_table.h"
 #include "transaction/engine/options.h"
 #include "transaction/engine/partition.h"
@@ -54,7 +56,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // Stays true in the states after kPrepared.
   bool is_prepared() const { return write_set != nullptr; }
   bool HasWrites() const {
-    return (writes != nullptr && !writes->empty()) || escrow.has_increments();
+    return (writes != nullptr && !writes->empty()) || is_staged || escrow.has_increments();
   }
 
   // Waits for the outcome of `previous_writer`. Returns false after `timeout` or an interruption.
@@ -73,15 +75,26 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   CallWrites CopyCallWrites(uint64_t call_number) const;
   void ReplaceCallWrites(const CallWrites& call);
 
-  // Returns the buffered writes as a batch.
-  std::string EncodeWrites() const;
+  void DiscardUndoLog(const io::LongWorkScheduler& scheduler) {
+    scheduler.DestroyInBackground(std::exchange(undo_log, {}));
+  }
+  // Valid until the branch is prepared.
+  bool HasWritten(std::string_view key) const {
+    return writes != nullptr ? writes->contains(key)
+                             : staged_set != nullptr && staged_set->index().contains(key);
+  }
 
   TransactionId id;
   std::shared_ptr<Partition> partition;
   PeerId peer_id = 0;
   Status interruption;  // Of the running program.
   EscrowAccount escrow;
-  size_t size = 0;  // The memory that it has been charged for.
+  size_t size = 0;               // What counts against EngineOptions::max_branch_size.
+  size_t memory_size = 0;        // What counts against the node's memory budget.
+  size_t value_size = 0;         // The part of both that the values of its writes take.
+  size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
+  size_t argument_size = 0;      // Of its latest call, for all targets on this shard.
+  bool is_autocommit = false;
   // The lowest version of each table that it has used.
   absl::InlinedVector<access::TableVersion, 2> tables;
 
@@ -95,6 +108,11 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // Set while the buffered writes of its last call are based on those: what the call writes
   // without them.
   std::optional<CallWrites> fallback_writes;
+
+  // See StagedCommitter. `staged_set` replaces `writes`, and becomes `write_set`.
+  bool is_staged = false;
+  std::shared_ptr<WriteSet> staged_set;
+  uint64_t staged_part_count = 0;
 
   // While it is prepared.
   std::shared_ptr<WriteSet> write_set;
@@ -114,12 +132,19 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
 
 using BranchPointer = std::shared_ptr<Branch>;
 
+// Returns a set of `writes`, which may be null, with their entries for `change_logs`. Its state is
+// kPreparing, and it has no timestamp yet.
+std::shared_ptr<WriteSet> EncodeWriteSet(TransactionId id, const WriteBuffer* writes,
+                                         std::string increments, const ChangeLogs& change_logs,
+                                         access::FieldCodec field_codec);
+
 // The branches of one shard. The lists that it returns stay valid while branches end.
 class BranchTable {
  public:
   using BranchList = absl::InlinedVector<BranchPointer, 2>;
 
-  explicit BranchTable(const EngineOptions* options) : options_(options) {}
+  BranchTable(const EngineOptions* options, const io::LongWorkScheduler* long_work)
+      : options_(options), long_work_(long_work) {}
   BranchTable(const BranchTable&) = delete;
   BranchTable& operator=(const BranchTable&) = delete;
 
@@ -130,8 +155,15 @@ class BranchTable {
   // Releases the locks and removes the branch. A program that is running fails with `reason`.
   void EndBranch(Branch& branch, const Status& reason = OkStatus());
 
-  // Accounts for `size` more bytes, or returns errors::kTransactionTooLarge.
+  // Accounts for one more write or lock of `size` bytes, or returns errors::kTransactionTooLarge.
+  // Suspends the fiber while the budget is full and other branches are about to end.
   Status ChargeMemory(Branch& branch, size_t size);
+  // Like ChargeMemory(), without limits.
+  void AddMemory(Branch& branch, size_t size);
+
+  // Like Branch::UndoCalls(). If that undoes all writes of a large branch, it takes constant time
+  // and releases the memory of their values.
+  void UndoCalls(Branch& branch, uint64_t first_call_number);
 
   BranchList ListTransaction(TransactionId id) const { return ListRange(id, id); }
   BranchList ListCoordinator(uint64_t coordinator_id) const;
@@ -142,9 +174,16 @@ class BranchTable {
  private:
   BranchList ListRange(TransactionId first, TransactionId last) const;
 
+  void ReleaseMemory(Branch& branch, size_t size);
+
   const EngineOptions* options_;
+  const io::LongWorkScheduler* long_work_;
   absl::btree_map<std::pair<TransactionId, PartitionId>, BranchPointer> branches_;
-  size_t total_size_ = 0;
+  size_t total_memory_size_ = 0;
+  size_t short_memory_size_ = 0;
+  // At least `total_memory_size_`. It changes in steps, so that short transactions share no
+  // counter.
+  MemoryReservation reservation_;
 };
 
 }  // namespace twinleaf::transaction

@@ -89,12 +89,12 @@ CommitParticipant::CommitParticipant(ShardState* shard)
 std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
                                                             WriteSet::State state,
                                                             Timestamp timestamp) const {
-  std::string increments = branch.escrow.EncodeIncrements();
-  std::string batch = branch.EncodeWrites();
-  batch.append(branch.partition->change_logs().EncodeEntries(increments));
-  auto write_set = std::make_shared<WriteSet>(branch.id, std::move(batch), state, timestamp);
-  write_set->increments = std::move(increments);
-  write_set->field_codec = shard_->field_codec;
+  auto write_set =
+      branch.staged_set != nullptr
+          ? branch.staged_set
+          : EncodeWriteSet(branch.id, branch.writes.get(), branch.escrow.EncodeIncrements(),
+                           branch.partition->change_logs(), shard_->field_codec);
+  write_set->Initialize(state, timestamp);
   return write_set;
 }
 
@@ -102,8 +102,8 @@ Lsn CommitParticipant::AppendCommit(const Branch& branch,
                                     const std::shared_ptr<WriteSet>& write_set,
                                     std::string metadata, Urgency urgency) {
   branch.escrow.CommitIncrements(shard_->field_codec, &metadata);
-  return branch.partition->Append(write_set->batch(), metadata, write_set->timestamp(), urgency,
-                                  write_set);
+  return branch.partition->Append(branch.is_staged ? "" : write_set->batch(), metadata,
+                                  write_set->timestamp(), urgency, write_set);
 }
 
 // No commit has changed such a key in this term, so the row store has its value. The read can block
@@ -124,14 +124,25 @@ bool CommitParticipant::LoadIncrementedValues(const Branch& branch) {
   return true;
 }
 
+Status CommitParticipant::StageBranch(const BranchPointer& branch) {
+  if (branch->writes == nullptr || branch->writes->empty() || staged_.StageWrites(*branch))
+    return OkStatus();
+  AbortBranch(branch);
+  return MakeLostBranchError(branch->partition->id());
+}
+
 Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   TL_CHECK(!branch.is_decided() && !branch.is_prepared() && branch.previous_writer == nullptr);
   Partition& partition = *branch.partition;
   const Timestamp timestamp = shard_->clock.CreateTimestamp();
-  const auto write_set = CreateWriteSet(branch, WriteSet::State::kPending, timestamp);
+
   std::string metadata;
   PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
               OutcomeValue{timestamp, partition.id(), {}, output}, &metadata);
+  if (branch.is_staged) [[unlikely]] {
+    return CommitStagedAlone(branch, timestamp, std::move(metadata));
+  }
+  const auto write_set = CreateWriteSet(branch, WriteSet::State::kPending, timestamp);
   write_set->lsn = AppendCommit(branch, write_set, std::move(metadata), Urgency::kImmediate);
   for (const auto& increment : branch.escrow.increments()) {
     increment.counter->value_lsn = write_set->lsn;
@@ -141,6 +152,25 @@ Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   return write_set->lsn;
 }
 
+Lsn CommitParticipant::CommitStagedAlone(Branch& branch, Timestamp timestamp,
+                                         std::string metadata) {
+  Partition& partition = *branch.partition;
+  PutMetadata(MetadataKey(MetadataKind::kStaged, branch.id),
+              StagedValue{branch.staged_part_count, /*is_committed=*/true}, &metadata);
+  const Lsn lsn =
+      PrepareBranch(branch, {.anchor = partition.id(), .participants = {partition.id()}}, timestamp,
+                    WriteSet::State::kPending, std::move(metadata));
+  branch.write_set->lsn = lsn;
+  branch.SetState(State::kEndPending);
+  fibers_.Start([this, owner = branch.shared_from_this()] {
+    io::FiberEvent event;
+    owner->write_set->AddWaiter([&event] { event.Notify(); });
+    event.Wait();
+    if (!owner->has_ended()) ApplyAndEnd(*owner);
+  });
+  return lsn;
+}
+
 bool CommitParticipant::IsRefused(TransactionId id) const {
   if (refusal_timestamps_.empty()) return false;
   const auto entry = refusal_timestamps_.find(id.coordinator_id);
@@ -148,10 +178,21 @@ bool CommitParticipant::IsRefused(TransactionId id) const {
 }
 
 void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partition) {
+  BranchTable::BranchList committed_branches;
   const auto recover = [&](TransactionId id, const PreparedValue& value) {
+    const StagedValue staged =
+        FindMetadata<StagedValue>(partition->metadata(), MetadataKey(MetadataKind::kStaged, id))
+            .value_or(StagedValue());
+    auto write_set = staged.part_count == 0
+                         ? std::make_shared<WriteSet>(id, std::string(value.batch))
+                         : staged_.RecoverWrites(*partition, id, staged.part_count);
+    if (write_set == nullptr) return;
+    write_set->Initialize(WriteSet::State::kPrepared, value.timestamp);
     const BranchPointer branch = shard_->branches.FindOrCreateBranch(id, partition);
-    branch->write_set = std::make_shared<WriteSet>(id, std::string(value.batch),
-                                                   WriteSet::State::kPrepared, value.timestamp);
+    if (staged.is_committed) committed_branches.push_back(branch);
+    branch->is_staged = staged.part_count != 0;
+    branch->staged_part_count = staged.part_count;
+    branch->write_set = std::move(write_set);
     branch->write_set->increments =
         FindMetadata<std::string_view>(partition->metadata(),
                                        MetadataKey(MetadataKind::kIncrements, id))
@@ -165,7 +206,7 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     branch->vote = FindMetadata<Vote>(partition->metadata(), MetadataKey(MetadataKind::kVote, id))
                        .value_or(Vote::kRevocable);
     branch->ticks_until_resolution = 1;
-    shard_->branches.ChargeMemory(*branch, value.batch.size()).IgnoreError();
+    shard_->branches.AddMemory(*branch, branch->write_set->batch().size());
     partition->AddWriteSet(branch->write_set);
     const auto lock = [&](std::string_view key, access::LockMode mode) {
       partition->locks().Acquire(*branch, key, mode, access::LockWait::kNoWait);
@@ -177,12 +218,24 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     for (const std::string_view key : value.exclusive_locks) {
       lock(key, access::LockMode::kExclusive);
     }
-    storage::VisitMutations(value.batch, [&](const storage::Mutation& mutation) {
+    storage::VisitMutations(branch->write_set->batch(), [&](const storage::Mutation& mutation) {
       lock(mutation.key, access::LockMode::kExclusive);
     });
   };
   VisitMetadata<TransactionId, PreparedValue>(partition->metadata(), MetadataKind::kPrepared,
                                               recover);
+  VisitMetadata<TransactionId, StagedValue>(
+      partition->metadata(), MetadataKind::kStaged,
+      [&](TransactionId id, const StagedValue& staged) {
+        if (partition->is_writable() &&
+            shard_->branches.FindBranch(id, partition->id()) == nullptr) {
+          partition->Append({}, StagedCommitter::EncodeRemoval(id, staged.part_count), 0,
+                            Urgency::kLazy);
+        }
+      });
+  for (const BranchPointer& branch : committed_branches) {
+    CommitPrepared(branch, branch->write_set->timestamp());
+  }
 }
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
@@ -232,6 +285,14 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
                  ? shard_->SettlePreviousWriter(*branch)
                  : MakeUndecidedRowError();
   }
+  size_t total_size = 0;
+  for (const BranchPointer& branch : branches) {
+    total_size += branch->size;
+    if (status.ok() && total_size > shard_->options.max_unstaged_size &&
+        branch->size > shard_->options.max_small_branch_size && !branch->is_decided()) {
+      status = StageBranch(branch);
+    }
+  }
   shard_->clock.ObserveTimestamp(request.clock);
   Reply reply;
   absl::InlinedVector<Lsn, 2> lsns;
@@ -246,7 +307,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
     if (branch->is_decided()) {
       status.Update(MakeLostBranchError(branch->partition->id()));
     } else if (!status.ok()) {
-      branch->SetState(State::kIdle);
+      branch->is_staged ? AbortBranch(branch) : branch->SetState(State::kIdle);
     }
     if (!status.ok()) continue;
     branch->escrow.ReportCalls(request.last_dependent_call_number);
@@ -275,25 +336,25 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   operation.SendReply(reply);
 }
 
-Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp) {
+Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp,
+                                     WriteSet::State state, std::string metadata) {
   Partition& partition = *branch.partition;
-  branch.write_set = CreateWriteSet(branch, WriteSet::State::kPreparing, timestamp);
+  branch.write_set = CreateWriteSet(branch, state, timestamp);
   TL_CHECK(branch.previous_writer == nullptr);
   branch.SetState(State::kPrepared);
   branch.anchor = request.anchor;
   if (request.anchor == partition.id()) branch.participants = request.participants;
   branch.ticks_until_resolution = kDecisionTickCount;
   PreparedValue value{timestamp, branch.anchor, branch.participants};
-  value.batch = branch.write_set->batch();
+  if (!branch.is_staged) value.batch = branch.write_set->batch();
   for (const Lock* lock : branch.held_locks) {
     if (lock->mode == access::LockMode::kIncrement) continue;
-    if (branch.writes != nullptr && branch.writes->contains(lock->key)) continue;
+    if (branch.HasWritten(lock->key)) continue;
     (lock->mode == access::LockMode::kShared ? value.shared_locks : value.exclusive_locks)
         .push_back(lock->key);
   }
   branch.writes = nullptr;
   branch.undo_log = {};
-  std::string metadata;
   PutMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), value, &metadata);
   if (branch.escrow.has_increments()) {
     PutMetadata(MetadataKey(MetadataKind::kIncrements, branch.id),
@@ -340,6 +401,10 @@ void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
 
 void CommitParticipant::ScheduleEnd(const BranchPointer& branch) {
   branch->SetState(State::kEndPending);
+  if (branch->is_staged && branch->is_prepared() &&
+      branch->write_set->state() == WriteSet::State::kCommitted) {
+    return fibers_.Start([this, branch] { ApplyAndEnd(*branch); });
+  }
   if (branch->size <= shard_->options.max_small_branch_size) return LogOutcomeAndEnd(*branch);
   ending_branches_.push_back(branch);
   if (ending_branches_.size() == 1) fibers_.Start([this] { EndQueuedBranches(); });
@@ -359,12 +424,18 @@ void CommitParticipant::EndQueuedBranches() {
   }
 }
 
+void CommitParticipant::ApplyAndEnd(Branch& branch) {
+  if (staged_.ApplyWrites(branch)) LogOutcomeAndEnd(branch);
+}
+
 void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
   Partition& partition = *branch.partition;
   // After a drain, the next primary resolves the transaction again.
   if (branch.has_ended() || (branch.is_prepared() && !partition.is_writable())) return;
   if (const std::shared_ptr<WriteSet>& write_set = branch.write_set) {
     std::string metadata;
+    if (branch.is_staged)
+      metadata = StagedCommitter::EncodeRemoval(branch.id, branch.staged_part_count);
     TL_CHECK(write_set->IsFinal(), "partition {}", partition.id());
     DeleteMetadata(MetadataKey(MetadataKind::kPrepared, branch.id), &metadata);
     if (branch.vote != Vote::kRevocable) {
@@ -374,14 +445,20 @@ void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
       DeleteMetadata(MetadataKey(MetadataKind::kIncrements, branch.id), &metadata);
     }
     if (write_set->state() == WriteSet::State::kCommitted) {
-      PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
-                  OutcomeValue{write_set->timestamp(), branch.anchor, branch.participants},
-                  &metadata);
+      // A staged branch that commits alone has logged its outcome, with its output.
+      const MetadataKey key(MetadataKind::kOutcome, branch.id);
+      if (!branch.is_staged || !partition.metadata().contains(key.view())) {
+        PutMetadata(key, OutcomeValue{write_set->timestamp(), branch.anchor, branch.participants},
+                    &metadata);
+      }
       AppendCommit(branch, write_set, std::move(metadata), Urgency::kLazy);
     } else {
       partition.RemoveWriteSet(*write_set);
       partition.Append({}, metadata, 0, Urgency::kLazy);
     }
+  } else if (branch.is_staged && partition.is_writable()) {
+    partition.Append({}, StagedCommitter::EncodeRemoval(branch.id, branch.staged_part_count), 0,
+                     Urgency::kLazy);
   }
   shard_->branches.EndBranch(branch);
 }

@@ -10,6 +10,7 @@
 
 #include "io/fiber.h"
 #include "transaction/engine/shard_state.h"
+#include "transaction/engine/staged_commit.h"
 #include "transaction/resolver.h"
 
 namespace twinleaf::transaction {
@@ -20,8 +21,14 @@ class CommitParticipant {
  public:
   explicit CommitParticipant(ShardState* shard);
 
+  // Stages the writes of `branch`, which is kPreparePending, on the current fiber. On an error the
+  // branch
+  // is aborted.
+  Status StageBranch(const BranchPointer& branch);
+
   // Logs the commit of a transaction that has no other branch, with `output` for a coordinator
   // that asks later, and ends the branch. Its locks are free at once. Returns the record's LSN.
+  // A staged branch ends only once its writes are applied.
   Lsn CommitAlone(Branch& branch, std::string_view output);
 
   // Returns whether this shard may have answered that `id` will never be applied.
@@ -68,7 +75,11 @@ class CommitParticipant {
   bool LoadIncrementedValues(const Branch& branch);
   // Answers a Prepare with `is_read_only`, on the current fiber.
   void ConfirmLocks(const Operation& operation, TransactionId transaction, const Prepare& request);
-  Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp);
+  // `metadata` has the outcome.
+  Lsn CommitStagedAlone(Branch& branch, Timestamp timestamp, std::string metadata);
+  // With the state kPending, `metadata` makes the record commit the branch.
+  Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp,
+                    WriteSet::State state = WriteSet::State::kPreparing, std::string metadata = {});
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
   void AbortBranch(const BranchPointer& branch);
   // For an abort that a leaf reports. It takes effect once a record shows that the partition has no
@@ -78,6 +89,8 @@ class CommitParticipant {
   // Logs the outcome that has been set and ends the branch: at once if it is small, else in turn.
   void ScheduleEnd(const BranchPointer& branch);
   void EndQueuedBranches();
+  // For a committed branch that is staged, on the current fiber.
+  void ApplyAndEnd(Branch& branch);
   void LogOutcomeAndEnd(Branch& branch);
 
   ResolveReply AnswerQuery(Partition& partition, const Resolve& request);
@@ -96,6 +109,7 @@ class CommitParticipant {
 
   ShardState* shard_;
   Resolver resolver_;
+  StagedCommitter staged_{shard_};
   std::vector<Acknowledgement> acknowledgements_;
   // By coordinator, the highest start timestamp of an unknown transaction that was asked about.
   absl::flat_hash_map<uint64_t, Timestamp> refusal_timestamps_;

@@ -1,5 +1,6 @@
 #include "transaction/engine/engine.h"
 
+#include <functional>
 #include <memory>
 #include <utility>
 
@@ -21,11 +22,13 @@ constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
 
 Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
     : shard_(std::move(dependencies), options),
-      programs_(shard_.program_loader, options.increment_training_count),
+      programs_(shard_.program_loader, options.increment_training_count,
+                shard_.environment.compute_workers),
       tick_timer_(shard_.environment.loop),
       participant_(&shard_),
       reads_(&shard_),
       writes_(&shard_, &participant_),
+      assembler_(&shard_, &programs_, std::bind_front(&Engine::StartCall, this)),
       barrier_fibers_(shard_.environment.loop) {
   shard_.log->SetObserver(this);
   shard_.transport->SetHandler(rpc::Service::kRequest,
@@ -97,7 +100,7 @@ void Engine::HandleRequests(const rpc::Message& message) {
   const bool is_valid =
       DispatchMessages<Call, Forget, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
                        AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Fence,
-                       DeadlockProbe, ReportShedding, FencingToken>(
+                       DeadlockProbe, ReportShedding, FencingToken, CallPart>(
           message.payload,
           [&](const auto& request) { Handle(FindOrCreatePeer(message), request); });
   if (!is_valid) shard_.transport->CloseLink(message.sender);
@@ -144,9 +147,16 @@ void Engine::Handle(Peer& peer, const Call& message) {
       peer.operations.contains(message.request_id)) {
     return shard_.transport->CloseLink(peer.channel.endpoint());
   }
+  CachedProgramPointer& program = peer.programs[message.program_slot];
+  StartCall(peer, message, program);
+  if (message.program_slot == 0) program.reset();
+}
+
+void Engine::Handle(Peer& peer, const CallPart& message) { assembler_.HandlePart(peer, message); }
+
+void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program) {
   CountRequest(peer);
   if (!PassFencingBarrier(peer, message.request_id, message.targets[0].partition.id)) return;
-  CachedProgramPointer& program = peer.programs[message.program_slot];
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
   } else if (program->kind == access::Program::Kind::kWrite ||
@@ -155,7 +165,6 @@ void Engine::Handle(Peer& peer, const Call& message) {
   } else {
     reads_.HandleCall(peer, message, program);
   }
-  if (message.program_slot == 0) program = nullptr;
 }
 
 void Engine::Handle(Peer& peer, const AcknowledgeChunk& message) {

@@ -5,6 +5,7 @@
 
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
+#include "transaction/engine/call_assembler.h"
 #include "transaction/engine/commit_participant.h"
 #include "transaction/engine/fencing_barrier.h"
 #include "transaction/engine/options.h"
@@ -42,6 +43,7 @@ class Engine final : public replication::PrimaryObserver {
   void Handle(Peer& peer, const Reset& message);
   void Handle(Peer& peer, const DefineProgram& message);
   void Handle(Peer& peer, const Call& message);
+  void Handle(Peer& peer, const CallPart& message);
   void Handle(Peer& peer, const AcknowledgeChunk& message);
   void Handle(Peer& peer, const Cancel& message);
   void Handle(Peer& peer, const PinSnapshot& message);
@@ -59,6 +61,7 @@ class Engine final : public replication::PrimaryObserver {
   // Refuses the request for `partition`, and returns false, if its fencing token has to wait.
   bool PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition);
 
+  void StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program);
   // Adds a request to the measurement of this loop iteration.
   void CountRequest(Peer& peer);
 
@@ -80,6 +83,7 @@ class Engine final : public replication::PrimaryObserver {
   CommitParticipant participant_;
   ReadExecutor reads_;
   WriteExecutor writes_;
+  CallAssembler assembler_;
   io::FiberGroup barrier_fibers_;
 };
 

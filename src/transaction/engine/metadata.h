@@ -15,14 +15,16 @@ namespace twinleaf::transaction {
 
 // The second byte of a key. A change of a value's format needs a new kind, so it is the version.
 enum class MetadataKind : char {
-  kCeiling = 'c',     // A Timestamp at or above that of every record and of every snapshot read.
-  kExpiry = 'x',      // A Timestamp at or above that of every outcome that has expired.
-  kFence = 'f',       // By table id: the minimum version.
-  kChangeLog = 'l',   // By table id: Fence::ChangeLog.
-  kPrepared = 'p',    // By transaction id: PreparedValue.
-  kIncrements = 'i',  // By the id of a prepared transaction: the result of EncodeIncrements().
-  kVote = 'v',        // By the id of a prepared transaction: a Vote other than kRevocable.
-  kOutcome = 'o',     // By transaction id: OutcomeValue. Aborted transactions have none.
+  kCeiling = 'c',       // A Timestamp at or above that of every record and of every snapshot read.
+  kExpiry = 'x',        // A Timestamp at or above that of every outcome that has expired.
+  kFence = 'f',         // By table id: the minimum version.
+  kChangeLog = 'l',     // By table id: Fence::ChangeLog.
+  kPrepared = 'p',      // By transaction id: PreparedValue.
+  kIncrements = 'i',    // By the id of a prepared transaction: the result of EncodeIncrements().
+  kVote = 'v',          // By the id of a prepared transaction: a Vote other than kRevocable.
+  kStaged = 's',        // By transaction id: StagedValue.
+  kPartialValue = 'w',  // By transaction id: the start of a row's value that is logged in parts.
+  kOutcome = 'o',       // By transaction id: OutcomeValue. Aborted transactions have none.
 };
 
 // The state of a prepared branch's vote. It changes at most once.
@@ -41,6 +43,14 @@ struct PreparedValue {
   List<std::string_view> exclusive_locks;
   std::string_view batch;
   TL_ENCODED_FIELDS(timestamp, anchor, participants, shared_locks, exclusive_locks, batch)
+};
+
+// See StagedCommitter. The parts take the place of PreparedValue::batch.
+struct StagedValue {
+  uint64_t part_count = 0;
+  // The transaction has no other participant, so its prepare record has committed it.
+  bool is_committed = false;
+  TL_ENCODED_FIELDS(part_count, is_committed)
 };
 
 struct OutcomeValue {

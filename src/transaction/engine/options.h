@@ -27,17 +27,19 @@ struct Safeguards {
 };
 
 struct EngineOptions {
-  // The bytes of writes and locks that one transaction may buffer in one partition, and that all
-  // open transactions may buffer in one shard.
+  // The bytes of writes and locks that one transaction may buffer in one partition.
   size_t max_branch_size = size_t{128} << 20;
-  size_t max_total_branch_size = size_t{1} << 30;
-  // The keys that one transaction may write in one partition. Its commit is one step of the shard's
-  // loop, which must stay well below the failure timeout.
+  // The keys that one transaction may write in one partition. Releasing their locks is one step of
+  // the shard's loop, and so is restoring them after a failover.
   size_t max_branch_key_count = 131072;
   // Branches above the first size end in later turns of the loop. A turn prepares or ends about the
   // second size: a long one delays every request and can be taken for a failure of the leaf.
   size_t max_small_branch_size = size_t{64} << 10;
   size_t max_turn_size = size_t{2} << 20;
+  // Once the branches of a commit on this shard exceed the first size, those that are not small are
+  // logged in parts of the second size. See StagedCommitter.
+  size_t max_unstaged_size = size_t{8} << 20;
+  size_t staged_part_size = size_t{1} << 20;
   // Bounds the fibers of waiting writes (a half), waiting reads and scans (a quarter each). Each
   // takes two of the process's 65,530 memory mappings.
   size_t max_fiber_count = 16384;

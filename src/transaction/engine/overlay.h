@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <atomic>
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <list>
 #include <memory>
@@ -35,8 +36,18 @@ class WriteSet {
     kUnknown,  // The partition stopped before the outcome was known.
   };
 
-  WriteSet(TransactionId id, std::string batch, State state, Timestamp timestamp)
-      : transaction(id), batch_(std::move(batch)), state_(state), timestamp_(timestamp) {}
+  WriteSet(TransactionId id, std::string batch) : transaction(id), batch_(std::move(batch)) {}
+
+  // The final mutation of each key, sorted. An empty value is a deletion.
+  using Index = boost::container::flat_map<std::string_view, std::optional<std::string_view>>;
+
+  // These two are called before the set is published. A set with an index is added to an overlay in
+  // constant time.
+  void BuildIndex();
+  void Initialize(State state, Timestamp timestamp) {
+    state_.store(state, std::memory_order_relaxed);
+    timestamp_.store(timestamp, std::memory_order_relaxed);
+  }
 
   // Runs the waiters if `state` is final.
   void SetState(State state);
@@ -47,6 +58,7 @@ class WriteSet {
 
   bool IsFinal() const { return state() >= State::kCommitted; }
   std::string_view batch() const { return batch_; }
+  const Index& index() const { return index_; }
   State state() const { return state_.load(std::memory_order_acquire); }
   // The prepare timestamp until the state is kCommitted; it never decreases.
   Timestamp timestamp() const { return timestamp_.load(std::memory_order_relaxed); }
@@ -64,7 +76,8 @@ class WriteSet {
 
  private:
   const std::string batch_;
-  std::atomic<State> state_;
+  Index index_;
+  std::atomic<State> state_ = State::kPreparing;
   std::atomic<Timestamp> timestamp_;
   std::vector<Task> waiters_;
 };
@@ -79,6 +92,7 @@ class Overlay {
     bool may_precede_reader = false;
     // `value` is an operand that applies to the preceding version.
     bool is_increment = false;
+    uint32_t sequence_number = 0;  // Of the call of Add(). It wraps around.
   };
   // The versions of one key are in log order, except among successive increments.
   using Versions = absl::btree_multimap<std::string_view, Version>;
@@ -87,9 +101,15 @@ class Overlay {
   void Remove(const WriteSet* write_set);
 
   const Versions& versions() const { return versions_; }
+  // A version without a value for each set with an index. versions() has only their increments.
+  const std::vector<Version>& indexed_sets() const { return indexed_sets_; }
+  // Returns the versions of `key` from both of these.
+  Versions CollectVersions(std::string_view key) const;
 
  private:
   Versions versions_;
+  std::vector<Version> indexed_sets_;
+  uint32_t next_sequence_number_ = 0;
 };
 
 }  // namespace twinleaf::transaction

@@ -89,6 +89,11 @@ void Partition::CommitWriteSet(WriteSet& write_set, Timestamp timestamp) {
   write_set.Commit(timestamp);
 }
 
+void Partition::StartApplying(const WriteSet& write_set) {
+  max_applied_timestamp_ = std::max(max_applied_timestamp_, write_set.timestamp());
+  history_start_ = std::max(history_start_, write_set.timestamp());
+}
+
 Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestamp timestamp,
                       Urgency urgency, std::shared_ptr<WriteSet> write_set) {
   TL_CHECK(is_writable_, "partition {}", id_);
@@ -108,7 +113,10 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
   deletion_tick_count_ = 0;
   if (raises_ceiling) ceiling_lsn_ = last_lsn_;
   const bool is_prepare = write_set && write_set->state() == WriteSet::State::kPreparing;
-  pending_records_.push_back({last_lsn_, ceiling_, std::move(write_set), is_prepare});
+  const bool is_applied_later = write_set && write_set->state() == WriteSet::State::kPending &&
+                                rows.size() != write_set->batch().size();
+  pending_records_.push_back(
+      {last_lsn_, ceiling_, std::move(write_set), is_prepare, is_applied_later});
   return last_lsn_;
 }
 
@@ -179,7 +187,9 @@ void Partition::HandleCommitted(Lsn lsn) {
     PendingRecord& record = pending_records_.front();
     committed_ceiling_ = std::min(record.ceiling, ceiling_);
     if (record.write_set == nullptr) continue;
-    if (!record.is_prepare) {
+    if (record.is_applied_later) {
+      CommitWriteSet(*record.write_set, record.write_set->timestamp());
+    } else if (!record.is_prepare) {
       record.write_set->SetState(WriteSet::State::kCommitted);
       RemoveWriteSet(*record.write_set);
       AddToHistory(std::move(record.write_set));

@@ -55,12 +55,14 @@ class Partition {
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);
   void RemoveWriteSet(const WriteSet& write_set);
+  // Precedes the first of several records that apply the committed `write_set`.
+  void StartApplying(const WriteSet& write_set);
   // Makes the prepared `write_set` visible, before its commit record is appended.
   void CommitWriteSet(WriteSet& write_set, Timestamp timestamp);
 
   // Appends a record of `rows` and `metadata` that uses `timestamp`. Once it is committed,
   // `write_set` becomes kPrepared if it is kPreparing, and otherwise is committed and removed.
-  // The partition must be writable.
+  // A kPending one is not removed if `rows` lacks its batch. The partition must be writable.
   Lsn Append(std::string_view rows, std::string_view metadata, Timestamp timestamp, Urgency urgency,
              std::shared_ptr<WriteSet> write_set = nullptr);
 
@@ -151,6 +153,7 @@ class Partition {
     Timestamp ceiling = 0;
     std::shared_ptr<WriteSet> write_set;
     bool is_prepare = false;
+    bool is_applied_later = false;
   };
 
   Timestamp GetCeilingLead(Timestamp timestamp) const;

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/node_memory.h"
+#include "io/long_work.h"
 #include "transaction/engine/increment_history.h"
 #include "transaction/protocol.h"
 
@@ -20,22 +22,35 @@ struct CachedProgram {
   mutable IncrementHistory increment_history;
   // The latest reads in a row that were too long for the shard's loop. Only that loop uses it.
   mutable uint32_t long_run_count = 0;
+  MemoryReservation memory;
 };
 
 using CachedProgramPointer = std::shared_ptr<const CachedProgram>;
+
+// Returns about how much memory a program with `code_size` bytes of code takes once it is loaded.
+inline size_t EstimateLoadedSize(size_t code_size) { return code_size * 32; }
 
 // Loads each program once, however many coordinators define it. The coordinators' slots keep the
 // programs alive, so a call never misses.
 class ProgramCache {
  public:
-  ProgramCache(access::ProgramLoader loader, uint64_t increment_training_count)
-      : loader_(loader), increment_training_count_(increment_training_count) {}
+  ProgramCache(access::ProgramLoader loader, uint64_t increment_training_count,
+               io::WorkerPool* compute_workers)
+      : loader_(loader),
+        increment_training_count_(increment_training_count),
+        compute_workers_(compute_workers) {}
 
   CachedProgramPointer LoadProgram(const DefineProgram& definition);
+  // For one large call. A compute worker destroys the result. Thread-safe.
+  CachedProgramPointer LoadUncachedProgram(const DefineProgram& definition) const;
 
  private:
+  // With `keeps_only_code`, the program is loaded anew for each run.
+  CachedProgram BuildProgram(const DefineProgram& definition, bool keeps_only_code) const;
+
   access::ProgramLoader loader_;
   uint64_t increment_training_count_;
+  io::WorkerPool* compute_workers_;
   absl::flat_hash_map<access::Program::Id, std::weak_ptr<const CachedProgram>> programs_;
   size_t next_purge_size_ = kProgramSlotCount;
 };

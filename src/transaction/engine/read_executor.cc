@@ -19,6 +19,10 @@ constexpr size_t kMaxWorkerStepCount = 65536;
 // in a row. One would let a rare large argument put the next short read behind the scans.
 constexpr uint32_t kMaxLongRunCount = 3;
 constexpr size_t kMaxScansPerLoop = 512;
+// Loaded. The set-up of a larger program, or its work on one row, takes a millisecond.
+constexpr size_t kMaxInlineProgramSize = size_t{4} << 20;
+// A run that overshoots its budget by this factor, as with a huge row, counts as several long ones.
+constexpr size_t kMaxOvershootFactor = 4;
 // Several times the duration of a commit. A later outcome restarts only the reads that it affects.
 constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
 
@@ -53,7 +57,8 @@ void NoteRunLength(const CachedProgram& program, bool is_long) {
 }
 
 bool IsExpectedToBeLong(const CachedProgram& program) {
-  return program.long_run_count >= (program.kind == Program::Kind::kScan ? 1 : kMaxLongRunCount);
+  return program.memory.size() > kMaxInlineProgramSize ||
+         program.long_run_count >= (program.kind == Program::Kind::kScan ? 1 : kMaxLongRunCount);
 }
 
 // A snapshot that is older than a table's schema may lack the entries of a new index.
@@ -277,7 +282,7 @@ class ReadExecutor::Read final : public Operation {
           return MakeUndecidedRowError();
         }
       } else if (!uses_worker && HasErrorCode(status, errors::kCacheMiss)) {
-        *thread = ChooseBlockingThread(*program_);
+        *thread = executor_.ChooseBlockingThread(*program_);
         return std::nullopt;
       } else {
         return FinishRun(std::move(status));
@@ -306,12 +311,13 @@ class ReadExecutor::Read final : public Operation {
   // On the scan loop. Its tasks reach the shard's loop in order, and the last one ends the read.
   void Stream() {
     io::EventLoop* shard_loop = shard_.environment.loop;
-    StreamingRun run(&*call_, &output_, shard_loop, signals_, [&](std::string chunk) {
-      shard_loop->Post([this, chunk = std::move(chunk)] {
-        Reply reply{.has_more_chunks = true, .chunk = chunk};
-        SendReply(reply);
-      });
-    });
+    StreamingRun run(
+        &*call_, &output_, shard_loop, signals_, [&](std::string chunk, size_t split_size) {
+          shard_loop->Post([this, split_size, chunk = std::move(chunk)] {
+            Reply reply{.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size};
+            SendReply(reply);
+          });
+        });
     shard_loop->Post([this, status = RunProgram(run, ReadMode::kBlocking)] {
       scan_result_ = status;
       event_->Notify();
@@ -376,8 +382,12 @@ void ReadExecutor::ShareSnapshot(const std::shared_ptr<Snapshot>& snapshot) {
   shared_snapshots_[snapshot->partitions().begin()->first] = snapshot;
 }
 
-ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& program) {
-  return program.kind == Program::Kind::kScan ? Thread::kScanLoop : Thread::kWorker;
+ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& program) const {
+  const bool has_large_rows = std::ranges::any_of(program.tables, [&](const auto& table) {
+    return shard_->large_row_tables.contains(table.table_id);
+  });
+  return program.kind == Program::Kind::kScan || has_large_rows ? Thread::kScanLoop
+                                                                : Thread::kWorker;
 }
 
 std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, const Call& call,
@@ -416,7 +426,11 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, cons
     if (HasErrorCode(reply.status, errors::kCacheMiss)) return ChooseBlockingThread(program);
     if (run.FindDamagedTarget()) return Thread::kShardLoop;
   }
-  if (run.has_exceeded_budget()) return Thread::kScanLoop;
+  if (run.has_exceeded_budget()) {
+    if (run.step_count() > kMaxOvershootFactor * shard_->options.max_inline_step_count)
+      program.long_run_count = kMaxLongRunCount;
+    return Thread::kScanLoop;
+  }
   if (run.blocker() != nullptr) return Thread::kShardLoop;
   for (Partition* partition : partitions) {
     if (!partition->CanAnswer(0)) return Thread::kShardLoop;

@@ -36,7 +36,7 @@ class ReadExecutor {
   enum class Thread : uint8_t { kShardLoop, kWorker, kScanLoop };
 
   // Returns where a run that has missed the cache continues.
-  static Thread ChooseBlockingThread(const CachedProgram& program);
+  Thread ChooseBlockingThread(const CachedProgram& program) const;
   // Returns nothing if it has answered, and otherwise where the read continues.
   std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program);
   // The reads of one partition's present state share a snapshot until the loop sends its output,

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "io/long_work.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/timed_wait.h"
 
@@ -11,6 +12,12 @@ namespace {
 
 constexpr size_t kMaxBoundedOutputSize = 256 << 10;
 constexpr size_t kStepsPerTurn = 8192;
+// The stack, cursors and pinned blocks of a run that waits for its receiver.
+constexpr size_t kStreamOverhead = 96 << 10;
+// A value that is looked up is also decoded and written to the output. Those two copies account for
+// themselves.
+constexpr size_t kValueCopyCount = 3;
+constexpr size_t kMaxShortStepMemory = 1 << 20;
 // Of a row of output.
 constexpr size_t kOutputStepCount = 2;
 
@@ -38,6 +45,18 @@ std::optional<size_t> ReadRun::FindDamagedTarget() const {
     if (partitions_[i].view.has_corruption()) return i;
   }
   return std::nullopt;
+}
+
+Status ReadRun::AdmitLargeValue(RowView& view, std::string_view key, std::string* value) {
+  const size_t size = value->size();
+  if (TryReserveValue(size)) return OkStatus();
+  std::string().swap(*value);
+  TL_RETURN_IF_ERROR(WaitForValueMemory(size));
+  return view.Get(key, value).status();
+}
+
+Status BoundedRun::RunLongStep(size_t /*memory_size*/, absl::FunctionRef<void()> /*step*/) {
+  return ExceedBudget();
 }
 
 Status BoundedRun::CountRows(size_t row_count) {
@@ -84,13 +103,58 @@ Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
 
 Status StreamingRun::FlushOutputIfFull() {
   if (GetOutput().size() < chunk_size_) return CountRows(kOutputStepCount);
-  while (signals_->chunk_credit == 0 && !signals_->is_cancelled) signals_->event.Wait();
-  TL_RETURN_IF_ERROR(CheckCancellation());
-  --signals_->chunk_credit;
-  send_chunk_(std::exchange(GetOutput(), {}));
+  TL_RETURN_IF_ERROR(stream_memory_.Resize(2 * chunk_size_ + kStreamOverhead));
+  TL_RETURN_IF_ERROR(GetOutput().size() > kMaxUnsplitChunkSize ? SendOutputInParts()
+                                                               : SendChunk(1, GetOutput(), 0));
   GetOutput().reserve(chunk_size_ + chunk_size_ / 8);
   // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
   return CountRows(kStepsPerTurn);
+}
+
+Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {
+  while (signals_->chunk_credit < min_credit && !signals_->is_cancelled) signals_->event.Wait();
+  TL_RETURN_IF_ERROR(CheckCancellation());
+  --signals_->chunk_credit;
+  send_chunk_(std::exchange(chunk, {}), split_chunk_size);
+  return OkStatus();
+}
+
+Status StreamingRun::SendOutputInParts() {
+  const std::string output = std::exchange(GetOutput(), {});
+  MemoryReservation memory;
+  memory.ForceResize(output.size());
+  for (size_t offset = 0; offset < output.size(); offset += chunk_size_) {
+    std::string part = output.substr(offset, chunk_size_);
+    TL_RETURN_IF_ERROR(offset == 0 ? SendChunk(full_credit_, part, output.size())
+                                   : SendChunk(1, part, 0));
+  }
+  return OkStatus();
+}
+
+Status StreamingRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+  // A wait would let the other scans of the loop load their large values too.
+  MemoryReservation memory;
+  if (!memory.TryResize(memory_size, memory_size <= kMaxShortStepMemory ? MemoryPriority::kShort
+                                                                        : MemoryPriority::kLong)) {
+    return MakeMemoryError("A step of the statement", memory_size);
+  }
+  step();
+  return OkStatus();
+}
+
+bool StreamingRun::TryReserveValue(size_t size) {
+  // The other copies are made in this turn, before another run can take their room.
+  turn_start_step_count_ = step_count_;
+  if (!value_memory_.TryResize(size * kValueCopyCount)) return false;
+  value_memory_.ForceResize(size);
+  return true;
+}
+
+Status StreamingRun::WaitForValueMemory(size_t size) {
+  TL_RETURN_IF_ERROR(
+      io::WaitForMemory("Reading a large row", size * kValueCopyCount, value_memory_));
+  TryReserveValue(size);
+  return CheckCancellation();
 }
 
 Status StreamingRun::CheckCancellation() const {

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "access/program.h"
+#include "base/node_memory.h"
 #include "io/event_loop.h"
 #include "io/fiber.h"
 #include "transaction/engine/row_view.h"
@@ -46,11 +47,21 @@ class ReadRun : public access::ProgramContext, public ReadController {
   }
 
  protected:
+  // Follows the lookup of a value of `size` bytes, above kMaxUnreservedValueSize. Returns whether
+  // the run may keep it. If not, the value is freed, and looked up again after
+  // WaitForValueMemory().
+  virtual bool TryReserveValue(size_t size) = 0;
+  virtual Status WaitForValueMemory(size_t size) = 0;
+
   size_t step_count_ = 0;
 
  private:
   // The steps of a lookup or a seek, beside its first row.
   static constexpr size_t kSearchStepCount = 9;
+  static constexpr size_t kBytesPerStep = 256;
+  static constexpr size_t kMaxUnreservedValueSize = size_t{1} << 20;
+
+  Status AdmitLargeValue(RowView& view, std::string_view key, std::string* value);
 
   class ReadOnlyAccess final : public access::PartitionAccess {
    public:
@@ -59,7 +70,12 @@ class ReadRun : public access::ProgramContext, public ReadController {
     PartitionId GetPartitionId() const override { return view.partition(); }
     StatusOr<bool> Get(std::string_view key, std::string* value) override {
       run_->step_count_ += kSearchStepCount;
-      return view.Get(key, value);
+      StatusOr<bool> exists = view.Get(key, value);
+      run_->step_count_ += value->size() / kBytesPerStep;
+      if (value->size() > kMaxUnreservedValueSize && exists.value_or(false)) [[unlikely]] {
+        TL_RETURN_IF_ERROR(run_->AdmitLargeValue(view, key, value));
+      }
+      return exists;
     }
     StatusOr<std::optional<access::OwnWrite>> FindOwnWrite(std::string_view key) override {
       run_->step_count_ += kSearchStepCount;
@@ -93,12 +109,15 @@ class BoundedRun final : public ReadRun {
   Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
   Status FlushOutputIfFull() override;
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
   bool has_exceeded_budget() const { return has_exceeded_budget_; }
   // The write set whose outcome the run needed, or null.
   WriteSet* blocker() const { return blocker_; }
 
  private:
+  bool TryReserveValue(size_t /*size*/) override { return false; }
+  Status WaitForValueMemory(size_t /*size*/) override { return ExceedBudget(); }
   Status ExceedBudget();
 
   size_t max_step_count_;
@@ -121,7 +140,8 @@ struct ScanSignals : std::enable_shared_from_this<ScanSignals> {
 // waits for the receiver and for outcomes.
 class StreamingRun final : public ReadRun {
  public:
-  using ChunkSender = absl::AnyInvocable<void(std::string)>;
+  // The arguments are those of Reply.
+  using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
 
   // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
   // is divided into few large chunks.
@@ -134,6 +154,7 @@ class StreamingRun final : public ReadRun {
                std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
       : ReadRun(call, output),
         chunk_size_(std::max<uint32_t>(call->chunk_window, 1) / GetChunkCredit(*call) * kChunkUnit),
+        full_credit_(GetChunkCredit(*call)),
         shard_loop_(shard_loop),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
@@ -141,17 +162,24 @@ class StreamingRun final : public ReadRun {
   Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
   Status FlushOutputIfFull() override;
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
  private:
-  static constexpr size_t kChunkUnit = 32 << 10;
-
+  bool TryReserveValue(size_t size) override;
+  Status WaitForValueMemory(size_t size) override;
+  // Waits until `min_credit` chunks may be sent, and sends `chunk`.
+  Status SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size);
+  Status SendOutputInParts();
   Status CheckCancellation() const;
 
   size_t chunk_size_;
+  uint32_t full_credit_;
   io::EventLoop* shard_loop_;
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
   size_t turn_start_step_count_ = 0;
+  StreamReservation stream_memory_;
+  MemoryReservation value_memory_;
 };
 
 }  // namespace twinleaf::transaction

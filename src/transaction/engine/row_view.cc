@@ -104,9 +104,12 @@ class RowView::MergingCursor final : public BatchCursor {
     const Sources& sources = view_->sources_;
     const auto previous = override_key_;
     override_key_ = FindNextKey(sources.overlay->versions(), range, direction_, previous);
-    if (sources.own_writes == nullptr) return;
-    const auto own_key = FindNextKey(*sources.own_writes, range, direction_, previous);
-    if (own_key && (!override_key_ || Precedes(*own_key, *override_key_))) override_key_ = own_key;
+    const auto consider = [&](const auto& map) {
+      const auto key = FindNextKey(map, range, direction_, previous);
+      if (key && (!override_key_ || Precedes(*key, *override_key_))) override_key_ = key;
+    };
+    for (const auto& set : sources.overlay->indexed_sets()) consider(set.write_set->index());
+    if (sources.own_writes != nullptr) consider(*sources.own_writes);
   }
 
   RowView* view_;
@@ -159,7 +162,11 @@ StatusOr<RowView::Override> RowView::FindOverride(std::string_view key, std::str
     const auto entry = sources_.own_writes->find(key);
     if (entry != sources_.own_writes->end()) return Override{true, entry->second};
   }
-  const Overlay::Versions& versions = sources_.overlay->versions();
+  const Overlay& overlay = *sources_.overlay;
+  std::optional<Overlay::Versions> collected;
+  const Overlay::Versions& versions = overlay.indexed_sets().empty()
+                                          ? overlay.versions()
+                                          : collected.emplace(overlay.CollectVersions(key));
   Override base;
   absl::InlinedVector<const Overlay::Version*, 4> increments;
   for (auto entry = std::make_reverse_iterator(versions.upper_bound(key));

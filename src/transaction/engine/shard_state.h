@@ -7,6 +7,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/container/flat_hash_set.h"
 #include "io/environment.h"
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
@@ -55,6 +56,7 @@ class Operation {
 
   virtual void Cancel() { is_cancelled_ = true; }
   virtual void HandleChunkAcknowledged() {}
+  virtual void HandleCallPart(std::string_view /*bytes*/) {}
 
   // Does nothing if the link has failed since the request.
   void SendReply(Reply& reply) const;
@@ -67,6 +69,8 @@ class Operation {
   Status CheckFencingToken() const;
 
   bool is_cancelled() const { return is_cancelled_; }
+
+  MemoryReservation memory;  // Of a large request.
 
  private:
   ShardState* shard_;
@@ -138,7 +142,10 @@ struct ShardState : EngineDependencies {
   const EngineOptions options;
   HybridClock clock{environment.clock};
   absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
-  BranchTable branches{&options};
+  io::LongWorkScheduler long_work{environment};
+  BranchTable branches{&options, &long_work};
+  // The tables with rows so large that only a few threads at a time should read them.
+  absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
   LoadMonitor load_monitor;
   RequestStatistics statistics;

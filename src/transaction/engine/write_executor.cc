@@ -38,11 +38,14 @@ class WriteExecutor::Write final : public Operation {
         call_(call),
         program_(std::move(program)),
         unfinished_count_(call.targets.size()) {
+    const size_t argument_size = call.GetArgumentSize();
     for (const Call::Target& target : call.targets) {
       BranchPointer branch = shard_.branches.FindOrCreateBranch(
           {peer.coordinator_id, call.transaction}, shard_.FindPartition(target.partition.id));
       ++branch->partition->request_count;
       branch->peer_id = peer.id;
+      branch->argument_size = argument_size;
+      branch->is_autocommit = call.HasFlag(Call::kAutocommit);
       branch->SetState(Branch::State::kRunning);
       NoteTables(*branch, *program_);
       runs_.push_back({std::move(branch)});
@@ -114,10 +117,14 @@ class WriteExecutor::Write final : public Operation {
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
     if (branch.is_decided()) return status;
     branch.SetState(Branch::State::kIdle);
+    const bool is_autocommit = call_->HasFlag(Call::kAutocommit);
+    if (branch.size > shard_.options.max_unstaged_size && is_autocommit && status.ok()) {
+      branch.SetState(Branch::State::kPreparePending);
+      TL_RETURN_IF_ERROR(participant_.StageBranch(run.branch));
+    }
     status.Update(CheckFencingToken());
     run.has_writes = status.ok() && branch.HasWrites();
     Lsn lsn = context.dependency_lsn();
-    const bool is_autocommit = call_->HasFlag(Call::kAutocommit);
     if (is_autocommit && run.has_writes) {
       lsn = participant_.CommitAlone(branch, run.output);
     } else if (is_autocommit) {

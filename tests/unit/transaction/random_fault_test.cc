@@ -65,6 +65,10 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
 Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   options.increment_training_count = seed % 4 == 0 ? 1 : 0;
   if (seed % 3 == 0) options.max_small_branch_size = options.max_turn_size = 1;
+  if (seed % 6 == 0) {
+    options.max_unstaged_size = seed % 12 == 0 ? 0 : 300;
+    options.staged_part_size = 24;
+  }
   std::vector<std::unique_ptr<workloads::Workload>> workloads;
   Cluster cluster(seed, options);
   simulated_io::Simulator& simulator = cluster.simulator();
@@ -95,6 +99,8 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   simulator.RunFor(200s);
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPrepared), 0) << "seed " << seed;
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kIncrements), 0) << "seed " << seed;
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 0) << "seed " << seed;
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPartialValue), 0) << "seed " << seed;
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 0) << "seed " << seed;
   return OkStatus();
 }

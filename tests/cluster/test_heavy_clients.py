@@ -1,0 +1,23 @@
+"""Heavy clients get right answers or refusals within the memory limit.
+
+The gaps that they cause are timings, which the fault checker measures.
+"""
+
+import pytest
+
+from tests.cluster.harness import query
+from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory
+
+
+@pytest.mark.parametrize(
+    "name", ["long-statements", "large-transactions", "unread-results", "idle-transactions"]
+)
+def test_nodes_keep_to_the_memory_limit(start_cluster, name):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=2, partitions=16)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE heavy")
+    clients = HeavyClients(cluster, "heavy")
+    with measure_peak_memory(cluster) as peaks:
+        HEAVY_LOADS[name](clients)
+    assert max(peaks.values()) <= 1, peaks
+    assert clients.outcomes[0] >= 8, clients.outcomes

@@ -1,0 +1,113 @@
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <string>
+#include <vector>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/node_memory.h"
+#include "tests/unit/transaction/scripted_cluster.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using namespace std::chrono_literals;
+using PendingRecords = ScriptedCluster::PendingRecords;
+
+constexpr EngineOptions kStagingOptions{
+    .max_small_branch_size = 0, .max_unstaged_size = 0, .staged_part_size = 16};
+
+// The third value is larger than a part.
+ScriptedClient::Steps MakeWrites(PartitionId last_partition) {
+  return {Put(0, "ka", "1"), Put(0, "kb", "2"), Put(0, "kc", std::string(40, '3')),
+          Put(last_partition, "kd", "4")};
+}
+
+TEST(LargeTransactionTest, IsAtomicWhereverAFailoverInterruptsItsParts) {
+  const std::string all_rows = fmt::format("ka=1 kb=2 kc={} kd=4", std::string(40, '3'));
+  for (const PartitionId last_partition : {0, 1}) {
+    for (const auto pending_records : {PendingRecords::kLost, PendingRecords::kKept}) {
+      int partial_value_count = 0;
+      for (uint64_t sync_count = 0; sync_count < 20; ++sync_count) {
+        SCOPED_TRACE(fmt::format("partition {}, after {} syncs", last_partition, sync_count));
+        ScriptedCluster cluster(1, kStagingOptions);
+        ScriptedClient writer(&cluster);
+        ScriptedClient reader(&cluster, 1);
+        const ScriptedClient::Steps scans = {Scan(0, "k"), Scan(1, "k")};
+        ASSERT_EQ(Describe(reader.Run(scans)), "");
+        const auto write = writer.Start(MakeWrites(last_partition));
+        const uint64_t end_count = cluster.sync_count() + sync_count;
+        cluster.simulator().RunUntil([&] { return cluster.sync_count() >= end_count; }, 1s);
+        partial_value_count += cluster.CountMetadata(MetadataKind::kPartialValue) > 0;
+        cluster.FailOver(0, 2, pending_records);
+        const std::string expected_rows = writer.Wait(write).ok() ? all_rows : "";
+        cluster.simulator().RunFor(5s);
+        EXPECT_EQ(Describe(reader.Run(scans)), expected_rows);
+        EXPECT_EQ(Describe(reader.Run({Scan(0, "\xff"), Scan(1, "\xff")})), "");
+        EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 0);
+        EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPartialValue), 0);
+      }
+      EXPECT_GT(partial_value_count, 0);
+    }
+  }
+}
+
+TEST(LargeTransactionTest, ReadersSeeAllOfAPartlyAppliedTransaction) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient writer(&cluster);
+  ScriptedClient reader(&cluster, 1);
+  const auto write = writer.Start(MakeWrites(0));
+  ASSERT_TRUE(cluster.simulator().RunUntil(
+      [&] { return cluster.CountMetadata(MetadataKind::kPartialValue) > 0; }, 5s));
+  cluster.SetLogPaused(0, true);
+  EXPECT_EQ(Describe(reader.Run({Get(0, "ka"), Get(0, "kd")})), "ka=1 kd=4");
+  EXPECT_EQ(reader.Run({Scan(0, "k")})->size(), 4);
+  const auto later_write = reader.Start({Add(0, "kd", 1)});
+  cluster.simulator().RunFor(100ms);
+  cluster.SetLogPaused(0, false);
+  EXPECT_TRUE(writer.Wait(write).ok());
+  EXPECT_TRUE(reader.Wait(later_write).ok());
+  EXPECT_EQ(Describe(reader.Run({Get(0, "kd")})), "kd=5");
+}
+
+TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) {
+  ScriptedCluster cluster;
+  ScriptedClient client(&cluster);
+  ScriptedClient other(&cluster);
+  std::string value;
+  for (int i = 0; value.size() < 3 << 20; ++i) value += std::to_string(i);
+  const size_t reserved_size = GetReservedMemory();
+  const auto write = client.Start({Put(0, "large", value)});
+  ASSERT_TRUE(cluster.simulator().RunUntil(
+      [&] { return GetReservedMemory() > reserved_size + value.size(); }, 5s));
+  EXPECT_EQ(Describe(other.Run({Get(0, "large")})), "");
+  EXPECT_FALSE(write->has_value());
+  ASSERT_TRUE(client.Wait(write).ok());
+  EXPECT_TRUE(Describe(client.Run({Get(0, "large")})) == "large=" + value);
+  EXPECT_TRUE(Describe(client.Run({Scan(0)})) == "large=" + value);
+  cluster.simulator().RunFor(1s);
+  EXPECT_LT(GetReservedMemory(), reserved_size + value.size() / 2);
+}
+
+TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
+  SetMemoryBudget(size_t{8} << 20);
+  const absl::Cleanup restore_budget = [] { SetMemoryBudget(kDefaultMemoryBudget); };
+  ScriptedCluster cluster;
+  ScriptedClient idle(&cluster);
+  ScriptedClient client(&cluster);
+  idle.Begin();
+  int key = 0;
+  for (const size_t size : {500'000, 1000, 1}) {
+    std::string result;
+    while (result.empty())
+      result = Describe(idle.Run({Put(0, std::to_string(++key), std::string(size, 'x'))}));
+    EXPECT_EQ(result, "error 1197");
+  }
+  EXPECT_EQ(Describe(client.Run({Put(0, "large", std::string(2 << 20, 'x'))})), "error 1041");
+  EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
+  EXPECT_EQ(Describe(client.Run({Put(0, "b", "1"), Put(1, "b", "1")})), "");
+  EXPECT_EQ(Describe(idle.Commit()), "ok");
+}
+
+}  // namespace
+}  // namespace twinleaf::transaction
