@@ -38,7 +38,8 @@ class CallResult {
   virtual StatusOr<std::string_view> ReadChunk(size_t stream_index) = 0;
 };
 
-enum class Isolation : uint8_t { kReadCommitted, kRepeatableRead };
+// kSerializable is kReadCommitted for a caller whose programs lock all that they read.
+enum class Isolation : uint8_t { kReadCommitted, kRepeatableRead, kSerializable };
 
 inline constexpr Duration kMinDeadlockCheckedWait = std::chrono::seconds(1);
 
@@ -51,6 +52,9 @@ struct StatementOptions {
   // Short reads then involve only their targets, and fail with errors::kRestartStatement if they
   // meet a concurrent write or are long. The next attempt should not set this.
   bool is_restartable = false;
+  // If the statement is the victim of a deadlock, and no earlier one has taken locks, a call
+  // releases the locks and fails with errors::kRestartStatement. The transaction stays open.
+  bool restarts_after_deadlock = false;
   // If it is false, an autocommit write of one partition does not wait for a failover. It fails
   // with errors::kOutcomeUnknown as soon as its leaf is suspected.
   bool needs_outcome = true;
@@ -74,6 +78,8 @@ class DataSession {
   virtual bool IsInTransaction() const = 0;
   virtual Status Commit() = 0;
   virtual void Rollback() = 0;
+  // Also waits until the leaves that answer have released the locks.
+  virtual void RollbackAndWait() = 0;
 
   // Takes the snapshot of a kRepeatableRead transaction now instead of at its first read.
   virtual Status AcquireTransactionSnapshot() = 0;

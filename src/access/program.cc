@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/errors.h"
+
 namespace twinleaf::access {
 
 Program::Program(Kind program_kind, std::vector<TableVersion> table_versions,
@@ -22,6 +24,15 @@ Program::Program(Kind program_kind, std::vector<TableVersion> table_versions,
   }
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   id = {hash.high64, hash.low64};
+}
+
+StatusOr<bool> PartitionAccess::TryLock(std::string_view key, LockMode mode,
+                                        absl::FunctionRef<StatusOr<bool>()> should_keep) {
+  const Status status = Lock(key, mode, LockWait::kNoWait);
+  if (HasErrorCode(status, errors::kLockNotAvailable)) return false;
+  TL_RETURN_IF_ERROR(status);
+  TL_RETURN_IF_ERROR(should_keep().status());
+  return true;
 }
 
 }  // namespace twinleaf::access

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -73,13 +74,21 @@ struct Program {
 enum class LockMode : uint8_t { kShared, kExclusive, kIncrement };
 enum class LockWait : uint8_t { kWait, kNoWait };
 
+struct RangeLock {
+  LockMode mode = LockMode::kShared;  // Not kIncrement.
+  LockWait wait = LockWait::kWait;
+  // Optional. Locks the row of an index entry before the entry is locked, as the row's writers do.
+  // It only avoids deadlocks: it can be called for other entries than the cursor returns.
+  std::function<Status(std::string_view entry_value)> lock_row;
+};
+
 // One partition as a running program sees it, the writes of its own transaction included. Keys
 // must not start with a zero byte, which marks the transaction layer's metadata. Any call may
 // suspend the fiber. A program returns every error of these calls unchanged, except
 // errors::kLockNotAvailable, because some of them make the leaf run it again.
 //
 // A read-only program sees one consistent state. A kWrite program sees the latest state, which can
-// change between calls, so it finds a row, locks it, and then reads it again.
+// change between calls, so it relies only on what it reads under a lock.
 class PartitionAccess {
  public:
   virtual ~PartitionAccess() = default;
@@ -105,8 +114,19 @@ class PartitionAccess {
   // Returns errors::kLockNotAvailable if `wait` is kNoWait and the lock conflicts.
   virtual Status Lock(std::string_view key, LockMode mode, LockWait wait) = 0;
 
-  // Buffers a write. Only for kWrite programs. The caller holds an exclusive lock on `key`, or on
-  // another key that every writer of `key` locks, such as the row of an index entry.
+  // Like Scan(), but the cursor locks all keys from the start of the scan to its current entry, or
+  // to the end of `range` once it has no more. Only for kWrite programs.
+  virtual std::unique_ptr<Cursor> ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                              const RangeLock& /*lock*/) {
+    return Scan(range, direction);
+  }
+
+  // Returns false if Lock() would wait. Otherwise calls `should_keep` under the lock, and releases
+  // a new lock unless that returns true. Only for kWrite programs.
+  virtual StatusOr<bool> TryLock(std::string_view key, LockMode mode,
+                                 absl::FunctionRef<StatusOr<bool>()> should_keep);
+
+  // Locks `key` exclusively, and buffers a write. Only for kWrite programs.
   virtual Status Put(std::string_view key, std::string_view value) = 0;
   virtual Status Delete(std::string_view key) = 0;
 

@@ -62,13 +62,16 @@ Status SetSqlMode(Value* value, SessionSettings* settings) {
 
 Status SetIsolation(Value* value, SessionSettings* settings) {
   const std::string level = GetUpperCase(*value);
-  if (level == "SERIALIZABLE") return MakeUnsupportedError("isolation level SERIALIZABLE");
-  if (level != "READ-UNCOMMITTED" && level != "READ-COMMITTED" && level != "REPEATABLE-READ") {
+  if (level == "READ-UNCOMMITTED" || level == "READ-COMMITTED") {
+    settings->isolation = access::Isolation::kReadCommitted;
+  } else if (level == "REPEATABLE-READ") {
+    settings->isolation = access::Isolation::kRepeatableRead;
+  } else if (level == "SERIALIZABLE") {
+    settings->isolation = access::Isolation::kSerializable;
+  } else {
     return MakeError(kWrongVariableValue,
                      "Variable 'transaction_isolation' can't be set to the value of '{}'", level);
   }
-  settings->isolation = level == "REPEATABLE-READ" ? access::Isolation::kRepeatableRead
-                                                   : access::Isolation::kReadCommitted;
   value->SetString(level);
   return OkStatus();
 }

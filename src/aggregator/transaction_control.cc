@@ -23,6 +23,12 @@ Status MakeReadOnlyError() {
 
 }  // namespace
 
+bool TransactionControl::LocksAllReads() const {
+  constexpr access::Isolation kSerializable = access::Isolation::kSerializable;
+  if (IsOpen()) return isolation_ == kSerializable;
+  return !settings_->autocommit && next_isolation_.value_or(settings_->isolation) == kSerializable;
+}
+
 Status TransactionControl::PrepareStatement(bool is_write) {
   if (!settings_->autocommit && !IsOpen()) Begin();
   const bool is_refused = is_write && IsReadOnly();
@@ -36,7 +42,10 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind == Kind::kBegin) {
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
-    if (statement.with_consistent_snapshot) next_isolation_ = access::Isolation::kRepeatableRead;
+    if (statement.with_consistent_snapshot) {
+      next_isolation_ = std::max(next_isolation_.value_or(settings_->isolation),
+                                 access::Isolation::kRepeatableRead);
+    }
     Begin();
     return statement.with_consistent_snapshot ? data_->AcquireTransactionSnapshot() : OkStatus();
   }
@@ -46,8 +55,8 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   const bool was_open = IsOpen();
   if (statement.kind == Kind::kCommit) {
     TL_RETURN_IF_ERROR(Commit());
-  } else {
-    Rollback();
+  } else if (was_open) {
+    data_->RollbackAndWait();
   }
   if (!statement.and_chain) return OkStatus();
   if (was_open) TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
@@ -78,6 +87,7 @@ Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolat
 }
 
 Status TransactionControl::AcquireReadSnapshot() {
+  next_isolation_ = access::Isolation::kRepeatableRead;
   TL_RETURN_IF_ERROR(
       Execute({.kind = Kind::kBegin, .is_read_only = true, .with_consistent_snapshot = true}));
   holds_read_snapshot_ = true;

@@ -26,6 +26,9 @@ class TransactionControl {
   bool IsReadOnly() const {
     return IsOpen() ? is_read_only_ : next_is_read_only_.value_or(settings_->is_read_only);
   }
+  // Returns whether the next statement is part of a SERIALIZABLE transaction. One that commits by
+  // itself is serializable on a snapshot.
+  bool LocksAllReads() const;
 
   // Call it before a statement that uses tables. Starts a transaction if autocommit is off, and
   // refuses a write in a read-only one.

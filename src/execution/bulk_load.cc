@@ -180,8 +180,8 @@ Status StoreRun(access::DataClient& client, const catalog::Table& table, Partiti
   RemoteEntryWriter entries(channel, program);
   Status status;
   for (ByteReader reader(run); status.ok() && !reader.empty();) {
-    status = entries.Apply(
-        partition, {Mutation::Kind::kLockAndPut, reader.ReadString(), reader.ReadString()}, {});
+    status = entries.Apply(partition,
+                           {Mutation::Kind::kPut, reader.ReadString(), reader.ReadString()}, {});
   }
   return channel.Finish(status.ok() ? entries.Finish() : status);
 }

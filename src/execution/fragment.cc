@@ -238,11 +238,10 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
 
   using Kind = access::Program::Kind;
   const Kind read_kind = fragment.is_short ? Kind::kShortRead : Kind::kScan;
-  return {std::make_shared<access::Program>(
-              writer.is_write() || fragment.reads_latest ? Kind::kWrite : read_kind,
-              writer.tables(), std::move(code), GetFragmentEffect(fragment)),
-          std::move(parameter_indexes),
-          !writer.is_write() && !fragment.reads_latest && !writer.is_volatile(),
+  return {std::make_shared<access::Program>(writer.is_write() ? Kind::kWrite : read_kind,
+                                            writer.tables(), std::move(code),
+                                            GetFragmentEffect(fragment)),
+          std::move(parameter_indexes), !writer.is_write() && !writer.is_volatile(),
           writer.scanned_indexes()};
 }
 

@@ -32,7 +32,6 @@ struct Fragment {
   plan::Slots inputs;
   plan::Slots outputs;
   bool is_short = false;
-  bool reads_latest = false;
   // Whether one start of `root` can look for the same row in several partitions.
   bool spans_partitions = false;
 

@@ -70,6 +70,7 @@ template <typename Archive>
 void Transfer(Archive& archive, plan::RowLock& lock) {
   archive.TransferEnum(lock.mode, access::LockMode::kExclusive);
   archive.TransferEnum(lock.wait, plan::RowLock::Wait::kSkipLocked);
+  archive.TransferBool(lock.is_acquired);
   archive.RecordWrite();
 }
 
@@ -83,6 +84,10 @@ void Transfer(Archive& archive, plan::Scan& scan) {
   Transfer(archive, scan.columns);
   TransferOptional(archive, scan.filter);
   Transfer(archive, scan.lock);
+  bool has_key_slot = scan.key_slot.has_value();
+  archive.TransferBool(has_key_slot);
+  if (has_key_slot) archive.TransferSlot(scan.key_slot.emplace(scan.key_slot.value_or(0)));
+  TransferOptional(archive, scan.last_key);
   archive.TransferBool(scan.has_routed_intervals);
   for (const plan::IndexRange& range : scan.ranges) {
     archive.Require(range.prefix.size() <= scan.table->indexes[scan.index].columns.size());

@@ -76,11 +76,13 @@ class StatementRunner : public CompiledStatement {
     WarningList& warnings = context.evaluation->warnings;
     const WarningList earlier_warnings = warnings;
     for (int attempt = 1;; ++attempt) {
-      CallChannel channel(context.session, context.client->GetPartitionCount(),
-                          {.is_restartable = attempt == 1 && !has_side_effects_,
-                           .timeout = context.timeout,
-                           .lock_wait_timeout = context.lock_wait_timeout},
-                          table_locks_);
+      CallChannel channel(
+          context.session, context.client->GetPartitionCount(),
+          {.is_restartable = attempt == 1 && !has_side_effects_,
+           .restarts_after_deadlock = attempt < kMaxAttemptCount && !has_side_effects_,
+           .timeout = context.timeout,
+           .lock_wait_timeout = context.lock_wait_timeout},
+          table_locks_);
       Frame frame(layout_, context, channel, is_single_call_);
       StatusOr<StatementResult> result = body_->Run(frame, sink);
       Status status = result.status();

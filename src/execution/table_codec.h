@@ -20,15 +20,9 @@ namespace twinleaf::execution {
 // Returns the first bytes of every key of an index or a sequence.
 std::string MakeKeyPrefix(catalog::StorageId id);
 
-// A row of such a table can move to another partition and keep its primary key. A locking scan of
-// several partitions could miss it on the way. So that scan takes a shared lock on the table's move
-// key in each partition, and a move takes an exclusive one in its destination.
+// Returns whether a row can move to another partition and keep its primary key.
 inline bool HasMovableRows(const catalog::Table& table) {
   return !table.ContainsShardKey(table.GetPrimaryIndex());
-}
-// No entry has this key.
-inline std::string MakeMoveKey(const catalog::Table& table) {
-  return MakeKeyPrefix(table.GetPrimaryIndex().id);
 }
 
 // Appends `value` as a key part of `column`, of which an index has `prefix_length` characters.

@@ -59,11 +59,16 @@ struct ColumnSlot {
   Slot slot = 0;
 };
 
+// A scan locks the keys that it searches and the rows that they lead to, whether or not those pass
+// its filter. With kSkipLocked it locks only the rows that it returns.
 struct RowLock {
   enum class Wait : uint8_t { kWait, kNoWait, kSkipLocked };
 
   access::LockMode mode = access::LockMode::kExclusive;
   Wait wait = Wait::kWait;
+  // If false, the scan only finds the latest rows for a later one to lock. With kSkipLocked it
+  // leaves out those that it could not lock now.
+  bool is_acquired = true;
 };
 
 // Reads the current partition in index order. Only below EachPartition. The scan of a global index
@@ -76,8 +81,11 @@ struct Scan {
   ScanDirection direction = ScanDirection::kForward;
   std::vector<ColumnSlot> columns;
   Expression filter;  // Optional. It repeats the predicates that `ranges` came from.
-  // Locks each row that passes `filter`, then reads and filters it again.
   std::optional<RowLock> lock;
+  // These two require `lock`. The first gets the stored key of each entry, as a binary string. The
+  // second is optional, and ends the scan after such a key unless it is NULL.
+  std::optional<Slot> key_slot;
+  Expression last_key;
   // The partition's arguments replace `ranges`. They list the begin and end keys of intervals in
   // scan order; an empty end marks a single key. Only execution::IntervalRouter sets it.
   bool has_routed_intervals = false;
@@ -309,8 +317,6 @@ struct Remote {
   std::vector<SortKey> merge_keys;
   // The planner expects few rows, so the program is a kShortRead unless it locks.
   bool is_short = false;
-  // It finds rows that are locked later, so it must not read a REPEATABLE READ snapshot.
-  bool reads_latest = false;
 };
 
 struct Node {

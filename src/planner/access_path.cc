@@ -171,9 +171,9 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
 
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
   if (source.table->is_reference) {
-    // Exclusive locks conflict only if all statements take them in the same copy.
-    const bool is_exclusive = source.lock && source.lock->mode == access::LockMode::kExclusive;
-    return {.kind = is_exclusive ? plan::Route::Kind::kFirst : plan::Route::Kind::kAny};
+    // Locking clauses conflict only in the same copy. Other reads need to exclude only writers,
+    // which lock every copy.
+    return {.kind = source.lock ? plan::Route::Kind::kFirst : plan::Route::Kind::kAny};
   }
   plan::Slots key;
   for (const uint32_t position : source.table->shard_key)

@@ -36,7 +36,7 @@ struct Branch {
 
 struct Source {
   enum class Kind : uint8_t {
-    kTable,      // `table`, `first_slot`, `lock`, `usable_indexes`.
+    kTable,      // From `table` to `usable_indexes`.
     kVirtual,    // `table`, `first_slot`.
     kValues,     // `rows`, which are constant.
     kDerived,    // `query`.
@@ -50,8 +50,12 @@ struct Source {
   SlotSet earlier_slots;  // Those of the sources that STRAIGHT_JOIN puts before this one.
   std::string alias;
   catalog::TablePointer table;
-  Slot first_slot = 0;  // Column `i` of `table` is in slot `first_slot + i`.
-  std::optional<plan::RowLock> lock;
+  Slot first_slot = 0;                // Column `i` of `table` is in slot `first_slot + i`.
+  std::optional<plan::RowLock> lock;  // Of a locking clause, or of a table that is changed.
+  // For the passes of plan_locking.cc. See plan::RowLock::is_acquired and plan::Scan.
+  bool acquires_locks = true;
+  std::optional<Slot> key_slot;
+  Expression last_key;
   std::vector<uint32_t> usable_indexes;
   std::vector<ExpressionList> rows;
   BoundQueryPointer query;
@@ -128,6 +132,7 @@ struct PlanningState {
 
   SlotTable slots;
   std::vector<BoundSubquery> subqueries;
+  std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   bool assigns_variables = false;
   size_t volatile_call_count = 0;
   size_t work = 0;

@@ -35,7 +35,7 @@ bool CanRunEarly(const expression::AggregateCall& call, const SlotSet& columns) 
 // Returns null unless `remote` is a long scan of one table that can run `aggregate`.
 plan::NodePointer AddPartialAggregate(plan::Remote remote, const plan::Aggregate& aggregate) {
   const auto* partitions = std::get_if<plan::EachPartition>(&remote.fragment->operation);
-  if (partitions == nullptr || remote.is_short || remote.reads_latest) return nullptr;
+  if (partitions == nullptr || remote.is_short) return nullptr;
   const auto* scan = std::get_if<plan::Scan>(&partitions->input->operation);
   if (scan == nullptr || scan->lock) return nullptr;
   SlotSet columns;

@@ -181,9 +181,11 @@ class Explainer {
             " or "));
     if (scan.direction == ScanDirection::kBackward) text += " backward";
     text += FormatCondition("filter", scan.filter);
+    text += FormatCondition("last_key", scan.last_key);
     if (scan.lock) {
       constexpr std::string_view kWaitNames[] = {"", " nowait", " skip locked"};
-      text += scan.lock->mode == access::LockMode::kShared ? " lock=shared" : " lock=exclusive";
+      text += scan.lock->is_acquired ? " lock=" : " before_lock=";
+      text += scan.lock->mode == access::LockMode::kShared ? "shared" : "exclusive";
       text += kWaitNames[static_cast<int>(scan.lock->wait)];
     }
     AddLine(text);

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_PLANNER_OPTIMIZER_H_
 #define TWINLEAF_PLANNER_OPTIMIZER_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <map>
 #include <optional>
 #include <utility>
@@ -48,7 +50,6 @@ class Optimizer {
   // plan_query.cc
   Stream PlanQuery(const BoundQuery& query, const Request& request);
   Stream PlanInput(const BoundQuery& query, const Request& request);
-  Stream PlanLockedPrefix(const BoundQuery& query, const ExpressionList& conjuncts);
   // Returns a slot for each of `values`, which are computed unless `computed` has them.
   plan::Slots ComputeSlots(const ExpressionList& values, std::vector<plan::Computation>& computed,
                            Stream& stream);
@@ -62,15 +63,30 @@ class Optimizer {
   void ApplyWindow(const BoundWindow& window, std::vector<plan::Computation>& computed,
                    Stream& stream);
 
+  // plan_locking.cc. `group` is the input of `query`, and `stream` its ordinary plan. These return
+  // a plan that locks fewer rows, or else `stream`.
+  Stream ReduceLocks(const BoundQuery& query, const JoinGroup& group, const OrderRequest& order,
+                     Stream stream);
+  Stream PlanLockedPrefix(const BoundQuery& query, const JoinGroup& group,
+                          const OrderRequest& order, Stream stream);
+  Stream PlanSkippingLocks(const BoundQuery& query, const JoinGroup& group,
+                           const OrderRequest& order, Stream stream);
+  // Returns `group` with copies of its tables, those in outer joins included, after `change`.
+  JoinGroup ChangeTables(JoinGroup group,
+                         absl::FunctionRef<void(Source& table, bool is_nullable)> change,
+                         bool is_nullable = false);
+
   // plan_source.cc. Conjuncts that must wait are left in the stream's `residual`.
   Stream PlanSource(const Source& source, const ExpressionList& conjuncts,
                     const OrderRequest& order);
   Stream PlanNestedSource(const Source& source, const ExpressionList& conjuncts);
-  Stream PlanTable(const Source& source, const ExpressionList& conjuncts, const OrderRequest& order,
-                   bool is_locking);
+  Stream PlanTable(const Source& source, const ExpressionList& conjuncts,
+                   const OrderRequest& order);
   // Joins `rows`, which have the keys of rows of the table `source`, with those rows.
-  void FetchRows(const Source& source, const ExpressionList& conjuncts, bool is_batched,
-                 bool is_locking, Stream& rows);
+  void FetchRows(const Source& source, const ExpressionList& conjuncts, Stream& rows);
+  // Returns conditions that select the row of the table `source` that is in the slots, also after
+  // those are overwritten. They read the slots that this adds to `*copies`.
+  ExpressionList PinRow(const Source& source, bool is_nullable, plan::Project* copies);
   Stream PlanDerived(const BoundQuery& query, const ExpressionList& conjuncts, Request request);
   Stream PlanAppend(const Source& source, const ExpressionList& conjuncts);
   void ApplyFilter(const ExpressionList& conjuncts, Stream& stream);
@@ -106,9 +122,15 @@ class Optimizer {
   // Earlier plans, so that trying alternatives at each level of nesting does not multiply work.
   std::map<std::pair<const BoundQuery*, bool>, Stream> planned_queries_;
   std::map<std::pair<const Source*, ExpressionList>, Stream> planned_sources_;
+  std::vector<SourcePointer> copied_sources_;  // Their addresses must not be reused.
   int lookup_depth_ = 0;
   Status status_;
 };
+
+// Sorts `stream` by `keys` unless it is ordered, and applies `limit`. See plan::Limit::is_partial.
+void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
+                        const std::optional<plan::RowLimit>& limit, Stream& stream,
+                        bool is_partial = false);
 
 // Returns the keys by which the conditions `links` can join through a hash table, whose rows have
 // the slots `build_slots`. Rows that satisfy `links` have equal keys.

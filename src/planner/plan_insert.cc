@@ -208,6 +208,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
 }
 
 Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
   if (statement.is_ignore) binder_.AllowImplicitDefaults();
   TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(statement.table, statement.is_replace));
   TL_ASSIGN_OR_RETURN(target.columns, FindTargetColumns(*target.source->table, statement.columns));

@@ -111,6 +111,7 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
     std::erase_if(result_.table_uses,
                   [](const TableUse& use) { return use.operation == TableOperation::kSelect; });
   }
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
   modify.source = optimizer_.PlanRoot(query);
   auto& body = result_.statement.body.emplace<plan::Modify>(std::move(modify));
   return Finish(&body.source, std::move(required), body.targets);

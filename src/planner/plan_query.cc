@@ -37,33 +37,6 @@ std::optional<OrderKey> GetExtremumOrder(const BoundQuery& query) {
   return OrderKey{call.arguments[0], call.name == "max"};
 }
 
-// Returns whether `query` locks rows of one table and returns only the first of them.
-bool LocksPrefix(const BoundQuery& query) {
-  return query.limit && !query.is_grouped && !query.having && query.windows.empty() &&
-         !query.is_distinct && query.from.sources.size() == 1 &&
-         query.from.sources[0]->kind == Source::Kind::kTable && query.from.sources[0]->lock;
-}
-
-void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
-                        const std::optional<plan::RowLimit>& limit, Stream& stream) {
-  if (keys.empty() && !limit) return;
-  const bool is_split = stream.IsSplit();
-  const bool has_sorted_partitions = is_split && stream.is_ordered;
-  if (is_split) {
-    if (limit && stream.is_ordered) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
-    stream.EndPartition();
-    if (keys.empty()) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
-  }
-  if (!keys.empty() && !stream.is_ordered) {
-    stream.Push(
-        plan::Sort{.keys = keys, .top = limit, .has_sorted_partitions = has_sorted_partitions});
-  }
-  if (is_split) stream.Gather(keys);
-  if (!limit) return;
-  stream.Push(plan::Limit{.limit = *limit});
-  stream.row_count = std::min(stream.row_count, kLimitedRowCount);
-}
-
 // Returns `value` with the volatile expressions of `computed` replaced by their slots, so that an
 // alias of RAND() has one value in all clauses.
 StatusOr<Expression> ReuseVolatileValues(const Expression& value,
@@ -81,6 +54,27 @@ void ListArguments(expression::AggregateCall& call, std::vector<Expression*>* va
 }
 
 }  // namespace
+
+void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
+                        const std::optional<plan::RowLimit>& limit, Stream& stream,
+                        bool is_partial) {
+  if (keys.empty() && !limit) return;
+  const bool is_split = stream.IsSplit();
+  const bool has_sorted_partitions = is_split && stream.is_ordered;
+  if (is_split) {
+    if (limit && stream.is_ordered) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
+    stream.EndPartition();
+    if (keys.empty()) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
+  }
+  if (!keys.empty() && !stream.is_ordered) {
+    stream.Push(
+        plan::Sort{.keys = keys, .top = limit, .has_sorted_partitions = has_sorted_partitions});
+  }
+  if (is_split) stream.Gather(keys);
+  if (!limit) return;
+  stream.Push(plan::Limit{.limit = *limit, .is_partial = is_partial});
+  stream.row_count = std::min(stream.row_count, kLimitedRowCount);
+}
 
 plan::NodePointer Optimizer::PlanRoot(const BoundQuery& query) {
   Stream stream = PlanQuery(query, {});
@@ -125,9 +119,7 @@ Stream Optimizer::PlanInput(const BoundQuery& query, const Request& request) {
   const std::optional<OrderKey> extremum = GetExtremumOrder(query);
   if (extremum) order = {{{extremum->value->index(), extremum->is_descending}}, true};
   Stream stream = PlanGroup(group, order, request);
-  if (LocksPrefix(query) && !request.run_count && (stream.IsSplit() || !stream.is_open)) {
-    return PlanLockedPrefix(query, group.conditions);
-  }
+  if (!request.run_count) stream = ReduceLocks(query, group, order, std::move(stream));
   ApplyResidual(stream);
   if (extremum && stream.is_ordered) {
     const Expression is_null = Unwrap(expression::MakeCall("is_null", {extremum->value}));
@@ -135,35 +127,6 @@ Stream Optimizer::PlanInput(const BoundQuery& query, const Request& request) {
     stream.Push(plan::Limit{.limit = {MakeConstant(Value::Int(1))}});
   }
   return stream;
-}
-
-// Locking in each partition would lock far more rows than the limit. So the rows are found without
-// locks, then locked and checked again one by one, until the limit stops it.
-Stream Optimizer::PlanLockedPrefix(const BoundQuery& query, const ExpressionList& conjuncts) {
-  const Source& source = *query.from.sources[0];
-  ExpressionList repeatable_conjuncts = conjuncts;
-  std::erase_if(repeatable_conjuncts,
-                [](const Expression& conjunct) { return conjunct->HasAny(expression::kVolatile); });
-  Stream rows = PlanTable(source, repeatable_conjuncts, GetOrderRequest(query), false);
-  ApplyResidual(rows);
-  std::vector<Computation> computed;
-  const std::vector<plan::SortKey> keys = ComputeSortKeys(query.order, computed, rows);
-  // The rest of the table is read only if some of the first rows are locked or have changed.
-  Stream all_rows = rows;
-  ApplyOrderAndLimit(keys, std::nullopt, all_rows);
-  all_rows.Close();
-  ApplyOrderAndLimit(keys, plan::RowLimit{query.limit->count}, rows);
-  rows.Close();
-  rows.node = MakeNode(plan::Append{{std::move(rows.node), std::move(all_rows.node)}});
-  plan::Aggregate distinct;
-  for (const catalog::IndexColumn& column : source.table->GetPrimaryIndex().columns) {
-    distinct.keys.push_back(source.first_slot + column.position);
-  }
-  rows.Push(std::move(distinct));
-  FetchRows(source, conjuncts, /*is_batched=*/false, /*is_locking=*/true, rows);
-  ApplyResidual(rows);
-  rows.is_ordered = true;
-  return rows;
 }
 
 plan::Slots Optimizer::ComputeSlots(const ExpressionList& values,

@@ -63,8 +63,7 @@ bool CanPushIntoQuery(const Expression& conjunct, const BoundQuery& query) {
 Stream Optimizer::PlanSource(const Source& source, const ExpressionList& conjuncts,
                              const OrderRequest& order) {
   if (!ChargeWork(4 + conjuncts.size() / 16)) return Stream::MakeSingleRow();
-  if (source.kind == Source::Kind::kTable)
-    return PlanTable(source, conjuncts, order, /*is_locking=*/true);
+  if (source.kind == Source::Kind::kTable) return PlanTable(source, conjuncts, order);
   std::pair key(&source, conjuncts);
   const auto found = planned_sources_.find(key);
   if (found != planned_sources_.end()) return found->second;
@@ -104,11 +103,9 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
 }
 
 Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjuncts,
-                            const OrderRequest& order, bool is_locking) {
-  Stream stream{.is_open = true,
-                .route = FindRoute(source, conjuncts),
-                .reads_latest = source.lock && !is_locking,
-                .produced_slots = source.slots};
+                            const OrderRequest& order) {
+  Stream stream{
+      .is_open = true, .route = FindRoute(source, conjuncts), .produced_slots = source.slots};
   for (const uint32_t position : source.table->shard_key) {
     stream.partition_key.push_back({state_.slots.MakeReference(source.first_slot + position)});
   }
@@ -122,17 +119,20 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
   AccessPath path = ChooseAccessPath(source, filters, order);
   stream.route = std::move(path.route);
   stream.is_ordered = path.is_ordered;
+  if (path.is_ordered) stream.ordered_direction = path.direction;
   stream.row_count = path.row_count;
   stream.cost = path.cost + stream.cost * path.row_count;
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   // The lock of a global entry keeps its row from moving before it is fetched.
-  if (is_locking) scan.lock = source.lock;
+  scan.lock = source.lock ? source.lock : state_.default_lock;
+  if (scan.lock) scan.lock->is_acquired = source.acquires_locks;
+  scan.key_slot = source.key_slot;
+  scan.last_key = source.last_key;
   if (source.table->indexes[path.index].is_global) {
     scan.columns = ListColumns(source, GetLocatorSlots(source));
     stream.node = MakeNode(std::move(scan));
-    stream.reads_latest = source.lock.has_value();
     stream.residual.clear();
-    FetchRows(source, conjuncts, /*is_batched=*/true, is_locking, stream);
+    FetchRows(source, conjuncts, stream);
     return stream;
   }
   scan.columns = ListColumns(source, source.slots);
@@ -141,25 +141,33 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
   return stream;
 }
 
-void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts, bool is_batched,
-                          bool is_locking, Stream& rows) {
-  rows.Close();
-  // The lookup overwrites the table's slots, so it takes the key from copies.
-  plan::Project copies;
-  ExpressionList key_conditions;
+ExpressionList Optimizer::PinRow(const Source& source, bool is_nullable, plan::Project* copies) {
+  ExpressionList conditions;
   for (const Slot slot : GetLocatorSlots(source)) {
-    const Expression column = state_.slots.MakeReference(slot);
+    Expression column = state_.slots.MakeReference(slot);
+    if (is_nullable) {
+      column = expression::MakeColumn(slot, column->type().WithNullable(true), column->label());
+    }
     const Slot copy = state_.slots.Add(column->type(), "found " + column->label());
-    copies.computations.push_back({copy, column});
-    key_conditions.push_back(Unwrap(expression::MakeCall(
-        column->type().nullable ? "<=>" : "=", {column, state_.slots.MakeReference(copy)})));
+    copies->computations.push_back({copy, column});
+    conditions.push_back(Unwrap(expression::MakeCall(column->type().nullable ? "<=>" : "=",
+                                                     {column, state_.slots.MakeReference(copy)})));
   }
+  return conditions;
+}
+
+void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts, Stream& rows) {
+  rows.Close();
+  plan::Project copies;
+  ExpressionList key_conditions = PinRow(source, /*is_nullable=*/false, &copies);
   rows.Push(std::move(copies));
 
   // The other conjuncts only filter, so that they cannot change the index or the route.
   Source by_key = source;
   by_key.usable_indexes = {0};
-  Stream lookup = PlanTable(by_key, key_conditions, {}, is_locking);
+  by_key.key_slot.reset();
+  by_key.last_key = nullptr;
+  Stream lookup = PlanTable(by_key, key_conditions, {});
   plan::Scan scan = std::get<plan::Scan>(lookup.node->operation);
   for (const Expression& conjunct : conjuncts) {
     const Expression lowered = TryLower(conjunct, lookup);
@@ -169,7 +177,7 @@ void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts,
   lookup.node = MakeNode(std::move(scan));
   lookup.Close();
   plan::Join join{.left = std::move(rows.node), .right = std::move(lookup.node)};
-  if (is_batched) join.batched_left_slots.emplace();
+  join.batched_left_slots.emplace();
   rows.node = MakeNode(std::move(join));
 }
 

@@ -73,6 +73,7 @@ struct PlanContext {
   const VariableSource* variables = nullptr;        // Optional.
   VirtualTableFinder find_virtual_table = nullptr;  // Optional.
   const TableVisibility* visibility = nullptr;      // Optional.
+  bool locks_all_reads = false;                     // As in a SERIALIZABLE transaction.
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };
 

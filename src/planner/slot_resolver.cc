@@ -109,7 +109,10 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Scan& scan, const SlotS
     if (range.lower) ResolveExpression(range.lower->value, &read_slots);
     if (range.upper) ResolveExpression(range.upper->value, &read_slots);
   }
-  return ResolveScan(scan.columns, required, read_slots);
+  ResolveExpression(scan.last_key, &read_slots);
+  Usage usage = ResolveScan(scan.columns, required, read_slots);
+  if (scan.key_slot) usage.written.insert(*scan.key_slot);
+  return usage;
 }
 
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::VirtualScan& scan,

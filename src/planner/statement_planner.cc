@@ -34,6 +34,19 @@ void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
   }
 }
 
+// A locking read also locks what its subqueries read, unless it names its tables or skips rows.
+std::optional<plan::RowLock> GetDefaultLock(const sql::LockingClause& clause,
+                                            bool locks_all_reads) {
+  using Wait = sql::LockingClause::Wait;
+  if (!locks_all_reads && (clause.mode == sql::LockingClause::Mode::kNone ||
+                           !clause.tables.empty() || clause.wait == Wait::kSkipLocked)) {
+    return std::nullopt;
+  }
+  return plan::RowLock{access::LockMode::kShared, clause.wait == Wait::kNoWait
+                                                      ? plan::RowLock::Wait::kNoWait
+                                                      : plan::RowLock::Wait::kWait};
+}
+
 }  // namespace
 
 Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
@@ -44,6 +57,7 @@ Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
     KeepBranchDigits(*bound, state_.slots);
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
+  state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
   auto& body = result_.statement.body.emplace<plan::Query>();
   body.root = optimizer_.PlanRoot(*bound);
   for (const Output& output : bound->outputs) {

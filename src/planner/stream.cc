@@ -86,7 +86,6 @@ void Stream::Absorb(const Stream& other) {
       bindings.push_back(binding);
     }
   }
-  reads_latest |= other.reads_latest;
 }
 
 void Stream::EndPartition() {
@@ -99,8 +98,7 @@ void Stream::Gather(std::vector<plan::SortKey> merge_keys) {
                                .bindings = std::exchange(bindings, {}),
                                .route = std::exchange(route, {}),
                                .merge_keys = std::move(merge_keys),
-                               .is_short = cost <= kMaxShortCost,
-                               .reads_latest = std::exchange(reads_latest, false)});
+                               .is_short = cost <= kMaxShortCost});
   is_open = false;
   partition_key.clear();
 }

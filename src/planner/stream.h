@@ -55,11 +55,12 @@ struct Stream {
   // For each of `route.key_types`, expressions that equal that column of the shard key.
   std::vector<ExpressionList> partition_key;
   std::vector<plan::Computation> bindings;
-  bool reads_latest = false;
   SlotSet produced_slots;
   // Conjuncts that could not be applied yet.
   ExpressionList residual;
   bool is_ordered = false;  // As requested, within each run.
+  // Set if the scan of the first table has the requested order, even if the stream has lost it.
+  std::optional<ScanDirection> ordered_direction;
   double row_count = 1;
   double cost = 0;
 };

@@ -20,13 +20,27 @@ Status WriteRow(access::ProgramContext& context, std::string_view key, std::stri
   return context.FlushOutputIfFull();
 }
 
+std::unique_ptr<Cursor> OpenCursor(access::PartitionAccess& partition, Kind kind,
+                                   std::string_view prefix) {
+  const ScanDirection direction =
+      kind == Kind::kScanBackward || kind == Kind::kScanBackwardForUpdate ? ScanDirection::kBackward
+                                                                          : ScanDirection::kForward;
+  if (kind < Kind::kScanShared) return partition.Scan(MakePrefixRange(prefix), direction);
+  return partition.ScanAndLock(
+      MakePrefixRange(prefix), direction,
+      {kind == Kind::kScanShared ? LockMode::kShared : LockMode::kExclusive,
+       kind == Kind::kScanForUpdateNoWait ? LockWait::kNoWait : LockWait::kWait});
+}
+
 Status RunStep(access::ProgramContext& context, access::PartitionAccess& partition, Kind kind,
                std::string_view key, std::string_view argument) {
-  if (kind == Kind::kScan || kind == Kind::kScanBackward) {
-    const auto cursor =
-        partition.Scan(MakePrefixRange(key),
-                       kind == Kind::kScan ? ScanDirection::kForward : ScanDirection::kBackward);
-    while (cursor->Next()) TL_RETURN_IF_ERROR(WriteRow(context, cursor->key(), cursor->value()));
+  if (kind == Kind::kScan || kind == Kind::kScanBackward ||
+      (kind >= Kind::kScanShared && kind <= Kind::kScanForUpdateNoWait)) {
+    const auto cursor = OpenCursor(partition, kind, key);
+    for (int64_t remaining_count = argument.empty() ? INT64_MAX : std::stoll(std::string(argument));
+         remaining_count > 0 && cursor->Next(); --remaining_count) {
+      TL_RETURN_IF_ERROR(WriteRow(context, cursor->key(), cursor->value()));
+    }
     return cursor->status();
   }
   if (kind == Kind::kIncrement) {

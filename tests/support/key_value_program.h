@@ -25,6 +25,11 @@ struct Step {
     kGetShared,
     kGetForUpdate,
     kGetForUpdateNoWait,
+    // Scans that lock their range. A decimal integer `value` limits the number of rows.
+    kScanShared,
+    kScanForUpdate,
+    kScanBackwardForUpdate,
+    kScanForUpdateNoWait,
     // These lock `key` exclusively. The last two return the new value.
     kPut,
     kDelete,

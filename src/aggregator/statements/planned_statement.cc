@@ -141,7 +141,7 @@ StatusOr<PlanPointer> BuildCountPlan(sql::Query query, size_t column_count,
 
 }  // namespace
 
-planner::PlanContext MakePlanContext(const Session& session, RowView parameters) {
+planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
   return {.catalog = session.metadata().catalog.get(),
           .database = session.GetDatabase(),
           .settings = session.settings().plan,
@@ -149,7 +149,8 @@ planner::PlanContext MakePlanContext(const Session& session, RowView parameters)
           .partition_count = session.thread().control().GetMap()->partition_count(),
           .variables = &session,
           .find_virtual_table = introspection::FindVirtualTable,
-          .visibility = &session};
+          .visibility = &session,
+          .locks_all_reads = session.transaction().LocksAllReads()};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {

@@ -9,8 +9,8 @@
 // Plans and runs statements for a session.
 namespace twinleaf::aggregator {
 
-planner::PlanContext MakePlanContext(const Session& session, RowView parameters);
 planner::PlanContext MakePlanContext(const Request& request);
+planner::PlanContext MakePlanContext(Session& session, RowView parameters);
 
 // Plans and compiles anything that planner::PlanStatement() accepts.
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,

@@ -65,7 +65,6 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
           .inputs = remote.inputs,
           .outputs = remote.outputs,
           .is_short = remote.is_short,
-          .reads_latest = remote.reads_latest,
           .spans_partitions = remote.route.SpansPartitions()};
 }
 

@@ -40,8 +40,13 @@ class ScanOperator : public Operator {
         filter_(node.filter, builder) {
     const bool is_covering = std::ranges::all_of(
         node.columns, [&](const plan::ColumnSlot& column) { return codec_.Covers(column.column); });
+    skips_locked_rows_ = node.lock && node.lock->wait == plan::RowLock::Wait::kSkipLocked;
+    locks_ranges_ = node.lock && node.lock->is_acquired && !skips_locked_rows_;
+    // A shared lock of an entry protects the columns that the entry has.
+    const bool locks_rows =
+        skips_locked_rows_ || (locks_ranges_ && node.lock->mode == access::LockMode::kExclusive);
     fetches_rows_ =
-        !codec_.is_primary() && !codec_.index().is_global && (node.lock || !is_covering);
+        !codec_.is_primary() && !codec_.index().is_global && (locks_rows || !is_covering);
     const absl::flat_hash_set<plan::Slot> filter_slots = CollectSlots(node.filter);
     std::vector<plan::ColumnSlot> columns = node.columns;
     const auto output_columns = std::ranges::partition(
@@ -50,20 +55,14 @@ class ScanOperator : public Operator {
     const IndexCodec& row_codec = fetches_rows_ ? primary_codec_ : codec_;
     filter_decoder_ = row_codec.MakeDecoder({columns.begin(), output_columns.begin()});
     output_decoder_ = row_codec.MakeDecoder(output_columns);
-    blocks_moves_ = node.lock && node.lock->wait != plan::RowLock::Wait::kSkipLocked &&
-                    builder.spans_partitions() && HasMovableRows(*node.table) &&
-                    !codec_.index().is_global;
     if ((node.ranges.size() > 1 || builder.spans_partitions()) && AreRangesConstant(node.ranges)) {
       state_index_ = builder.AllocateState();
     }
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
-    if (blocks_moves_) {
-      TL_RETURN_IF_ERROR(frame.partition()->Lock(
-          MakeMoveKey(*node_.table), access::LockMode::kShared, GetLockWait(*node_.lock)));
-    }
     Reader reader(*this, frame, consume);
+    if (node_.last_key != nullptr) TL_RETURN_IF_ERROR(reader.EvaluateLastKey());
     if (node_.has_routed_intervals) return reader.ReadIntervals(frame.GetPartitionArguments());
     KeyIntervals local_intervals;
     const KeyIntervals* intervals = &local_intervals;
@@ -117,19 +116,35 @@ class ScanOperator : public Operator {
       return OkStatus();
     }
 
+    Status EvaluateLastKey() {
+      Value key;
+      TL_RETURN_IF_ERROR(frame_.Evaluate(node_.last_key, &key));
+      if (key.kind() != ValueKind::kString) return OkStatus();
+      bounds_ = node_.direction == ScanDirection::kForward
+                    ? KeyRange{"", std::string(key.GetString()) + '\0'}
+                    : KeyRange{std::string(key.GetString()), ""};
+      return OkStatus();
+    }
+
     Status ReadPoint(std::string_view key) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
       if (patch_ != nullptr) return ReadRange({std::string(key), std::string(key) + '\0'});
-      // Locking first saves a read, and waits for an uncommitted insertion of the key.
-      if (node_.lock && !scan_.fetches_rows_) return LockAndEmit(key);
-      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value_));
+      if (bounds_ && !bounds_->Contains(key)) return OkStatus();
+      TL_ASSIGN_OR_RETURN(const bool exists, scan_.locks_ranges_ ? LockAndGetEntry(key)
+                                                                 : partition_.Get(key, &value_));
       return exists ? VisitEntry(key, value_) : OkStatus();
     }
 
     Status ReadRange(const KeyRange& range) {
-      const std::unique_ptr<Cursor> cursor =
-          patch_ == nullptr ? partition_.Scan(range, node_.direction)
-                            : patch_->Scan(scan_.codec_, partition_, range, node_.direction);
+      if (!bounds_) return ReadBoundedRange(range);
+      const KeyRange part{std::max(range.begin, bounds_->begin),
+                          bounds_->end.empty() ? range.end : std::min(range.end, bounds_->end)};
+      return part.begin < part.end ? ReadBoundedRange(part) : OkStatus();
+    }
+
+   private:
+    Status ReadBoundedRange(const KeyRange& range) {
+      const std::unique_ptr<Cursor> cursor = OpenCursor(range);
       for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
         frame_.NoteScannedRows(batch.size());
         if (!node_.lock && !scan_.fetches_rows_) {
@@ -143,7 +158,51 @@ class ScanOperator : public Operator {
       return cursor->status();
     }
 
-   private:
+    std::unique_ptr<Cursor> OpenCursor(const KeyRange& range) {
+      if (patch_ != nullptr) return patch_->Scan(scan_.codec_, partition_, range, node_.direction);
+      if (!scan_.locks_ranges_) return partition_.Scan(range, node_.direction);
+      access::RangeLock lock{node_.lock->mode, GetLockWait(*node_.lock)};
+      if (scan_.fetches_rows_) {
+        lock.lock_row = [this](std::string_view entry_value) { return LockRow(entry_value); };
+      }
+      return partition_.ScanAndLock(range, node_.direction, std::move(lock));
+    }
+
+    Status LockKey(std::string_view key) {
+      return partition_.Lock(key, node_.lock->mode, GetLockWait(*node_.lock));
+    }
+
+    Status LockRow(std::string_view entry_value) {
+      TL_RETURN_IF_ERROR(FindRowKey(entry_value));
+      return LockKey(row_key_);
+    }
+
+    // Reads the entry of the unique key `key` into `value_`, so that it cannot change, and locks
+    // its row.
+    StatusOr<bool> LockAndGetEntry(std::string_view key) {
+      if (scan_.fetches_rows_) {
+        // The row's lock protects the entry. A lock of both could deadlock with an upsert, which
+        // starts at the entry, or with an update, which starts at the row.
+        std::string first_value;
+        TL_ASSIGN_OR_RETURN(bool exists, partition_.Get(key, &first_value));
+        if (exists) {
+          TL_RETURN_IF_ERROR(LockRow(first_value));
+          TL_ASSIGN_OR_RETURN(exists, partition_.Get(key, &value_));
+          if (exists && value_ == first_value) return true;
+        }
+      }
+      TL_RETURN_IF_ERROR(LockKey(key));
+      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value_));
+      if (exists && scan_.fetches_rows_) TL_RETURN_IF_ERROR(LockRow(value_));
+      return exists;
+    }
+
+    Status FindRowKey(std::string_view entry_value) {
+      TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(entry_value, &entry_row_));
+      scan_.primary_codec_.EncodeKey(entry_row_, &row_key_);
+      return OkStatus();
+    }
+
     // The inner loop of long scans: VisitEntry() without locks and lookups.
     Status EmitBatch(std::span<const Cursor::Entry> batch) {
       const plan::Expression& filter = scan_.filter_.Get(frame_);
@@ -155,10 +214,11 @@ class ScanOperator : public Operator {
     }
 
     Status VisitEntry(std::string_view key, std::string_view value) {
+      if (node_.key_slot) frame_[*node_.key_slot].SetString(key);
       if (scan_.fetches_rows_) {
-        TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(value, &entry_row_));
-        scan_.primary_codec_.EncodeKey(entry_row_, &row_key_);
-        // Only a program that locks can see a row disappear.
+        TL_RETURN_IF_ERROR(FindRowKey(value));
+        if (scan_.locks_ranges_) TL_RETURN_IF_ERROR(LockKey(row_key_));
+        // Only a read of the latest state without range locks can see a row disappear.
         TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(row_key_, &value_));
         if (!exists) return OkStatus();
         key = row_key_;
@@ -166,26 +226,31 @@ class ScanOperator : public Operator {
       }
       TL_ASSIGN_OR_RETURN(const bool is_selected, DecodeAndFilter(value));
       if (!is_selected) return OkStatus();
-      if (!node_.lock) return consume_();
-      if (scan_.fetches_rows_) {
-        // A concurrent update can move the entry of a row to a later part of the scan.
-        if (!locked_keys_.insert(row_key_).second) return OkStatus();
-        TL_RETURN_IF_ERROR(charge_.Add(row_key_.size() + kHashEntrySize));
-      }
-      return LockAndEmit(key);
+      return scan_.skips_locked_rows_ ? EmitUnlessLocked(key, value) : consume_();
     }
 
-    Status LockAndEmit(std::string_view key) {
-      const plan::RowLock& lock = *node_.lock;
-      if (Status status = partition_.Lock(key, lock.mode, GetLockWait(lock)); !status.ok()) {
-        const bool is_skipped = lock.wait == plan::RowLock::Wait::kSkipLocked &&
-                                HasErrorCode(status, errors::kLockNotAvailable);
-        return is_skipped ? OkStatus() : status;
+    // The row `key` had `value`, which passes the filter and is in the slots.
+    Status EmitUnlessLocked(std::string_view key, std::string_view value) {
+      // A concurrent update can move the entry of a row to a later part of the scan.
+      if (emitted_keys_.contains(row_key_)) return OkStatus();
+      bool is_selected = true;
+      const auto should_keep = [&]() -> StatusOr<bool> {
+        if (!node_.lock->is_acquired) return false;
+        std::string locked_value;
+        TL_ASSIGN_OR_RETURN(is_selected, partition_.Get(key, &locked_value));
+        if (!is_selected || locked_value == value) return is_selected;
+        value_ = std::move(locked_value);
+        TL_ASSIGN_OR_RETURN(is_selected, DecodeAndFilter(value_));
+        return is_selected;
+      };
+      TL_ASSIGN_OR_RETURN(const bool is_available,
+                          partition_.TryLock(key, node_.lock->mode, should_keep));
+      if (!is_available || !is_selected) return OkStatus();
+      if (scan_.fetches_rows_) {
+        emitted_keys_.insert(row_key_);
+        TL_RETURN_IF_ERROR(charge_.Add(row_key_.size() + kHashEntrySize));
       }
-      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value_));
-      if (!exists) return OkStatus();
-      TL_ASSIGN_OR_RETURN(const bool is_selected, DecodeAndFilter(value_));
-      return is_selected ? consume_() : OkStatus();
+      return consume_();
     }
 
     StatusOr<bool> DecodeAndFilter(std::string_view value) {
@@ -212,7 +277,8 @@ class ScanOperator : public Operator {
     std::string value_;
     std::string row_key_;
     Row entry_row_;
-    absl::flat_hash_set<std::string> locked_keys_;
+    std::optional<KeyRange> bounds_;  // From plan::Scan::last_key.
+    absl::flat_hash_set<std::string> emitted_keys_;
     MemoryCharge charge_;
   };
 
@@ -233,7 +299,8 @@ class ScanOperator : public Operator {
   FoldableExpression filter_;
   // Whether each entry only locates a row of the primary index.
   bool fetches_rows_ = false;
-  bool blocks_moves_ = false;  // See HasMovableRows().
+  bool locks_ranges_ = false;
+  bool skips_locked_rows_ = false;
   EntryDecoder filter_decoder_;
   EntryDecoder output_decoder_;  // The other columns, which only selected rows need.
   std::optional<uint32_t> state_index_;

@@ -26,20 +26,16 @@ StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation&
                              std::string* stored_value) {
   const auto& [kind, key, value] = mutation;
   if (kind == Kind::kRequire && partition.HasIncrements(key)) return true;
-  if (kind >= Kind::kLock) {
+  if (kind >= Kind::kDeleteIfEqual) {
     const LockMode mode = kind >= Kind::kRequire ? LockMode::kShared : LockMode::kExclusive;
     TL_RETURN_IF_ERROR(partition.Lock(key, mode, access::LockWait::kWait));
-  }
-  if (kind == Kind::kLock) return true;
-  if (kind >= Kind::kDeleteIfEqual) {
     TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, stored_value));
     if (kind >= Kind::kLockAndGet) return exists;
     const bool is_equal = exists && *stored_value == value;
     if (kind == Kind::kDeleteIfEqual && !is_equal) return true;
     if (kind != Kind::kDeleteIfEqual && exists) return kind == Kind::kInsertOrMatch && is_equal;
   }
-  const bool is_deletion =
-      kind == Kind::kDelete || kind == Kind::kLockAndDelete || kind == Kind::kDeleteIfEqual;
+  const bool is_deletion = kind == Kind::kDelete || kind == Kind::kDeleteIfEqual;
   TL_RETURN_IF_ERROR(is_deletion ? partition.Delete(key) : partition.Put(key, value));
   return true;
 }
@@ -195,7 +191,6 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
   if (entry == known_entries_.end()) return;
   switch (mutation.kind) {
     case Kind::kPut:
-    case Kind::kLockAndPut:
     case Kind::kInsert:
     case Kind::kInsertOrMatch:
       entry->second = mutation.value;
@@ -204,7 +199,6 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
       if (entry->second == mutation.value) entry->second.reset();
       break;
     case Kind::kDelete:
-    case Kind::kLockAndDelete:
       entry->second.reset();
       break;
     default:

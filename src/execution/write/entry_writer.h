@@ -26,13 +26,9 @@ inline constexpr PartitionId kEveryPartition = std::numeric_limits<PartitionId>:
 
 struct Mutation {
   enum class Kind : uint8_t {
-    // These two rely on the lock of the entry's row.
+    // These take an exclusive lock on `key`.
     kPut,
     kDelete,
-    // These take an exclusive lock on `key`.
-    kLock,
-    kLockAndPut,
-    kLockAndDelete,
     kDeleteIfEqual,  // Deletes the entry only if it has `value`.
     kInsert,         // Rejected if the entry exists.
     kInsertOrMatch,  // Rejected if the entry exists with another value.

@@ -20,7 +20,7 @@ Status ApplyToEntry(Kind kind, const IndexCodec& codec, RowView row, EntryWriter
                     const Constraint& constraint = {}) {
   codec.EncodeKey(row, &entries.key_buffer());
   entries.value_buffer().clear();
-  if (kind != Kind::kDelete && kind != Kind::kLockAndDelete) {
+  if (kind != Kind::kDelete) {
     codec.EncodeValue(row, &entries.value_buffer());
   }
   return entries.Apply(entries.Locate(codec, row),
@@ -35,12 +35,6 @@ StatusOr<bool> LockEntry(const IndexCodec& codec, RowView row, EntryWriter& entr
                                          access::LockMode::kExclusive, &entries.value_buffer()));
   if (exists) TL_RETURN_IF_ERROR(codec.DecodeValue(entries.value_buffer(), result));
   return exists;
-}
-
-// The lock of a row does not order the writes of its entry in another partition: the previous
-// writer may have committed, and released that lock, in the row's partition only.
-Kind GetPutKind(const IndexCodec& codec) {
-  return codec.index().is_global ? Kind::kLockAndPut : Kind::kPut;
 }
 
 // MySQL tries the primary key, then keys without nullable columns, and within each of those groups
@@ -83,17 +77,11 @@ Status TableWriter::InsertRow(RowView row, bool has_generated_value, EntryWriter
 
 Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const {
   const bool is_relocated = IsRelocated(old_row, new_row);
-  if (is_relocated && HasMovableRows(*table_)) {
-    TL_RETURN_IF_ERROR(entries.Apply(entries.Locate(codecs_.front(), new_row),
-                                     {Kind::kLock, MakeMoveKey(*table_)}, {}));
-  }
   for (const IndexCodec& codec : codecs_) {
     if (!codec.is_primary()) {
       if (AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
     } else if (!is_relocated) {
-      // Only the first copy of a reference table is locked so far.
-      TL_RETURN_IF_ERROR(ApplyToEntry(table_->is_reference ? Kind::kLockAndPut : Kind::kPut, codec,
-                                      new_row, entries));
+      TL_RETURN_IF_ERROR(ApplyToEntry(Kind::kPut, codec, new_row, entries));
       continue;
     }
     TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
@@ -116,23 +104,19 @@ Status TableWriter::DeleteRow(RowView old_row, EntryWriter& entries) const {
 Status TableWriter::InsertEntry(const IndexCodec& codec, RowView row, bool has_generated_value,
                                 EntryWriter& entries) const {
   if (codec.index().state == SchemaState::kDeleteOnly) return OkStatus();
-  if (!codec.HasUniqueKey(row)) return ApplyToEntry(GetPutKind(codec), codec, row, entries);
+  if (!codec.HasUniqueKey(row)) return ApplyToEntry(Kind::kPut, codec, row, entries);
   return ApplyToEntry(Kind::kInsert, codec, row, entries,
                       {&codec, has_generated_value && HasAutoIncrementColumn(codec)});
 }
 
 Status TableWriter::DeleteEntry(const IndexCodec& codec, RowView row, EntryWriter& entries) const {
-  Kind kind = codec.index().is_global ? Kind::kLockAndDelete : Kind::kDelete;
-  if (codec.HasUniqueKey(row)) {
-    // Until the index is public, the key can belong to another row with the same values.
-    kind =
-        codec.index().state == SchemaState::kPublic ? Kind::kLockAndDelete : Kind::kDeleteIfEqual;
-  }
-  return ApplyToEntry(kind, codec, row, entries);
+  // Until a unique index is public, the key can belong to another row with the same values.
+  const bool may_be_shared = codec.index().state != SchemaState::kPublic && codec.HasUniqueKey(row);
+  return ApplyToEntry(may_be_shared ? Kind::kDeleteIfEqual : Kind::kDelete, codec, row, entries);
 }
 
 Status TableWriter::BackfillEntry(const IndexCodec& codec, RowView row, EntryWriter& entries) {
-  const Kind kind = codec.HasUniqueKey(row) ? Kind::kInsertOrMatch : GetPutKind(codec);
+  const Kind kind = codec.HasUniqueKey(row) ? Kind::kInsertOrMatch : Kind::kPut;
   return ApplyToEntry(kind, codec, row, entries, {&codec});
 }
 

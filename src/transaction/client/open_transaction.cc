@@ -19,12 +19,31 @@ Status MakeFailedLeafError(PartitionId partition) {
 
 }  // namespace
 
-OpenTransaction::~OpenTransaction() {
+OpenTransaction::~OpenTransaction() { SendRollbacks(); }
+
+void OpenTransaction::SendRollbacks() {
   for (const UsedLink& used : links_) {
     if (used.link->generation == used.generation) {
       used.link->channel.Send(Rollback{start_timestamp_, 0});
     }
   }
+}
+
+void OpenTransaction::RollbackAndWait(StatementWaiter* waiter) {
+  SendRollbacks();
+  RequestBatch batch(router_, waiter);
+  for (const UsedLink& used : links_) {
+    if (used.link->generation == used.generation) batch.AddTarget(used.link, 0);
+  }
+  links_.clear();
+  // A shard handles the messages of a link in order.
+  for (Request& request : batch.requests()) {
+    router_->StartRequest(request);
+    request.link->channel.Send(Ping{.request_id = request.id});
+  }
+  batch.Wait(
+      false, [](const Request& ping) { return ping.is_in_flight() && !ping.link->is_suspected; },
+      [](const Request&) { return false; });
 }
 
 void OpenTransaction::AddCall(Link* link, uint64_t call_number) {

@@ -38,6 +38,9 @@ class OpenTransaction {
 
   void UndoCalls(uint64_t first_call_number);
 
+  // Returns once each leaf shard has rolled back, or is suspected.
+  void RollbackAndWait(StatementWaiter* waiter);
+
   // Returns OK, errors::kRetryable if nothing was applied, or errors::kOutcomeUnknown. OK means
   // that the transaction has kept all its locks until this call. Call it once.
   Status Commit(StatementWaiter* waiter);
@@ -65,6 +68,7 @@ class OpenTransaction {
     uint64_t last_call_number = 0;
   };
 
+  void SendRollbacks();
   void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                     RequestBatch& batch);
   // Waits for the read-only votes of `batch`.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "transaction/deadlock_error.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -30,6 +31,12 @@ void Session::Rollback() {
   state_.transaction = nullptr;
 }
 
+void Session::RollbackAndWait() {
+  const std::unique_ptr<OpenTransaction> transaction = std::move(state_.transaction);
+  Rollback();
+  if (transaction != nullptr) transaction->RollbackAndWait(&state_.waiter);
+}
+
 Status Session::RollbackToSavepoint(uint64_t savepoint) {
   if (state_.transaction != nullptr) state_.transaction->UndoCalls(savepoint + 1);
   return OkStatus();
@@ -53,6 +60,7 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
+  restarts_after_deadlock_ = options.restarts_after_deadlock && state_.transaction == nullptr;
   is_admitted_ = false;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
@@ -85,7 +93,13 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     TL_RETURN_IF_ERROR(state_.NoteFailure(SettleLocks(invocation)));
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
-  if (!result.ok()) return state_.NoteFailure(result.status());
+  if (!result.ok()) {
+    if (!restarts_after_deadlock_ || result.status() != MakeDeadlockError()) {
+      return state_.NoteFailure(result.status());
+    }
+    state_.transaction = nullptr;
+    return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
+  }
   for (const access::Target& target : targets) router_->NoteSuccess(target.partition);
   return result;
 }
@@ -102,7 +116,7 @@ Status Session::EndStatement(Status status) {
   if (state_.transaction == nullptr) return status;
   if (!is_in_transaction_) {
     if (status.ok()) return Commit();
-    Rollback();
+    RollbackAndWait();
   } else if (!status.ok()) {
     state_.transaction->UndoCalls(first_statement_call_number_);
   }

@@ -23,6 +23,7 @@ class Session final : public access::DataSession {
   bool IsInTransaction() const override { return is_in_transaction_; }
   Status Commit() override;
   void Rollback() override;
+  void RollbackAndWait() override;
   Status AcquireTransactionSnapshot() override { return reads_.AcquireTransactionSnapshot(); }
   uint64_t CreateSavepoint() override { return last_call_number_; }
   Status RollbackToSavepoint(uint64_t savepoint) override;
@@ -69,6 +70,7 @@ class Session final : public access::DataSession {
   bool is_in_transaction_ = false;
   bool is_single_call_ = false;
   bool needs_outcome_ = true;
+  bool restarts_after_deadlock_ = false;
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
   uint64_t last_call_number_ = 0;

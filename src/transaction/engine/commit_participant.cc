@@ -60,6 +60,25 @@ bool HasWithdrawnVote(const Branch& branch) {
   return branch.vote == Vote::kWithdrawn && branch.partition->CanAnswer(branch.vote_lsn);
 }
 
+void PutRangeLocks(const Branch& branch, std::string* metadata) {
+  List<RangeLockValue> ranges;
+  for (const auto& [keys, mode] : branch.held_ranges) {
+    ranges.push_back({keys.begin, keys.end, mode == access::LockMode::kExclusive});
+  }
+  PutMetadata(MetadataKey(MetadataKind::kRangeLocks, branch.id), ranges, metadata);
+}
+
+void RestoreRangeLocks(Branch& branch) {
+  const auto ranges = FindMetadata<List<RangeLockValue>>(
+      branch.partition->metadata(), MetadataKey(MetadataKind::kRangeLocks, branch.id));
+  if (!ranges) return;
+  for (const RangeLockValue& range : *ranges) {
+    branch.partition->locks().GrantRange(
+        branch, {std::string(range.begin), std::string(range.end)},
+        range.is_exclusive ? access::LockMode::kExclusive : access::LockMode::kShared);
+  }
+}
+
 }  // namespace
 
 void CommitParticipant::SendToLeaf(rpc::Endpoint receiver, const auto& message) {
@@ -214,6 +233,7 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     storage::VisitMutations(branch->write_set->increments, [&](const storage::Mutation& mutation) {
       lock(mutation.key, access::LockMode::kIncrement);
     });
+    RestoreRangeLocks(*branch);
     for (const std::string_view key : value.shared_locks) lock(key, access::LockMode::kShared);
     for (const std::string_view key : value.exclusive_locks) {
       lock(key, access::LockMode::kExclusive);
@@ -260,6 +280,8 @@ void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId t
       return operation.SendStatus(branch->partition->MakeUnavailableError(errors::kRetryable));
     }
     reply.partitions.push_back(branch->partition->DescribePosition());
+    // The locks must be free when the client gets its answer.
+    if (!branch->is_prepared()) AbortBranch(branch);
   }
   operation.SendReply(reply);
 }
@@ -360,6 +382,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
     PutMetadata(MetadataKey(MetadataKind::kIncrements, branch.id),
                 std::string_view(branch.write_set->increments), &metadata);
   }
+  if (!branch.held_ranges.empty()) PutRangeLocks(branch, &metadata);
   partition.AddWriteSet(branch.write_set);
   return partition.Append({}, metadata, timestamp, Urgency::kImmediate, branch.write_set);
 }
@@ -443,6 +466,9 @@ void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
     }
     if (branch.escrow.has_increments()) {
       DeleteMetadata(MetadataKey(MetadataKind::kIncrements, branch.id), &metadata);
+    }
+    if (!branch.held_ranges.empty()) {
+      DeleteMetadata(MetadataKey(MetadataKind::kRangeLocks, branch.id), &metadata);
     }
     if (write_set->state() == WriteSet::State::kCommitted) {
       // A staged branch that commits alone has logged its outcome, with its output.

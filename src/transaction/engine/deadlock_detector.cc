@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/errors.h"
+#include "transaction/deadlock_error.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -13,11 +13,6 @@ constexpr uint32_t kMaxHopCount = 512;
 // A row can have thousands of holders. The members of a cycle never leave, so they become the
 // oldest ones.
 constexpr int kMaxProbedHolderCount = 8;
-
-Status MakeDeadlockError() {
-  return MakeError(errors::kRetryable,
-                   "Deadlock found when trying to get lock; try restarting transaction");
-}
 
 TransactionId GetYounger(TransactionId left, TransactionId right) {
   return std::tie(left.start_timestamp, left.coordinator_id) >

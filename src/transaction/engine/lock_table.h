@@ -1,7 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_LOCK_TABLE_H_
 #define TWINLEAF_TRANSACTION_ENGINE_LOCK_TABLE_H_
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <boost/intrusive/list.hpp>
@@ -10,19 +10,38 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "access/program.h"
 #include "base/time.h"
 #include "io/fiber.h"
+#include "transaction/engine/range_map.h"
 
 namespace twinleaf::transaction {
 
 struct Lock;
 
+struct LockedRange {
+  KeyRange keys;
+  access::LockMode mode = access::LockMode::kShared;
+};
+
+// A request that has met a range lock, or a request for a range that has met any lock.
+struct BlockedRequest : LockedRange {
+  uint64_t sequence_number = 0;
+};
+
 // Holds locks of one LockTable and waits for at most one.
 struct LockOwner
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+  bool HoldsLocks() const { return !held_locks.empty() || !held_ranges.empty(); }
+
   absl::InlinedVector<Lock*, 2> held_locks;
+  std::vector<LockedRange> held_ranges;
+  std::unique_ptr<BlockedRequest> blocked_request;
+  // What a blocked request waits for if this owner is in its way. It is never granted: its waiters
+  // try again when the owner releases a lock or withdraws a request. Created on demand.
+  std::unique_ptr<Lock> owner_lock;
   Lock* awaited_lock = nullptr;
   access::LockMode awaited_mode = access::LockMode::kShared;
   // Its wait ends soon by itself, so deadlock probes stop here.
@@ -32,12 +51,15 @@ struct LockOwner
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
   bool offers_handover = false;
   bool accepts_handover = false;
-  // Notified when `awaited_lock` has been granted.
+  // Notified when `awaited_lock` becomes null.
   io::FiberEvent event;
 };
 
 struct Lock {
   bool HasHolder(const LockOwner& owner) const;
+  // Returns whether `owner` holds it in `required_mode` or exclusively.
+  bool IsHeldBy(const LockOwner& owner, access::LockMode required_mode) const;
+  bool is_owner_lock() const { return !holders.empty() && holders[0]->owner_lock.get() == this; }
 
   std::string key;
   access::LockMode mode = access::LockMode::kShared;
@@ -52,16 +74,34 @@ struct Lock {
   uint32_t bypass_count = 0;
 };
 
-// The row locks of one partition. A holder that needs its lock in another mode is served first, and
+// The key locks and range locks of one partition. A range lock is equivalent to a lock of every key
+// in the range, whether or not it exists. See journal/range-locks.md.
+//
+// In the queue of a key, a holder that needs the lock in another mode is served first, and
 // gets it exclusively. Then come the waiters with priority, and then the others, each in order of
 // arrival. In one queue, the locks that a waiter holds would be blocked for that queue's whole
 // length, and throughput would collapse. See journal/lock-scheduling.md.
+//
+// A conflict that involves a range has no queue. Instead, a blocked request keeps out later ones,
+// except those of the owners that it waits for.
 class LockTable {
  public:
-  // Returns whether `owner` has the lock. If not, and `wait` is kWait, it has become a waiter.
-  // `has_priority` is for a transaction that may hold other locks.
+  // Returns whether `owner` has the lock. If not, and `wait` is kWait, it has become a waiter,
+  // and must repeat the call once it has no awaited lock, or call CancelWait(). `has_priority` is
+  // for a transaction that may hold other locks.
   bool Acquire(LockOwner& owner, std::string_view key, access::LockMode mode, access::LockWait wait,
                bool has_priority = false);
+
+  // Like Acquire() with kWait. `owner` must have no increments. `*held_index` is the index of a
+  // held range that `range` adjoins, and is set if the owner gets a new one.
+  bool AcquireRange(LockOwner& owner, const KeyRange& range, access::LockMode mode,
+                    std::optional<size_t>* held_index);
+
+  // Gives `owner` a range lock that is known not to conflict.
+  void GrantRange(LockOwner& owner, const KeyRange& range, access::LockMode mode);
+
+  // Returns whether `owner` has a range lock that includes `key`.
+  bool HasRangeLock(LockOwner& owner, std::string_view key) const;
 
   // Does nothing if `owner` is not waiting.
   void CancelWait(LockOwner& owner);
@@ -72,20 +112,37 @@ class LockTable {
   // Sets `owner.offers_handover`, and serves the waiters that accept it.
   void OfferHandover(LockOwner& owner);
 
-  // Releases the lock that `owner` has acquired last.
-  void ReleaseLast(LockOwner& owner);
+  // Releases `owner.held_locks[held_index]`. The owner must not have written its key.
+  void ReleaseKey(LockOwner& owner, size_t held_index);
 
   // Returns null if nobody holds `key`.
   Lock* FindLock(std::string_view key) const;
 
+  // Changes whenever a commit may have changed an unlocked key.
+  uint64_t release_count() const { return release_count_; }
+
  private:
+  // These return an owner that a request must wait for, or null.
+  LockOwner* FindRangeBlocker(LockOwner& owner, const KeyRange& range, access::LockMode mode) const;
+  // Also upgrades the keys that only `owner` holds, so that no waiter can join it there.
+  LockOwner* FindKeyBlocker(const LockOwner& owner, const KeyRange& range, access::LockMode mode);
+  // Returns whether the blocked request of `waiter` cannot be granted before `owner` ends.
+  bool BlocksRequest(const LockOwner& owner, const LockOwner& waiter) const;
+  void BlockRequest(LockOwner& owner, const KeyRange& range, access::LockMode mode,
+                    LockOwner& blocker);
+  void WithdrawRequest(LockOwner& owner);
+
   void Release(Lock& lock, const LockOwner& owner);
 
   // Grants `lock` to the waiters that can have it, and deletes it if it is unused.
   void AdvanceQueue(Lock& lock);
 
   // A key points into its Lock.
-  absl::flat_hash_map<std::string_view, std::unique_ptr<Lock>> locks_;
+  absl::btree_map<std::string_view, std::unique_ptr<Lock>> locks_;
+  RangeMap held_ranges_;
+  RangeMap blocked_ranges_;
+  uint64_t blocked_request_count_ = 0;
+  uint64_t release_count_ = 0;
 };
 
 }  // namespace twinleaf::transaction

@@ -25,6 +25,7 @@ enum class MetadataKind : char {
   kStaged = 's',        // By transaction id: StagedValue.
   kPartialValue = 'w',  // By transaction id: the start of a row's value that is logged in parts.
   kOutcome = 'o',       // By transaction id: OutcomeValue. Aborted transactions have none.
+  kRangeLocks = 'r',    // By the id of a prepared transaction: a List of RangeLockValue.
 };
 
 // The state of a prepared branch's vote. It changes at most once.
@@ -51,6 +52,13 @@ struct StagedValue {
   // The transaction has no other participant, so its prepare record has committed it.
   bool is_committed = false;
   TL_ENCODED_FIELDS(part_count, is_committed)
+};
+
+struct RangeLockValue {
+  std::string_view begin;
+  std::string_view end;
+  bool is_exclusive = false;
+  TL_ENCODED_FIELDS(begin, end, is_exclusive)
 };
 
 struct OutcomeValue {

@@ -4,37 +4,23 @@
 #include <limits>
 #include <utility>
 
-#include "access/data_session.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
-#include "transaction/engine/deadlock_detector.h"
+#include "transaction/engine/locking_cursor.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
 namespace {
 
-using namespace std::chrono_literals;
-
 constexpr uint32_t kStepsPerTurn = 512;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
-// The memory of a lock or a buffered write beyond its key and value.
+// The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
 // Per branch. Lookups among them are linear.
 constexpr size_t kMaxIncrementCount = 32;
 constexpr size_t kFirstBatchRowCount = 8;
 constexpr size_t kMaxBatchRowCount = 256;
 constexpr size_t kMaxBatchSize = 256 << 10;
-constexpr Duration kFirstProbeDelay = 4ms;
-constexpr Duration kMaxProbeDelay = 128ms;
-// A burst of waiters that is served within this time is not an overload.
-constexpr Duration kMaxQueueOverloadDuration = 1s;
-// Ends a wait for an exclusive lock, so that the program runs again with increments.
-constexpr ErrorCode kSharingAllowed{60029, "HY000"};
-
-Status MakeLockWaitTimeoutError() {
-  return MakeError(errors::kLockWaitTimeout,
-                   "Lock wait timeout exceeded; try restarting transaction");
-}
 
 // Ends a read at the first write set whose outcome it needs.
 class NonBlockingController final : public ReadController {
@@ -52,10 +38,11 @@ class NonBlockingController final : public ReadController {
 
 // The program can suspend between two rows, which invalidates the cursors of the row store and the
 // overlay. So rows are copied in batches, each from one state.
-class WriteRun::BatchingCursor final : public Cursor {
+class WriteRun::BatchingCursor final : public RewindableCursor {
  public:
-  BatchingCursor(WriteRun* run, KeyRange range, ScanDirection direction)
+  BatchingCursor(WriteRun* run, KeyRange range, ScanDirection direction, Status status = OkStatus())
       : run_(run), range_(std::move(range)), direction_(direction) {
+    status_ = std::move(status);
     const WriteBuffer* writes = run->branch_->writes.get();
     if (writes == nullptr) return;
     for (auto entry = writes->lower_bound(range_.begin);
@@ -66,6 +53,7 @@ class WriteRun::BatchingCursor final : public Cursor {
 
   bool Next() override {
     if (status_.ok()) status_ = run_->CountStep();
+    previous_key_ = std::exchange(key_, {});
     if (status_.ok() && unread_.empty() && !is_exhausted_) status_ = ReadBatch();
     if (!status_.ok() || unread_.empty()) return false;
     key_ = unread_.ReadString();
@@ -73,13 +61,26 @@ class WriteRun::BatchingCursor final : public Cursor {
     return true;
   }
 
+  bool IsStale() const override {
+    return run_->partition_.locks().release_count() != release_count_;
+  }
+
+  void Rewind() override {
+    key_ = previous_key_;
+    unread_ = ByteReader({});
+    is_exhausted_ = false;
+    batch_row_count_ = kFirstBatchRowCount;
+  }
+
  private:
   Status ReadBatch() {
-    if (!batch_.empty() && direction_ == ScanDirection::kForward) {
-      range_.begin.assign(key_).push_back('\0');
-    } else if (!batch_.empty()) {
-      range_.end.assign(key_);
+    if (!previous_key_.empty() && direction_ == ScanDirection::kForward) {
+      range_.begin.assign(previous_key_).push_back('\0');
+    } else if (!previous_key_.empty()) {
+      range_.end.assign(previous_key_);
     }
+    previous_key_ = {};
+    release_count_ = run_->partition_.locks().release_count();
     TL_RETURN_IF_ERROR(run_->ReadLatest(&own_writes_, [this](RowView& view) {
       batch_.clear();
       ByteWriter writer(&batch_);
@@ -106,6 +107,8 @@ class WriteRun::BatchingCursor final : public Cursor {
   WriteBuffer own_writes_;
   std::string batch_;
   ByteReader unread_{{}};
+  std::string_view previous_key_;  // Empty if `range_` starts after it.
+  uint64_t release_count_ = 0;     // Of the lock table, before `batch_` was read.
   size_t batch_row_count_ = kFirstBatchRowCount;
   bool is_exhausted_ = false;
 };
@@ -158,11 +161,13 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
   const access::LoadedProgram& program = **cached_program->code;
   if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
     allows_increments_ = cached_program->increment_history.AllowsSharing();
-    if (!allows_increments_) awaited_history_ = &cached_program->increment_history;
+    if (!allows_increments_) locks_.WatchHistory(&cached_program->increment_history);
     branch_->escrow.AddCall(cached_program, call_.call_number);
   }
-  may_accept_handover_ = call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ &&
-                         !branch_->escrow.has_increments();
+  if (call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ &&
+      !branch_->escrow.has_increments()) {
+    locks_.AcceptHandover();
+  }
   Status status = program.Run(*this);
   if (HasErrorCode(status, kSharingAllowed)) {
     allows_increments_ = true;
@@ -198,15 +203,10 @@ void WriteRun::DiscardResult() {
 
 Status WriteRun::WaitForPreviousWriter() {
   if (branch_->previous_writer == nullptr) return OkStatus();
-  if (branch_->WaitForPreviousWriter(shard_.environment.loop, GetLockWaitTimeout())) {
+  if (branch_->WaitForPreviousWriter(shard_.environment.loop, locks_.GetWaitTimeout())) {
     return shard_.SettlePreviousWriter(*branch_);
   }
   return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
-}
-
-Duration WriteRun::GetLockWaitTimeout() const {
-  constexpr uint64_t kMaxMilliseconds = Duration::max() / 2ms;
-  return std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
 }
 
 Status WriteRun::CountStep() {
@@ -239,6 +239,15 @@ std::unique_ptr<Cursor> WriteRun::Scan(const KeyRange& range, ScanDirection dire
   return std::make_unique<BatchingCursor>(this, range, direction);
 }
 
+std::unique_ptr<Cursor> WriteRun::ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                              const access::RangeLock& lock) {
+  // The cursor must see the branch's increments, as writes.
+  Status status = LockIncrementedKeys();
+  return std::make_unique<LockingCursor>(
+      std::make_unique<BatchingCursor>(this, range, direction, std::move(status)), range, direction,
+      lock, &locks_);
+}
+
 Status WriteRun::WaitForOutcome(WriteSet& write_set) {
   // The partition can release `write_set` as soon as it is final.
   const auto is_final = std::make_shared<bool>(false);
@@ -266,7 +275,8 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
   const bool was_holder = lock != nullptr && lock->HasHolder(branch);
   if (!AllowsIncrements() ||
       branch.escrow.increments().size() + increments.size() > kMaxIncrementCount ||
-      (was_holder && lock->mode != access::LockMode::kIncrement)) {
+      (was_holder && lock->mode != access::LockMode::kIncrement) ||
+      locks.HasRangeLock(branch, key)) {
     return false;
   }
   TL_RETURN_IF_ERROR(AcquireLock(key, access::LockMode::kIncrement, access::LockWait::kWait));
@@ -275,7 +285,7 @@ StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
   partition_.escrow().UnpinCounter(branch.escrow);
   // Two holders that both needed the key exclusively would deadlock.
   if (!is_admitted.value_or(true) && !was_holder && locks.FindLock(key)->holders.size() > 1) {
-    locks.ReleaseLast(branch);
+    locks.ReleaseKey(branch, branch.held_locks.size() - 1);
   }
   return is_admitted;
 }
@@ -339,78 +349,27 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
 
 Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
-  // The transaction's other branches may be prepared, and then block readers and hide deadlocks.
-  if (call_.HasFlag(Call::kPrepares)) wait = access::LockWait::kNoWait;
+  return locks_.AcquireKey(key, mode, wait);
+}
+
+StatusOr<bool> WriteRun::TryLock(std::string_view key, access::LockMode mode,
+                                 absl::FunctionRef<StatusOr<bool>()> should_keep) {
   const size_t held_count = branch_->held_locks.size();
-  // Only for the program's first lock, which is that of its row.
-  branch_->accepts_handover = std::exchange(may_accept_handover_, false);
-  Status status;
-  if (!partition_.locks().Acquire(*branch_, key, mode, wait, MayHoldLocks())) {
-    if (wait == access::LockWait::kNoWait) {
-      return MakeError(errors::kLockNotAvailable,
-                       "Statement aborted because lock(s) could not be acquired immediately and "
-                       "NOWAIT is set.");
+  return PartitionAccess::TryLock(key, mode, [&]() -> StatusOr<bool> {
+    const bool is_new = branch_->held_locks.size() > held_count;
+    TL_ASSIGN_OR_RETURN(const bool is_kept, should_keep());
+    if (is_new && !is_kept && !branch_->has_ended()) {
+      partition_.locks().ReleaseKey(*branch_, held_count);
     }
-    status = WaitForLock();
-  }
-  awaited_history_ = nullptr;
-  if (branch_->held_locks.size() <= held_count) return status;
-  const transaction::Lock& lock = *branch_->held_locks.back();
-  if (lock.mode == access::LockMode::kExclusive && lock.holders.size() > 1) {
-    branch_->previous_writer = static_cast<const Branch*>(lock.holders[0])->write_set;
-  }
-  TL_RETURN_IF_ERROR(status);
-  return shard_.branches.ChargeMemory(*branch_, key.size() + kEntryOverhead);
-}
-
-bool WriteRun::IsQueueOverloaded() const {
-  transaction::Lock& lock = *branch_->awaited_lock;
-  const size_t max_count = shard_.options.max_lock_waiter_count;
-  if (lock.waiter_count <= max_count / 2) lock.overload_time.reset();
-  if (lock.waiter_count <= max_count || lock.HasHolder(*branch_)) return false;
-  const MonotonicTime now = shard_.environment.clock->GetMonotonicTime();
-  if (!lock.overload_time) lock.overload_time = now;
-  return now - *lock.overload_time > kMaxQueueOverloadDuration;
-}
-
-Status WriteRun::WaitForLock() {
-  Branch& branch = *branch_;
-  const auto leave_queue = [&](Status status) {
-    partition_.locks().CancelWait(branch);
-    return status;
-  };
-  if (IsQueueOverloaded()) {
-    return leave_queue(MakeError(
-        errors::kRetryable, "more than {} transactions wait for a row of partition {}; try again",
-        shard_.options.max_lock_waiter_count, partition_.id()));
-  }
-  Duration remaining = GetLockWaitTimeout();
-  branch.has_short_lock_wait = remaining < access::kMinDeadlockCheckedWait;
-  const bool can_be_in_cycle = !branch.has_short_lock_wait && MayHoldLocks();
-  if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch);
-  const auto is_over = [&] { return branch.awaited_lock == nullptr || !branch.interruption.ok(); };
-  for (Duration delay = kFirstProbeDelay; !is_over(); delay = std::min(2 * delay, kMaxProbeDelay)) {
-    const Duration timeout =
-        can_be_in_cycle || awaited_history_ != nullptr ? std::min(delay, remaining) : remaining;
-    const uint64_t grant_count = branch.awaited_lock->grant_count;
-    if (WaitUntil(shard_.environment.loop, branch.event, timeout, is_over)) break;
-    remaining -= timeout;
-    if (remaining <= Duration::zero()) return leave_queue(MakeLockWaitTimeoutError());
-    if (awaited_history_ != nullptr && awaited_history_->AllowsSharing()) {
-      return leave_queue(MakeErrorFromText(kSharingAllowed, ""));
-    }
-    if (can_be_in_cycle && branch.awaited_lock->grant_count == grant_count) {
-      StartDeadlockProbe(shard_, branch);
-    }
-  }
-  return leave_queue(branch.interruption);
+    return is_kept;
+  });
 }
 
 Status WriteRun::Write(std::string_view key, std::optional<std::string_view> value) {
-  TL_RETURN_IF_ERROR(CountStep());
   if (key.empty() || storage::IsMetadataKey(key)) {
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
+  TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&
       branch_->writes->size() >= shard_.options.max_branch_key_count &&
       !branch_->writes->contains(key)) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "transaction/engine/lock_acquirer.h"
 #include "transaction/engine/row_view.h"
 #include "transaction/engine/shard_state.h"
 
@@ -25,7 +26,8 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
         partition_(*branch->partition),
         call_(call),
         target_index_(target_index),
-        output_(output) {}
+        output_(output),
+        locks_(*shard, *branch, call) {}
 
   // The record that must be committed before the run's result is revealed, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }
@@ -49,6 +51,10 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   }
   std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction) override;
   Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
+  std::unique_ptr<Cursor> ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                      const access::RangeLock& lock) override;
+  StatusOr<bool> TryLock(std::string_view key, access::LockMode mode,
+                         absl::FunctionRef<StatusOr<bool>()> should_keep) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
   bool AllowsIncrements() const override { return allows_increments_; }
@@ -69,10 +75,6 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
 
   Status WaitForOutcome(WriteSet& write_set);
   Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
-  Status WaitForLock();
-  // Returns whether the queue that the branch has just joined has been too long for a while.
-  bool IsQueueOverloaded() const;
-  Duration GetLockWaitTimeout() const;
   // Returns whether `program`, which has just succeeded without the previous writer's changes, has
   // the same result with them. The branch then has the writes of the second run.
   bool RepeatWithPreviousWrites(const access::LoadedProgram& program);
@@ -80,9 +82,6 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status WaitForPreviousWriter();
   // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
   Status LockIncrementedKeys();
-  bool MayHoldLocks() const {
-    return call_.HasFlag(Call::kHoldsLocks) || !branch_->held_locks.empty();
-  }
   // The part of TryIncrement() that runs while the branch has pinned `counter`.
   StatusOr<bool> AdmitIncrements(Counter& counter, std::span<const access::Increment> increments,
                                  absl::FunctionRef<bool(std::string_view)> accepts_value);
@@ -96,13 +95,11 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   const Call& call_;
   const size_t target_index_;
   std::string* output_;
+  LockAcquirer locks_;
   std::vector<std::string_view> announced_keys_;
   Lsn dependency_lsn_ = 0;
   uint32_t step_count_ = 0;
   bool allows_increments_ = false;
-  // Set while a wait for the row should end once this history allows increments.
-  const IncrementHistory* awaited_history_ = nullptr;
-  bool may_accept_handover_ = false;
   bool sees_previous_writes_ = false;
 };
 

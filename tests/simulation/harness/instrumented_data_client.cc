@@ -36,6 +36,7 @@ class InstrumentedDataClient::Session final : public access::DataSession {
   bool IsInTransaction() const override { return session_->IsInTransaction(); }
   Status Commit() override { return session_->Commit(); }
   void Rollback() override { session_->Rollback(); }
+  void RollbackAndWait() override { session_->RollbackAndWait(); }
   Status AcquireTransactionSnapshot() override { return session_->AcquireTransactionSnapshot(); }
   uint64_t CreateSavepoint() override { return session_->CreateSavepoint(); }
   Status RollbackToSavepoint(uint64_t savepoint) override {

@@ -195,7 +195,9 @@ TEST_P(QueryTest, LockingReadSkipsOrRefusesLockedRows) {
   EXPECT_EQ(other.Run("SELECT id FROM t WHERE k = 10 ORDER BY id FOR UPDATE"), "1;3");
   EXPECT_EQ(Execute("SELECT id FROM t ORDER BY id FOR UPDATE SKIP LOCKED"), "2;4;5;6");
   EXPECT_EQ(Execute("SELECT id FROM t WHERE id = 3 FOR SHARE NOWAIT"), "error 3572");
-  EXPECT_EQ(Execute("UPDATE t SET k = 0 WHERE name = 'c'"), "ok 2");
+  EXPECT_EQ(Execute("UPDATE t SET k = 0 WHERE id IN (2, 4)"), "ok 2");
+  // Without an index, the locked rows are among those that may come to match.
+  EXPECT_EQ(Execute("UPDATE t SET k = 0 WHERE name = 'c'"), "error 1205");
 }
 
 INSTANTIATE_TEST_SUITE_P(PartitionCounts, QueryTest, testing::Values(1, 8));

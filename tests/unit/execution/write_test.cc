@@ -171,7 +171,7 @@ TEST(RowMoveTest, LockingScanAndMoveExcludeEachOther) {
   ASSERT_EQ(mover.Run("INSERT INTO t VALUES (1, 1, 1)"), "ok 1");
   scanner.session().BeginTransaction(access::Isolation::kReadCommitted);
   ASSERT_EQ(scanner.Run("SELECT id FROM t WHERE u + 0 = 2 FOR UPDATE"), "");
-  EXPECT_EQ(mover.Run("UPDATE t SET u = 3 WHERE id = 1"), "ok 1");
+  EXPECT_EQ(mover.Run("UPDATE t SET u = 2 WHERE id = 1"), "error 1205");
   EXPECT_EQ(mover.Run("UPDATE t SET v = 2 WHERE id = 1"), "error 1205");
 }
 

@@ -1,0 +1,204 @@
+// Keeps locking reads from locking far more rows than they return. Partitions and the tables of a
+// join are read independently, so none of them knows which of its rows the result will have. These
+// plans first find the rows without locks. See journal/range-locks.md.
+
+#include <algorithm>
+#include <utility>
+
+#include "planner/optimizer.h"
+
+namespace twinleaf::planner {
+namespace {
+
+// The candidates beyond the limit that are read once others have taken the first ones.
+constexpr int64_t kSpareCandidateCount = 128;
+
+struct GroupSummary {
+  bool has_lock = false;
+  bool skips_locked_rows = false;
+  SlotSet table_slots;
+  plan::Slots primary_key_slots;
+  bool has_unique_rows = true;  // In `primary_key_slots`.
+};
+
+void AddToSummary(const JoinGroup& group, GroupSummary* summary) {
+  for (const SourcePointer& source : group.sources) {
+    if (source->kind == Source::Kind::kOuterJoin) {
+      AddToSummary(source->group, summary);
+    } else if (source->kind != Source::Kind::kTable) {
+      summary->has_unique_rows &= source->is_subquery;
+    } else {
+      summary->has_lock |= source->lock.has_value();
+      summary->skips_locked_rows |=
+          source->lock && source->lock->wait == plan::RowLock::Wait::kSkipLocked;
+      AddAll(source->slots, &summary->table_slots);
+      for (const catalog::IndexColumn& column : source->table->GetPrimaryIndex().columns) {
+        summary->primary_key_slots.push_back(source->first_slot + column.position);
+      }
+    }
+  }
+}
+
+GroupSummary SummarizeGroup(const JoinGroup& group) {
+  GroupSummary summary;
+  AddToSummary(group, &summary);
+  return summary;
+}
+
+// Returns whether `query` needs only the first rows of its input.
+bool ReadsPrefix(const BoundQuery& query) {
+  return query.limit && !query.is_grouped && !query.having && query.windows.empty() &&
+         !query.is_distinct;
+}
+
+bool IsVolatile(const Expression& value) { return value->HasAny(expression::kVolatile); }
+
+// Returns a plan for the first offset + count rows of `stream`, or for all without `limit`.
+plan::NodePointer TakeFirstRows(Stream stream, const std::vector<plan::SortKey>& keys,
+                                const std::optional<plan::RowLimit>& limit) {
+  ApplyOrderAndLimit(keys, limit, stream, /*is_partial=*/true);
+  stream.Close();
+  return std::move(stream.node);
+}
+
+// Replaces `stream` by the distinct rows of `passes`. A limit above it keeps the later passes from
+// running.
+void ReplaceByPasses(std::vector<plan::NodePointer> passes, const GroupSummary& summary,
+                     Stream& stream) {
+  stream.Close();
+  stream.node = MakeNode(plan::Append{std::move(passes)});
+  stream.Push(plan::Aggregate{.keys = summary.primary_key_slots});
+}
+
+}  // namespace
+
+JoinGroup Optimizer::ChangeTables(JoinGroup group, absl::FunctionRef<void(Source&, bool)> change,
+                                  bool is_nullable) {
+  for (SourcePointer& source : group.sources) {
+    if (source->kind != Source::Kind::kTable && source->kind != Source::Kind::kOuterJoin) continue;
+    source = copied_sources_.emplace_back(std::make_shared<Source>(*source));
+    if (source->kind == Source::Kind::kTable) {
+      change(*source, is_nullable);
+    } else {
+      source->group = ChangeTables(source->group, change, /*is_nullable=*/true);
+    }
+  }
+  return group;
+}
+
+Stream Optimizer::ReduceLocks(const BoundQuery& query, const JoinGroup& group,
+                              const OrderRequest& order, Stream stream) {
+  const GroupSummary summary = SummarizeGroup(group);
+  const bool is_filtered_on_leaf = stream.is_open && stream.residual.empty();
+  const bool stops_at_limit =
+      is_filtered_on_leaf && !stream.IsSplit() && (query.order.empty() || stream.is_ordered);
+  if (summary.skips_locked_rows) {
+    const bool returns_every_row =
+        group.sources.size() == 1 && is_filtered_on_leaf && (!query.limit || stops_at_limit);
+    if (returns_every_row) return stream;
+    return PlanSkippingLocks(query, group, order, std::move(stream));
+  }
+  if (!summary.has_lock || !ReadsPrefix(query) || stops_at_limit) return stream;
+  return PlanLockedPrefix(query, group, order, std::move(stream));
+}
+
+// A pass without locks finds the index key of the last row within the limit, and the second pass
+// locks each partition up to that key. If rows have gone in between, a third pass locks as many
+// rows as the limit in each partition.
+Stream Optimizer::PlanLockedPrefix(const BoundQuery& query, const JoinGroup& group,
+                                   const OrderRequest& order, Stream stream) {
+  const GroupSummary summary = SummarizeGroup(group);
+  // The order of the result must be that of one index. A sort depends on all its input.
+  if (!(query.order.empty() ? group.sources.size() == 1 : stream.ordered_direction.has_value()) ||
+      !summary.has_unique_rows || std::ranges::any_of(group.conditions, IsVolatile)) {
+    return stream;
+  }
+  const auto is_ordering = [&](const Source& source) {
+    return source.kind == Source::Kind::kTable && source.lock &&
+           (order.keys.empty() || source.slots.contains(order.keys[0].slot));
+  };
+  if (std::ranges::none_of(group.sources,
+                           [&](const auto& source) { return is_ordering(*source); })) {
+    return stream;
+  }
+  const bool is_backward = stream.ordered_direction == ScanDirection::kBackward;
+  const DataType key_type = DataType::Text(kLongTextLength, Collation::kBinary);
+  const Slot key = state_.slots.Add(key_type, "index key");
+  const Slot last_key = state_.slots.Add(key_type, "last index key");
+  const auto plan_pass = [&](bool acquires_locks, const Expression& bound) {
+    const auto change = [&](Source& table, bool /*is_nullable*/) {
+      table.acquires_locks = acquires_locks;
+      if (!is_ordering(table)) return;
+      table.key_slot = key;
+      table.last_key = bound;
+    };
+    Stream pass = PlanGroup(ChangeTables(group, change), order, {});
+    ApplyResidual(pass);
+    pass.is_ordered = pass.is_ordered || query.order.empty();
+    return TakeFirstRows(std::move(pass), {{key, is_backward}}, query.limit);
+  };
+  StatusOr<expression::AggregatePtr> find_last = expression::MakeAggregate(
+      {.name = is_backward ? "min" : "max", .arguments = {state_.slots.MakeReference(key)}});
+  status_.Update(find_last.status());
+  if (!find_last.ok()) return stream;
+  plan::Join bounded_pass{
+      .left = MakeNode(plan::Aggregate{.input = plan_pass(/*acquires_locks=*/false, nullptr),
+                                       .aggregates = {{last_key, *std::move(find_last)}},
+                                       .has_default_row = true}),
+      .right = plan_pass(/*acquires_locks=*/true, state_.slots.MakeReference(last_key))};
+  ReplaceByPasses({MakeNode(std::move(bounded_pass)), plan_pass(/*acquires_locks=*/true, nullptr)},
+                  summary, stream);
+  stream.residual.clear();
+  stream.is_ordered = true;
+  return stream;
+}
+
+// Candidates are joined rows that nobody had locked when they were read. Each is then looked up by
+// its keys, locked and checked again, until the limit is reached.
+Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& group,
+                                    const OrderRequest& order, Stream stream) {
+  const GroupSummary summary = SummarizeGroup(group);
+  // DISTINCT and HAVING pass on each row as it comes.
+  const bool stops_early = query.limit && !query.is_grouped && query.windows.empty();
+  const SlotSet other_slots = Subtract(group.GetSlots(), summary.table_slots);
+  if (stops_early && std::ranges::any_of(query.order, [&](const OrderKey& key) {
+        return ReadsAny(key.value, other_slots);
+      })) {
+    return stream;
+  }
+  JoinGroup unlocked = ChangeTables(
+      group, [](Source& table, bool /*is_nullable*/) { table.acquires_locks = false; });
+  std::erase_if(unlocked.conditions, IsVolatile);
+  Stream rows = PlanGroup(std::move(unlocked), order, {});
+  ApplyResidual(rows);
+  std::vector<plan::SortKey> keys;
+  std::vector<plan::NodePointer> passes;
+  if (stops_early) {
+    std::vector<plan::Computation> computed;
+    keys = ComputeSortKeys(query.order, computed, rows);
+    const plan::RowLimit wide_limit{query.limit->count,
+                                    expression::MakeConstant(Value::Int(kSpareCandidateCount))};
+    passes = {TakeFirstRows(rows, keys, query.limit), TakeFirstRows(rows, keys, wide_limit)};
+  }
+  passes.push_back(TakeFirstRows(rows, keys, std::nullopt));
+  ReplaceByPasses(std::move(passes), summary, rows);
+
+  plan::Project copies;
+  JoinGroup pinned;
+  pinned.Append(ChangeTables(group, [&](Source& table, bool is_nullable) {
+    if (!is_nullable) table.usable_indexes = {0};
+    pinned.Append({.conditions = PinRow(table, is_nullable, &copies)});
+  }));
+  rows.Push(std::move(copies));
+  Stream lookup = PlanGroup(std::move(pinned), {}, {});
+  ApplyResidual(lookup);
+  plan::Join join{.left = std::move(rows.node)};
+  if (lookup.is_open && !stops_early) join.batched_left_slots.emplace();
+  lookup.Close();
+  join.right = std::move(lookup.node);
+  rows.node = MakeNode(std::move(join));
+  rows.is_ordered = stops_early;
+  return rows;
+}
+
+}  // namespace twinleaf::planner

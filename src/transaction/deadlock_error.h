@@ -1,0 +1,17 @@
+#ifndef TWINLEAF_TRANSACTION_DEADLOCK_ERROR_H_
+#define TWINLEAF_TRANSACTION_DEADLOCK_ERROR_H_
+
+#include "base/errors.h"
+#include "base/status.h"
+
+namespace twinleaf::transaction {
+
+// The error of a deadlock's victim. Other failures share its code, so compare the whole status.
+inline Status MakeDeadlockError() {
+  return MakeError(errors::kRetryable,
+                   "Deadlock found when trying to get lock; try restarting transaction");
+}
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_DEADLOCK_ERROR_H_
