@@ -63,6 +63,33 @@ rows fall into about nine partitions, each with a prepare record and an outcome 
 per leaf thread was not built, because partitions move and fail over one by one. The change is kept for the
 round trip, which matters on a real network; that was not measured.
 
+## A pair that is lost during a commit
+
+"Committed once all prepares are durable" means that nobody may abort while one vote is unknown. With a
+pair lost at that moment, 0.2.0 answered "outcome unknown" after 20 s, and the transaction's rows on healthy
+pairs stayed locked until the pair returned.
+
+| Option | Verdict |
+|---|---|
+| Log the decision on the voters, or on a third pair | A second round for every commit; two rounds lost 16% to 46% above |
+| The survivors abort after a timeout | The coordinator may have answered OK |
+| The coordinator aborts, since it knows that it has not answered | The anchor may have committed by itself, and then been lost |
+| A survivor withdraws its vote, unless it has logged that the anchor counted it | Chosen. A commit without a failure is unchanged |
+
+The plan was to log the count whenever a participant answers the anchor. But an anchor starts asking after
+1 s, so a surviving anchor would fix all surviving votes before the coordinator gave up. It now polls first,
+and counts only once everybody has answered "prepared" (`WITHOUT_POLL` in the model). The plan also kept each
+withdrawal until all participants had logged it. The model shows that to be unnecessary: a missing branch
+already means "aborted".
+
+A withdrawal frees nothing until its record is committed; otherwise a failover restores the vote after
+readers have seen the abort. The coordinator waits 2 s before it asks, so an ordinary failover still ends with
+OK, and readers, which wait 5 s, get no error. It goes on after its client has been told "unknown", and repeats
+decisions without a limit, so that the first of two lost pairs to return is freed too.
+
+On real processes, `COMMIT` now returns error 1213 after 2.1 s, and the other pair's row is free. Rows stay
+locked only if the coordinator fails too, or if the pair is lost between the anchor's poll and its decision.
+
 ## What went wrong
 
 - The first sweep let a participant delete its outcome once the anchor had logged the commit. The

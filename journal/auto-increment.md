@@ -57,7 +57,23 @@ The lease is checked against the start of `Generate()`, not against the current 
 that is acknowledged later is concurrent with the statement, and a claim that takes longer than a lease
 still makes progress.
 
+## Lost pairs
 A lease alone is not enough: the owner of the value's stripe can miss the raise, return, and hand the
-value out. So a leased claim also reads three other allocators, and a raise needs five of the eight.
-If half of the allocators are on one pair, no rule can serve both sides without that pair; generating
-values was preferred.
+value out. At first a leased claim read three other allocators, and a raise needed five of the eight. On
+two pairs, losing one then refused explicit values everywhere; on three, losing two refused all inserts.
+
+No quorum of allocators can serve each pair alone, so a second store is needed.
+
+| Option | Defect |
+|---|---|
+| Go on without a quorum | A generated value can repeat an explicit one |
+| The aggregators' memory | Lost by a restart, and missed by one that is cut off |
+| Always the cluster map | Inserts would need the master |
+| The cluster map, only while an allocator is unavailable | Chosen |
+
+A raise reaches all allocators, or else at least one and the map. A claim reads all allocators, or else at
+least one and the map. Any two of these sets intersect. The raise returns once a majority of the voters has
+published it, so a claim can read it without a master.
+
+The price: a renewal reads seven allocators instead of three, and an explicit value now fails while there is
+neither a master nor every allocator, where five allocators were enough. No quorum system has both properties.

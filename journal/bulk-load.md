@@ -17,7 +17,7 @@ Only the first design and the last were built; the verdicts on the others are es
 |---|---|
 | Commit each batch | Not atomic |
 | Spill open transactions to disk | Covers every case, but changes locks, overlays, prepare records and recovery, and keeps the cost per row |
-| Commit each batch into unpublished indexes, then swap them in | Kept for `IGNORE` and `REPLACE`, where a row must see the earlier ones |
+| Commit each batch into unpublished indexes, then swap them in | The staging is kept for `IGNORE` and `REPLACE`, where a row must see the earlier ones |
 | The same with blind writes | Still a memtable insert, a flush and compactions per row and copy, and no duplicate detection |
 | Build SST files on the aggregator | It would have to sort the whole file, on its own disk |
 | Build them on the primary and replicate their bytes | Halves the merges, but a record must be small and a file large, and the log would hold RocksDB's format |
@@ -46,6 +46,7 @@ For appending, copying the table into new storage would never block readers, but
 table. Range locks with a prepared ingestion would block only the affected partitions, but change the
 lock table, the overlay and recovery. Closing the table needs neither. Its price: writers of the table
 wait for the key check, and a master failure in the last steps holds the table until the election.
+A lost pair held it too, so [a table lock](table-locks.md) later replaced the catalog states of step 5.
 
 ## Measurements
 The `bulk_load` workload of `bench.comparison` (10M sorted rows, 8 server cores) ran three times

@@ -43,7 +43,8 @@ The job therefore rewrites all rows first, also when no column is converted.
 
 Versions 2 and 3 lock a row's two entries in opposite orders, so two writers of one row can deadlock
 in the moment between the publication and the fence. Closing the table for that moment would avoid it,
-but makes all writers wait for the longest open transaction.
+but makes all writers wait for the longest open transaction. [A table lock](table-locks.md) with a short
+timeout later removed the deadlock.
 
 Dropping a key column leaves the old definition without a key for new rows, so it works only on an empty
 table. The job closes the

@@ -23,7 +23,8 @@ bool UsesLockedTable(const access::Program& program, std::span<const catalog::Ta
 
 // Like DataSession::Call(), in a statement that may make several calls. A write program first
 // shares the locks of its tables. Fails with catalog::kTableIsLoading in a partition that lacks the
-// rows of a committed load.
+// rows of a committed load. Fails with errors::kStaleSchema if the catalog changes during the wait
+// for a lock, because the job may have failed before its fence.
 StatusOr<std::unique_ptr<access::CallResult>> CallUnderTableLocks(
     access::DataSession& session, std::span<const catalog::TableLock> locks,
     std::shared_ptr<const access::Program> program, std::string_view shared_arguments,

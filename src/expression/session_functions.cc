@@ -54,7 +54,7 @@ StatusOr<std::string> GetLockName(const Invocation& call) {
                      "Incorrect user-level lock name '{:.100}': it must have 1 to {} characters",
                      name, kMaxNameLength);
   }
-  return ToLowerAscii(name);
+  return ConvertCase(name, LetterCase::kLower, kDefaultCollation);
 }
 
 StatusOr<Value> AcquireLock(const Invocation& call) {

@@ -29,7 +29,6 @@ Resolver::Resolver(const io::Environment& environment, topology::ControlClient* 
 
 void Resolver::Start(Resolve::Action action, TransactionId transaction, Timestamp timestamp,
                      std::span<const PartitionId> partitions, Duration timeout, Callback callback) {
-  TL_CHECK(!partitions.empty());
   const uint64_t id = next_operation_id_++;
   Operation& operation = operations_[id];
   operation.action = action;
@@ -88,6 +87,7 @@ void Resolver::HandleReply(const ResolveReply& reply) {
   }
   Epoch& sent_epoch = operation.sent_epochs[partition - operation.partitions.begin()];
   if (std::exchange(sent_epoch, kAnswered) == kAnswered) return;
+  TL_CHECK(operation.unanswered_count > 0);
   operation.highest_timestamp = std::max(operation.highest_timestamp, reply.timestamp);
   if (--operation.unanswered_count == 0) Finish(entry, {reply.state, operation.highest_timestamp});
 }

@@ -86,6 +86,31 @@ TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMa
   }
 }
 
+TEST_F(MasterFailureTest, MapCounterIsReadWithoutMasterOnlyFromAMajorityOfTheVoters) {
+  StartCluster({.aggregator_count = 8});
+  SetElectionManual(true);
+  SimulatedNode& stale = cluster_->GetAggregator(7);
+  const auto read_counter = [&] {
+    return cluster_->RunClient(stale, [](access::DataClient& client) -> Status {
+      TL_ASSIGN_OR_RETURN(const uint64_t value, client.ReadMapCounter(1));
+      EXPECT_EQ(value, 50);
+      return OkStatus();
+    });
+  };
+  stale.Kill();
+  for (const uint64_t value : {50, 40}) {
+    const auto raise = [&](access::DataClient& client) { return client.RaiseMapCounter(1, value); };
+    ASSERT_EQ(cluster_->RunClient(cluster_->GetMaster(), raise), OkStatus());
+  }
+  cluster_->GetMaster().Kill();
+  cluster_->StartNode(stale);
+  EXPECT_EQ(read_counter(), OkStatus());
+  for (SimulatedNode& node : cluster_->nodes()) {
+    if (&node != &stale) node.Kill();
+  }
+  EXPECT_EQ(GetErrorCode(read_counter()), errors::kRetryable);
+}
+
 TEST_F(MasterFailureTest, ChangeIsRefusedWithoutDelayWhileNoElectionCanFollow) {
   StartCluster();
   SetElectionManual(true);

@@ -30,6 +30,7 @@ struct ResolutionProgress {
 };
 
 void Decide(ResolutionProgress& progress, Resolution resolution) {
+  TL_CHECK(!progress.outcome.has_value(), "a transaction is decided twice");
   const DoubtfulCommit& commit = progress.commit;
   if (resolution.state == TransactionState::kPrepared) {
     resolution.state = TransactionState::kCommitted;

@@ -130,7 +130,8 @@ Status OpenTransaction::ConfirmLocks(RequestBatch& batch) const {
 
 Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
                                      RequestBatch& batch) {
-  TL_CHECK(!participants.empty() && clock >= start_timestamp_);
+  TL_CHECK(!participants.empty() && std::ranges::is_sorted(participants) &&
+           clock >= start_timestamp_);
   // From here on, only a participant that will never have a vote allows a rollback.
   auto links = std::exchange(links_, {});
   if (const Request* refusal = batch.Wait(

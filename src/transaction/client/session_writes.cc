@@ -48,6 +48,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
       std::ranges::count(state_.transaction->lock_program_ids, invocation.program.id) != 0) {
     return result;
   }
+  const uint64_t catalog_version = is_lock_only ? router_->catalog_version() : 0;
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -63,6 +64,9 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
   if (status.ok() && is_lock_only) {
     state_.transaction->lock_program_ids.push_back(invocation.program.id);
+    if (router_->catalog_version() != catalog_version) {
+      return MakeError(errors::kStaleSchema, "the catalog changed during the wait for a lock");
+    }
   }
   if (status.ok()) return result;
   state_.transaction->UndoCalls(last_call_number_);

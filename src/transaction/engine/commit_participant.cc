@@ -44,6 +44,9 @@ Lsn ProvePrimacy(Partition& partition, TransactionId id) {
 // Settles the vote of a prepared branch if `action` asks for that. Returns whether the answer to
 // `action` may be kPrepared.
 bool SettleVote(Branch& branch, Action action) {
+  TL_CHECK(!branch.is_decided() && branch.partition->metadata().contains(
+                                       MetadataKey(MetadataKind::kPrepared, branch.id).view()),
+           "a vote in partition {} has no prepare record", branch.partition->id());
   if (action != Action::kCountVote && action != Action::kWithdrawVote) {
     return branch.vote != Vote::kWithdrawn;
   }
@@ -391,7 +394,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
 // before its record is. Later records of the partition follow that one in the log.
 void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp timestamp) {
   if (branch->is_decided() || !branch->is_prepared() || !LoadIncrementedValues(*branch)) return;
-  TL_CHECK(!HasWithdrawnVote(*branch), "partition {}", branch->partition->id());
+  TL_CHECK(!branch->write_set->IsFinal(), "an undecided branch has an outcome");
   shard_->clock.ObserveTimestamp(timestamp);
   branch->partition->CommitWriteSet(*branch->write_set, timestamp);
   ScheduleEnd(branch);
@@ -399,6 +402,8 @@ void CommitParticipant::CommitPrepared(const BranchPointer& branch, Timestamp ti
 
 void CommitParticipant::AbortBranch(const BranchPointer& branch) {
   if (branch->is_decided()) return;
+  TL_CHECK(!branch->is_prepared() || !branch->write_set->IsFinal(),
+           "an undecided branch has an outcome");
   if (branch->is_prepared()) branch->write_set->SetState(WriteSet::State::kAborted);
   if (branch->state() == State::kRunning) {
     branch->Interrupt(MakeLostBranchError(branch->partition->id()));
