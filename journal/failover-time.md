@@ -78,3 +78,26 @@ first 0.3 s of an automatic election. `no-master-short` and `no-voter-majority` 
 |---|---|
 | Acknowledge a change once all aggregators have it | Not built. A frozen aggregator delays every change, and one that restarts is not covered |
 | On an unknown name, ask all aggregators and voters for their version | Chosen. The aggregator that acknowledged the change has it, and there is no cost while a master answers |
+
+## A master that freezes during a promotion
+
+Three timeouts added up to 2.1 s: 0.6 s for the leaf, 0.8 s for the master, and 0.6 s again, because the
+new master counted the leaf's silence from its own election.
+
+| Option | Verdict |
+|---|---|
+| A shorter election timeout | Not built. It gains 0.2 s, and the master has the busiest control thread |
+| Use the silence that observers report | Chosen. The partner and the aggregators have probed the leaf all along |
+
+The new master still waits 100 ms for the leaf's first heartbeat, and any observer that reaches the leaf
+vetoes. With the master frozen 500 ms after the leaf, 5 aggregators and 4 leaves gave 2.04 s before and
+1.73 s after, one run each. The simulator's worst case over eleven delays is below 1.75 s.
+
+## A leaf fails while there is no master
+
+The partner cannot drop its replica, so it logged each write and could never commit it. One such write
+took 24 s and ended with an unknown outcome, and the status counted 16 of the 32 partitions as serving.
+
+Refusing writes whenever the lease has lapsed would have turned the short wait of every ordinary failover
+into errors. So a primary refuses only while a required replica is silent and the node has no master. It
+does so before it logs anything, which keeps the error retryable. The same write is now refused in 2 ms.

@@ -52,3 +52,10 @@ the rules again found the third.
 Giving up one of two partners that lose each other could oscillate: the loser is up at its next
 heartbeat. Instead of a hold-down timer, the master keeps asking the same witness, so the leaf is down
 exactly as long as the link is. A 20 s cut gives one event.
+
+## A restart at new addresses
+
+An unrelated timer changed the simulator's random numbers, and the test that restarts all nodes at new
+addresses never got a master. A node dialed its join addresses only while nobody answered it, so a voter
+that reached one seed never tried the candidate again. A node without a master now keeps dialing the join
+addresses that its map lacks, at random times. The test has 20 seeds instead of one.

@@ -110,7 +110,7 @@ def run_without_master(run: Experiment, seconds: float) -> None:
 
 
 def fail_leaf_without_master(run: Experiment) -> None:
-    """No failover is possible, so both leaves' partitions refuse at once and count as unavailable."""
+    """Without a failover, all partitions of the pair refuse at once and count as unavailable."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
     master, partner_keys = cluster.wait_for_master(), run.find_keys([partner])
     expected_count = sum(cluster.get_node(name)["primary_count"] for name in (leaf, partner))

@@ -11,6 +11,7 @@ from tests.faults.experiment import Experiment
 from tests.faults.fault_cluster import FaultCluster
 from tests.faults.injection import (
     STALL_SECONDS,
+    allow_locked_rows,
     erase,
     freeze,
     hold_fault,

@@ -32,7 +32,15 @@ def time_out_name_lookups(run: Experiment) -> None:
         hosts_path.write_text(f"::1 leaf.test\n{HOST} leaf.test\n")
         address = cluster.get_node(leaf)["address"].replace(HOST, "leaf.test")
         cluster.relaunch_node(leaf, [f"--advertise={address}"])
+        # The leaf has dialed the running aggregators itself, so only a new one needs its name.
+        cluster.relaunch_node(cluster.aggregators[0])
+        cluster.wait_until_healthy()
+        key = min(run.find_keys([leaf]))
         with run.record([leaf, partner]):
+            client = run.create_client(run.healthy_aggregators[0])
+            client.read([key])
+            if client.operations[-1].error_code or key not in run.find_keys([leaf]):
+                run.report("second address not used", str(client.operations[-1]))
             hosts_path.write_text("")
             cluster.kill_nodes([leaf])
             hold_fault(run, 4)
@@ -44,6 +52,7 @@ def run_without_io_uring(run: Experiment) -> None:
     """The leaf serves its pair alone."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
     cluster.relaunch_node(leaf, prepare=partial(deny_kernel_feature, "io_uring"))
+    cluster.wait_until_healthy()
     with run.record([leaf, partner]):
         cluster.kill_nodes([partner])
         hold_fault(run, 1)

@@ -20,10 +20,21 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces n
 @pytest.mark.parametrize(
     "scenarios",
     [
-        ["leaf-old-disk", "promotion-master-kill-10ms", "aggregator-freeze", "everything-kill"],
+        [
+            "leaf-old-disk",
+            "promotion-master-kill-10ms",
+            "aggregator-freeze",
+            "everything-kill",
+            "leaf-starved",
+        ],
         ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"],
         pytest.param(
-            ["stall-with-stale-routing", "leaf-cut-from-aggregators", "power-solo-leaf"],
+            [
+                "stall-with-stale-routing",
+                "leaf-cut-from-aggregators",
+                "power-solo-leaf",
+                "dns-timeout",
+            ],
             marks=needs_root,
         ),
     ],

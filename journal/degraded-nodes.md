@@ -1,0 +1,64 @@
+# Degraded nodes
+
+Figures are single runs on a shared machine at load averages of 20 to 80.
+
+## Problem
+
+Failure detection knew only silence and stalls of 700 ms. A leaf that ran 20 ms in every 370, one with a
+slow disk, and one with no room for a compaction all kept their primaries and stayed `healthy`. Moving the
+primaries is not enough, since every write of the pair also waits for the replica.
+
+A wrong verdict is expensive. If the leaf is slow because it is overloaded, its partner gets twice the load
+and has no replica.
+
+## What to measure
+
+| Signal | Verdict |
+|---|---|
+| Request latency, at the aggregators or the shard | Not built. It cannot tell a hot leaf from a slow one |
+| Pressure stall information, `schedstat` | Not built. They do not see a stopped process, and the simulator could not provide them |
+| Lateness of a timer on the control thread | Chosen for the CPU. That thread has no request queue |
+| Duration of log writes | Only a trigger. A busy shard notices a completion late, so it includes queueing |
+| A standing disk probe | Not built. 200 idle leaves would sync all the time |
+| A disk probe on demand, on both leaves | Chosen. It is also the test for readmission, when the leaf has no log writes |
+| Write stall and compaction error of the row store | Chosen. The error comes long before the stall, so clients see no refusal |
+
+The timer's period is random, because a period of 100 ms would lock to that of a CPU quota. The mean leaves
+out the longest delay: one pause is the failure detector's case, while two in five seconds are a flapping
+node, which caused an outage at each pause. The probe is a series and reports a mean, because a disk with an
+IOPS limit completes most single writes quickly.
+
+Latency alone still confuses a leaf that exhausts its own CPU quota or IOPS limit with a degraded one. The
+difference is the work done: the first uses more CPU time or disk bandwidth than its partner, the second
+less. That rule has only unit tests; it was not run against a real quota.
+
+## What to do
+
+| Option | Verdict |
+|---|---|
+| A planned move, then a drop | Not built. It needs a drain and several round trips from the slow leaf |
+| Mark the leaf as down | Chosen. Promotion, drop, voter and spare replacement exist and are model-checked. Open transactions on the leaf get error 1213 |
+
+## Results
+
+| Fault, 5 aggregators and 4 leaves | Before | Demoted after |
+|---|---|---|
+| Runs 20 ms in every 370 | Not within 30 s | 2.2 s |
+| Runs 1 s in every 2 | | 3.9 s |
+| Each sync waits up to 150 ms | Not within 30 s | 3.9 s |
+| No room for a compaction | | 3.3 s from the first error |
+| The master runs 20 ms in every 370 | No handover within 30 s | 6.7 s to the handover |
+
+A starved master is slower because its detector counts its own ticks. It matters because such a master
+is never deposed, yet rarely has the recent quorum that it needs to declare a leaf down.
+
+For overload, 6 aggregators, 24 leaves and a closed loop of 1,500 connections shared two cores for 60 s.
+The worst scheduling delay was 7.3 ms and the worst log write 12.4 ms, against medians of 3.1 and 8.2 ms
+at those moments. Nothing was demoted.
+
+The first thresholds, 30 ms for 1 s, missed the 5 s in the simulator for a node that runs 3 ms in every
+100, and for the flapping one: two pauses of 1 s give a mean of only about 30 ms.
+
+## Not covered
+
+A slow network link, a CPU that is slow without scheduling delays, and a disk whose reads alone are slow.
