@@ -9,6 +9,7 @@
 #include "ddl/backup/task_attempt.h"
 #include "ddl/bulk_load.h"
 #include "ddl/parallel.h"
+#include "execution/sequence_allocators.h"
 #include "execution/table_codec.h"
 #include "types/conversion.h"
 
@@ -55,9 +56,14 @@ class RunStorer {
   Status Finish() {
     TL_RETURN_IF_ERROR(StoreBatch());
     for (const auto& entry : sequence_maxima_) {
-      TL_RETURN_IF_ERROR(RunWithRetries([&] {
-        return attempt_.resources.sequences->AdvancePast(client_, {*table_, entry.first},
-                                                         static_cast<uint64_t>(entry.second));
+      const auto floor =
+          static_cast<uint64_t>(std::min<Int128>(entry.second, execution::kMaxSequenceValue)) + 1;
+      execution::SequenceAllocators allocators(client_, {*table_, entry.first});
+      TL_RETURN_IF_ERROR(RunWithRetries([&]() -> Status {
+        TL_ASSIGN_OR_RETURN(const auto summary, allocators.RaiseAll(floor));
+        return summary.lease_count
+                   ? OkStatus()
+                   : MakeError(errors::kRetryable, "An AUTO_INCREMENT allocator is unavailable");
       }));
     }
     return OkStatus();
