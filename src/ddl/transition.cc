@@ -51,6 +51,25 @@ bool CanChangeTextInPlace(const std::string& name, const DataType& old_type,
   return true;
 }
 
+// Returns the conditions under which a statement that was planned for `old_type` reads the values
+// of `column`, which has the same stored form, correctly.
+std::vector<std::string> ListReadableConditions(const DataType& old_type, const Column& column) {
+  const std::string name = sql::QuoteIdentifier(column.name);
+  const DataType& type = column.type;
+  std::vector<std::string> conditions;
+  if (type.nullable && !old_type.nullable) conditions.push_back(name + " is not null");
+  if (IsPlainInteger(type) && type.id > old_type.id) {
+    conditions.push_back(FormatRangeCondition(name, old_type));
+  } else if (type.HasMembers() && type.members->size() > old_type.members->size()) {
+    const size_t count = old_type.members->size();
+    conditions.push_back(fmt::format(
+        "{} + 0 <= {}", name, type.id == TypeId::kEnum ? count : (uint64_t{1} << count) - 1));
+  } else if (type.IsTemporal() && type.scale > old_type.scale) {
+    conditions.push_back(fmt::format("microsecond({}) % 1e{} = 0", name, 6 - old_type.scale));
+  }
+  return conditions;
+}
+
 bool HasIndex(const Table& table, catalog::StorageId id) {
   return std::ranges::count(table.indexes, id, &Index::id) != 0;
 }
@@ -358,6 +377,18 @@ class TransitionPlanner {
     AddParentVersions(step);
   }
 
+  // Statements with the old definition still run beside `table`.
+  void RestrictToReadableValues(Table& table) const {
+    for (const Column& column : new_.columns) {
+      const std::optional<uint32_t> position = old_.FindColumnById(column.id);
+      if (!position.has_value() || column.is_hidden) continue;
+      for (std::string& condition : ListReadableConditions(old_.columns[*position].type, column)) {
+        table.checks.push_back({fmt::format("old type of {} ", column.name), std::move(condition),
+                                true, SchemaState::kWriteOnly});
+      }
+    }
+  }
+
   void AddPublicationSteps() {
     const auto merge_old_parts = [&](SchemaState state) {
       Table merged = MergeDiscardedParts(new_, old_, state);
@@ -370,7 +401,8 @@ class TransitionPlanner {
       }
       return merged;
     };
-    const Table merged = merge_old_parts(SchemaState::kWriteOnly);
+    Table merged = merge_old_parts(SchemaState::kWriteOnly);
+    RestrictToReadableValues(merged);
     Step* step = job_.add_steps();
     AddDefinition(merged, *step);
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
@@ -380,7 +412,8 @@ class TransitionPlanner {
       AddDefinition(merge_old_parts(SchemaState::kDeleteOnly), *job_.add_steps());
     }
     if (merged.columns.size() != new_.columns.size() ||
-        merged.indexes.size() != new_.indexes.size()) {
+        merged.indexes.size() != new_.indexes.size() ||
+        merged.checks.size() != new_.checks.size()) {
       step = job_.add_steps();
     }
     AddObsoleteStorage(old_, new_, AddDefinition(new_, *step));

@@ -94,6 +94,29 @@ TEST_F(ConversionTest, AWriterWithTheOldDefinitionKeepsValuesOfTheNewOne) {
              });
 }
 
+TEST_F(ConversionTest, AReaderWithTheOldDefinitionMeetsNoWiderValue) {
+  struct Case {
+    std::string old_type, old_value, new_type, new_value;
+  };
+  for (const Case& test :
+       std::vector<Case>{{"TINYINT", "127", "INT", "128"},
+                         {"INT NOT NULL", "1", "INT", "NULL"},
+                         {"ENUM('x')", "'x'", "ENUM('x', 'y')", "'y'"},
+                         {"SET('x', 'y')", "'x,y'", "SET('x', 'y', 'z')", "'z'"},
+                         {"TIME(1)", "'01:02:03.4'", "TIME(2)", "'01:02:03.45'"}}) {
+    SCOPED_TRACE(test.new_type);
+    CreateTable(test.old_type, test.old_value);
+    const catalog::CatalogPointer old_catalog = database_.catalog();
+    AlterTable("MODIFY a " + test.new_type, [&](const catalog::Catalog&) {
+      Execute("UPDATE t SET b = b + 1, a = " + test.old_value);
+      if (!database_.Run("UPDATE t SET a = " + test.new_value).ok()) return;
+      EXPECT_TRUE(HasErrorCode(database_.RunWith(*old_catalog, "SELECT a FROM t").status(),
+                               errors::kStaleSchema));
+    });
+    Execute("UPDATE t SET a = " + test.new_value);
+  }
+}
+
 TEST_F(ConversionTest, AnUpdateOfAnotherColumnNeedsNoInverseConversion) {
   CreateTable("VARCHAR(3)", "'1e3'");
   AlterTable("MODIFY a DECIMAL(9, 4)",
