@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <random>
 #include <utility>
@@ -38,11 +39,12 @@ class Scheduler {
     const Duration deadline = now_ + timeout;
     while (!condition()) {
       if (events_.empty() || events_.begin()->first.first > deadline) {
-        now_ = deadline;
+        now_ = std::max(now_, deadline);
         return condition();
       }
       auto event = events_.extract(events_.begin());
-      now_ = event.key().first;
+      now_ = std::max(now_, event.key().first);
+      clock_read_count_ = 0;
       event.mapped()();
     }
     return true;
@@ -52,11 +54,22 @@ class Scheduler {
     RunUntil([] { return false; }, duration);
   }
 
+  // An event that reads a clock many times stands for a long computation: each further read takes
+  // `cost`, for all hosts, so that time slices expire. By default an event takes no time.
+  void SetComputationCost(Duration cost) { computation_cost_ = cost; }
+  void RecordClockRead() {
+    if (++clock_read_count_ > kFreeClockReadCount) now_ += computation_cost_;
+  }
+
   // Equal for two runs of one seed, which makes it a cheap test of determinism.
   uint64_t event_count() const { return event_count_; }
 
  private:
+  static constexpr int kFreeClockReadCount = 8;
+
   Duration now_{};
+  Duration computation_cost_{};
+  int clock_read_count_ = 0;  // In the current event.
   std::mt19937_64 random_;
   uint64_t event_count_ = 0;
   absl::btree_map<std::pair<Duration, uint64_t>, Task> events_;

@@ -24,6 +24,7 @@ Host::Host(Scheduler* scheduler, Fabric* fabric, std::string name)
       wall_clock_offset_(kInitialWallTime - clock_base_.time_since_epoch()) {}
 
 MonotonicTime Host::GetMonotonicTime() const {
+  scheduler_->RecordClockRead();
   return clock_base_ +
          duration_cast<Duration>((scheduler_->now() - rate_change_time_) * clock_rate_);
 }

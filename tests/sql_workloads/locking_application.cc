@@ -23,6 +23,7 @@ class LockingApplication final : public Application {
         "CREATE TABLE doctors (id INT PRIMARY KEY, is_on_call INT)",
         "CREATE TABLE nurses (id INT PRIMARY KEY, is_on_call INT)",
         "CREATE TABLE jobs (id INT AUTO_INCREMENT PRIMARY KEY, priority INT, KEY (priority))",
+        "CREATE TABLE invoices (number INT)",
         "INSERT INTO tokens VALUES (0, 0, 0), (1, 1, 0)",
         "INSERT INTO doctors VALUES (1, 1)",
         "INSERT INTO nurses VALUES (2, 1)"};
@@ -39,13 +40,15 @@ class LockingApplication final : public Application {
 
   Status RunTransaction(SqlSession& session) override {
     // Clients that run at the same time mostly use the same tables.
-    switch (scheduler()->now() / std::chrono::seconds(1) % 5) {
+    switch (scheduler()->now() / std::chrono::seconds(1) % 6) {
       case 0:
         return DrawNumber(2) == 0 ? UseToken(session) : MoveToken(session);
       case 1:
         return ChangeShift(session);
       case 2:
         return ProcessJob(session);
+      case 3:
+        return NumberInvoice(session);
       default:
         return DrawNumber(3) == 0 ? CancelBookings(session) : BookRoom(session);
     }
@@ -54,6 +57,9 @@ class LockingApplication final : public Application {
   Status CheckInvariants(SqlSession& session, Duration /*start_time*/) override {
     TL_RETURN_IF_ERROR(CheckBookings(session));
     TL_RETURN_IF_ERROR(CheckShift(session));
+    TL_RETURN_IF_ERROR(
+        session.ExpectNoRows("invoice numbers that are used twice",
+                             "SELECT number FROM invoices GROUP BY number HAVING COUNT(*) > 1"));
     return session.ExpectNoRows(
         "wrong token count",
         fmt::format("SELECT COUNT(*) FROM tokens HAVING COUNT(*) <> {}", kTokenCount));
@@ -168,6 +174,17 @@ class LockingApplication final : public Application {
           ExpectOneChangedRow(session, fmt::format("DELETE FROM jobs WHERE id = {}", job[0])));
     }
     return session.Execute("COMMIT");
+  }
+
+  // Only a user-level lock separates the read from the write.
+  Status NumberInvoice(SqlSession& session) {
+    TL_ASSIGN_OR_RETURN(const Answer is_locked, session.Query("SELECT GET_LOCK('invoices', 1)"));
+    if (is_locked.text != "1") return OkStatus();
+    TL_ASSIGN_OR_RETURN(const Answer highest, session.Query("SELECT MAX(number) FROM invoices"));
+    SleepRandomly();
+    TL_RETURN_IF_ERROR(
+        session.Execute("INSERT INTO invoices VALUES ({})", highest.GetFirstValue() + 1));
+    return session.Execute("DO RELEASE_LOCK('invoices')");
   }
 
   int last_token_id_ = kTokenCount;

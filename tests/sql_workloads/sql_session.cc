@@ -9,10 +9,10 @@ namespace {
 
 Status ParseError(const std::string& text, std::string_view statement) {
   if (text == "CLOSED") return MakeError(errors::kNetwork, "the connection is closed");
-  if (text == "TIMEOUT") return MakeError(kViolation, "{}: no answer", statement);
+  if (text == "TIMEOUT") return MakeError(kViolation, "{:.400}: no answer", statement);
   if (!text.starts_with("ERROR ")) return OkStatus();
   const auto number = static_cast<uint16_t>(std::stoi(text.substr(text.find(' '))));
-  return MakeError({number, "HY000"}, "{}: {}", statement, text);
+  return MakeError({number, "HY000"}, "{:.400}: {}", statement, text);
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ Status SqlSession::ExpectNoRows(std::string_view description, const std::string&
 }
 
 StatusOr<Answer> SqlSession::RunStatement(const std::string& statement) {
-  spdlog::debug("{} sends {}", name_, statement);
+  spdlog::debug("{} sends {:.400}", name_, statement);
   Answer answer{client_.Query(statement)};
   spdlog::debug("{} gets {}", name_, answer.text);
   TL_RETURN_IF_ERROR(ParseError(answer.text, statement));

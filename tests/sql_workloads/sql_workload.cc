@@ -1,5 +1,6 @@
 #include "tests/sql_workloads/sql_workload.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
@@ -25,13 +26,10 @@ constexpr int kTableDefinitionChanged = 1412;
 
 const auto& GetFactories() {
   static const std::map<std::string, decltype(&CreateBankApplication)> factories = {
-      {"bank", CreateBankApplication},
-      {"counters", CreateCounterApplication},
-      {"foreign-keys", CreateForeignKeyApplication},
-      {"indexes", CreateIndexApplication},
-      {"loads", CreateLoadApplication},
-      {"locking", CreateLockingApplication},
-      {"registers", CreateRegisterApplication}};
+      {"bank", CreateBankApplication},        {"bulk", CreateBulkApplication},
+      {"counters", CreateCounterApplication}, {"foreign-keys", CreateForeignKeyApplication},
+      {"indexes", CreateIndexApplication},    {"loads", CreateLoadApplication},
+      {"locking", CreateLockingApplication},  {"registers", CreateRegisterApplication}};
   return factories;
 }
 
@@ -43,13 +41,17 @@ class SqlWorkload final : public simulation::Workload {
         application_(GetFactories().at(options_.application_name)(&cluster->simulator())),
         clients_(cluster->client_environment().loop) {}
 
-  void SetUp() override { ReportError(CreateDatabase()); }
+  void SetUp() override {
+    cluster_.simulator().SetComputationCost(options_.computation_cost);
+    ReportError(CreateDatabase());
+  }
 
   // The clients connect again by themselves.
   void StartClients(simulation::SimulatedNode& /*aggregator*/) override {
     if (clients_.size() != 0) return;
     for (int i = 0; i < kClientCount; ++i) StartClient(&SqlWorkload::RunTransaction);
     if (options_.changes_schema) StartClient(&SqlWorkload::ChangeSchema);
+    if (options_.kills_statements) StartClient(&SqlWorkload::KillStatement);
     if (options_.makes_backups) StartClient(&SqlWorkload::BackUpAndRestore);
   }
 
@@ -105,6 +107,9 @@ class SqlWorkload final : public simulation::Workload {
   Status RunSession(Operation operation) {
     SqlSession session = Connect();
     if (!session.LogIn(kDatabase).ok()) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const Answer id, session.Query("SELECT CONNECTION_ID()"));
+    connection_ids_.push_back(id.GetFirstValue());
+    const absl::Cleanup remove_id = [&] { std::erase(connection_ids_, id.GetFirstValue()); };
     while (!is_stopped_ && DrawNumber(50) != 0) {
       const Status status = (this->*operation)(session);
       if (status.ok()) continue;
@@ -112,8 +117,9 @@ class SqlWorkload final : public simulation::Workload {
       TL_RETURN_IF_ERROR(IgnoreErrors(
           status,
           {errors::kRetryable.number, errors::kOutcomeUnknown.number, errors::kNoMaster.number,
-           errors::kInterrupted.number, kTableDefinitionChanged, 1235}));
-      TL_RETURN_IF_ERROR(session.Execute("ROLLBACK"));
+           errors::kInterrupted.number, kTableDefinitionChanged}));
+      if (!session.Execute("ROLLBACK").ok() || !session.Execute("DO RELEASE_ALL_LOCKS()").ok())
+        break;
     }
     return OkStatus();
   }
@@ -138,6 +144,16 @@ class SqlWorkload final : public simulation::Workload {
     const Status status = session.Execute("{}", application_->DrawSchemaChange());
     if (status.ok()) ++schema_change_count_;
     return IgnoreErrors(status, {kDuplicateColumnName, kDuplicateKeyName, kNothingToDrop});
+  }
+
+  Status KillStatement(SqlSession& session) {
+    constexpr int kUnknownConnection = 1094;
+    constexpr int kAggregatorDoesNotAnswer = 1105;
+    io::SleepFiber(kBurstPeriod - cluster_.now() % kBurstPeriod);
+    SleepUpTo(20ms);
+    return IgnoreErrors(session.Execute("KILL {} {}", DrawNumber(4) == 0 ? "CONNECTION" : "QUERY",
+                                        connection_ids_[DrawNumber(connection_ids_.size())]),
+                        {kUnknownConnection, kAggregatorDoesNotAnswer});
   }
 
   Status BackUpAndRestore(SqlSession& session) {
@@ -196,6 +212,7 @@ class SqlWorkload final : public simulation::Workload {
   uint64_t schema_change_count_ = 0;
   uint64_t backup_count_ = 0;
   uint64_t restore_count_ = 0;
+  std::vector<int64_t> connection_ids_;
   io::FiberGroup clients_;
 };
 

@@ -17,6 +17,10 @@ struct WorkloadOptions {
   bool changes_schema = false;
   // One more client makes backups, restores them and checks the result.
   bool makes_backups = false;
+  // One more client kills the statements and connections of the others.
+  bool kills_statements = false;
+  // See Scheduler::SetComputationCost().
+  Duration computation_cost{};
 };
 
 std::vector<std::string> GetApplicationNames();

@@ -5,8 +5,10 @@
 namespace twinleaf::sql_workloads {
 
 bool IsOutcomeUnknown(const Status& status) {
+  // An interrupted load says so if its job can no longer be cancelled.
   const int number = GetErrorCode(status).number;
-  return number == errors::kOutcomeUnknown.number || number == errors::kNetwork.number;
+  return number == errors::kOutcomeUnknown.number || number == errors::kNetwork.number ||
+         (number == errors::kInterrupted.number && GetMessage(status).ends_with("continues"));
 }
 
 Status WriteHistory::RecordWrite(absl::FunctionRef<Status(int64_t number)> write) {

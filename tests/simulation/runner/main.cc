@@ -44,7 +44,9 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
       .application_name =
           arguments.application_names[random() % arguments.application_names.size()],
       .changes_schema = arguments.changes_schema.value_or(random() % 2 == 0),
-      .makes_backups = arguments.makes_backups.value_or(random() % 3 == 0)};
+      .makes_backups = arguments.makes_backups.value_or(random() % 3 == 0),
+      .kills_statements = random() % 3 == 0,
+      .computation_cost = std::chrono::microseconds(random() % 2 * 200)};
   // The other runs keep the low limits with which little data reaches checkpoints and scan loops.
   if (random() % 2 == 0) {
     const leaf::Shard::Options production =
@@ -58,7 +60,7 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
     return workloads;
   };
   return workload.application_name + (workload.changes_schema ? ", ALTER" : "") +
-         (workload.makes_backups ? ", BACKUP" : "");
+         (workload.makes_backups ? ", BACKUP" : "") + (workload.kills_statements ? ", KILL" : "");
 }
 
 bool RunSeed(const Arguments& arguments, uint64_t seed) {
