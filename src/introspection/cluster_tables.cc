@@ -33,6 +33,11 @@ Cell GetMapVersion(const ClusterStatus& status, const Node& node) {
   return found == status.map_versions.end() ? Cell(std::nullopt) : found->second;
 }
 
+Cell GetClockOffset(const ClusterStatus& status, const Node& node) {
+  const std::optional<int64_t> offset = status.FindClockOffsetMicroseconds(node.id());
+  return NullUnless(offset.has_value(), Value::Int(offset.value_or(0)));
+}
+
 std::string_view FormatIsVoter(const topology::ClusterMap& map, const Node& node) {
   return FormatBoolean(std::ranges::count(map.state().voter_ids(), node.id()) != 0);
 }
@@ -65,7 +70,7 @@ void GenerateLeaves(MetadataSource& source, RowWriter& writer) {
                    absl::AsciiStrToLower(Node::Assignment_Name(leaf->assignment())),
                    GetNodeName(*status.map, leaf->partner_id()), leaf->failure_domain(),
                    count.primary, count.replica, count.stale, FormatIsVoter(*status.map, *leaf),
-                   GetMapVersion(status, *leaf)});
+                   GetMapVersion(status, *leaf), GetClockOffset(status, *leaf)});
   }
 }
 
@@ -82,7 +87,7 @@ void GenerateAggregators(MetadataSource& source, RowWriter& writer) {
     writer.AddRow({node->name(), node->address(), node->mysql_address(),
                    GetNodeState(status, *node), node->id() == status.master_id ? "master" : "child",
                    node->failure_domain(), FormatIsVoter(*status.map, *node),
-                   GetMapVersion(status, *node)});
+                   GetMapVersion(status, *node), GetClockOffset(status, *node)});
   }
 }
 
@@ -164,9 +169,11 @@ void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {
 constexpr VirtualTable kTables[] = {
     {"LEAVES",
      "NAME ADDRESS STATE ASSIGNMENT PARTNER FAILURE_DOMAIN PRIMARY_COUNT:int REPLICA_COUNT:int "
-     "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int",
+     "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int CLOCK_OFFSET_MICROSECONDS:signed",
      GenerateLeaves},
-    {"AGGREGATORS", "NAME ADDRESS MYSQL_ADDRESS STATE ROLE FAILURE_DOMAIN IS_VOTER MAP_VERSION:int",
+    {"AGGREGATORS",
+     "NAME ADDRESS MYSQL_ADDRESS STATE ROLE FAILURE_DOMAIN IS_VOTER MAP_VERSION:int "
+     "CLOCK_OFFSET_MICROSECONDS:signed",
      GenerateAggregators},
     {"CLUSTER_PARTITIONS",
      "PARTITION_ID:int STATE PRIMARY_LEAF REPLICA_LEAF IS_REPLICA_IN_SYNC EPOCH:int "

@@ -30,6 +30,7 @@ const std::vector<VirtualTable>& GetAllTables() {
 DataType GetColumnType(std::string_view suffix) {
   if (suffix == "name") return DataType::Varchar(kNameLength, Collation::kUtf8mb4Bin);
   if (suffix == "int") return DataType::BigInt(true);
+  if (suffix == "signed") return DataType::BigInt(false);
   if (suffix == "time") return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits);
   TL_CHECK(suffix.empty(), "suffix is {}", suffix);
   return DataType::Varchar(kValueLength);

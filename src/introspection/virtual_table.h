@@ -89,7 +89,7 @@ class RowWriter {
 struct VirtualTable {
   std::string_view name;
   // Names separated by spaces. A column is case-insensitive text unless its name ends in one of
-  //   :name  case-sensitive text    :int  BIGINT UNSIGNED    :time  DATETIME(6)
+  //   :name  case-sensitive text   :int  BIGINT UNSIGNED   :signed  BIGINT   :time  DATETIME(6)
   std::string_view columns;
   // Null for a table that is always empty.
   void (*generate_rows)(MetadataSource& source, RowWriter& writer) = nullptr;

@@ -263,6 +263,10 @@ class Agent final : public ControlAgent {
     status.set_map_version(distributor_.map()->version());
     status.set_is_master(host_.IsMaster());
     *status.mutable_health() = health_monitor_.GetHealth();
+    if (const std::optional<Duration> offset = link_.clock_monitor().GetOffset()) {
+      status.mutable_health()->set_clock_offset_microseconds(*offset /
+                                                             std::chrono::microseconds(1));
+    }
     add_part(status);
   }
 

@@ -78,6 +78,9 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
   master::MasterMessage message;
   master::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
   reply.set_map_version(distributor_->map()->version());
+  reply.set_heartbeat_send_time_microseconds(heartbeat.send_time_microseconds());
+  reply.set_wall_time_microseconds(environment_.clock->GetWallTime().time_since_epoch() /
+                                   std::chrono::microseconds(1));
   if (master_) master_->HandleHeartbeat(sender, heartbeat, reply);
   master::SendMessage(*transport_, sender.node_id, message);
 }

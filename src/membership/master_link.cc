@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <chrono>
 #include <utility>
 
 #include "base/errors.h"
@@ -10,6 +11,8 @@
 
 namespace twinleaf::membership {
 namespace {
+
+using std::chrono::microseconds;
 
 // All in heartbeat periods.
 constexpr int kSearchTickCount = 3;
@@ -62,6 +65,12 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
   silent_tick_count_ = 0;
   has_answered_ = true;
   has_link_failed_ = false;
+  if (reply.heartbeat_send_time_microseconds() != 0) {
+    const MonotonicTime send_time(microseconds(reply.heartbeat_send_time_microseconds()));
+    const WallTime arrival_time = environment_.clock->GetWallTime();
+    clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())), arrival_time,
+                             environment_.clock->GetMonotonicTime() - send_time);
+  }
   if (!reply.refusal().empty() && reply.refusal() != last_refusal_) {
     last_refusal_ = reply.refusal();
     spdlog::warn("the master does not accept this node yet: {}", last_refusal_);
@@ -103,6 +112,7 @@ bool MasterLink::HandleMapChange() {
   if (is_new_master) {
     master_id_ = state.master_id();
     term_ = state.term();
+    clock_monitor_.Reset();
     silent_tick_count_ = 0;
     has_answered_ = false;
     has_link_failed_ = false;
@@ -131,6 +141,8 @@ void MasterLink::SendHeartbeatTo(NodeId node_id, const master::Heartbeat& heartb
   }
   master::MasterMessage message;
   *message.mutable_heartbeat() = heartbeat;
+  message.mutable_heartbeat()->set_send_time_microseconds(
+      environment_.clock->GetMonotonicTime().time_since_epoch() / microseconds(1));
   master::SendMessage(*transport_, node_id, message);
 }
 

@@ -11,6 +11,7 @@
 #include "base/task.h"
 #include "io/environment.h"
 #include "master/messages.pb.h"
+#include "membership/clock_monitor.h"
 #include "membership/map_distributor.h"
 #include "rpc/transport.h"
 
@@ -45,6 +46,8 @@ class MasterLink {
 
   // Returns whether the master has been silent for long enough to be replaced.
   bool IsMasterLost() const;
+
+  const ClockMonitor& clock_monitor() const { return clock_monitor_; }
 
  private:
   struct Request {
@@ -83,6 +86,7 @@ class MasterLink {
   bool has_link_failed_ = false;
   // By node, the heartbeats since its last answer.
   std::map<NodeId, int> unanswered_counts_;
+  ClockMonitor clock_monitor_;
   std::string last_refusal_;
   uint64_t next_request_id_;
   std::map<uint64_t, Request> requests_;

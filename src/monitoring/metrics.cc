@@ -68,6 +68,12 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
     AddGauge("nodes_degraded", "Nodes with a starved CPU or faulty storage.", degraded_count,
              {{"role", name}});
   }
+  for (const topology::Node& node : state.nodes()) {
+    if (const auto offset = status.FindClockOffsetMicroseconds(node.id())) {
+      AddGauge("clock_offset_seconds", "How far the node's wall clock is ahead of the master's.",
+               *offset / 1e6, {{"node", node.name()}});
+    }
+  }
 }
 
 void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {

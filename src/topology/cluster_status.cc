@@ -54,4 +54,11 @@ uint32_t ClusterStatus::CountSingleCopyPartitions() const {
   });
 }
 
+std::optional<int64_t> ClusterStatus::FindClockOffsetMicroseconds(NodeId node_id) const {
+  const auto report = health_reports.find(node_id);
+  if (report == health_reports.end() || !report->second.has_clock_offset_microseconds())
+    return std::nullopt;
+  return report->second.clock_offset_microseconds();
+}
+
 }  // namespace twinleaf::topology

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -28,6 +29,8 @@ struct ClusterStatus {
   uint32_t CountUnavailablePartitions() const;
   // Counts the partitions that serve with fewer than two live copies.
   uint32_t CountSingleCopyPartitions() const;
+  // Returns how far the node's wall clock is ahead of the master's, if the node has reported it.
+  std::optional<int64_t> FindClockOffsetMicroseconds(NodeId node_id) const;
 
   ClusterMapPointer map;
   // The node that reported itself as master, or zero.

@@ -342,5 +342,20 @@ TEST_F(OperationsTest, NodeWithUnusableOptionsDoesNotStart) {
   EXPECT_THAT(get_error(leaf, [](auto& agent) { agent.name = "\xff"; }), HasSubstr("UTF-8"));
 }
 
+TEST_F(OperationsTest, NodesReportTheOffsetsOfTheirClocks) {
+  StartCluster({});
+  cluster_->GetLeaf(0).host().ShiftWallClock(std::chrono::milliseconds(500));
+  cluster_->GetLeaf(1).host().ShiftWallClock(std::chrono::milliseconds(-20));
+  cluster_->RunFor(std::chrono::seconds(3));
+  const StatusOr<topology::ClusterStatus> status =
+      cluster_->QueryStatus(cluster_->GetAggregator(1));
+  ASSERT_TRUE(status.ok()) << status.status();
+  for (const auto& [leaf, expected] : {std::pair(0, 500'000), {1, -20'000}, {2, 0}}) {
+    const auto offset = status->FindClockOffsetMicroseconds(cluster_->GetLeaf(leaf).id());
+    ASSERT_TRUE(offset.has_value());
+    EXPECT_NEAR(*offset, expected, 500);
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::simulation
