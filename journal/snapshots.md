@@ -41,8 +41,8 @@ A new primary must not stamp a prepare below a snapshot that its predecessor ser
   two consecutive writes without the first whenever they go through different aggregators.
 - A ceiling of the timestamp plus 8 s compounds: each move starts at the last ceiling, so a rolling
   restart of 200 leaves would put the clocks nearly an hour ahead.
-- Chosen: the wall clock plus 8 s, or the timestamp plus 0.2 s if that is more. Writes carry it along. The
-  price is one sync for the first multi-leaf read of a partition that has been idle for 8 s.
+- The wall clock plus 8 s, with a new primary that jumps to it, was released in 0.2.0. It was wrong: see
+  [the order of commits](commit-order.md), which has the present rule.
 
 ## Cost at 200 leaves
 

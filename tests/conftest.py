@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, Cluster, query
+from tests.differential.reference import MYSQLD, run_mysql
 
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 FIRST_PORT = int(os.environ.get("TWINLEAF_TEST_PORT", "23000")) + 1000 * WORKER_INDEX
@@ -42,6 +43,15 @@ def cluster():
     """A healthy cluster of 3 aggregators and 4 leaves that tests share."""
     with run_cluster(FIRST_PORT, threads=2, partitions=16) as shared_cluster:
         yield shared_cluster
+
+
+@pytest.fixture(scope="module")
+def mysql_port():
+    """The port of an empty MySQL 8.4 server."""
+    if not MYSQLD.exists():
+        pytest.skip(f"needs MySQL 8.4 at {MYSQLD}")
+    with run_mysql(FIRST_PORT + 899):
+        yield FIRST_PORT + 899
 
 
 @pytest.fixture

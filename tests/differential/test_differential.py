@@ -3,7 +3,6 @@
 import pytest
 
 from tests.conftest import FIRST_PORT, run_cluster
-from tests.differential.reference import MYSQLD, run_mysql
 from tests.differential.runner import run_workload
 
 SEEDS = range(5)
@@ -13,14 +12,6 @@ SEEDS = range(5)
 def twinleaf_ports(cluster):
     with run_cluster(FIRST_PORT + 900, aggregators=1, leaves=2, partitions=1, threads=1) as small:
         yield [small.mysql_ports[0], cluster.mysql_ports[0]]
-
-
-@pytest.fixture(scope="module")
-def mysql_port():
-    if not MYSQLD.exists():
-        pytest.skip(f"needs MySQL 8.4 at {MYSQLD}")
-    with run_mysql(FIRST_PORT + 899):
-        yield FIRST_PORT + 899
 
 
 @pytest.mark.parametrize("is_prepared", [False, True], ids=["text", "prepared"])
