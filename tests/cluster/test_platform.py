@@ -1,7 +1,6 @@
 """A node adapts to the limits of its machine, or refuses to start before it joins a cluster."""
 
 import contextlib
-import resource
 import subprocess
 from functools import partial
 
@@ -10,13 +9,9 @@ import pytest
 
 from tests.cluster.harness import HOST, TWINLEAF, query
 from tests.conftest import FIRST_PORT
-from tests.faults.kernel_features import deny_kernel_feature
+from tests.faults.kernel_features import deny_kernel_feature, limit_descriptors
 
 TOO_MANY_CONNECTIONS_ERROR = 1040
-
-
-def limit_descriptors(count):
-    resource.setrlimit(resource.RLIMIT_NOFILE, (count, count))
 
 
 @pytest.mark.parametrize(

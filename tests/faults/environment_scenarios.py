@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import ctypes
-import os
 import resource
 import socket
 import struct
@@ -15,8 +14,8 @@ import pymysql
 
 from tests.cluster.harness import HOST, query
 from tests.faults.experiment import Experiment
-from tests.faults.injection import hold_fault
-from tests.faults.kernel_features import deny_kernel_feature
+from tests.faults.injection import hold_fault, make_master
+from tests.faults.kernel_features import deny_kernel_feature, limit_descriptors
 from tests.faults.mock_resolver import use_mock_resolver
 
 SO_ATTACH_FILTER = 26
@@ -62,19 +61,22 @@ def run_without_io_uring(run: Experiment) -> None:
 def exhaust_descriptors(run: Experiment) -> None:
     """The master must commit a failover while idle connections fill all of its ports."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
-    master = cluster.get_node(cluster.wait_for_master())
-    ports = [master["mysql_port"], int(master["address"].rpartition(":")[2]), master["http_port"]]
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    set_limits = partial(resource.prlimit, master["pid"], resource.RLIMIT_NOFILE)
-    with run.record([leaf, partner], [master["name"]]), contextlib.ExitStack() as stack:
-        connection_count = 256 + len(os.listdir(f"/proc/{master['pid']}/fd"))
-        stack.callback(set_limits, set_limits((connection_count, hard_limit)))
-        for port in ports * connection_count:
+    master = cluster.wait_for_master()
+    node = cluster.get_node(master)
+    ports = [node["mysql_port"], int(node["address"].rpartition(":")[2]), node["http_port"]]
+    descriptor_limit = 256 + 4 * len(cluster.nodes)
+    cluster.relaunch_node(master, prepare=partial(limit_descriptors, descriptor_limit))
+    cluster.wait_until_healthy()
+    make_master(cluster, master)
+    limit_descriptors(resource.getrlimit(resource.RLIMIT_NOFILE)[1])
+    with run.record([leaf, partner], [master]), contextlib.ExitStack() as stack:
+        for port in ports * descriptor_limit:
             stack.enter_context(socket.create_connection((HOST, port)))
         cluster.kill_nodes([leaf])
         hold_fault(run, 1)
         cluster.start_node(leaf)
+    cluster.relaunch_node(master)
+    cluster.wait_until_healthy()
 
 
 def drop_incoming_packets(connection: pymysql.Connection) -> None:

@@ -1,11 +1,16 @@
-"""Seccomp filters that make a child process behave as on a kernel without some feature."""
+"""Limits and seccomp filters that make a child process behave as on a restricted host."""
 
 from __future__ import annotations
 
 import errno
 import os
+import resource
 
 import seccomp
+
+
+def limit_descriptors(count: int) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (count, count))
 
 
 def deny_kernel_feature(feature: str) -> None:
