@@ -419,6 +419,7 @@ void FaultInjector::DisturbAggregators() {
 
 Status FaultInjector::WriteEveryPartition() {
   std::vector<test_support::Step> steps;
+  steps.reserve(cluster_->options().partition_count);
   for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
     steps.push_back({test_support::Step::Kind::kDelete, id, "unused"});
   }
