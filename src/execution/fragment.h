@@ -34,6 +34,7 @@ struct Fragment {
   bool is_short = false;
   // Whether one start of `root` can look for the same row in several partitions.
   bool spans_partitions = false;
+  bool locks_all_copies = false;  // See plan::Route. It is not sent to leaves.
 
   // Only for the actions that write. See plan::Modify and plan::Insert.
   plan::WriteTarget target;

@@ -301,6 +301,8 @@ struct Route {
   // that no row can have may go to any partition, but a call always has at least one target.
   std::vector<std::vector<Expression>> keys;
   std::vector<DataType> key_types;
+  // With kFirst: the fragment then runs in all other partitions, only for its locks.
+  bool locks_all_copies = false;
 };
 
 // Runs `fragment` on the leaves, with the statement's parameters and the values of `inputs`, and

@@ -171,9 +171,13 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
 
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
   if (source.table->is_reference) {
-    // Locking clauses conflict only in the same copy. Other reads need to exclude only writers,
-    // which lock every copy.
-    return {.kind = source.lock ? plan::Route::Kind::kFirst : plan::Route::Kind::kAny};
+    if (!source.lock) return {.kind = plan::Route::Kind::kAny};
+    // Locking clauses meet in the first copy. Foreign key checks and the reads of write statements
+    // lock the copy that is nearest, so an exclusive lock needs them all.
+    return {.kind = plan::Route::Kind::kFirst,
+            .locks_all_copies = source.acquires_locks &&
+                                source.lock->mode == access::LockMode::kExclusive &&
+                                source.lock->wait != plan::RowLock::Wait::kSkipLocked};
   }
   plan::Slots key;
   for (const uint32_t position : source.table->shard_key)

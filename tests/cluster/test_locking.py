@@ -141,6 +141,28 @@ def test_cascade_finds_children_whose_index_entries_move(sessions, executor, ind
     assert query(writer, "SELECT COUNT(*) FROM item") == [(0,)]
 
 
+def test_locked_row_of_reference_table_blocks_new_children(sessions, executor):
+    holder, *writers = sessions
+    run_statements(
+        holder,
+        "CREATE REFERENCE TABLE category (id INT PRIMARY KEY)",
+        "CREATE TABLE item (id INT PRIMARY KEY, category_id INT, "
+        "FOREIGN KEY (category_id) REFERENCES category (id))",
+        "INSERT INTO category VALUES (1), (2)",
+        "BEGIN",
+        "SELECT * FROM category WHERE id = 1 FOR UPDATE",
+    )
+    query(writers[0], "INSERT INTO item VALUES (-1, 2)")
+    insertions = [
+        executor.submit(query, writer, f"INSERT INTO item VALUES ({key}, 1)")
+        for key, writer in enumerate(writers)
+    ]
+    finished_count = len(wait(insertions, 5 * BLOCKING_SECONDS).done)
+    holder.commit()
+    assert [insertion.result() for insertion in insertions] == [[]] * len(writers)
+    assert finished_count == 0
+
+
 def create_jobs(connection, job_count):
     """Each job has a payload in its own partition, and an owner in another."""
     keys = range(1, job_count + 1)

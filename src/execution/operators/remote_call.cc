@@ -65,7 +65,8 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
           .inputs = remote.inputs,
           .outputs = remote.outputs,
           .is_short = remote.is_short,
-          .spans_partitions = remote.route.SpansPartitions()};
+          .spans_partitions = remote.route.SpansPartitions(),
+          .locks_all_copies = remote.route.locks_all_copies};
 }
 
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
@@ -77,6 +78,15 @@ std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
 
 FragmentCall::FragmentCall(Fragment fragment, const OperatorBuilder& builder) {
   if (fragment.action != Fragment::Action::kSelectBatch) shared_inputs_ = fragment.inputs;
+  if (fragment.locks_all_copies) {
+    Fragment lock_fragment = fragment;
+    lock_fragment.root = std::make_shared<plan::Node>(
+        plan::Node{plan::Filter{fragment.root, expression::MakeConstant(Value::Int(0))}});
+    lock_fragment.outputs.clear();
+    lock_program_ =
+        EncodeFragment(std::move(lock_fragment), builder.slot_types(), builder.subqueries())
+            .program;
+  }
   encoded_ = EncodeFragment(std::move(fragment), builder.slot_types(), builder.subqueries());
 }
 
@@ -97,7 +107,23 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
       frame.channel()->session().GetWriteConflicts() != nullptr) {
     TL_RETURN_IF_ERROR(AppendIndexPatches(encoded_.scanned_indexes, *frame.channel(), &arguments));
   }
+  if (lock_program_ != nullptr) return CallAllCopies(frame, arguments, targets[0]);
   return frame.channel()->Call(encoded_.program, arguments, targets, is_last);
+}
+
+StatusOr<CallResultPointer> FragmentCall::CallAllCopies(Frame& frame, std::string_view arguments,
+                                                        access::Target first_copy) const {
+  CallChannel& channel = *frame.channel();
+  TL_ASSIGN_OR_RETURN(CallResultPointer result, channel.Call(encoded_.program, arguments,
+                                                             {&first_copy, 1}, /*is_last=*/false));
+  Targets targets;
+  for (PartitionId id = 1; id < frame.partition_count(); ++id) {
+    targets.push_back({id, first_copy.arguments});
+  }
+  if (!targets.empty()) {
+    TL_RETURN_IF_ERROR(channel.Call(lock_program_, arguments, targets, /*is_last=*/false).status());
+  }
+  return result;
 }
 
 RoutedCall::RoutedCall(const plan::Remote& remote, Fragment fragment,

@@ -40,7 +40,11 @@ class FragmentCall {
   bool is_repeatable() const { return encoded_.is_repeatable; }
 
  private:
+  StatusOr<CallResultPointer> CallAllCopies(Frame& frame, std::string_view arguments,
+                                            access::Target first_copy) const;
+
   EncodedFragment encoded_;
+  ProgramPointer lock_program_;  // Set for Fragment::locks_all_copies. It returns no values.
   plan::Slots shared_inputs_;
 };
 
