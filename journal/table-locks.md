@@ -44,6 +44,8 @@ successor is deleting.
 
 `IGNORE` and `REPLACE` used to swap staged indexes in behind `CHECK (false)`, which a lost master left in
 place. They now copy the staged entries into runs and commit like any load, at the cost of one more pass.
+For a million rows on one pair, three runs on a saturated machine took 7.8 to 9.6 s of CPU, against 6.3 to
+7.5 s in 0.2.0; that difference includes all other changes since.
 
 A new primary key is published and fenced while the job holds the lock.
 

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 
+from tests.cluster.harness import RETRYABLE_ERROR, query
 from tests.faults.client import Client
 from tests.faults.experiment import Experiment
 from tests.faults.injection import (
@@ -108,6 +110,34 @@ def fail_pair(run: Experiment, fault: Fault, seconds: float) -> None:
         time.sleep(seconds)
         run.restart_outage_clock()
         end_fault()
+
+
+def fail_pair_during_commits(run: Experiment, fault: Fault) -> None:
+    """Transfers with the pair are refused, and free their rows on other pairs in its absence."""
+    cluster, pair, table = run.cluster, run.choose_pair(), f"{run.database}.transfers"
+    with run.record(pair), contextlib.ExitStack() as stack, ThreadPoolExecutor(16) as pool:
+        run.expected.allows_unknown_outcomes = True
+        run.run_sql(f"CREATE TABLE {table} (account INT PRIMARY KEY)")
+        lost_keys = sorted(run.expected.affected_keys)[:16]
+        healthy_keys = sorted(run.find_keys(set(cluster.leaves) - set(pair)))[:16]
+        connections = [stack.enter_context(cluster.connect(autocommit=False)) for _ in lost_keys]
+        for connection, *keys in zip(connections, lost_keys, healthy_keys, strict=True):
+            query(connection, f"INSERT INTO {table} VALUES (%s), (%s)", keys)
+        cluster.freeze(pair)
+        commits = [pool.submit(connection.commit) for connection in connections]
+        time.sleep(0.1)
+        end_fault = fault(cluster, pair)
+        for error in (commit.exception() for commit in commits):
+            if error is None or error.args[0] != RETRYABLE_ERROR:
+                run.report("commit with a lost pair not refused", str(error))
+        rows = ",".join(f"({key})" for key in healthy_keys)
+        insertion = pool.submit(run.run_sql, f"INSERT INTO {table} VALUES {rows}")
+        if wait([insertion], STALL_SECONDS).not_done:
+            run.report("rows blocked on another partition", table)
+        run.restart_outage_clock()
+        end_fault()
+    if sorted(row[0] for row in run.run_sql(f"SELECT account FROM {table}")) != healthy_keys:
+        run.report("refused write applied", table)
 
 
 def return_stale_partner_first(run: Experiment) -> None:

@@ -71,6 +71,7 @@ from tests.faults.leaf_scenarios import (
     cut_partners,
     fail_leaves,
     fail_pair,
+    fail_pair_during_commits,
     reset_leased_primary,
     restart_gracefully,
     return_stale_partner_first,
@@ -117,6 +118,8 @@ SCENARIOS: dict[str, Scenario] = {
     "ten-leaves-freeze": partial(fail_leaves, fault=freeze, pair_count=10),
     "pair-kill": partial(fail_pair, fault=kill, seconds=STALL_SECONDS),
     "pair-freeze": partial(fail_pair, fault=freeze, seconds=22),
+    "pair-kill-during-commits": partial(fail_pair_during_commits, fault=kill),
+    "pair-freeze-during-commits": partial(fail_pair_during_commits, fault=freeze),
     "stale-partner-first": return_stale_partner_first,
     **{
         f"promotion-master-{fault.__name__}-{milliseconds}ms": partial(
