@@ -58,8 +58,8 @@ class RunStorer {
     for (const auto& entry : sequence_maxima_) {
       const auto floor =
           static_cast<uint64_t>(std::min<Int128>(entry.second, execution::kMaxSequenceValue)) + 1;
-      execution::SequenceAllocators allocators(client_, {*table_, entry.first});
       TL_RETURN_IF_ERROR(RunWithRetries([&]() -> Status {
+        execution::SequenceAllocators allocators(client_, {*table_, entry.first});
         TL_ASSIGN_OR_RETURN(const auto summary, allocators.RaiseAll(floor));
         return summary.lease_count
                    ? OkStatus()
