@@ -11,6 +11,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
+constexpr size_t kVariableOverhead = 128;
 constexpr int kMaxRetryCount = 100;
 constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(10);
 constexpr Duration kSnapshotLoadTimeout = std::chrono::milliseconds(500);
@@ -148,7 +149,12 @@ Collation Session::GetUserVariableCollation(std::string_view name) const {
   return found == user_variables_.end() ? kDefaultCollation : found->second.collation;
 }
 
-void Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
+Status Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
+  const auto get_size = [&](const Value& stored) {
+    return stored.is_null() ? 0 : kVariableOverhead + name.size() + stored.GetHeapSize();
+  };
+  TL_RETURN_IF_ERROR(variable_memory_.Resize(variable_memory_.size() -
+                                             get_size(GetUserVariable(name)) + get_size(value)));
   if (value.is_null()) {
     user_variables_.erase(std::string(name));
   } else {
@@ -158,6 +164,7 @@ void Session::SetUserVariable(std::string_view name, const Value& value, const D
     user_variables_[std::string(name)] = {value,
                                           type.IsString() ? type.collation : other_collation};
   }
+  return OkStatus();
 }
 
 Status Session::Sleep(Duration duration) {

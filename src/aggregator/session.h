@@ -125,7 +125,7 @@ class Session final : public expression::SessionAccess,
   uint64_t GetFoundRows() const override { return found_row_count_; }
   Value GetUserVariable(std::string_view name) const override;
   Collation GetUserVariableCollation(std::string_view name) const override;
-  void SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
+  Status SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
   Status Sleep(Duration duration) override;
   expression::UserLockAccess& GetUserLocks() override { return user_locks_; }
   StatusOr<Value> GetSystemVariable(sql::VariableScope scope, std::string_view name) const override;
@@ -165,6 +165,7 @@ class Session final : public expression::SessionAccess,
   SystemVariables variables_;
   TransactionControl transaction_;
   std::map<std::string, UserVariable, std::less<>> user_variables_;
+  MessageMemory variable_memory_;
   UserLocks user_locks_{this};
   NamedStatements named_statements_;
   StatementCompiler compiler_{thread_};

@@ -142,6 +142,17 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   // Runs `step`, which takes milliseconds or more and does not evaluate expressions, on another
   // thread.
   Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
+  // Enlarges a large string, vector or hash table on another thread, shortly before an insertion
+  // would.
+  template <typename Container>
+  Status GrowAhead(Container& container) {
+    const size_t byte_count = container.size() * sizeof(typename Container::value_type);
+    if (byte_count < kMaxInlineGrowthSize || container.size() < container.capacity() / 32 * 27)
+        [[likely]] {
+      return OkStatus();
+    }
+    return RunLongStep(byte_count, [&] { container.reserve(2 * container.size()); });
+  }
   // For the rows of a cursor, which yields by itself.
   void NoteScannedRows(size_t count) { scanned_row_count_ += count; }
 
@@ -155,6 +166,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
 
  private:
   static constexpr uint32_t kRowsPerInterruptCheck = 256;
+  static constexpr size_t kMaxInlineGrowthSize = size_t{2} << 20;
 
   Status EvaluateSubquery(uint32_t subquery_index, RowView arguments,
                           expression::EvaluationContext& context, Value* result) override;

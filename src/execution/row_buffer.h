@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "execution/frame.h"
 #include "execution/memory_budget.h"
+#include "expression/key_index.h"
 
 namespace twinleaf::execution {
 
@@ -24,6 +25,8 @@ class RowBuffer {
   Frame& frame() const { return frame_; }
 
   Status SaveRow() {
+    TL_RETURN_IF_ERROR(frame_.GrowAhead(offsets_));
+    TL_RETURN_IF_ERROR(frame_.GrowAhead(bytes_));
     offsets_.push_back(bytes_.size());
     frame_.WriteSlots(slots_, &bytes_);
     return charge_.Resize(bytes_.capacity() + offsets_.capacity() * sizeof(size_t));
@@ -54,6 +57,11 @@ class RowChains {
   // The vectors can have twice the capacity that they use.
   size_t GetHeapSize() const {
     return 2 * (chains_.size() * sizeof(Chain) + next_rows_.size() * sizeof(size_t));
+  }
+
+  Status GrowAhead(Frame& frame) {
+    TL_RETURN_IF_ERROR(frame.GrowAhead(chains_));
+    return frame.GrowAhead(next_rows_);
   }
 
   // Returns the index of a new, empty chain.
@@ -96,6 +104,11 @@ class RowChains {
   std::vector<Chain> chains_;
   std::vector<size_t> next_rows_;
 };
+
+inline Status GrowAhead(expression::KeyIndex& keys, Frame& frame) {
+  TL_RETURN_IF_ERROR(frame.GrowAhead(keys.scalar_table()));
+  return frame.GrowAhead(keys.encoded_table());
+}
 
 // Returns the memory that a copy of `row` takes.
 inline size_t GetRowSize(RowView row) {

@@ -14,8 +14,8 @@ constexpr uint64_t kRegexCallWork = 4096;
 // A function builds its result in a string, which can have spare capacity, and copies it.
 constexpr size_t kMemoryPerByte = 2;
 constexpr size_t kRegexMemoryPerByte = 6;
-constexpr size_t kJsonMemoryPerByte = 12;
-constexpr uint64_t kJsonWorkPerByte = 4;
+constexpr size_t kJsonMemoryPerByte = 16;
+constexpr uint64_t kJsonWorkPerByte = 6;
 constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
 constexpr size_t kMaxShortResultSize = size_t{256} << 10;
 
@@ -62,8 +62,8 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
   return cost;
 }
 
-StepCost EstimateConversionCost(const Value& value, const DataType& target) {
-  if (target.id == TypeId::kJson) return EstimateCallCost(CostModel::kJson, {&value, 1});
+StepCost EstimateConversionCost(const Value& value, bool parses_json) {
+  if (parses_json) return EstimateCallCost(CostModel::kJson, {&value, 1});
   return {.work = GetTextSize(value) / kBytesPerWorkUnit};
 }
 

@@ -25,17 +25,17 @@ enum class CostModel : uint8_t {
 // `function_name` is a canonical name.
 CostModel GetCostModel(std::string_view function_name);
 StepCost EstimateCallCost(CostModel model, RowView arguments);
-StepCost EstimateConversionCost(const Value& value, const DataType& target);
+StepCost EstimateConversionCost(const Value& value, bool parses_json);
 
-// Returns the result of `convert`, which converts `value` to `target`, and counts its work.
+// Returns the result of `convert`, which converts `value`, and counts its work.
 template <typename Convert>
-Status RunConversion(const Value& value, const DataType& target, EvaluationContext& context,
+Status RunConversion(const Value& value, bool parses_json, EvaluationContext& context,
                      Convert convert) {
   constexpr size_t kMinCountedSize = 1024;
   if (value.GetHeapSize() < kMinCountedSize) [[likely]] {
     return convert();
   }
-  context.RunStep(EstimateConversionCost(value, target), [&] { context.Fail(convert()); });
+  context.RunStep(EstimateConversionCost(value, parses_json), [&] { context.Fail(convert()); });
   return context.TakeError();
 }
 

@@ -65,7 +65,9 @@ class SessionAccess {
   virtual int64_t GetRowCount() const = 0;
   virtual uint64_t GetFoundRows() const = 0;
   virtual Value GetUserVariable(std::string_view name) const = 0;
-  virtual void SetUserVariable(std::string_view name, const Value& value, const DataType& type) = 0;
+  // Fails if the variables need too much memory.
+  virtual Status SetUserVariable(std::string_view name, const Value& value,
+                                 const DataType& type) = 0;
   // Suspends the statement. Fails if it is killed or times out.
   virtual Status Sleep(Duration duration) = 0;
   virtual UserLockAccess& GetUserLocks() = 0;

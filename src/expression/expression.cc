@@ -92,7 +92,7 @@ class CastNode final : public Expression {
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Expression& operand = *arguments()[0];
     scratch = (special_operand_ ? *special_operand_ : operand).Compute(row, context, scratch);
-    Status status = RunConversion(scratch, type(), context, [&] {
+    Status status = RunConversion(scratch, type().id == TypeId::kJson, context, [&] {
       return special_operand_ ? CastValue(GetLiteralType(scratch), type(), context, &scratch)
                               : CastValue(operand.type(), type(), context, &scratch);
     });
@@ -170,7 +170,7 @@ Status Expression::EvaluateForColumn(RowView row, const DataType& column,
   TL_RETURN_IF_ERROR(context.TakeError());
   // A text column gets every digit of a quotient too.
   const bool is_decimal = result->kind() == ValueKind::kDecimal && column.IsString();
-  return RunConversion(*result, column, context, [&] {
+  return RunConversion(*result, column.id == TypeId::kJson, context, [&] {
     return AssignToColumn(is_decimal ? GetLiteralType(*result) : type(), column, target, context,
                           result);
   });

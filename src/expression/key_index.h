@@ -58,6 +58,9 @@ class KeyIndex {
 
   // Includes the room that the next growth of the tables takes.
   size_t GetHeapSize() const { return heap_size_; }
+  // Only for reserving room.
+  auto& scalar_table() { return scalar_indexes_; }
+  auto& encoded_table() { return encoded_indexes_; }
 
  private:
   // Returns whether `value` is identified by GetInt(), as its key is.

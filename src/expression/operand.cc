@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "expression/call_cost.h"
 #include "types/coercion.h"
 #include "types/errors.h"
 #include "types/format.h"
@@ -34,8 +35,11 @@ class ConversionNode final : public Expression {
           "a text column with a number of 2^63 or more as an integer; use CAST(... AS UNSIGNED)"));
     }
     scratch = value;
-    ApplyConversion(operand.type(), conversion_, context, &scratch);
-    return scratch;
+    Status status = RunConversion(scratch, conversion_ == Conversion::kJson, context, [&] {
+      ApplyConversion(operand.type(), conversion_, context, &scratch);
+      return OkStatus();
+    });
+    return status.ok() ? scratch : context.Fail(std::move(status));
   }
 
  private:

@@ -114,7 +114,7 @@ Value SetUserVariable(const Invocation& call) {
   Value value = call.arguments[1];
   if (!value.is_null() && !call.GetType(1).IsNumeric())
     ApplyConversion(call.GetType(1), Conversion::kText, call.context, &value);
-  call.context.session->SetUserVariable(call.GetString(0), value, call.GetType(1));
+  call.Fail(call.context.session->SetUserVariable(call.GetString(0), value, call.GetType(1)));
   return value;
 }
 

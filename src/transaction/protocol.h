@@ -30,6 +30,8 @@ constexpr int CountTicks(Duration duration) { return static_cast<int>(duration /
 // The programs that a link can name without sending their code. Slot 0 is for one call only.
 inline constexpr uint32_t kProgramSlotCount = 2048;
 
+// Of CallPart and OutputPart.
+inline constexpr size_t kMessagePartSize = 256 << 10;
 // Of Call::chunk_window.
 inline constexpr size_t kChunkUnit = 32 << 10;
 // A larger chunk is sent in parts, so that other replies can pass between them.
@@ -75,6 +77,7 @@ enum class MessageType : uint8_t {
   kFencingToken,
   kCallPart,
   kAcknowledgeCallPart,
+  kOutputPart,
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -249,6 +252,16 @@ struct Reply {
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
                     split_chunk_size, partitions)
+};
+
+// Large outputs of a write program precede their Reply, which omits them.
+struct OutputPart {
+  static constexpr MessageType kType = MessageType::kOutputPart;
+  uint64_t request_id = 0;
+  uint32_t target_index = 0;
+  uint64_t total_size = 0;  // Of the target's output.
+  std::string_view bytes;
+  TL_ENCODED_FIELDS(request_id, target_index, total_size, bytes)
 };
 
 struct AcknowledgeChunk {

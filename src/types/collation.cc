@@ -106,11 +106,15 @@ const UnicodeVersion& GetUnicodeVersion(Weighting weighting) {
 
 void AppendWeights(std::string_view text, const WeightTable& table, std::string* output) {
   for (size_t offset = 0; offset < text.size();) {
-    char run[64];
+    char run[128];
     size_t size = 0;
-    while (size < sizeof(run) && offset < text.size() && table.GetShortWeight(text[offset]) != 0) {
-      run[size++] = static_cast<char>(table.GetShortWeight(text[offset++]));
+    for (const char byte : text.substr(offset, sizeof(run))) {
+      const uint8_t weight = table.GetShortWeight(byte);
+      if (weight == 0) break;
+      run[size++] = static_cast<char>(weight);
     }
+    offset += size;
+
     output->append(run, size);
     if (offset < text.size()) output->append(table.ReadWeight(text, &offset));
   }

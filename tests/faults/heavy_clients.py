@@ -29,10 +29,14 @@ def join_terms(count: int, pattern: str, separator: str = ",") -> str:
     return separator.join(pattern.format(index) for index in range(count))
 
 
+def read_memory_limit(cluster: Cluster) -> int:
+    return int(json.loads((cluster.directory / "cluster.json").read_text())["memory_limit"])
+
+
 @contextlib.contextmanager
 def measure_peak_memory(cluster: Cluster) -> Iterator[dict[str, float]]:
     """Yields a dict that gets each node's peak resident memory, as a fraction of its limit."""
-    limit = json.loads((cluster.directory / "cluster.json").read_text())["memory_limit"]
+    limit = read_memory_limit(cluster)
     names = [node["name"] for node in cluster.get_status()["nodes"]]
     processes = {name: Path(f"/proc/{cluster.get_pid(name)}") for name in names}
     for process in processes.values():

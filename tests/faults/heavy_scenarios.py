@@ -10,10 +10,12 @@ import pymysql
 
 from tests.cluster.harness import RETRYABLE_ERROR
 from tests.faults.experiment import Experiment
-from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory
+from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory, read_memory_limit
 from tests.faults.injection import inject_random_faults, retry_sql
 
 MAX_GAP_SECONDS = 0.25
+# Under a lower --memory-limit, the minimum budgets of docs/resource-limits.md exceed the limit.
+MIN_ENFORCED_MEMORY_LIMIT = 512 << 20
 WIDE_ROW_COUNT = 3000
 
 
@@ -28,7 +30,7 @@ def run_heavy_load(run: Experiment, load: Callable[[HeavyClients], None]) -> Non
     if figures["outage_s"] > MAX_GAP_SECONDS:
         run.report("gap", f"{figures['outage_s']:.2f} s beside a heavy client", is_safety=False)
     for node, fraction in peaks.items():
-        if fraction > 1:
+        if fraction > max(1, MIN_ENFORCED_MEMORY_LIMIT / read_memory_limit(run.cluster)):
             run.report("memory", f"{node} reached {fraction:.0%} of its limit", is_safety=False)
     run.run_sql(f"DROP TABLE {run.database}.small, {run.database}.wide")
 

@@ -1,5 +1,7 @@
 #include "aggregator/statements/dispatch.h"
 
+#include <absl/strings/match.h>
+
 #include <utility>
 #include <variant>
 
@@ -167,6 +169,11 @@ class NormalizedText {
 Status ExecuteText(std::string_view* text, bool allows_multiple, Session& session,
                    ResultWriter& result, Row& literals) {
   const std::string_view all_text = std::exchange(*text, {});
+  if (const sql::Statement* statement = FindPreparsedStatement(all_text)) {
+    session.set_statement_text(all_text);
+    return ExecuteParsed(*statement, {session, result, {}});
+  }
+
   const sql::Dialect dialect = session.settings().dialect;
   NormalizedText normalized(session, literals);
   const StatusOr<bool> is_normalized = normalized.Normalize(all_text, allows_multiple);
@@ -188,6 +195,18 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
   }
   session.set_statement_text(all_text.substr(0, all_text.size() - text->size()));
   return ExecuteParsed(**statement, {session, result, {}});
+}
+
+const sql::Statement* FindPreparsedStatement(std::string_view text) {
+  using Kind = sql::TransactionStatement::Kind;
+  static const auto* begin = new sql::Statement{sql::TransactionStatement{.kind = Kind::kBegin}};
+  static const auto* commit = new sql::Statement{sql::TransactionStatement{.kind = Kind::kCommit}};
+  const auto has_text = [text](absl::string_view expected) {
+    return text.size() == expected.size() &&
+           absl::EqualsIgnoreCase({text.data(), text.size()}, expected);
+  };
+  if (has_text("COMMIT")) return commit;
+  return has_text("BEGIN") || has_text("START TRANSACTION") ? begin : nullptr;
 }
 
 Status ExecuteParsed(const sql::Statement& statement, const Request& request) {

@@ -20,6 +20,9 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
 Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
                            const ServerOptions& options);
 
+// Returns the syntax tree of `text` if that is exactly BEGIN, START TRANSACTION or COMMIT, or null.
+const sql::Statement* FindPreparsedStatement(std::string_view text);
+
 // Runs a statement without the plan cache.
 Status ExecuteParsed(const sql::Statement& statement, const Request& request);
 

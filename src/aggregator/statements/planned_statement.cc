@@ -57,7 +57,8 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   }
   TL_ASSIGN_OR_RETURN(const Row row, FetchSingleRow(plan, request));
   for (size_t i = 0; i < row.size(); ++i) {
-    request.session.SetUserVariable(plan.into_variables[i], row[i], plan.columns.types()[i]);
+    TL_RETURN_IF_ERROR(
+        request.session.SetUserVariable(plan.into_variables[i], row[i], plan.columns.types()[i]));
   }
   request.result.affected_row_count = row.empty() ? 0 : 1;
   request.result.found_row_count =

@@ -119,6 +119,10 @@ Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
   Session& session = request.session;
   session.set_statement_text(prepared.text());
   if (!prepared.is_data_statement) {
+    if (const sql::Statement* preparsed = FindPreparsedStatement(prepared.text())) {
+      return ExecuteParsed(*preparsed, request);
+    }
+
     TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
     return ExecuteOtherStatement(*statement, request);
   }

@@ -100,7 +100,7 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
   for (size_t i = 0; i < values.size(); ++i) {
     const sql::VariableAssignment& assignment = statement.assignments[i];
     if (assignment.is_user_variable)
-      request.session.SetUserVariable(assignment.name, values[i], types[i]);
+      TL_RETURN_IF_ERROR(request.session.SetUserVariable(assignment.name, values[i], types[i]));
   }
   return OkStatus();
 }

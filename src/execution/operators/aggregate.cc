@@ -65,6 +65,8 @@ class AggregateOperator : public Operator {
 
  private:
   static constexpr size_t kGroupsPerMemoryCheck = 1024;
+  // The result of a larger collection of values is computed on another thread.
+  static constexpr size_t kMaxInlineStateSize = size_t{1} << 20;
 
   struct Groups {
     Groups(const AggregateOperator& owner, Frame& frame)
@@ -89,6 +91,8 @@ class AggregateOperator : public Operator {
     TL_RETURN_IF_ERROR(groups.key_charge.Resize(groups.keys.GetHeapSize()));
     // The vector can have twice the capacity that it uses.
     TL_RETURN_IF_ERROR(groups.state_charge.Add(2 * width * sizeof(AggregateState)));
+    TL_RETURN_IF_ERROR(GrowAhead(groups.keys, groups.rows.frame()));
+    TL_RETURN_IF_ERROR(groups.rows.frame().GrowAhead(groups.states));
     groups.states.resize(groups.states.size() + width);
     return groups.rows.SaveRow();
   }
@@ -123,6 +127,7 @@ class AggregateOperator : public Operator {
           keys.GetHeapSize() > GetCacheSizeLimit()) {
         keys = KeyIndex(key_layout_);  // The final phase removes the repetitions.
       }
+      TL_RETURN_IF_ERROR(GrowAhead(keys, frame));
       TL_RETURN_IF_ERROR(charge.Resize(keys.GetHeapSize()));
       return consume();
     });
@@ -142,14 +147,24 @@ class AggregateOperator : public Operator {
 
   Status WriteResults(Frame& frame, std::span<const AggregateState> states) const {
     for (size_t i = 0; i < states.size(); ++i) {
-      const plan::AggregateOutput& aggregate = node_.aggregates[i];
-      Value& result = frame[aggregate.slot];
-      if (IsPartial()) {
-        result = aggregate.function->ExportPartial(states[i]);
-      } else {
-        TL_RETURN_IF_ERROR(aggregate.function->Finalize(states[i], frame.evaluation(), &result));
+      const auto write = [&] { return WriteResult(node_.aggregates[i], states[i], frame); };
+      const size_t size = states[i].collection == nullptr ? 0 : states[i].GetHeapSize();
+      if (size <= kMaxInlineStateSize) {
+        TL_RETURN_IF_ERROR(write());
+        continue;
       }
+      expression::EvaluationContext& context = frame.evaluation();
+      context.RunStep({.work = size}, [&] { context.Fail(write()); });
+      TL_RETURN_IF_ERROR(context.TakeError());
     }
+    return OkStatus();
+  }
+
+  Status WriteResult(const plan::AggregateOutput& aggregate, const AggregateState& state,
+                     Frame& frame) const {
+    Value& result = frame[aggregate.slot];
+    if (!IsPartial()) return aggregate.function->Finalize(state, frame.evaluation(), &result);
+    result = aggregate.function->ExportPartial(state);
     return OkStatus();
   }
 

@@ -80,6 +80,8 @@ class MaterializeOperator : public Operator {
       const size_t chain = table.keys.FindOrInsert(table.key);
       if (chain == table.chains.size()) table.chains.AddChain();
       table.chains.AddRow(chain);
+      TL_RETURN_IF_ERROR(GrowAhead(table.keys, frame));
+      TL_RETURN_IF_ERROR(table.chains.GrowAhead(frame));
       TL_RETURN_IF_ERROR(
           table.charge.Resize(table.keys.GetHeapSize() + table.chains.GetHeapSize()));
       return table.rows.SaveRow();

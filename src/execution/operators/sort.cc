@@ -24,6 +24,8 @@ class SortBuffer {
 
   Status AddRow() {
     if (is_truncated_ && IsFirstKeyBeyondLimit()) return RejectRow();
+    TL_RETURN_IF_ERROR(frame_.GrowAhead(bytes_));
+    TL_RETURN_IF_ERROR(frame_.GrowAhead(entries_));
     Entry entry{.offset = bytes_.size()};
     frame_.AppendKey(node_.keys, &bytes_);
     entry.key_size = bytes_.size() - entry.offset;

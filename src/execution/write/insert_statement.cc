@@ -181,6 +181,7 @@ class InsertBody : public StatementBody {
       TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
       if (!is_valid) return OkStatus();
     }
+    TL_RETURN_IF_ERROR(expressions == nullptr ? frame.GrowAhead(rows.values) : OkStatus());
     rows.headers.push_back({row_number});
     for (const plan::Slot slot : node_.target.row) rows.values.push_back(std::move(frame[slot]));
     return rows.charge.Add(GetRowSize(rows.GetValues(rows.size() - 1)));

@@ -5,29 +5,24 @@
 #include "base/node_memory.h"
 
 namespace twinleaf::transaction {
-namespace {
-
-constexpr size_t kPartSize = size_t{256} << 10;
-
-}  // namespace
 
 void UploadCall(const access::Program& program, const Call& call, Request& request,
                 StatementWaiter& waiter) {
   std::string bytes;
-  bytes.reserve(program.code.size() + call.GetArgumentSize() + kPartSize);
+  bytes.reserve(program.code.size() + call.GetArgumentSize() + kMessagePartSize);
   ByteWriter writer(&bytes);
   Encode(DefineProgram::Describe(0, program), writer);
   Encode(call, writer);
   MemoryReservation memory;
   memory.ForceResize(bytes.size());
-  for (size_t offset = 0; offset < bytes.size(); offset += kPartSize) {
+  for (size_t offset = 0; offset < bytes.size(); offset += kMessagePartSize) {
     while (request.is_in_flight() && request.call_part_credit == 0 && waiter.interruption.ok()) {
       waiter.event.Wait();
     }
     if (!request.is_in_flight() || request.call_part_credit == 0) return;
     --request.call_part_credit;
     request.link->channel.Send(CallPart{request.id, offset, bytes.size(), program.code.size(),
-                                        std::string_view(bytes).substr(offset, kPartSize)});
+                                        std::string_view(bytes).substr(offset, kMessagePartSize)});
   }
 }
 

@@ -163,6 +163,7 @@ void ReadCoordinator::BeginStatement(const access::StatementOptions& options) {
 }
 
 void ReadCoordinator::EndStatement() {
+  state_.output_memory = {};
   if (!has_transaction_snapshot_) snapshot_ = nullptr;
 }
 

@@ -212,7 +212,7 @@ void Router::HandleMessages(const rpc::Message& message) {
   link.silent_tick_count = 0;
   link.is_suspected = false;
   link.has_answered = true;
-  if (!DispatchMessages<Reply, ResolveReply, Ping, DeadlockProbe, AcknowledgeCallPart>(
+  if (!DispatchMessages<Reply, ResolveReply, Ping, DeadlockProbe, AcknowledgeCallPart, OutputPart>(
           message.payload, [&](const auto& decoded) { Handle(link, decoded); })) {
     transport_->CloseLink(message.sender);
   }
@@ -237,6 +237,23 @@ void Router::Handle(Link& link, const AcknowledgeCallPart& acknowledgement) {
   }
 }
 
+void Router::Handle(Link& link, const OutputPart& part) {
+  Request* request = FindRequest(link, part.request_id);
+  if (request == nullptr || request->output_memory == nullptr || !request->output_status.ok() ||
+      part.target_index >= request->target_indexes.size())
+    return;
+  if (part.target_index >= request->outputs.size()) {
+    const size_t size = request->output_memory->size() + part.total_size;
+    if (!request->output_memory->TryResize(size)) {
+      request->output_status = MakeMemoryError("The result of a locking read", size);
+      return;
+    }
+    request->outputs.resize(part.target_index + 1);
+    request->outputs.back().reserve(part.total_size);
+  }
+  request->outputs[part.target_index].append(part.bytes);
+}
+
 void Router::Handle(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   link.request_limit = reply.request_limit;
@@ -244,7 +261,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   Request* request = FindRequest(link, reply.request_id);
   if (request == nullptr) return;
   request->has_reply = true;
-  request->status = reply.status;
+  request->status = reply.status.ok() ? request->output_status : reply.status;
   request->timestamp = reply.timestamp;
   request->has_writes = reply.has_writes;
   request->has_increments = reply.has_increments;
@@ -256,7 +273,9 @@ void Router::Handle(Link& link, const Reply& reply) {
     if (partition.id >= routes_.size()) continue;
     RecordPosition(partition);
     request->partitions.push_back(partition.id);
-    request->outputs.emplace_back(partition.output);
+    if (request->outputs.size() < request->partitions.size()) {
+      request->outputs.emplace_back(partition.output);
+    }
   }
   if (!reply.has_more_chunks) FinishRequest(*request);
   request->event->Notify();

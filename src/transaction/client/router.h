@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/node_memory.h"
 #include "io/environment.h"
 #include "io/fiber.h"
 #include "replication/acknowledgement_tracker.h"
@@ -67,6 +68,9 @@ struct Request {
   List<std::string> outputs;
   std::string current_chunk;      // For the sender's use.
   uint64_t split_chunk_size = 0;  // See Reply. It applies to the first of `outputs`.
+  // Accounts for the OutputPart messages of a call.
+  MemoryReservation* output_memory = nullptr;
+  Status output_status;
   uint32_t call_part_credit = 1;  // See CallPart.
 };
 
@@ -162,6 +166,7 @@ class Router {
   // Returns null unless the request is in flight on `link`.
   Request* FindRequest(const Link& link, uint64_t request_id) const;
   void Handle(Link& link, const AcknowledgeCallPart& acknowledgement);
+  void Handle(Link& link, const OutputPart& part);
   void Handle(Link& link, const Reply& reply);
   void Handle(Link& link, const ResolveReply& reply);
   void Handle(Link& link, const Ping& ping);

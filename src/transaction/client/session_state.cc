@@ -15,6 +15,7 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
                                   message.HasFlag(Call::kSettlesLocks);
   router->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
+  request.output_memory = &output_memory;
 
   message.shared_arguments = invocation.shared_arguments;
   message.targets.reserve(request.target_indexes.size());

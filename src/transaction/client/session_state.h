@@ -37,6 +37,7 @@ struct SessionState {
 
   Router* router = nullptr;
   StatementWaiter waiter;
+  MemoryReservation output_memory;  // Of the statement's large locking reads.
   // The error that has ended the transaction during this statement.
   Status failure;
   // Null until the transaction sends a write call.

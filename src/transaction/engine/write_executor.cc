@@ -13,6 +13,7 @@ namespace twinleaf::transaction {
 namespace {
 
 constexpr size_t kMaxReplySize = rpc::kMaxPayloadSize / 2;
+constexpr Duration kLinkPollPeriod = std::chrono::microseconds(500);
 
 void NoteTables(Branch& branch, const CachedProgram& program) {
   for (const access::TableVersion& table : program.tables) {
@@ -81,6 +82,9 @@ class WriteExecutor::Write final : public Operation {
     if (!reply.status.ok()) {
       reply.write_conflicts = {};
       for (Reply::Partition& partition : reply.partitions) partition.output = {};
+    } else if (reply_size > kMaxUnsplitChunkSize &&
+               !(reply.has_writes && call_->HasFlag(Call::kAutocommit))) [[unlikely]] {
+      SendOutputsInParts(reply);
     }
     SendReply(reply);
   }
@@ -90,7 +94,27 @@ class WriteExecutor::Write final : public Operation {
     BranchPointer branch;
     std::string output;
     bool has_writes = false;
+    MemoryReservation output_memory;
   };
+
+  // The coordinator can refuse the parts, so the call must not have committed.
+  void SendOutputsInParts(Reply& reply) const {
+    for (uint32_t i = 0; i < reply.partitions.size(); ++i) {
+      const std::string_view output = std::exchange(reply.partitions[i].output, {});
+      for (size_t offset = 0; offset < output.size();) {
+        Peer* peer = FindPeer();
+        if (peer == nullptr) return;
+        if (shard_.transport->GetPendingOutputSize(peer->channel.endpoint()) >
+            kMaxUnsplitChunkSize) {
+          io::SleepFiber(kLinkPollPeriod);
+          continue;
+        }
+        peer->channel.Send(OutputPart{call_->request_id, i, output.size(),
+                                      output.substr(offset, kMessagePartSize)});
+        offset += kMessagePartSize;
+      }
+    }
+  }
 
   void PrepareBranches() {
     Prepare request{.anchor = call_->anchor, .participants = call_->participants};
@@ -111,6 +135,7 @@ class WriteExecutor::Write final : public Operation {
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
     shard_.WaitForClock(*branch.partition);
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
+    run.output_memory = context.TakeOutputMemory();
     if (status.ok() && call_->snapshot_id != 0) {
       write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
     }

@@ -13,6 +13,11 @@ namespace twinleaf::transaction {
 namespace {
 
 constexpr uint32_t kStepsPerTurn = 512;
+constexpr size_t kBytesPerStep = 1024;
+constexpr size_t kComputedRowsPerStep = 8;
+constexpr size_t kOutputReservationStep = 256 << 10;
+// All workers together, with a few copies each, could exceed the memory budget with larger values.
+constexpr size_t kLargeValueDivisor = 64;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
@@ -45,8 +50,14 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
     status_ = std::move(status);
     const WriteBuffer* writes = run->branch_->writes.get();
     if (writes == nullptr) return;
+    size_t copied_size = 0;
     for (auto entry = writes->lower_bound(range_.begin);
          entry != writes->end() && range_.Contains(entry->first); ++entry) {
+      copied_size += kEntryOverhead + (entry->second ? entry->second->size() : 0);
+      if (copied_size > kMaxBatchSize) {
+        shared_writes_ = run->branch_->writes;
+        return;
+      }
       own_writes_.insert(own_writes_.end(), *entry);
     }
   }
@@ -58,6 +69,7 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
     if (!status_.ok() || unread_.empty()) return false;
     key_ = unread_.ReadString();
     value_ = unread_.ReadString();
+    run_->step_count_ += value_.size() / kBytesPerStep;
     return true;
   }
 
@@ -81,21 +93,22 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
     }
     previous_key_ = {};
     release_count_ = run_->partition_.locks().release_count();
-    TL_RETURN_IF_ERROR(run_->ReadLatest(&own_writes_, [this](RowView& view) {
-      batch_.clear();
-      ByteWriter writer(&batch_);
-      const std::unique_ptr<Cursor> cursor = view.Scan(range_, direction_);
-      for (size_t i = 0; i < batch_row_count_ && batch_.size() < kMaxBatchSize; ++i) {
-        if (!cursor->Next()) {
-          is_exhausted_ = cursor->status().ok();
-          // An obstacle matters only if the program reads as far as it.
-          return batch_.empty() ? cursor->status() : OkStatus();
-        }
-        writer.WriteString(cursor->key());
-        writer.WriteString(cursor->value());
-      }
-      return OkStatus();
-    }));
+    TL_RETURN_IF_ERROR(run_->ReadLatest(
+        shared_writes_ != nullptr ? shared_writes_.get() : &own_writes_, [this](RowView& view) {
+          batch_.clear();
+          ByteWriter writer(&batch_);
+          const std::unique_ptr<Cursor> cursor = view.Scan(range_, direction_);
+          for (size_t i = 0; i < batch_row_count_ && batch_.size() < kMaxBatchSize; ++i) {
+            if (!cursor->Next()) {
+              is_exhausted_ = cursor->status().ok();
+              // An obstacle matters only if the program reads as far as it.
+              return batch_.empty() ? cursor->status() : OkStatus();
+            }
+            writer.WriteString(cursor->key());
+            writer.WriteString(cursor->value());
+          }
+          return OkStatus();
+        }));
     unread_ = ByteReader(batch_);
     batch_row_count_ = std::min(4 * batch_row_count_, kMaxBatchRowCount);
     return OkStatus();
@@ -105,6 +118,9 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
   KeyRange range_;  // What is left to read.
   ScanDirection direction_;
   WriteBuffer own_writes_;
+  // Replaces a large `own_writes_`. The branch copies it only if the program writes during the
+  // scan.
+  std::shared_ptr<const WriteBuffer> shared_writes_;
   std::string batch_;
   ByteReader unread_{{}};
   std::string_view previous_key_;  // Empty if `range_` starts after it.
@@ -210,8 +226,20 @@ Status WriteRun::WaitForPreviousWriter() {
 }
 
 Status WriteRun::CountStep() {
-  if (++step_count_ % kStepsPerTurn == 0) io::YieldFiber();
+  if (++step_count_ >= kStepsPerTurn) [[unlikely]] {
+    step_count_ = 0;
+    shard_.long_work.Yield();
+  }
   return branch_->interruption;
+}
+
+Status WriteRun::CountComputedRows(size_t row_count) {
+  step_count_ += row_count / kComputedRowsPerStep;
+  return FlushOutputIfFull();
+}
+
+Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+  return shard_.long_work.RunStep("A step of the statement", memory_size, step);
 }
 
 Status WriteRun::FlushOutputIfFull() {
@@ -219,6 +247,10 @@ Status WriteRun::FlushOutputIfFull() {
     return MakeError(errors::kTransactionTooLarge,
                      "a locking statement returns more than {} bytes from partition {}",
                      kMaxOutputSize, partition_.id());
+  }
+  if (output_->size() > output_memory_.size() + kOutputReservationStep &&
+      !output_memory_.TryResize(output_->size())) {
+    return MakeMemoryError("The result of a locking read", output_->size());
   }
   return CountStep();
 }
@@ -232,6 +264,7 @@ StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
     TL_ASSIGN_OR_RETURN(exists, view.Get(key, value));
     return OkStatus();
   }));
+  step_count_ += value->size() / kBytesPerStep;
   return exists;
 }
 
@@ -377,8 +410,13 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
                      "the transaction writes more than {} rows and index entries in partition {}",
                      shard_.options.max_branch_key_count, partition_.id());
   }
-  TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
-      *branch_, key.size() + value.value_or("").size() + kEntryOverhead));
+  const size_t size = key.size() + value.value_or("").size();
+  TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(*branch_, size + kEntryOverhead));
+  step_count_ += size / kBytesPerStep;
+  if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {
+    for (const access::TableVersion& table : branch_->tables)
+      shard_.large_row_tables.insert(table.table_id);
+  }
   branch_->Write(
       key, value,
       call_.HasFlag(Call::kAutocommit) || call_.HasFlag(Call::kPrepares) ? 0 : call_.call_number);

@@ -31,6 +31,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
 
   // The record that must be committed before the run's result is revealed, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }
+  MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
   // Runs `program`, or does what Call::kSettlesLocks asks for.
   Status Run(const CachedProgramPointer& cached_program);
@@ -43,6 +44,8 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   }
   std::string& GetOutput() override { return *output_; }
   Status FlushOutputIfFull() override;
+  Status CountComputedRows(size_t row_count) override;
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
 
   PartitionId GetPartitionId() const override { return partition_.id(); }
   StatusOr<bool> Get(std::string_view key, std::string* value) override;
@@ -98,7 +101,8 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   LockAcquirer locks_;
   std::vector<std::string_view> announced_keys_;
   Lsn dependency_lsn_ = 0;
-  uint32_t step_count_ = 0;
+  size_t step_count_ = 0;  // Since the last yield. A step takes about a microsecond.
+  MemoryReservation output_memory_;
   bool allows_increments_ = false;
   bool sees_previous_writes_ = false;
 };
