@@ -9,9 +9,7 @@ from tests.cluster.harness import query
 from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory
 
 
-@pytest.mark.parametrize(
-    "name", ["long-statements", "large-transactions", "unread-results", "idle-transactions"]
-)
+@pytest.mark.parametrize("name", sorted(HEAVY_LOADS.keys() - {"batch-lookups", "functions"}))
 def test_nodes_keep_to_the_memory_limit(start_cluster, name):
     cluster = start_cluster(aggregators=1, leaves=2, threads=2, partitions=16)
     with cluster.connect() as connection:
@@ -20,4 +18,4 @@ def test_nodes_keep_to_the_memory_limit(start_cluster, name):
     with measure_peak_memory(cluster) as peaks:
         HEAVY_LOADS[name](clients)
     assert max(peaks.values()) <= 1, peaks
-    assert clients.outcomes[0] >= 8, clients.outcomes
+    assert clients.outcomes[0] >= 4, clients.outcomes

@@ -123,6 +123,15 @@ class HeavyClients:
             )
 
         self._run_clients(8, run_queries)
+        with self._connect() as connection:
+            values = "(SELECT x.n * 30 + y.n v FROM small x, small y WHERE y.a < 30) pairs"
+            for selection, expected in (
+                ("COUNT(DISTINCT v)", 300_000),
+                ("JSON_LENGTH(JSON_ARRAYAGG(v))", 300_000),
+                ("LEFT(GROUP_CONCAT(v ORDER BY v DESC), 13)", "299999,299998"),
+            ):
+                self._run(connection, f"SELECT {selection} FROM {values}", expected)
+            self._run(connection, f"SELECT v FROM {values} ORDER BY v LIMIT 290000, 1", 290_000)
 
     def write_large_transactions(self) -> None:
         with self._connect() as connection:
@@ -140,7 +149,20 @@ class HeavyClients:
                     self._run(connection, "SELECT COUNT(*) FROM wide", 0)
                 query(connection, "TRUNCATE wide")
 
+    def lock_many_rows(self) -> None:
+        with self._connect() as connection:
+            for tenant in ("0", "x.a % 3"):
+                assert self._insert_rows(connection, tenant, SMALL_ROW_COUNT, 1000)
+                sql = "SELECT *, payload, payload FROM wide"
+                expected_rows = sorted(query(connection, sql))
+                for control in ("BEGIN", "SAVEPOINT first", "COMMIT"):
+                    self._run(connection, control)
+                    is_correct = sorted(query(connection, f"{sql} FOR UPDATE")) == expected_rows
+                    assert is_correct, f"wrong result of a locking read after {control}"
+                query(connection, "TRUNCATE wide")
+
     def transfer_large_rows(self) -> None:
+
         for size in (12 * MEBIBYTE, 60 * MEBIBYTE):
             payload = random.Random(size).randbytes(size // 2).hex().encode()
 
@@ -230,6 +252,7 @@ HEAVY_LOADS: dict[str, Callable[[HeavyClients], None]] = {
     "functions": HeavyClients.call_expensive_functions,
     "sorts": HeavyClients.sort_and_group,
     "large-transactions": HeavyClients.write_large_transactions,
+    "locking-reads": HeavyClients.lock_many_rows,
     "large-rows": HeavyClients.transfer_large_rows,
     "unread-results": HeavyClients.leave_results_unread,
     "idle-transactions": HeavyClients.leave_transactions_open,

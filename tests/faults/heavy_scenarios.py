@@ -10,7 +10,12 @@ import pymysql
 
 from tests.cluster.harness import RETRYABLE_ERROR
 from tests.faults.experiment import Experiment
-from tests.faults.heavy_clients import HEAVY_LOADS, HeavyClients, measure_peak_memory, read_memory_limit
+from tests.faults.heavy_clients import (
+    HEAVY_LOADS,
+    HeavyClients,
+    measure_peak_memory,
+    read_memory_limit,
+)
 from tests.faults.injection import inject_random_faults, retry_sql
 
 MAX_GAP_SECONDS = 0.25
