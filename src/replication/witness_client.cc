@@ -10,6 +10,9 @@ namespace {
 
 // Further entries for a slow witness are merged until it answers.
 constexpr int kMaxUnansweredCount = 16;
+constexpr int kLaggingUnansweredCount = 4;
+// The most that a commit is delayed by a witness that has just failed.
+constexpr Duration kDeliveryDelay = std::chrono::milliseconds(5);
 
 }  // namespace
 
@@ -18,7 +21,8 @@ WitnessClient::WitnessClient(const io::Environment& environment, rpc::Transport*
     : loop_(environment.loop),
       transport_(transport),
       control_(control),
-      handler_(std::move(handler)) {
+      handler_(std::move(handler)),
+      delay_timer_(loop_) {
   transport->SetHandler(rpc::Service::kWitness,
                         [this](const rpc::Message& message) { HandleReply(message); });
   transport->AddLinkFailureHandler([this](rpc::Endpoint peer) {
@@ -26,13 +30,23 @@ WitnessClient::WitnessClient(const io::Environment& environment, rpc::Transport*
   });
 }
 
-void WitnessClient::SendEntry(NodeId witness_id, const WitnessEntry& entry) {
+void WitnessClient::SendEntry(NodeId witness_id, const WitnessEntry& entry, Delivery delivery) {
   Link& link = links_[witness_id];
   Progress& progress = link.partitions[entry.partition];
   if (std::exchange(progress.is_requested, true) && progress.requested.Covers(entry.state)) return;
   progress.requested.Merge(entry.state);
   if (!std::exchange(progress.is_queued, true)) link.queued_partitions.push_back(entry.partition);
-  ScheduleFlush();
+  if (delivery == Delivery::kImmediate) return ScheduleFlush(link);
+  if (delay_timer_.is_pending()) return;
+  delay_timer_.Start(kDeliveryDelay, [this] {
+    for (auto& [id, delayed_link] : links_) ScheduleFlush(delayed_link);
+  });
+}
+
+bool WitnessClient::IsLagging(NodeId witness_id) const {
+  const auto link = links_.find(witness_id);
+  return suspicion_end_ticks_.contains(witness_id) ||
+         (link != links_.end() && link->second.unanswered_count >= kLaggingUnansweredCount);
 }
 
 const WitnessState* WitnessClient::FindStoredState(NodeId witness_id, PartitionId partition) const {
@@ -69,7 +83,7 @@ void WitnessClient::HandleTick() {
   if (std::erase_if(suspicion_end_ticks_, has_ended) > 0) preferred_map_version_.reset();
   for (auto& [witness_id, link] : links_) {
     link.is_failed = false;
-    if (!link.queued_partitions.empty()) ScheduleFlush();
+    ScheduleFlush(link);
     if (IsRefreshTick()) {
       for (auto& [id, progress] : link.partitions) progress.is_requested = false;
     }
@@ -81,19 +95,21 @@ void WitnessClient::HandleTick() {
   }
 }
 
-void WitnessClient::ScheduleFlush() {
+void WitnessClient::ScheduleFlush(Link& link) {
+  if (link.queued_partitions.empty()) return;
+  link.is_flush_due = true;
   if (std::exchange(is_flush_scheduled_, true)) return;
   loop_->DeferFlush([this] {
     is_flush_scheduled_ = false;
-    for (auto& [witness_id, link] : links_) FlushLink(witness_id, link);
+    for (auto& [witness_id, flushed_link] : links_) FlushLink(witness_id, flushed_link);
   });
 }
 
 void WitnessClient::FlushLink(NodeId witness_id, Link& link) {
-  if (link.queued_partitions.empty() || link.is_failed ||
-      link.unanswered_count >= kMaxUnansweredCount) {
+  if (!link.is_flush_due || link.is_failed || link.unanswered_count >= kMaxUnansweredCount) {
     return;
   }
+  link.is_flush_due = false;
   ++link.unanswered_count;
   transport_->Send({witness_id, kWitnessShard}, rpc::Service::kWitness, [&](ByteWriter& writer) {
     for (const PartitionId id : link.queued_partitions) {
@@ -112,7 +128,7 @@ void WitnessClient::HandleReply(const rpc::Message& message) {
   // The request may have been sent on an earlier link.
   link.unanswered_count = std::max(link.unanswered_count - 1, 0);
   link.silent_tick_count = 0;
-  if (!link.queued_partitions.empty()) ScheduleFlush();
+  if (link.is_flush_due) ScheduleFlush(link);
   while (!reader.empty()) {
     const WitnessEntry entry = ReadWitnessEntry(reader);
     if (!reader.ok()) return transport_->CloseLink(message.sender);

@@ -22,6 +22,11 @@ class WitnessClient {
   // `is_first_answer` is true if FindStoredState() returned null for that witness before.
   using AnswerHandler = absl::AnyInvocable<void(PartitionId, bool is_first_answer)>;
 
+  enum class Delivery {
+    kImmediate,  // At the end of the loop iteration.
+    kDelayed,    // Within a few milliseconds, merged with later entries.
+  };
+
   // Handles the service kWitness of `transport`.
   WitnessClient(const io::Environment& environment, rpc::Transport* transport,
                 topology::ControlClient* control, AnswerHandler handler);
@@ -30,7 +35,11 @@ class WitnessClient {
 
   // Asks `witness_id` to store `entry`, unless that has been asked. An empty state is a query.
   // Repeat the call each tick: requests can be lost, and a witness can return with an old disk.
-  void SendEntry(NodeId witness_id, const WitnessEntry& entry);
+  void SendEntry(NodeId witness_id, const WitnessEntry& entry,
+                 Delivery delivery = Delivery::kImmediate);
+
+  // Returns whether `witness_id` has failed recently or owes several answers.
+  bool IsLagging(NodeId witness_id) const;
 
   // Returns what `witness_id` has durably, or null if it has not answered on the present link. The
   // pointer is valid until the next call of another function.
@@ -58,12 +67,13 @@ class WitnessClient {
   struct Link {
     absl::flat_hash_map<PartitionId, Progress> partitions;
     std::vector<PartitionId> queued_partitions;
+    bool is_flush_due = false;
     int unanswered_count = 0;
     int silent_tick_count = 0;
     bool is_failed = false;  // Limits attempts to connect to one per tick.
   };
 
-  void ScheduleFlush();
+  void ScheduleFlush(Link& link);
   void FlushLink(NodeId witness_id, Link& link);
   void HandleReply(const rpc::Message& message);
   void HandleLinkFailure(NodeId witness_id);
@@ -75,6 +85,7 @@ class WitnessClient {
   AnswerHandler handler_;
   std::map<NodeId, Link> links_;
   bool is_flush_scheduled_ = false;
+  io::Timer delay_timer_;
   int64_t tick_count_ = 0;
   std::map<NodeId, int64_t> suspicion_end_ticks_;
   std::vector<NodeId> preferred_ids_;

@@ -78,7 +78,17 @@ std::span<const NodeId> WitnessQuorum::ProposeWitnesses(LogPosition position) {
 }
 
 void WitnessQuorum::SendPublishedState() {
-  for (const NodeId node_id : witness_ids_) client_->SendEntry(node_id, {id_, published_state_});
+  // A commit needs only a quorum. The other witness is a standby, and syncs less often.
+  size_t missing_count = GetWriteQuorumSize(witness_ids_.size());
+  size_t standby_count = witness_ids_.size() / 2;
+  for (const NodeId node_id : witness_ids_) {
+    const bool is_standby =
+        standby_count > 0 && (missing_count == 0 || client_->IsLagging(node_id));
+    --(is_standby ? standby_count : missing_count);
+    client_->SendEntry(
+        node_id, {id_, published_state_},
+        is_standby ? WitnessClient::Delivery::kDelayed : WitnessClient::Delivery::kImmediate);
+  }
   for (const NodeId node_id : candidate_ids_) client_->SendEntry(node_id, {id_, published_state_});
 }
 
