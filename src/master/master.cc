@@ -82,6 +82,7 @@ Master::Master(const io::Environment& environment, rpc::Transport* transport,
   const consensus::Value& value = leader_->value();
   MapEditor editor(&state_, environment_.clock->GetWallTime());
   const bool is_forced = state_.version() != value.index();
+  is_state_confirmed_ = is_forced;
   if (is_forced) SkipLostVersions(value.index() - state_.version(), state_);
   state_.set_master_id(description.id());
   state_.set_term(consensus::GetTermNumber(value.term()));
@@ -112,6 +113,8 @@ void Master::HandleHeartbeat(Requester sender, const Heartbeat& heartbeat, Heart
   degradation_detector_.RecordHealth(node->id(), sender.boot_id, heartbeat.health(),
                                      detector_.now());
   reply.set_needs_disk_probe(degradation_detector_.NeedsDiskProbe(node->id()));
+  is_state_confirmed_ |=
+      node->id() != state_.master_id() && heartbeat.map_version() <= committed_version_;
   // Returns and refusals are acted on at once, not at the next tick.
   bool is_urgent = node->is_down() && !detector_.IsResponsive(node->id());
   detector_.RecordHeartbeat(*node, sender.boot_id, heartbeat);
@@ -129,6 +132,14 @@ void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
   if (!HasQuorum()) {
     SendChangeReply(*transport_, requester.node_id, request.id(),
                     MakeError(errors::kNoMaster, "the master has no quorum of voters"), 0);
+    return;
+  }
+  // No other voter can tell a sole voter that its disk is from before the cluster grew.
+  if (request.change().has_catalog() && state_.voter_ids_size() == 1 && !is_state_confirmed_) {
+    SendChangeReply(*transport_, requester.node_id, request.id(),
+                    MakeError(errors::kNoMaster,
+                              "the master is the only voter, and no other node has reached it yet"),
+                    0);
     return;
   }
   const uint64_t number = next_request_number_++;

@@ -87,6 +87,8 @@ class Master {
   // Tells whether a step has changed `state_`.
   std::string proposed_bytes_;
   uint64_t committed_version_ = 0;
+  // An operator has forced this election, or another node has known of no later version.
+  bool is_state_confirmed_ = false;
   bool is_proposing_ = false;
   bool is_step_urgent_ = false;
   MonotonicTime step_time_;
