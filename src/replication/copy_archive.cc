@@ -85,7 +85,7 @@ void WriteRemainingChunks(io::BlockingTasks* tasks, const std::shared_ptr<Archiv
 
 void ArchiveCopy(ShardContext* context, const PartitionLog& log, StatusCallback callback) {
   const auto writer = std::make_shared<ArchiveWriter>(*context, log);
-  spdlog::warn("partition {}: the copy has records that its primary lacks; saving it to {}",
+  spdlog::warn("partition {}: the copy may have records that its primary lacks; saving it to {}",
                log.id(), writer->path());
   WriteRemainingChunks(context->blocking_tasks, writer, std::move(callback));
 }

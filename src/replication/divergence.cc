@@ -1,6 +1,18 @@
 #include "replication/divergence.h"
 
+#include "topology/partition_rules.h"
+
 namespace twinleaf::replication {
+namespace {
+
+bool IsAfterMissedRestart(const topology::Copy* copy, LogPosition position) {
+  if (copy == nullptr) return false;
+  const topology::RestartPoint& point = copy->missed_restart();
+  return position.epoch < point.new_epoch() &&
+         position > LogPosition{point.last_epoch(), point.last_lsn()};
+}
+
+}  // namespace
 
 // After a crash, a copy's rows can reflect records of its tail. That matters only if an epoch has
 // begun without all committed records.
@@ -11,7 +23,8 @@ bool CanTruncateLog(const topology::Partition& partition, LogPosition committed,
 }
 
 Divergence ClassifyDivergence(const topology::Partition& partition, const PartitionLog& primary_log,
-                              LogPosition committed, std::span<const LogPosition> epoch_ends) {
+                              NodeId node_id, LogPosition committed,
+                              std::span<const LogPosition> epoch_ends) {
   const LogPosition last = epoch_ends.back();
   const Lsn common_lsn = primary_log.FindCommonLsn(epoch_ends);
   // A replica learns of commits late, so a forced epoch can have given up acknowledged records of
@@ -19,7 +32,9 @@ Divergence ClassifyDivergence(const topology::Partition& partition, const Partit
   if (committed.epoch < partition.loss_epoch()) {
     return common_lsn < last.lsn ? Divergence::kAccepted : Divergence::kUnrelated;
   }
-  if (primary_log.IsKnownToLack(committed)) {
+  if (primary_log.IsKnownToLack(committed) ||
+      (common_lsn < committed.lsn &&
+       IsAfterMissedRestart(topology::FindCopy(partition, node_id), committed))) {
     return committed.epoch < partition.uncompared_epoch() ? Divergence::kAccepted
                                                           : Divergence::kUnexplained;
   }

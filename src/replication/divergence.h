@@ -22,9 +22,10 @@ enum class Divergence {
 bool CanTruncateLog(const topology::Partition& partition, LogPosition committed, LogPosition last,
                     Lsn common_lsn);
 
-// Compares the log of a verified primary with a copy's, whose `epoch_ends` are not empty.
+// Compares the log of a verified primary with that of `node_id`, whose `epoch_ends` are not empty.
 Divergence ClassifyDivergence(const topology::Partition& partition, const PartitionLog& primary_log,
-                              LogPosition committed, std::span<const LogPosition> epoch_ends);
+                              NodeId node_id, LogPosition committed,
+                              std::span<const LogPosition> epoch_ends);
 
 }  // namespace twinleaf::replication
 

@@ -272,10 +272,16 @@ void Primary::AdvanceVerification(topology::PartitionChanges* request) {
     // New records could take the positions of ones that this boot has lost, so they need the new
     // epoch that the confirmation begins.
     case Verdict::kComplete:
-    case Verdict::kUncompared:
-      AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request)
-          ->set_is_uncompared(verdict == Verdict::kUncompared);
+    case Verdict::kUncompared: {
+      PartitionChange* change =
+          AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request);
+      change->set_is_uncompared(verdict == Verdict::kUncompared);
+      topology::RestartPoint& point = *change->mutable_restart_point();
+      point.set_new_epoch(epoch_ + 1);
+      point.set_last_epoch(log_.last().epoch);
+      point.set_last_lsn(log_.last().lsn);
       return;
+    }
     case Verdict::kCurrent:
       verifier_.reset();
       for (const auto& stream : streams_) stream->CloseSession();

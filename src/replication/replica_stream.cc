@@ -101,8 +101,9 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
 
 bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
   const std::vector<LogPosition> epoch_ends = DecodeEpochEnds(reply);
-  const Divergence divergence = ClassifyDivergence(context_->GetPartition(log_.id()), log_,
-                                                   DecodePosition(reply.committed()), epoch_ends);
+  const Divergence divergence =
+      ClassifyDivergence(context_->GetPartition(log_.id()), log_, node_id(),
+                         DecodePosition(reply.committed()), epoch_ends);
   if (divergence == Divergence::kUnexplained) return false;
   needs_archive_ = divergence == Divergence::kAccepted;
   acknowledged_lsn_ = 0;

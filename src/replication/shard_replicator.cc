@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "replication/copy_archive.h"
 #include "replication/open_replicated_log.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
@@ -320,6 +321,17 @@ void ShardReplicator::DeleteIfRemoved(LocalCopy& copy) {
       std::exchange(copy.is_being_deleted, true)) {
     return;
   }
+  const PartitionLog& log = copy.state.log;
+  if (log.last().lsn == 0 || log.committed().epoch >= context_.GetPartition(id).loss_epoch())
+    return DeleteCopy(copy);
+  // It may hold the writes whose loss an operator has accepted.
+  ArchiveCopy(&context_, log, [this, &copy](const Status& status) {
+    if (context_.RequireSuccess(status)) DeleteCopy(copy);
+  });
+}
+
+void ShardReplicator::DeleteCopy(LocalCopy& copy) {
+  const PartitionId id = copy.state.log.id();
   spdlog::info("partition {}: deleting the copy, which has moved to another leaf", id);
   context_.DiscardLog(copy.state.log, [this, id] {
     if (!context_.RequireSuccess(context_.store->DropPartition(id))) return;

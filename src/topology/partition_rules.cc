@@ -31,6 +31,10 @@ void MarkOutOfSync(Copy* copy, Partition* partition) {
   partition->set_drop_epoch(copy->drop_epoch());
 }
 
+void ClearRestartPoints(Partition* partition) {
+  for (Copy& copy : *partition->mutable_copies()) copy.clear_missed_restart();
+}
+
 void ClearRestartRefusal(Partition* partition) {
   if (partition->refusal() != Partition::DIVERGED_COPY) partition->clear_refusal();
 }
@@ -39,6 +43,8 @@ void SetPrimary(NodeId node_id, Partition* partition) {
   AdvanceEpoch(partition);
   ClearRestartRefusal(partition);
   partition->set_primary_node_id(node_id);
+  // The log of a copy that has missed a restart can continue past that point.
+  if (FindCopy(*partition, node_id)->has_missed_restart()) ClearRestartPoints(partition);
   partition->set_primary_epoch(partition->epoch());
   partition->clear_is_primary_started();
   partition->clear_move_target_node_id();
@@ -69,8 +75,20 @@ bool MarkFailedReplicas(LeafLookup get_leaf, Partition* partition) {
   return is_changed;
 }
 
-bool ConfirmPrimary(BootId boot_id, bool is_uncompared, LeafLookup get_leaf, Copy* primary,
-                    Partition* partition) {
+void RecordRestartPoint(const PartitionChange& change, Partition* partition) {
+  if (!change.has_restart_point()) return ClearRestartPoints(partition);
+  const RestartPoint& point = change.restart_point();
+  for (Copy& copy : *partition->mutable_copies()) {
+    if (copy.node_id() == partition->primary_node_id()) continue;
+    // An earlier point stays valid if the log has continued from it.
+    if (!copy.has_missed_restart() || point.last_epoch() < copy.missed_restart().new_epoch()) {
+      *copy.mutable_missed_restart() = point;
+    }
+  }
+}
+
+bool ConfirmPrimary(BootId boot_id, const PartitionChange& change, LeafLookup get_leaf,
+                    Copy* primary, Partition* partition) {
   const bool was_started = partition->is_primary_started();
   partition->set_is_primary_started(true);
   if (primary->boot_id() == boot_id) return !was_started;
@@ -78,7 +96,8 @@ bool ConfirmPrimary(BootId boot_id, bool is_uncompared, LeafLookup get_leaf, Cop
   MarkFailedReplicas(get_leaf, partition);
   AdvanceEpoch(partition);
   ClearRestartRefusal(partition);
-  if (is_uncompared) partition->set_uncompared_epoch(partition->epoch());
+  RecordRestartPoint(change, partition);
+  if (change.is_uncompared()) partition->set_uncompared_epoch(partition->epoch());
   return true;
 }
 
@@ -122,13 +141,14 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
   const bool is_latest_boot = get_leaf(requester->node_id()).boot_id == request.requester_boot_id();
   switch (change.kind()) {
     case PartitionChange::CONFIRM_PRIMARY:
-      return is_primary && ConfirmPrimary(request.requester_boot_id(), change.is_uncompared(),
-                                          get_leaf, requester, partition);
+      return is_primary &&
+             ConfirmPrimary(request.requester_boot_id(), change, get_leaf, requester, partition);
     case PartitionChange::ADMIT_COPY:
       if (!names_replica || get_leaf(copy->node_id()).is_down) return false;
       if (copy->in_sync() && copy->boot_id() == change.boot_id()) return false;
       copy->set_in_sync(true);
       copy->set_boot_id(change.boot_id());
+      copy->clear_missed_restart();
       return true;
     case PartitionChange::DROP_COPY:
       // If the requester has restarted since, the copy may be the only one with a current disk.

@@ -310,6 +310,63 @@ TEST_F(RestartTest, ForcedLossSavesTheDivergedCopy) {
   EXPECT_EQ(probe.GetErrorCount(), 0);
 }
 
+TEST_F(RestartTest, LeafThatWasRemovedByForceSavesItsCopies) {
+  StartPair();
+  DropPartner();
+  EXPECT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "abandoned value"}).ok());
+  leaf_->Kill();
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(ForceChange(NodeChange::REMOVE, *leaf_), OkStatus());
+  cluster_->RunFor(2s);
+  cluster_->StartNode(*leaf_);
+  cluster_->RunFor(2s);
+  EXPECT_THAT(ReadArchives(*leaf_), Contains(HasSubstr("abandoned value")));
+}
+
+// The aggregator hears nothing, so the leaves commit the transaction among themselves.
+TEST_F(RestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
+  for (const bool is_only_copy : {true, false}) {
+    StartPair({.aggregator_count = 5});
+    if (is_only_copy) DropPartner();
+    PartitionId other_id = 1;
+    while (FindCopy(cluster_->GetMap().GetPartition(other_id), leaf_->id()) != nullptr) ++other_id;
+    const Image image = leaf_->disk().CaptureImage();
+    SimulatedNode& coordinator = cluster_->GetAggregator(1);
+    coordinator.StartClient(0, [&, other_id](access::DataClient& client) {
+      const auto session = client.CreateSession();
+      session->BeginTransaction({});
+      EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, "key", "value"},
+                                                     {Step::Kind::kPut, other_id, "key", "value"}})
+                      .ok());
+      cluster_->fabric().SetBlocked(leaf_->name(), coordinator.name(), true);
+      session->Commit().IgnoreError();
+    });
+    ASSERT_TRUE(cluster_->WaitUntil([&] {
+      return RunStep({Step::Kind::kGet, other_id, "key"}).value_or("") == "value";
+    }));
+    partner_->LosePower();
+    leaf_->LosePower();
+    cluster_->fabric().BreakConnections(leaf_->name(), coordinator.name());
+    cluster_->fabric().Heal();
+    RestartWithDisk(*leaf_, image);
+    cluster_->RunFor(10s);
+    EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
+  }
+}
+
+TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileItIsAlone) {
+  cluster_ = std::make_unique<SimulatedCluster>(ClusterOptions{});
+  SimulatedNode& first = cluster_->GetAggregator(0);
+  const Image image = first.disk().CaptureImage();
+  ExpectHealthy();
+  CutAllPower();
+  cluster_->ForgetMaps();
+  RestartWithDisk(first, image);
+  cluster_->RunFor(5s);
+  EXPECT_EQ(GetErrorCode(AddCatalogEntry(first, "lost")), errors::kNoMaster);
+}
+
 // Every disk but the partner's is old, which no evidence can detect.
 TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
   StartPair();

@@ -371,6 +371,37 @@ TEST_F(FailoverTest, PairWithTwoOldDisksWaitsForAnAggregator) {
   cluster.master.is_available = true;
 }
 
+class WitnessReplacementTest : public FailoverTest {
+ protected:
+  WitnessReplacementTest() : FailoverTest({.leaf_count = 8}) {}
+
+  void SetBlocked(const auto& witness_ids, bool is_blocked) {
+    for (const NodeId id : witness_ids) cluster.SetBlocked(1, id, is_blocked);
+  }
+};
+
+TEST_F(WitnessReplacementTest, CommitsNeedBothSetsWhileTheRequestIsOnItsWay) {
+  RunSolo();
+  cluster.master.holds_requests = true;
+  const auto old_ids = cluster.GetPartition(0).witness_ids();
+  SetBlocked(old_ids, true);
+  cluster.RunFor(seconds(1));
+  const topology::PartitionChanges request = cluster.master.held_requests.back();
+  ASSERT_EQ(request.changes(0).kind(), topology::PartitionChange::SET_WITNESSES);
+  SetBlocked(old_ids, false);
+  EXPECT_TRUE(cluster.WaitForWrites(seconds(3)));
+  std::vector<NodeId> added_ids;
+  std::ranges::set_difference(request.changes(0).witness_ids(), old_ids,
+                              std::back_inserter(added_ids));
+  ASSERT_GE(added_ids.size(), 2);
+  SetBlocked(added_ids, true);
+  EXPECT_FALSE(cluster.WaitForWrites(seconds(3)));
+  cluster.master.holds_requests = false;
+  EXPECT_TRUE(cluster.WaitForWrites(seconds(12)));
+  SetBlocked(added_ids, false);
+  cluster.StartLeaf(2);
+}
+
 class CatchUpTest : public FailoverTest {
  protected:
   CatchUpTest()
