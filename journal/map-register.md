@@ -49,9 +49,10 @@ Three more consequences of old disks:
   committed. A node that has elected itself on an ancient disk then always loses.
 - **The first aggregator on its initial disk is the only voter that it knows**, and no quorum rule can
   stop it. The simulator's map checker reported two different maps with version 2. A sole voter now
-  asks its join addresses and waits 300 ms for a newer map. That narrows the case and does not close
-  it: if it reaches nobody, it runs alone until it sees a newer map, and changes made through it
-  meanwhile are lost.
+  asks its join addresses and waits 300 ms for a newer map. That only narrowed the case: if it
+  reached nobody, it acknowledged changes that were lost later. It cannot tell that from a first start,
+  so it now refuses catalog changes until another node has reached it without a newer map. The price
+  is that a cluster of one node takes no schema or account change.
 
 ## The price
 

@@ -5,6 +5,9 @@
 Two copies must survive either leaf's death within two seconds, at the cost of one sync and one
 message per batch, while restarts need no master and any disk or saved map may come back old.
 
+The rules for restarts that this entry describes lost writes, and [restart evidence](restart-evidence.md)
+replaced them.
+
 ## Decisions
 
 **Leases ride on every message.** A lease that names its partitions would put 16 or more entries in
