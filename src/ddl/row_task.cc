@@ -219,7 +219,9 @@ Status FenceTable(const TableChange& change, access::DataClient& client) {
   for (const access::LoadId id : change.obsolete_load_ids())
     ranges.push_back(access::GetLoadRange(id));
   for (const access::LoadId id : change.ingested_load_ids()) {
-    TL_RETURN_IF_ERROR(client.FenceTableAndIngest({change.table_id(), change.version()}, id));
+    // An open transaction with the previous version may be waiting for these rows, so the ingestion
+    // must not wait for it.
+    TL_RETURN_IF_ERROR(client.FenceTableAndIngest({change.table_id(), change.version() - 1}, id));
   }
   return client.FenceTable({change.table_id(), change.version()}, ranges);
 }

@@ -118,6 +118,25 @@ INSTANTIATE_TEST_SUITE_P(MasterAndPair, InterruptedLoadTest,
                          testing::Values(LoadFault{true, ""}, LoadFault{false, ""},
                                          LoadFault{true, "IGNORE"}));
 
+TEST(LoadTest, DoesNotWaitForATransactionThatWaitsForItsRows) {
+  TableCluster test;
+  const std::unique_ptr<TestClient> loader = test.Connect(2);
+  std::string file;
+  for (int id = 1; id <= 20; ++id) file += fmt::format("{}\t0\t{:x>{}}\n", id, "", 1 << 20);
+  loader->SetLocalFile(std::move(file));
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  fibers.Start(
+      [&] { EXPECT_EQ(loader->Query("LOAD DATA LOCAL INFILE 'rows' INTO TABLE t"), "OK 20"); });
+  test.WaitForTableLock();
+  const Duration start_time = test.cluster.now();
+  for (int id = -1; fibers.size() != 0; --id) {
+    ASSERT_EQ(test.client->Query("BEGIN"), "OK");
+    ASSERT_EQ(test.client->Query(fmt::format("INSERT INTO t (id) VALUES ({})", id)), "OK 1");
+    ASSERT_EQ(test.client->Query("COMMIT"), "OK");
+  }
+  EXPECT_LT(test.cluster.now() - start_time, 5s);
+}
+
 constexpr std::string_view kKeyChange = "ALTER TABLE t MODIFY id DECIMAL(10, 0)";
 
 TEST(PrimaryKeyChangeTest, TransactionsOfOneRowNeitherDeadlockNorShareItsLock) {
