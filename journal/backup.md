@@ -102,3 +102,10 @@ that names an aggregator's boot as its owner; the master only rolls it back when
 
 A checksum in each file does not notice a valid file in the wrong position, so the manifest holds
 each segment's size and checksum too. A test copies one file over another.
+
+## AUTO_INCREMENT
+
+A restore continued above the highest restored row, and so handed out the ids of deleted rows again.
+Copying the allocators' entries would tie a backup to the partition count. Instead the backup reads
+their highest value after its snapshot, and stores it as the table's `AUTO_INCREMENT` option. The
+manifest already had that field, so the format did not change.

@@ -27,6 +27,24 @@ swapped. `MODIFY` needed no mechanism of its own either:
 - Otherwise the new column is a hidden generated column of the old one. After the switch their roles
   are reversed until the old version is fenced.
 
+## Who computes a new column
+
+Both the job and every concurrent writer compute the hidden columns. At first a writer used its own
+session, so a `TIMESTAMP` conversion moved by the writer's time zone even in a row whose writer had
+assigned only another column, and a writer without strict mode truncated values.
+
+| Option | Outcome |
+|---|---|
+| Convert in UTC, and refuse other time zones | Rejected on paper. A default such as `(hour(created_at))` would have to be refused too |
+| Store the statement's time zone and time in the intermediate definitions | Chosen. Writers and the job build one strict context from them |
+
+Reading that code showed a second fault of the kind. Two versions write at once, so a writer with the
+new definition could store 1.55, mirror it as 2 in the old `INT` column, and an old writer would convert
+that back to 2.00 when it updated any column. Making a partition refuse the old version as soon as it
+has seen the new one would abort open transactions. Instead, until the fence, a new value must survive
+the round trip, or its transaction gets error 1213. A column that is widened in place has the old type's
+limits as temporary checks for one more version, since an old plan assumes them.
+
 ## A new primary key
 
 A new primary key or shard key moves every row. At first that was refused unless the table was empty.

@@ -24,6 +24,10 @@ class LockingApplication final : public Application {
         "CREATE TABLE nurses (id INT PRIMARY KEY, is_on_call INT)",
         "CREATE TABLE jobs (id INT AUTO_INCREMENT PRIMARY KEY, priority INT, KEY (priority))",
         "CREATE TABLE invoices (number INT)",
+        fmt::format("CREATE TABLE tickets (queue INT DEFAULT 0, number INT NOT NULL, {})",
+                    DrawText({"KEY (number)", "GLOBAL KEY (number)",
+                              "KEY (queue, number), SHARD KEY (queue)"})),
+        "INSERT INTO tickets (number) VALUES (0)",
         "INSERT INTO tokens VALUES (0, 0, 0), (1, 1, 0)",
         "INSERT INTO doctors VALUES (1, 1)",
         "INSERT INTO nurses VALUES (2, 1)"};
@@ -40,7 +44,7 @@ class LockingApplication final : public Application {
 
   Status RunTransaction(SqlSession& session) override {
     // Clients that run at the same time mostly use the same tables.
-    switch (scheduler()->now() / std::chrono::seconds(1) % 6) {
+    switch (scheduler()->now() / std::chrono::seconds(1) % 7) {
       case 0:
         return DrawNumber(2) == 0 ? UseToken(session) : MoveToken(session);
       case 1:
@@ -49,6 +53,8 @@ class LockingApplication final : public Application {
         return ProcessJob(session);
       case 3:
         return NumberInvoice(session);
+      case 4:
+        return NumberTicket(session);
       default:
         return DrawNumber(3) == 0 ? CancelBookings(session) : BookRoom(session);
     }
@@ -57,9 +63,11 @@ class LockingApplication final : public Application {
   Status CheckInvariants(SqlSession& session, Duration /*start_time*/) override {
     TL_RETURN_IF_ERROR(CheckBookings(session));
     TL_RETURN_IF_ERROR(CheckShift(session));
-    TL_RETURN_IF_ERROR(
-        session.ExpectNoRows("invoice numbers that are used twice",
-                             "SELECT number FROM invoices GROUP BY number HAVING COUNT(*) > 1"));
+    for (const std::string table : {"invoices", "tickets"}) {
+      TL_RETURN_IF_ERROR(session.ExpectNoRows(
+          "repeated numbers of " + table,
+          "SELECT number FROM " + table + " GROUP BY number HAVING COUNT(*) > 1"));
+    }
     return session.ExpectNoRows(
         "wrong token count",
         fmt::format("SELECT COUNT(*) FROM tokens HAVING COUNT(*) <> {}", kTokenCount));
@@ -91,12 +99,17 @@ class LockingApplication final : public Application {
     return session.Execute("DELETE FROM bookings");
   }
 
-  // Begins a transaction, and runs `statement` in it if `query` returns 0 under locks.
-  Status WriteIfZero(SqlSession& session, const std::string& query, const std::string& statement) {
+  StatusOr<Answer> BeginWithLockingRead(SqlSession& session, const std::string& query) {
     const std::string lock_clause = DrawText({"", "FOR UPDATE", "FOR SHARE"});
     TL_RETURN_IF_ERROR(BeginTransaction(session, lock_clause.empty() ? "SERIALIZABLE" : ""));
-    TL_ASSIGN_OR_RETURN(const Answer answer, session.Query("{} {}", query, lock_clause));
+    StatusOr<Answer> answer = session.Query("{} {}", query, lock_clause);
     SleepRandomly();
+    return answer;
+  }
+
+  // Runs `statement` if `query` returns 0, in one transaction.
+  Status WriteIfZero(SqlSession& session, const std::string& query, const std::string& statement) {
+    TL_ASSIGN_OR_RETURN(const Answer answer, BeginWithLockingRead(session, query));
     if (answer.text == "0") TL_RETURN_IF_ERROR(session.Execute("{}", statement));
     SleepRandomly();
     return session.Execute("COMMIT");
@@ -185,6 +198,20 @@ class LockingApplication final : public Application {
     TL_RETURN_IF_ERROR(
         session.Execute("INSERT INTO invoices VALUES ({})", highest.GetFirstValue() + 1));
     return session.Execute("DO RELEASE_LOCK('invoices')");
+  }
+
+  // The read stops at its first row, so it locks only one end of the index.
+  Status NumberTicket(SqlSession& session) {
+    const std::string query = DrawText(
+        {"SELECT MAX(number) + 1 FROM tickets WHERE queue = 0",
+         "SELECT MIN(number) - 1 FROM tickets",
+         "SELECT number + 1 FROM tickets WHERE queue = 0 ORDER BY number DESC LIMIT 1",
+         "SELECT number - 1 FROM tickets WHERE queue = 0 AND number <= 0 ORDER BY number LIMIT 1"});
+    if (DrawNumber(3) == 0) return session.Execute("INSERT INTO tickets (number) {}", query);
+    TL_ASSIGN_OR_RETURN(const Answer next, BeginWithLockingRead(session, query));
+    TL_RETURN_IF_ERROR(
+        session.Execute("INSERT INTO tickets (number) VALUES ({})", next.GetFirstValue()));
+    return session.Execute("COMMIT");
   }
 
   int last_token_id_ = kTokenCount;

@@ -35,13 +35,15 @@ class RegisterApplication final : public Application {
 
   Status RunTransaction(SqlSession& session) override {
     if (DrawNumber(2) == 0) return CheckInvariants(session, scheduler()->now());
-    const int id = DrawNumber(kRegisterCount);
-    ++registers_[id].max_version;
-    Status status = IncrementVersion(session, id);
-    if (status.ok()) {
-      registers_[id].acknowledgement_times.push_back(scheduler()->now());
-    } else if (!IsOutcomeUnknown(status)) {
-      --registers_[id].max_version;
+    std::vector<int> ids(DrawNumber(4) == 0 ? 2 : 1);
+    for (int& id : ids) ++registers_[id = DrawNumber(kRegisterCount)].max_version;
+    Status status = IncrementVersions(session, ids);
+    for (const int id : ids) {
+      if (status.ok()) {
+        registers_[id].acknowledgement_times.push_back(scheduler()->now());
+      } else if (!IsOutcomeUnknown(status)) {
+        --registers_[id].max_version;
+      }
     }
     return status;
   }
@@ -79,11 +81,13 @@ class RegisterApplication final : public Application {
     });
   }
 
-  Status IncrementVersion(SqlSession& session, int id) {
-    const bool is_explicit = DrawNumber(3) == 0;
+  Status IncrementVersions(SqlSession& session, const std::vector<int>& ids) {
+    const bool is_explicit = ids.size() > 1 || DrawNumber(3) == 0;
     if (is_explicit) TL_RETURN_IF_ERROR(session.Execute("BEGIN"));
-    TL_RETURN_IF_ERROR(
-        session.Execute("UPDATE registers SET version = version + 1 WHERE id = {}", id));
+    for (const int id : ids) {
+      TL_RETURN_IF_ERROR(
+          session.Execute("UPDATE registers SET version = version + 1 WHERE id = {}", id));
+    }
     return is_explicit ? session.Execute("COMMIT") : OkStatus();
   }
 

@@ -22,6 +22,7 @@ constexpr int kClientCount = 6;
 constexpr Duration kBurstPeriod = 300ms;
 constexpr Duration kMaxAdministrationInterval = 3s;
 constexpr int kServerShutdown = 1053;
+constexpr int kUserLocksLost = 1152;
 constexpr int kTableDefinitionChanged = 1412;
 
 const auto& GetFactories() {
@@ -97,8 +98,8 @@ class SqlWorkload final : public simulation::Workload {
     clients_.Start([this, operation] {
       while (!is_stopped_) {
         SleepUpTo(kBurstPeriod);
-        ReportError(
-            IgnoreErrors(RunSession(operation), {errors::kNetwork.number, kServerShutdown}));
+        ReportError(IgnoreErrors(RunSession(operation),
+                                 {errors::kNetwork.number, kServerShutdown, kUserLocksLost}));
       }
     });
   }
@@ -125,7 +126,8 @@ class SqlWorkload final : public simulation::Workload {
   }
 
   Status RunTransaction(SqlSession& session) {
-    if (DrawNumber(3) == 0) io::SleepFiber(kBurstPeriod - cluster_.now() % kBurstPeriod);
+    if (DrawNumber(options_.mean_burst_length) == 0)
+      io::SleepFiber(kBurstPeriod - cluster_.now() % kBurstPeriod);
     SleepUpTo(2ms);
     if (DrawNumber(12) == 0) return application_->CheckInvariants(session, cluster_.now());
     ++transaction_count_;

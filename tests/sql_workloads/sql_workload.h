@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TESTS_SQL_WORKLOADS_SQL_WORKLOAD_H_
 #define TWINLEAF_TESTS_SQL_WORKLOADS_SQL_WORKLOAD_H_
 
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
@@ -19,6 +20,8 @@ struct WorkloadOptions {
   bool makes_backups = false;
   // One more client kills the statements and connections of the others.
   bool kills_statements = false;
+  // The transactions of one client in each burst. With more, more faults meet a commit.
+  uint32_t mean_burst_length = 3;
   // See Scheduler::SetComputationCost().
   Duration computation_cost{};
 };

@@ -32,6 +32,7 @@ struct Arguments {
   std::vector<std::string> application_names = sql_workloads::GetApplicationNames();
   std::optional<bool> changes_schema;
   std::optional<bool> makes_backups;
+  uint32_t mean_burst_length = sql_workloads::WorkloadOptions().mean_burst_length;
   RunOptions run;
 };
 
@@ -46,13 +47,19 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
       .changes_schema = arguments.changes_schema.value_or(random() % 2 == 0),
       .makes_backups = arguments.makes_backups.value_or(random() % 3 == 0),
       .kills_statements = random() % 3 == 0,
+      .mean_burst_length = arguments.mean_burst_length,
       .computation_cost = std::chrono::microseconds(random() % 2 * 200)};
-  // The other runs keep the low limits with which little data reaches checkpoints and scan loops.
+  // The other runs keep the low limits with which little data reaches checkpoints, scan loops and
+  // staged commits.
   if (random() % 2 == 0) {
     const leaf::Shard::Options production =
         node::MakeShardOptions(kMemoryLimit, cluster.shard_count);
     cluster.replication = production.replication;
     cluster.engine = production.engine;
+  } else if (random() % 2 == 0 && workload.application_name != "bulk") {
+    cluster.engine.max_small_branch_size = cluster.engine.max_turn_size = 1;
+    cluster.engine.max_unstaged_size = random() % 1000;
+    cluster.engine.staged_part_size = 64;
   }
   options.create_workloads = [workload](SimulatedCluster* target) {
     std::vector<std::unique_ptr<Workload>> workloads;
@@ -132,6 +139,10 @@ int RunMain(int argument_count, char** argument_values) {
       ->needs(sql);
   app.add_option("--backup", arguments.makes_backups,
                  "Back up and restore meanwhile; default: drawn from the seed")
+      ->needs(sql);
+  app.add_option("--burst-length", arguments.mean_burst_length,
+                 "Mean transactions of a client between two pauses")
+      ->check(CLI::PositiveNumber)
       ->needs(sql);
   app.add_option("--aggregators", arguments.aggregator_count, "Default: drawn from the seed")
       ->check(CLI::Range(2, 1000));

@@ -11,8 +11,6 @@
 
 #include "base/errors.h"
 #include "ddl/names.h"
-#include "execution/schema_change.h"
-#include "execution/table_codec.h"
 #include "tests/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
@@ -26,55 +24,10 @@ constexpr int kKeyCount = 12;
 constexpr int kSeedCount = 30;
 constexpr int kWritesPerAction = 20;
 
-using Entries = std::map<std::pair<PartitionId, std::string>, std::string>;
-
-// Returns every stored entry, except those of sequences.
-Entries ListStoredEntries(SteppedDatabase& database) {
-  Entries entries;
-  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
-    for (const auto& [key, value] : database.data().ReadCommittedEntries(partition)) {
-      entries[{partition, key}] = value;
-    }
-  }
-  for (const auto& [id, table] : database.catalog()->tables()) {
-    for (const catalog::Column& column : table->columns) {
-      if (column.sequence_id == 0) continue;
-      const KeyRange range = execution::GetStorageRange(column.sequence_id);
-      std::erase_if(entries, [&](const auto& entry) { return range.Contains(entry.first.second); });
-    }
-  }
-  return entries;
-}
-
-// Returns the rows of all tables, and the index entries that they imply.
-Entries DeriveEntries(SteppedDatabase& database) {
-  const Entries stored = ListStoredEntries(database);
-  Entries entries;
-  for (const auto& [id, table] : database.catalog()->tables()) {
-    const execution::IndexCodec primary(*table, table->GetPrimaryIndex());
-    for (const auto& [location, value] : stored) {
-      if (!location.second.starts_with(primary.key_prefix())) continue;
-      entries[location] = value;
-      Row row;
-      EXPECT_TRUE(primary.DecodeValue(value, &row).ok());
-      std::string row_key;
-      primary.EncodeKey(row, &row_key);
-      EXPECT_EQ(location.second, row_key);
-      if (!table->is_reference) {
-        EXPECT_EQ(location.first, primary.GetPartition(row, kPartitionCount));
-      }
-      for (const catalog::Index& index : std::span(table->indexes).subspan(1)) {
-        const execution::IndexCodec codec(*table, index);
-        std::string key;
-        codec.EncodeKey(row, &key);
-        const PartitionId partition =
-            index.is_global ? codec.GetPartition(row, kPartitionCount) : location.first;
-        EXPECT_FALSE(entries.contains({partition, key})) << "a duplicate in " << index.name;
-        codec.EncodeValue(row, &entries[{partition, key}]);
-      }
-    }
-  }
-  return entries;
+Status CheckStoredEntries(SteppedDatabase& database) {
+  return database.data().RunOnFiber([&] {
+    return simulation::CheckStoredEntries(database.data().client(), *database.catalog());
+  });
 }
 
 struct Change {
@@ -176,8 +129,8 @@ class Scenario {
       expected_rows.push_back(fmt::format("{},{},{}", id, row.first, row.second));
     }
     EXPECT_EQ(Execute("SELECT id, a, b FROM t ORDER BY id + 0"), expected_rows);
-    EXPECT_GT(ListStoredEntries(database_).size(), model_.size());
-    EXPECT_EQ(ListStoredEntries(database_), DeriveEntries(database_));
+    EXPECT_GT(database_.data().ReadCommittedEntries(0).size(), model_.size());
+    EXPECT_EQ(CheckStoredEntries(database_), OkStatus());
     const catalog::TablePointer table = database_.catalog()->FindTable("test", "t");
     const int hidden_count = change_.hides_key && database_.GetJobOutcome().ok() ? 1 : 0;
     EXPECT_EQ(std::ranges::count(table->columns, true, &catalog::Column::is_hidden), hidden_count);
@@ -243,7 +196,9 @@ TEST(SchemaJobTest, DropAndTruncateDeleteTheStoredEntries) {
     ASSERT_TRUE(database.Run("INSERT INTO t VALUES (1), (2), (3)").ok());
     const catalog::CatalogPointer old_catalog = database.catalog();
     ASSERT_TRUE(database.Run(statement).ok());
-    EXPECT_THAT(ListStoredEntries(database), ElementsAre()) << statement;
+    for (PartitionId id = 0; id < kPartitionCount; ++id) {
+      EXPECT_THAT(database.data().ReadCommittedEntries(id), ElementsAre()) << statement;
+    }
     EXPECT_TRUE(HasErrorCode(database.RunWith(*old_catalog, "SELECT * FROM t").status(),
                              errors::kStaleSchema));
   }
@@ -276,7 +231,7 @@ TEST(SchemaJobTest, ConvertedKeyColumnKeepsRowsAndSequence) {
     }
     EXPECT_THAT(*database.Run("SELECT * FROM t WHERE id = 300"), ElementsAre("300,2,5"));
     EXPECT_THAT(*database.Run("SELECT id > 300 FROM t WHERE a = 'X'"), ElementsAre("1"));
-    EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+    EXPECT_EQ(CheckStoredEntries(database), OkStatus());
   }
 }
 
@@ -297,7 +252,7 @@ TEST(SchemaJobTest, RowsThatAreInsertedDuringAChangeKeepTheirGeneratedIds) {
     ASSERT_EQ(database.GetJobOutcome(), OkStatus());
     EXPECT_THAT(*database.Run("SELECT COUNT(DISTINCT id), MIN(id) FROM t"),
                 ElementsAre(fmt::format("{},1", row_count)));
-    EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+    EXPECT_EQ(CheckStoredEntries(database), OkStatus());
   }
 }
 
@@ -308,7 +263,7 @@ TEST(SchemaJobTest, KeysThatCollideAfterTheirConversionRollTheChangeBack) {
   EXPECT_TRUE(
       HasErrorCode(database.Run("ALTER TABLE t MODIFY id INT").status(), errors::kDuplicateEntry));
   EXPECT_THAT(*database.Run("SELECT * FROM t ORDER BY id"), ElementsAre("01", "1"));
-  EXPECT_EQ(ListStoredEntries(database), DeriveEntries(database));
+  EXPECT_EQ(CheckStoredEntries(database), OkStatus());
 }
 
 TEST(SchemaJobTest, DroppingAKeyColumnNeverLosesARow) {

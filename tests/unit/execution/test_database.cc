@@ -5,15 +5,12 @@
 
 #include <utility>
 
-#include "execution/table_codec.h"
 #include "planner/planner.h"
 #include "sql/parser.h"
 #include "types/format.h"
 
 namespace twinleaf::execution {
 namespace {
-
-using Entries = TestDatabase::Entries;
 
 // Stands for an id that TestDatabase::PutTable() assigns.
 constexpr catalog::StorageId kUnassignedSequence = UINT32_MAX;
@@ -36,11 +33,6 @@ class TextSink : public ResultSink {
   const std::vector<DataType>& types_;
   std::vector<std::string> rows_;
 };
-
-Entries SelectEntries(const Entries& entries, const IndexCodec& codec) {
-  return {entries.lower_bound(codec.key_prefix()),
-          entries.lower_bound(GetPrefixSuccessor(codec.key_prefix()))};
-}
 
 }  // namespace
 
@@ -158,33 +150,8 @@ void TestDatabase::ApplyChange(const catalog::CatalogEditor& editor) {
 }
 
 void TestDatabase::ExpectConsistentIndexes() {
-  const uint32_t partition_count = client().GetPartitionCount();
-  for (const auto& [name, table] : catalog_->FindDatabase("db")->tables) {
-    const IndexCodec primary(*table, table->GetPrimaryIndex());
-    std::vector<Row> rows;
-    for (PartitionId id = 0; id < (table->is_reference ? 1 : partition_count); ++id) {
-      for (const auto& [key, value] : SelectEntries(ReadCommittedEntries(id), primary)) {
-        ASSERT_TRUE(primary.DecodeValue(value, &rows.emplace_back()).ok());
-      }
-    }
-    for (const catalog::Index& index : table->indexes) {
-      if (index.state != catalog::SchemaState::kPublic) continue;
-      const IndexCodec codec(*table, index);
-      std::vector<Entries> expected(partition_count);
-      for (const Row& row : rows) {
-        std::string key;
-        codec.EncodeKey(row, &key);
-        Entries& entries = expected[codec.GetPartition(row, partition_count)];
-        ASSERT_FALSE(entries.contains(key)) << name << "." << index.name << " has a duplicate";
-        codec.EncodeValue(row, &entries[key]);
-      }
-      for (PartitionId id = 0; id < partition_count; ++id) {
-        ASSERT_EQ(SelectEntries(ReadCommittedEntries(id), codec),
-                  expected[table->is_reference ? 0 : id])
-            << name << "." << index.name << " in partition " << id;
-      }
-    }
-  }
+  ASSERT_EQ(RunOnFiber([this] { return simulation::CheckStoredEntries(client(), *catalog_); }),
+            OkStatus());
 }
 
 TestSession::TestSession(TestDatabase* database)
