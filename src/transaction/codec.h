@@ -6,6 +6,7 @@
 #include <string_view>
 #include <tuple>
 #include <type_traits>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -22,21 +23,59 @@ namespace twinleaf::transaction {
 template <typename T>
 using List = absl::InlinedVector<T, 1>;
 
-// Unsigned integers, booleans and enums are varints.
+// Collects small fields on the stack, because each append to a string checks and stores its size.
+class FieldWriter {
+ public:
+  explicit FieldWriter(ByteWriter& output) : output_(output) {}
+
+  // Unsigned integers, booleans and enums are varints.
+  template <typename T>
+  void Write(const T& value) {
+    if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+      WriteVarint(static_cast<uint64_t>(value));
+    } else if constexpr (std::is_same_v<T, std::string_view>) {
+      WriteVarint(value.size());
+      if (value.empty()) return;
+      Flush();
+      output_.WriteRaw(value);
+    } else if constexpr (std::is_same_v<T, Status>) {
+      Flush();
+      WriteStatus(value, output_);
+    } else if constexpr (requires { value.GetFields(); }) {
+      std::apply([&](const auto&... fields) { (Write(fields), ...); }, value.GetFields());
+    } else {
+      WriteVarint(value.size());
+      for (const auto& element : value) Write(element);
+    }
+  }
+
+  void Flush() {
+    if (size_ != 0) output_.WriteRaw({buffer_, std::exchange(size_, 0)});
+  }
+
+ private:
+  static constexpr size_t kMaxVarintSize = 10;
+
+  [[gnu::always_inline]] void WriteVarint(uint64_t value) {
+    if (size_ + kMaxVarintSize > sizeof(buffer_)) [[unlikely]] {
+      Flush();
+    }
+    size_t size = size_;
+    for (; value >= 0x80; value >>= 7) buffer_[size++] = static_cast<char>(value | 0x80);
+    buffer_[size] = static_cast<char>(value);
+    size_ = size + 1;
+  }
+
+  ByteWriter& output_;
+  size_t size_ = 0;
+  char buffer_[256];
+};
+
 template <typename T>
 void Encode(const T& value, ByteWriter& writer) {
-  if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
-    writer.WriteVarint(static_cast<uint64_t>(value));
-  } else if constexpr (std::is_same_v<T, std::string_view>) {
-    writer.WriteString(value);
-  } else if constexpr (std::is_same_v<T, Status>) {
-    WriteStatus(value, writer);
-  } else if constexpr (requires { value.GetFields(); }) {
-    std::apply([&](const auto&... fields) { (Encode(fields, writer), ...); }, value.GetFields());
-  } else {
-    writer.WriteVarint(value.size());
-    for (const auto& element : value) Encode(element, writer);
-  }
+  FieldWriter fields(writer);
+  fields.Write(value);
+  fields.Flush();
 }
 
 // The caller tests reader.ok(). An enum can receive a value that it does not name.
