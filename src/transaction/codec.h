@@ -96,6 +96,18 @@ void Decode(ByteReader& reader, T& value) {
   }
 }
 
+// Calls `visit(view)` for each string of `value`.
+template <typename T, typename Visitor>
+void VisitStrings(T& value, const Visitor& visit) {
+  if constexpr (std::is_same_v<T, std::string_view>) {
+    visit(value);
+  } else if constexpr (requires { value.GetFields(); }) {
+    std::apply([&](auto&... fields) { (VisitStrings(fields, visit), ...); }, value.GetFields());
+  } else if constexpr (requires { value.begin(); }) {
+    for (auto& element : value) VisitStrings(element, visit);
+  }
+}
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TRANSACTION_CODEC_H_

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -439,11 +440,15 @@ void EncodeMessage(const Message& message, ByteWriter& writer) {
 template <typename Message>
 class OwnedMessage {
  public:
-  explicit OwnedMessage(const Message& message) {
-    ByteWriter writer(&bytes_);
-    Encode(message, writer);
-    ByteReader reader(bytes_);
-    Decode(reader, message_);
+  explicit OwnedMessage(const Message& message) : message_(message) {
+    size_t size = 0;
+    VisitStrings(message_, [&](std::string_view view) { size += view.size(); });
+    if (size > sizeof(inline_bytes_)) heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);
+    char* bytes = heap_bytes_ != nullptr ? heap_bytes_.get() : inline_bytes_;
+    VisitStrings(message_, [&](std::string_view& view) {
+      view = {bytes, view.copy(bytes, view.size())};
+      bytes += view.size();
+    });
   }
   OwnedMessage(const OwnedMessage&) = delete;
   OwnedMessage& operator=(const OwnedMessage&) = delete;
@@ -452,8 +457,9 @@ class OwnedMessage {
   const Message* operator->() const { return &message_; }
 
  private:
-  std::string bytes_;
   Message message_;
+  char inline_bytes_[128];
+  std::unique_ptr<char[]> heap_bytes_;
 };
 
 // Calls `handle(message)` for each message of `payload`. Returns false if one is malformed or is
