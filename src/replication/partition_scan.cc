@@ -12,7 +12,7 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 
 PartitionScan::PartitionScan(storage::RowStore& store, PartitionId partition)
     : store_(store), partition_(partition), snapshot_(store.CreateSnapshot()) {
-  for (const auto& [key, value] : store.GetMetadata(partition)) {
+  for (const auto& [key, value] : storage::ListMetadata(store.GetMetadata(partition))) {
     storage::AppendMutation({.key = key, .value = value}, &metadata_);
   }
 }

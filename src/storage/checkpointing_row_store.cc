@@ -8,26 +8,23 @@ namespace twinleaf::storage {
 namespace {
 
 void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
-  const auto entry = metadata.lower_bound(mutation.key);
-  const bool exists = entry != metadata.end() && entry->first == mutation.key;
   switch (mutation.kind) {
     case Mutation::Kind::kPut:
-      if (exists) {
-        entry->second = mutation.value;
-      } else {
-        metadata.emplace_hint(entry, mutation.key, mutation.value);
-      }
+      metadata.insert_or_assign(mutation.key, mutation.value);
       break;
     case Mutation::Kind::kAppend:
-      if (exists) entry->second.append(mutation.value);
+      if (const auto entry = metadata.find(mutation.key); entry != metadata.end()) {
+        entry->second.append(mutation.value);
+      }
       break;
     case Mutation::Kind::kMoveToRow:
     case Mutation::Kind::kDelete:
-      if (exists) metadata.erase(entry);
+      metadata.erase(mutation.key);
       break;
     case Mutation::Kind::kDeleteRange:
-      if (mutation.key < mutation.value)
-        metadata.erase(entry, metadata.lower_bound(mutation.value));
+      absl::erase_if(metadata, [&](const auto& entry) {
+        return entry.first >= mutation.key && entry.first < mutation.value;
+      });
       break;
     case Mutation::Kind::kIngest:
       break;
@@ -41,7 +38,7 @@ std::string CheckpointingRowStore::EncodeState(const Metadata& metadata, LogPosi
   ByteWriter writer(&state);
   writer.WriteVarint(position.epoch);
   writer.WriteVarint(position.lsn);
-  for (const auto& [key, value] : metadata) {
+  for (const auto& [key, value] : ListMetadata(metadata)) {
     AppendMutation({Mutation::Kind::kPut, key, value}, &state);
   }
   return state;

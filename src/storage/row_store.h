@@ -1,8 +1,6 @@
 #ifndef TWINLEAF_STORAGE_ROW_STORE_H_
 #define TWINLEAF_STORAGE_ROW_STORE_H_
 
-#include <absl/container/btree_map.h>
-
 #include <functional>
 #include <map>
 #include <memory>
@@ -15,14 +13,9 @@
 #include "base/key_range.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "storage/metadata.h"
 
 namespace twinleaf::storage {
-
-// Keys that start with a zero byte are a partition's metadata: prepared transactions, request
-// results, fences. They are few and short-lived, so a store keeps them in memory and writes them
-// only at checkpoints. RowReader does not see them. No range deletion covers both kinds of key.
-inline bool IsMetadataKey(std::string_view key) { return key.starts_with('\0'); }
-using Metadata = absl::btree_map<std::string, std::string, std::less<>>;
 
 // See RowStore::Apply().
 inline constexpr ErrorCode kIngestionPending{60081, "HY000"};

@@ -124,14 +124,13 @@ std::optional<Value> FindMetadata(const storage::Metadata& metadata, const Metad
 template <typename Id, typename Value, typename Visitor>
 void VisitMetadata(const storage::Metadata& metadata, MetadataKind kind, Visitor visit) {
   const MetadataKey prefix(kind);
-  for (auto entry = metadata.lower_bound(prefix.view());
-       entry != metadata.end() && entry->first.starts_with(prefix.view()); ++entry) {
-    ByteReader reader(std::string_view(entry->first).substr(prefix.view().size()));
+  for (const auto& [key, value] : storage::ListMetadata(metadata, prefix.view())) {
+    ByteReader reader(key.substr(prefix.view().size()));
     const auto first = reader.ReadBigEndian<uint64_t>();
     if constexpr (std::is_same_v<Id, TransactionId>) {
-      visit(Id{first, reader.ReadBigEndian<uint64_t>()}, DecodeMetadata<Value>(entry->second));
+      visit(Id{first, reader.ReadBigEndian<uint64_t>()}, DecodeMetadata<Value>(value));
     } else {
-      visit(static_cast<Id>(first), DecodeMetadata<Value>(entry->second));
+      visit(static_cast<Id>(first), DecodeMetadata<Value>(value));
     }
   }
 }
