@@ -12,9 +12,19 @@ namespace {
 
 Status MakeFailedLeafError(PartitionId partition) {
   return MakeError(errors::kRetryable,
-                   "the transaction was rolled back: the leaf of partition {} has failed or does "
-                   "not answer; try again",
+                   "the transaction was rolled back: the leaf of partition {} has failed, does "
+                   "not answer or was replaced; try again",
                    partition);
+}
+
+// Waits for the read-only votes of `batch`.
+Status ConfirmLocks(RequestBatch& batch) {
+  const Request* failed = batch.Wait(
+      false, [](const Request& request) { return request.is_in_flight(); },
+      [](const Request& request) { return NeedsRerouting(request) || !request.status.ok(); });
+  if (failed == nullptr) return OkStatus();
+  if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
+  return MakeFailedLeafError(failed->target_indexes[0]);
 }
 
 }  // namespace
@@ -110,22 +120,15 @@ Status OpenTransaction::Commit(StatementWaiter* waiter) {
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
   absl::InlinedVector<PartitionId, 4> participants;
-  for (const auto& [partition, link] : branch_links_) participants.push_back(partition);
+  for (const auto& [partition, link] : branch_links_) {
+    // A replaced primary can still have its lease, and would confirm locks that have passed on.
+    if (router_->FindLink(partition) != link) return MakeFailedLeafError(partition);
+    participants.push_back(partition);
+  }
   const Timestamp clock = router_->clock().CreateTimestamp();
   RequestBatch batch(router_, waiter);
   SendPrepares(participants, clock, batch);
   return has_writes_ ? FinishCommit(participants, clock, batch) : ConfirmLocks(batch);
-}
-
-Status OpenTransaction::ConfirmLocks(RequestBatch& batch) const {
-  const Request* failed = batch.Wait(
-      false, [](const Request& request) { return request.is_in_flight(); },
-      [this](const Request& request) {
-        return NeedsRerouting(request) || !request.status.ok() || IsInDoubt(*router_, request);
-      });
-  if (failed == nullptr) return OkStatus();
-  if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
-  return MakeFailedLeafError(failed->target_indexes[0]);
 }
 
 Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, Timestamp clock,

@@ -71,8 +71,6 @@ class OpenTransaction {
   void SendRollbacks();
   void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                     RequestBatch& batch);
-  // Waits for the read-only votes of `batch`.
-  Status ConfirmLocks(RequestBatch& batch) const;
 
   Router* router_;
   const Timestamp start_timestamp_;

@@ -38,6 +38,16 @@ TEST_F(LostLockTest, CommitFailsAfterAMove) {
   EXPECT_EQ(Describe(holder.Commit()), "error 1213");
 }
 
+TEST_F(LostLockTest, CommitSucceedsIfAMoveFollowsTheConfirmation) {
+  cluster.StartMove(0, 2);
+  cluster.HoldMessages(ScriptedCluster::GetLeafId(0), kHolderAggregator, MessageType::kReply);
+  const auto commit = holder.StartCommit();
+  cluster.simulator().RunFor(100ms);
+  ASSERT_EQ(cluster.GetPrimary(0), 2);
+  cluster.ReleaseMessages(ScriptedCluster::GetLeafId(0), kHolderAggregator);
+  EXPECT_EQ(Describe(holder.Wait(commit)), "ok");
+}
+
 TEST_F(LostLockTest, CommitFailsAtAReplacedPrimaryThatStillHasTheBranch) {
   cluster.SetMapWithheld(kHolderAggregator, true);
   cluster.SetMapWithheld(ScriptedCluster::GetLeafId(0), true);
