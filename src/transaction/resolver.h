@@ -14,6 +14,11 @@
 
 namespace twinleaf::transaction {
 
+// Returns whether the partition has neither a branch nor an outcome of the transaction.
+inline bool IsAbsent(TransactionState state) {
+  return state == TransactionState::kAborted || state == TransactionState::kExpired;
+}
+
 // What a set of partitions knows about a transaction.
 struct Resolution {
   // kPrepared if all of them are prepared; kUnavailable after a timeout.

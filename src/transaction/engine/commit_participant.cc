@@ -21,10 +21,6 @@ constexpr int kDecisionTickCount = CountTicks(1000ms);
 constexpr int kRetryTickCount = CountTicks(100ms);
 constexpr Duration kResolutionTimeout = 10s;
 
-bool IsAbsent(TransactionState state) {
-  return state == TransactionState::kAborted || state == TransactionState::kExpired;
-}
-
 void ScheduleNextAttempt(Branch& branch) { branch.ticks_until_resolution = kRetryTickCount; }
 
 // Does nothing while an attempt is in progress.
@@ -101,12 +97,8 @@ CommitParticipant::CommitParticipant(ShardState* shard)
                 [this](rpc::Endpoint receiver, const Resolve& message) {
                   SendToLeaf(receiver, message);
                 }),
-      sweep_timer_(shard->environment.loop),
-      fibers_(shard->environment.loop) {
-  sweep_timer_.StartPeriodic(shard->options.outcome_retention, [this] {
-    for (const auto& [id, partition] : shard_->partitions) SweepOutcomes(partition);
-  });
-}
+      sweeper_(shard, &resolver_),
+      fibers_(shard->environment.loop) {}
 
 std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
                                                             WriteSet::State state,
@@ -668,46 +660,6 @@ void CommitParticipant::AskAnchor(const BranchPointer& branch) {
                     }
                     ScheduleNextAttempt(*branch);
                   });
-}
-
-void CommitParticipant::SweepOutcomes(const std::shared_ptr<Partition>& partition) {
-  const Timestamp horizon =
-      std::exchange(partition->sweep_timestamp, shard_->clock.CreateTimestamp());
-  if (!partition->is_writable()) return;
-  bool has_expired_outcomes = false;
-  std::string metadata;
-  const auto expire = [&](TransactionId id, const OutcomeValue& outcome) {
-    if (outcome.timestamp > horizon) return;
-    has_expired_outcomes = true;
-    const MetadataKey key(MetadataKind::kOutcome, id);
-    const bool is_anchor = outcome.anchor == partition->id();
-    // The anchor deletes its outcome once all participants have logged theirs; the others, once
-    // the anchor has none.
-    const auto delete_if_logged = [partition, key, is_anchor](const Resolution& resolution, auto) {
-      const bool is_logged =
-          is_anchor ? resolution.state == TransactionState::kCommitted : IsAbsent(resolution.state);
-      if (!is_logged || !partition->is_writable()) return;
-      std::string deletion;
-      DeleteMetadata(key, &deletion);
-      partition->Append({}, deletion, 0, Urgency::kLazy);
-    };
-    if (!is_anchor) {
-      resolver_.Start(Action::kQueryAnchor, id, 0, {&outcome.anchor, 1}, kResolutionTimeout,
-                      delete_if_logged);
-    } else if (!outcome.participants.empty()) {
-      resolver_.Start(Action::kCommit, id, outcome.timestamp, outcome.participants,
-                      kResolutionTimeout, delete_if_logged);
-    } else {
-      DeleteMetadata(key, &metadata);
-    }
-  };
-  VisitMetadata<TransactionId, OutcomeValue>(partition->metadata(), MetadataKind::kOutcome, expire);
-  if (!has_expired_outcomes) return;
-  const MetadataKey key(MetadataKind::kExpiry);
-  PutMetadata(key,
-              std::max(horizon, FindMetadata<Timestamp>(partition->metadata(), key).value_or(0)),
-              &metadata);
-  partition->Append({}, metadata, 0, Urgency::kLazy);
 }
 
 }  // namespace twinleaf::transaction

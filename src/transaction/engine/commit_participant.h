@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "io/fiber.h"
+#include "transaction/engine/outcome_sweeper.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/engine/staged_commit.h"
 #include "transaction/resolver.h"
@@ -103,10 +104,6 @@ class CommitParticipant {
   void ResolveAsAnchor(const BranchPointer& branch, Resolve::Action action);
   void AskAnchor(const BranchPointer& branch);
 
-  // Deletes the outcomes that have been there since the previous sweep and that no participant
-  // can still need.
-  void SweepOutcomes(const std::shared_ptr<Partition>& partition);
-
   ShardState* shard_;
   Resolver resolver_;
   StagedCommitter staged_{shard_};
@@ -114,7 +111,7 @@ class CommitParticipant {
   // By coordinator, the highest start timestamp of an unknown transaction that was asked about.
   absl::flat_hash_map<uint64_t, Timestamp> refusal_timestamps_;
   std::deque<BranchPointer> ending_branches_;
-  io::Timer sweep_timer_;
+  OutcomeSweeper sweeper_;
   io::FiberGroup fibers_;
 };
 
