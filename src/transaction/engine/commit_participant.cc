@@ -303,8 +303,8 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
                  : MakeUndecidedRowError();
   }
   size_t total_size = 0;
+  for (const BranchPointer& branch : branches) total_size += branch->size;
   for (const BranchPointer& branch : branches) {
-    total_size += branch->size;
     if (status.ok() && total_size > shard_->options.max_unstaged_size &&
         branch->size > shard_->options.max_small_branch_size && !branch->is_decided()) {
       status = StageBranch(branch);

@@ -40,6 +40,8 @@ struct EngineOptions {
   // logged in parts of the second size. See StagedCommitter.
   size_t max_unstaged_size = size_t{8} << 20;
   size_t staged_part_size = size_t{1} << 20;
+  // In bytes. See Partition::AdmitWriter().
+  size_t stalled_write_reserve = size_t{256} << 10;
   // Bounds the fibers of waiting writes (a half), waiting reads and scans (a quarter each). Each
   // takes two of the process's 65,530 memory mappings.
   size_t max_fiber_count = 16384;

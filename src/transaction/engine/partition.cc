@@ -94,6 +94,15 @@ void Partition::StartApplying(const WriteSet& write_set) {
   history_start_ = std::max(history_start_, write_set.timestamp());
 }
 
+bool Partition::AdmitWriter(size_t reserve_size) {
+  if (!store_->IsWriteStalled()) {
+    stalled_write_size_.reset();
+    return true;
+  }
+  stalled_write_size_ = stalled_write_size_.value_or(0);
+  return stalled_write_size_ < reserve_size;
+}
+
 Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestamp timestamp,
                       Urgency urgency, std::shared_ptr<WriteSet> write_set) {
   TL_CHECK(is_writable_, "partition {}", id_);
@@ -105,6 +114,7 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
   }
   TL_CHECK(timestamp <= ceiling_, "partition {}: {} is above {}", id_, timestamp, ceiling_);
   next_record_.append(rows).append(metadata);
+  if (stalled_write_size_) *stalled_write_size_ += next_record_.size();
   last_lsn_ = urgency == Urgency::kLazy ? log_->AppendLazily(id_, next_record_)
                                         : log_->Append(id_, next_record_);
   if (urgency == Urgency::kImmediate) last_immediate_lsn_ = last_lsn_;

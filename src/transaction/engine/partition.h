@@ -46,6 +46,11 @@ class Partition {
   // term is refused, because a later primary may have declared that it will never be applied.
   bool AcceptsEpoch(Epoch epoch) const { return is_writable_ && epoch >= start_epoch_; }
 
+  // Returns false once `reserve_size` bytes have been appended during a write stall of the row
+  // store. The reserve carries small writes over the short stalls that replicating large ones
+  // causes.
+  bool AdmitWriter(size_t reserve_size);
+
   // Returns errors::kStaleSchema if one of `tables` has been fenced.
   Status CheckFences(std::span<const access::TableVersion> tables) const;
   // Ends the change log of an older version of the table, and starts `change_log` if it has a key
@@ -175,6 +180,7 @@ class Partition {
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;
   Lsn last_immediate_lsn_ = 0;
+  std::optional<size_t> stalled_write_size_;  // Appended since the row store stalled.
   std::deque<PendingRecord> pending_records_;
   absl::btree_multimap<Lsn, io::FiberEvent*> waiters_;
   int stalled_tick_count_ = 0;

@@ -41,7 +41,7 @@ struct ClusterOptions {
   replication::Options replication = {.checkpoint_log_size = 64 << 10,
                                       .max_retained_log_size = 512 << 10,
                                       .max_segment_size = 64 << 10};
-  transaction::EngineOptions engine;
+  transaction::EngineOptions engine = {.stalled_write_reserve = 1024};
   // As in NodeOptions.
   access::ProgramLoader program_loader = nullptr;
   aggregator::ServerOptions server;

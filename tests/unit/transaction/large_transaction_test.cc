@@ -89,6 +89,20 @@ TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) 
   EXPECT_LT(GetReservedMemory(), reserved_size + value.size() / 2);
 }
 
+TEST(LargeTransactionTest, EachWriteStallHasAReserveForSmallWrites) {
+  ScriptedCluster cluster(1, {.stalled_write_reserve = 1000});
+  ScriptedClient client(&cluster);
+  auto& disk = cluster.GetHost(ScriptedCluster::GetLeafId(cluster.GetPrimary(0))).disk();
+  for (int stall = 0; stall < 2; ++stall) {
+    disk.SetCompactionBlocked(true);
+    EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
+    EXPECT_EQ(Describe(client.Run({Put(0, "a", std::string(1000, 'x'))})), "");
+    EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "error 1213");
+    disk.SetCompactionBlocked(false);
+    EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
+  }
+}
+
 TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
   SetMemoryBudget(size_t{8} << 20);
   const absl::Cleanup restore_budget = [] { SetMemoryBudget(kDefaultMemoryBudget); };
