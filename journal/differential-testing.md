@@ -179,3 +179,27 @@ A fix needs the weight tables of Unicode 9.0, 5.2 and 4.0, which ICU lacks, and 
 `latin1`, with the same restriction on foreign keys.
 
 `docs/sql-types.md` lists what remains.
+
+## Daylight saving time and fixed scales
+
+The tests had only fixed offsets, and no `FLOAT(M,D)`. `parameter-types.md` has the counts of the new workloads.
+
+**Wrong guess: MySQL keeps the instant wherever it has one.** Of 25 ways to write a `TIMESTAMP` in the second of two
+equal hours, 7 do: defaults, `ON UPDATE` and texts with an offset. `NOW()` does not. Nor does a copy of a column under
+the default `sql_mode`, although it does under an empty one. Twinleaf follows MySQL, except that a copy or a parameter
+never loses the hour. Two columns compare by local time in MySQL's scans and by instant through an index; `MAX` gave
+02:50 without an index and 02:20 with one. Twinleaf uses instants there, and local times for the results of functions.
+
+**A tolerance inside the comparison** would have made key lookups, routes and hash joins miss rows, unless each knew
+of it. The binder rewrites instead: a constant becomes the value that the column would store, two columns are rounded
+to their common scale, and only other operands get a function with a tolerance. The first version kept a constant whose
+stored value lay outside the tolerance. In 3 of 4,000 statements MySQL did not: 65432.21 in a `FLOAT(9,3)`.
+
+**`FOUND_ROWS()` after an `OFFSET`** needs the number of skipped rows, also when none is returned. Skipping on the
+aggregator would send them all, and a second query would double the cost of the last page. The leaf now reports the
+number with its warnings. `SQL_CALC_FOUND_ROWS` ran a second statement with its own snapshot; the count is now the
+first input of a join in the same plan.
+
+**Lowering `AUTO_INCREMENT`** needs a new sequence, and an insert with the old one between the search for the highest
+row and the switch would be repeated. Relying on the unique key was rejected, because `REPLACE` would overwrite the
+row. Writes wait while one `MAX` query runs. Raising the value still blocks nothing.

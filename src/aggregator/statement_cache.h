@@ -23,8 +23,6 @@ namespace twinleaf::aggregator {
 struct ExecutablePlan {
   execution::CompiledStatementPointer executable;
   ResultColumns columns;
-  // For SQL_CALC_FOUND_ROWS: counts the rows of the query without its LIMIT.
-  std::shared_ptr<const ExecutablePlan> count_plan;
   std::vector<planner::TableUse> table_uses;
   std::vector<std::string> into_variables;
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
@@ -36,7 +34,8 @@ struct ExecutablePlan {
   bool is_insert = false;
   bool is_update = false;
   bool is_ignore = false;
-  bool sets_found_rows = false;     // Of a write: UPDATE and INSERT ... SELECT.
+  bool sets_found_rows =
+      false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool obeys_select_limit = false;  // sql_select_limit
   bool has_locking_read = false;
 };

@@ -16,7 +16,9 @@ constexpr size_t kMaxHeldRowCount = 1024;
 class QueryBody : public StatementBody {
  public:
   QueryBody(const plan::Query& node, OperatorBuilder& builder)
-      : root_(builder.Build(node.root)), outputs_(node.outputs) {}
+      : root_(builder.Build(node.root)),
+        outputs_(node.outputs),
+        found_row_count_(node.found_row_count) {}
 
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* sink) const override {
     StatementResult result;
@@ -38,6 +40,7 @@ class QueryBody : public StatementBody {
       return OkStatus();
     });
     for (size_t i = 0; i < held_rows.size() && status.ok(); ++i) status = send_row(held_rows[i]);
+    if (found_row_count_) result.matched_rows = frame[*found_row_count_].GetUint();
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
                                HasErrorCode(status, errors::kStaleSchema) ||
@@ -51,6 +54,7 @@ class QueryBody : public StatementBody {
  private:
   OperatorPointer root_;
   plan::Slots outputs_;
+  std::optional<plan::Slot> found_row_count_;
 };
 
 StatusOr<StatementBodyPointer> MakeBody(const plan::Query& node,

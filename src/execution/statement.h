@@ -104,7 +104,7 @@ struct StatementContext {
 struct StatementResult {
   // As in MySQL's OK packet. For a query, the number of rows.
   uint64_t affected_rows = 0;
-  // "Rows matched" of UPDATE, or "Records" of INSERT.
+  // "Rows matched" of UPDATE, "Records" of INSERT, or the count of SQL_CALC_FOUND_ROWS.
   uint64_t matched_rows = 0;
   // "Changed" of UPDATE, or "Duplicates" of INSERT.
   uint64_t changed_rows = 0;

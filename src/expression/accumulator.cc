@@ -59,8 +59,10 @@ class ExactSum final : public Accumulator {
   StatusOr<Value> Finish(const AggregateState& state) const override {
     if (state.count == 0) return Value::Null();
     const Decimal sum = state.value.GetDecimal();
-    return Value::FromDecimal(is_average_ ? sum.Divide(Decimal(state.count, 0), result_type.scale)
-                                          : sum.Rescale(result_type.scale));
+    // At the largest scale, no later step can round the last digit.
+    const int scale = result_type.scale + (result_type.scale == kMaxDecimalScale ? 1 : 0);
+    return Value::FromDecimal((is_average_ ? sum.Divide(Decimal(state.count, 0), scale) : sum)
+                                  .Rescale(result_type.scale));
   }
 
  private:

@@ -6,6 +6,7 @@
 #include "expression/float_comparison.h"
 #include "expression/function.h"
 #include "expression/operand.h"
+#include "expression/parameter_derivation.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
 #include "types/utf8.h"
@@ -197,6 +198,17 @@ Status CoerceBetween(Operands operands) {
   return RoundTimeTexts(value, bounds);
 }
 
+// CASE, and IN with a list that is not constant, compare the 64 bits of integers without their
+// sign.
+void MatchSignedness(const ExpressionPtr& value, ExpressionPtr& item) {
+  const DataType& left = value->type();
+  const DataType& right = item->type();
+  if (left.IsInteger() && right.IsInteger() && left.is_unsigned != right.is_unsigned &&
+      (left.is_unsigned ? left : right).id == TypeId::kBigInt) {
+    item = MakeCast(item, DataType::BigInt(left.is_unsigned));
+  }
+}
+
 // Each item has its own comparison type, except that a date makes all texts dates.
 Status CoerceIn(ExpressionPtr& value, Operands items) {
   if (IsText(value) && std::ranges::any_of(items, HasDate) &&
@@ -208,7 +220,9 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
       std::ranges::all_of(items, [](const auto& item) { return IsText(item) || HasDate(item); })) {
     TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));
   }
+  const bool is_constant_list = std::ranges::all_of(items, IsConstant);
   for (ExpressionPtr& item : items) {
+    if (!is_constant_list) MatchSignedness(value, item);
     if (IsPlainText(value)) CoerceNumberForText(item);
     if (IsText(value) && IsTime(item)) CastToText(item);
   }
@@ -232,6 +246,7 @@ Status CoerceCase(Operands arguments) {
   bool has_other_type = false;
   for (size_t i = 1; i + 1 < arguments.size(); i += 2) {
     ExpressionPtr& item = arguments[i];
+    MatchSignedness(value, item);
     if (IsPlainText(value) && IsNumber(item)) CastToDouble(item);
     if (IsJson(item)) IsNumber(value) ? CastToDouble(item) : CastToText(item);
     has_number |= IsNumber(item);
@@ -258,6 +273,17 @@ Status CheckArguments(std::string_view name, Operands arguments) {
          std::ranges::any_of(branches, IsTemporal))) {
       return MakeUnsupportedError(
           fmt::format("IF or CASE of a date or time and another type in {}()", name));
+    }
+  }
+  if (std::ranges::any_of(arguments, HasDate)) {
+    const auto is_fraction = [](const auto& item) {
+      return IsNumber(item) && item->type().scale > 0;
+    };
+    if (name == "timediff" && std::ranges::any_of(arguments, IsNumber)) {
+      return MakeUnsupportedError("TIMEDIFF() of a date and a number");
+    }
+    if (IsOneOf(name, {"greatest", "least"}) && std::ranges::any_of(arguments, is_fraction)) {
+      return MakeUnsupportedError("GREATEST or LEAST of a date and a number with a fraction");
     }
   }
   if (name == "nullif" && IsNumber(arguments.front()) && IsTemporal(arguments.back())) {
@@ -323,6 +349,18 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
 
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments) {
   const std::string lower_name = ToLowerAscii(name);
+  const bool is_time_sum =
+      IsOneOf(lower_name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
+  if (IsOneOf(lower_name, {"addtime", "subtime", "timediff"})) {
+    std::ranges::transform(arguments, arguments.begin(), RemoveParameterCast);
+  }
+  // Such a parameter is not NULL, even if its cast is.
+  if (lower_name == "<=>" && std::ranges::any_of(arguments, [](const auto& item) {
+        return RemoveParameterCast(item) != item;
+      })) {
+    TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCoercedCall("=", std::move(arguments)));
+    return MakeCall("is_true", {std::move(is_equal)});
+  }
   TL_RETURN_IF_ERROR(CoerceArguments(lower_name, arguments));
   if (IsFixedScaleComparison(lower_name, arguments)) {
     return MakeFixedScaleComparison(lower_name, std::move(arguments));
@@ -330,6 +368,8 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
   if (lower_name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear))
     CastToText(call);
+  if (is_time_sum && !IsTime(call))
+    return MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
   return call;
 }
 
@@ -341,6 +381,15 @@ StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& 
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {
   return operand->kind() == ExpressionKind::kCall ? ConvertToLocalTime(operand)
                                                   : std::move(operand);
+}
+
+bool PrintsOwnDigits(const Expression& value) {
+  const std::string_view name = value.GetFunctionName();
+  if (value.type().id == TypeId::kBit)
+    return IsOneOf(name, {"coalesce", "ifnull", "any_value", "greatest", "least"});
+  return value.type().id == TypeId::kDecimal &&
+         (value.kind() == ExpressionKind::kParameter ||
+          IsOneOf(name, {"get_user_variable", "set_user_variable"}));
 }
 
 ExpressionPtr MakeCondition(ExpressionPtr value) {

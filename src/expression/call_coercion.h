@@ -28,6 +28,10 @@ StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& 
 // sorts such a result by its local time.
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand);
 
+// Returns whether the text of `value` is its number as it is, not in the format of its type: a
+// DECIMAL parameter or variable without padding, or a BIT from COALESCE in decimal digits.
+bool PrintsOwnDigits(const Expression& value);
+
 // Returns `value` as a condition. A JSON value is true unless it is the number 0.
 ExpressionPtr MakeCondition(ExpressionPtr value);
 

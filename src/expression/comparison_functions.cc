@@ -252,7 +252,10 @@ class ExtremeNode final : public Expression {
         continue;
       }
       const DataType& source = operands_[i]->type();
-      Value date = value;
+      Value text = value;
+      ApplyConversion(source, Conversion::kText, context, &text);
+      // A number counts as its text: 1024 is no date, although it is one in a comparison.
+      Value date = source.IsNumeric() ? text : value;
       ApplyConversion(source, Conversion::kComparableDateTime, context, &date);
       if (!source.IsTemporal() && !date.is_null() && !context.Allows(date.GetDateTime()))
         date = Value::FromDate({});
@@ -262,8 +265,6 @@ class ExtremeNode final : public Expression {
       fractional_digits =
           std::max(fractional_digits,
                    GetFractionalDigits(is_parameter ? *MakeConstant(value) : *operands_[i]));
-      Value text = value;
-      ApplyConversion(source, Conversion::kText, context, &text);
       UpdateExtreme(text, type(), &extreme);
     }
     // If the extreme is no valid date, the comparison of the texts decides.

@@ -281,6 +281,7 @@ constexpr Function kFunctions[] = {
     {"ifnull", "vv", BindCoalesce},
     {"nullif", "vv", BindNullIf},
     {"any_value", "v", BindIdentity},
+    {"parameter_cast", "v", BindIdentity},
     {"assign_to_column", "vvxi", BindAssignment, Function::kAcceptsNull},
 };
 

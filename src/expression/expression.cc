@@ -149,9 +149,10 @@ Status Expression::Evaluate(RowView row, EvaluationContext& context, Value* resu
   if (!context.error.ok()) [[unlikely]] {
     return context.TakeError();
   }
-  // A parameter is the same in every row, so it needs no padding to the 30 digits of its type.
+  // The largest scale is that of parameters and variables, whose results are not padded.
   if (value.kind() == ValueKind::kDecimal && type().id == TypeId::kDecimal &&
-      kind() != ExpressionKind::kParameter && value.GetDecimal().scale() != type().scale) {
+      value.GetDecimal().scale() != type().scale &&
+      (type().scale < kMaxDecimalScale || value.GetDecimal().scale() > kMaxDecimalScale)) {
     result->SetDecimal(value.GetDecimal().Rescale(type().scale));
   } else if (&value == &scratch) {
     *result = std::move(scratch);
@@ -196,11 +197,9 @@ ExpressionPtr MakeConstant(Value value) {
   return MakeConstant(std::move(value), std::move(type));
 }
 
-ExpressionPtr MakeConstant(Value value, DataType type) {
-  return std::make_shared<ConstantNode>(
-      Expression::Definition{.type = std::move(type),
-                             .coercibility = Coercibility::kLiteral,
-                             .constant = std::move(value)});
+ExpressionPtr MakeConstant(Value value, DataType type, Coercibility coercibility) {
+  return std::make_shared<ConstantNode>(Expression::Definition{
+      .type = std::move(type), .coercibility = coercibility, .constant = std::move(value)});
 }
 
 ExpressionPtr MakeHexLiteral(std::string_view bytes) {

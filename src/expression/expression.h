@@ -52,6 +52,8 @@ enum class Coercibility : uint8_t {
   kImplicit = 2,
   kSystem = 3,
   kLiteral = 4,
+  // Also of text that no text argument gives a collation, as from MD5() or DATE_FORMAT(). MySQL
+  // gives it the connection's collation, which is that of any literal that it meets.
   kNumeric = 5,
   kNull = 6,
 };
@@ -118,7 +120,8 @@ class Expression {
 };
 
 ExpressionPtr MakeConstant(Value value);  // Of type GetLiteralType(value).
-ExpressionPtr MakeConstant(Value value, DataType type);
+ExpressionPtr MakeConstant(Value value, DataType type,
+                           Coercibility coercibility = Coercibility::kLiteral);
 ExpressionPtr MakeHexLiteral(std::string_view bytes);  // Of type DataType::HexLiteral().
 ExpressionPtr MakeColumn(uint32_t slot, DataType type, std::string label = {});
 ExpressionPtr MakeOuterReference(uint32_t index, DataType type, std::string label = {});

@@ -38,8 +38,7 @@ Value ConvertFloatOperand(const Invocation& call) {
   ConversionContext context{.strict = true};
   Value stored = call.arguments[0];
   const bool is_equal = Decimal::FromDouble(number).scale() <= column.scale &&
-                        AssignToColumn(DataType::Double(), column, {}, context, &stored).ok() &&
-                        std::abs(stored.GetDouble() - number) < GetTolerance(column.scale);
+                        AssignToColumn(DataType::Double(), column, {}, context, &stored).ok();
   return is_equal ? stored : call.arguments[0];
 }
 
@@ -82,17 +81,13 @@ bool IsFixedScaleComparison(std::string_view name, const ExpressionList& argumen
 }
 
 StatusOr<ExpressionPtr> MakeFixedScaleComparison(std::string_view name, ExpressionList arguments) {
-  if (name == "nullif") {
-    TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeFixedScaleComparison("=", arguments));
-    return MakeCall("if", {std::move(is_equal), MakeConstant(Value::Null()), arguments[0]});
-  }
   const ExpressionPtr scale =
       MakeConstant(Value::Int(std::max(arguments[0]->type().scale, arguments[1]->type().scale)));
   // Stored values have no digits beyond their scale, so a join can hash the rounded ones.
   const auto is_stored = [](const ExpressionPtr& operand) {
     return operand->type().IsFloatingPoint() ? IsFixedScaleColumn(operand) : IsColumn(operand);
   };
-  if (std::ranges::all_of(arguments, is_stored)) {
+  if (name != "nullif" && std::ranges::all_of(arguments, is_stored)) {
     for (ExpressionPtr& argument : arguments) {
       if (!argument->type().IsFloatingPoint()) continue;
       TL_ASSIGN_OR_RETURN(argument, MakeCall("round", {argument, scale}));
@@ -101,6 +96,10 @@ StatusOr<ExpressionPtr> MakeFixedScaleComparison(std::string_view name, Expressi
   }
   TL_ASSIGN_OR_RETURN(ExpressionPtr order,
                       MakeCall("compare_to_scale", {arguments[0], arguments[1], scale}));
+  if (name == "nullif") {
+    TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCall("not", {std::move(order)}));
+    return MakeCall("if", {std::move(is_equal), MakeConstant(Value::Null()), arguments[0]});
+  }
   TL_ASSIGN_OR_RETURN(ExpressionPtr result,
                       MakeCall(name, {std::move(order), MakeConstant(Value::Int(0))}));
   if (name != "<=>") return result;

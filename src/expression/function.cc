@@ -145,6 +145,9 @@ StatusOr<ExpressionPtr> BindKernel(Expression::Definition definition, Function::
   definition.type.nullable = (function.flags & Function::kNeverNull) == 0 ||
                              (may_be_null && (function.flags & Function::kAcceptsNull) == 0);
   definition.coercibility = std::min(definition.coercibility, derived.coercibility);
+  if (definition.type.collation != kDefaultCollation) {
+    definition.coercibility = std::min(definition.coercibility, Coercibility::kLiteral);
+  }
   return std::make_shared<KernelNode>(std::move(definition), std::move(operands), kernel,
                                       derived.collation);
 }
@@ -190,7 +193,7 @@ StatusOr<ExpressionPtr> MakeCall(std::string_view name, ExpressionList arguments
     }
   }
   Expression::Definition definition{.kind = ExpressionKind::kCall,
-                                    .coercibility = Coercibility::kLiteral,
+                                    .coercibility = Coercibility::kNumeric,
                                     .function = function,
                                     .arguments = std::move(arguments)};
   if (function->bind != nullptr) return function->bind(std::move(definition));

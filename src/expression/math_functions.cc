@@ -132,8 +132,7 @@ Value Round(const Invocation& call) {
   if (number.kind() == ValueKind::kDouble)
     return MakeReal(call, RoundDouble(number.GetDouble(), digits, Mode));
   const int scale = call.node.type().scale;
-  return MakeExact(call,
-                   ConvertToDecimal(number).Rescale(std::min(digits, scale), Mode).Rescale(scale));
+  return MakeExact(call, ConvertToDecimal(number).Rescale(std::min(digits, scale), Mode));
 }
 
 Value FormatNumber(const Invocation& call) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "expression/call_coercion.h"
 #include "expression/call_cost.h"
 #include "types/coercion.h"
 #include "types/errors.h"
@@ -250,7 +251,8 @@ DerivedCollation GetDerivedCollation(const Expression& expression) {
   const DataType& type = expression.type();
   if (type.IsString()) return {type.collation, expression.coercibility()};
   if (type.id == TypeId::kJson) return {Collation::kUtf8mb4Bin, Coercibility::kImplicit};
-  if (type.id == TypeId::kBit) return {Collation::kBinary, Coercibility::kImplicit};
+  if (type.id == TypeId::kBit && !PrintsOwnDigits(expression))
+    return {Collation::kBinary, Coercibility::kImplicit};
   return {kDefaultCollation,
           type.id == TypeId::kNull ? Coercibility::kNull : Coercibility::kNumeric};
 }
@@ -285,7 +287,7 @@ DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
   for (const ExpressionPtr& operand : operands) {
     derived = CombineCollations(derived, GetDerivedCollation(*operand), operation);
   }
-  derived.coercibility = std::min(derived.coercibility, Coercibility::kLiteral);
+  derived.coercibility = std::min(derived.coercibility, Coercibility::kNumeric);
   return derived;
 }
 

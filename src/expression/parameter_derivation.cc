@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "expression/function.h"
-#include "expression/operand.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -45,8 +44,7 @@ ParameterType GetLetterType(char letter) {
     case 'z':
       return {DataType::Temporal(TypeId::kDateTime)};
     case 't':
-      // MySQL derives DATETIME, and so reads '10:11:12' as midnight of a day in 2010.
-      return {DataType::Text(), Usage::kPinned};
+      return {DataType::Temporal(TypeId::kDateTime), Usage::kPinned};
     case 'j':
     case 'q':
       return {DataType::Json(), Usage::kInput};
@@ -95,6 +93,16 @@ std::string_view GetMarkerSignature(std::string_view name, const ExpressionList&
   }
   const Function* const function = FindFunction(name);
   return function == nullptr ? "|x*" : function->signature;
+}
+
+// The call distinguishes the cast from one that the statement has.
+ExpressionPtr MakeParameterCast(ExpressionPtr parameter, const DataType& target) {
+  // A TIME gets the zero date, not the current one.
+  if (parameter->type().id == TypeId::kTime && target.HasDate()) {
+    parameter = *MakeCall("time_format",
+                          {std::move(parameter), MakeConstant(Value::String("0000-00-00 %T.%f"))});
+  }
+  return *MakeCall("parameter_cast", {MakeCast(std::move(parameter), target)});
 }
 
 bool IsArithmetic(std::string_view name) {
@@ -195,10 +203,7 @@ Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionLi
   if (base == arguments.end() && IsArithmetic(name)) return OkStatus();
   const DataType context =
       base != arguments.end() ? (*base)->type() : GetLetterType(name == "div" ? 'i' : 'b').type;
-  // The operand of `date + ?` need not be a date, nor that of `json + ?` a document.
-  const Usage usage = context.IsTemporal()          ? Usage::kNumeric
-                      : context.id == TypeId::kJson ? Usage::kInput
-                                                    : Usage::kOperand;
+  const Usage usage = context.id == TypeId::kJson ? Usage::kInput : Usage::kOperand;
   for (ExpressionPtr& argument : arguments) {
     TL_RETURN_IF_ERROR(DeriveFromType(context, argument, usage));
   }
@@ -224,23 +229,29 @@ ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const Par
   const DataType& target = derived.type;
   DataType type = value.is_null() ? target : GetParameterType(value);
   if (type.IsString()) {
-    type.collation = target.IsBinaryString() ? Collation::kBinary : collation;
-  } else if (derived.usage == Usage::kOperand || derived.usage == Usage::kNumeric) {
+    type.collation = fits && target.IsBinaryString() ? Collation::kBinary : collation;
+  } else if (derived.usage != Usage::kOperand && type.IsTemporal() && target.IsString()) {
+    // A cast shows fractional seconds only if there are some, and a text column never gets them.
+    if (derived.usage == Usage::kInput) type.scale = 0;
+  } else if (derived.usage != Usage::kInput) {
     type = ParameterType::Derive(type).type.WithNullable(type.nullable);
-  } else if (derived.usage == Usage::kInput && type.IsTemporal() && target.IsString()) {
-    type.scale = 0;  // MySQL gives a text column no fractional seconds.
   }
+  if (fits && target.id == TypeId::kYear && value.kind() == ValueKind::kUint) type = target;
   ExpressionPtr parameter = MakeParameter(index, type);
-  if (fits && derived.usage == Usage::kNumeric)
-    return MakeCast(std::move(parameter), GetArithmeticType(target));
-  if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target)) {
+  if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;
-  }
-  // The value is invalid for its type, which the cast reports if the statement reads it.
-  return MakeCast(std::move(parameter),
-                  target.IsInteger()
-                      ? DataType::BigInt(target.is_unsigned && target.id != TypeId::kYear)
-                      : target);
+
+  return MakeParameterCast(std::move(parameter),
+                           target.IsInteger()
+                               ? DataType::BigInt(target.is_unsigned && target.id != TypeId::kYear)
+                               : target);
+}
+
+ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand) {
+  if (!operand->IsCall("parameter_cast") ||
+      operand->arguments()[0]->kind() != ExpressionKind::kCast)
+    return operand;
+  return operand->arguments()[0]->arguments()[0];
 }
 
 }  // namespace twinleaf::expression

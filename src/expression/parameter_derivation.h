@@ -51,6 +51,10 @@ class ParameterDerivation {
 ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const ParameterType& derived,
                                    bool fits, Collation collation);
 
+// A value of another type than the derived one, such as text that is no number, decides no type but
+// is itself unchanged. If `operand` casts such a value, returns the value, and else `operand`.
+ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand);
+
 }  // namespace twinleaf::expression
 
 #endif  // TWINLEAF_EXPRESSION_PARAMETER_DERIVATION_H_

@@ -93,6 +93,7 @@ StatusOr<Value> ReleaseAllLocks(const Invocation& call) {
 // The type was fixed when the statement was planned, and the variable may have another by now.
 Value GetUserVariable(const Invocation& call) {
   Value value = call.context.session->GetUserVariable(call.GetString(0));
+  if (value.kind() == ValueKind::kDecimal && call.node.type().id == TypeId::kDecimal) return value;
   Status status = CastValue(GetLiteralType(value), call.node.type(), call.context, &value);
   return status.ok() ? value : call.Fail(std::move(status));
 }
@@ -107,7 +108,12 @@ DataType InferUserVariable(const TypeInput& input) {
 // The collation of a variable is as strong as that of a column.
 StatusOr<ExpressionPtr> BindUserVariable(Expression::Definition definition) {
   if (definition.arguments[1]->type().IsString()) definition.coercibility = Coercibility::kImplicit;
-  return BindKernel(std::move(definition), InferUserVariable, GetUserVariable);
+  const auto infer_type = [](const TypeInput& input) {
+    DataType type = InferUserVariable(input);
+    if (type.id == TypeId::kDecimal) type.scale = kMaxDecimalScale;
+    return type;
+  };
+  return BindKernel(std::move(definition), infer_type, GetUserVariable);
 }
 
 Value SetUserVariable(const Invocation& call) {

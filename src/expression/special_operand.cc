@@ -6,7 +6,10 @@
 #include <limits>
 #include <utility>
 
+#include "expression/call_coercion.h"
+#include "expression/function.h"
 #include "expression/operand.h"
+#include "expression/parameter_derivation.h"
 #include "types/coercion.h"
 #include "types/errors.h"
 #include "types/format.h"
@@ -108,6 +111,17 @@ ExpressionPtr ConvertElements(const ExpressionList& arguments, Conversion conver
                                : ConvertBranchesToInteger(*choice, conversion);
 }
 
+// Converts the `value` of a parameter directly, not through its derived `type`.
+ExpressionPtr ConvertUncastParameter(const ExpressionPtr& value, const DataType& type,
+                                     Conversion conversion) {
+  if (conversion != kNumber && conversion != kComparableDecimal)
+    return MakeOperand(value, conversion);
+  if (!type.IsTemporal()) return nullptr;
+  const bool is_exact = !GetArithmeticType(value->type()).IsFloatingPoint();
+  return is_exact && type.scale > 0 ? MakeOperand(value, conversion)
+                                    : MakeCast(value, GetArithmeticType(type));
+}
+
 ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
   const std::string_view name = operand->GetFunctionName();
   const ExpressionList& arguments = operand->arguments();
@@ -138,11 +152,13 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   const DataType& type = operand->type();
   if (conversion == kNumber && type.IsString()) conversion = kDouble;
   if (conversion == kCollatedText) conversion = kText;
+  if (const ExpressionPtr value = RemoveParameterCast(operand); value != operand) {
+    if (ExpressionPtr converted = ConvertUncastParameter(value, type, conversion)) return converted;
+  }
   if (conversion == kText) {
-    // A parameter has the digits of its value, not the 30 of its type.
-    if (type.id == TypeId::kDecimal && operand->kind() == ExpressionKind::kParameter) {
+    if (PrintsOwnDigits(*operand)) {
       return std::make_shared<TransformNode>(operand, [](EvaluationContext&, Value* value) {
-        value->SetString(value->GetDecimal().ToString());
+        value->SetString(ConvertToDecimal(*value).ToString());
       });
     }
     if (type.IsNumeric()) {

@@ -6,7 +6,9 @@
 #include <cctype>
 
 #include "base/errors.h"
+#include "expression/call_coercion.h"
 #include "expression/expression.h"
+#include "expression/parameter_derivation.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
 
@@ -94,17 +96,15 @@ StatusOr<ExpressionPtr> ReplaceArguments(const ExpressionPtr& node, ExpressionLi
 // Uses `context` as scratch space. Every node keeps its type and collation.
 ExpressionPtr FoldNode(const ExpressionPtr& node, EvaluationContext& context) {
   if (node->kind() == ExpressionKind::kConstant) return node;
-  // As text, a constant would be padded to the scale of its type.
-  if (node->kind() == ExpressionKind::kParameter && node->type().scale == kMaxDecimalScale)
-    return node;
+  // A constant would have another text.
+  if (PrintsOwnDigits(*node) || RemoveParameterCast(node) != node) return node;
   const bool is_invariant = !node->HasAny(~(kUsesParameters | kUsesStatementTime));
-  if (is_invariant &&
-      (!node->type().IsString() || node->coercibility() == Coercibility::kLiteral)) {
+  if (is_invariant) {
     context.warnings.Clear();
     Value scratch;
     const Value& value = node->Compute({}, context, scratch);
     return context.TakeError().ok() && context.warnings.count() == 0
-               ? MakeConstant(value, node->type())
+               ? MakeConstant(value, node->type(), node->coercibility())
                : node;
   }
   ExpressionList arguments;

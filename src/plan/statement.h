@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -16,6 +17,8 @@ namespace twinleaf::plan {
 struct Query {
   NodePointer root;
   Slots outputs;
+  // For SQL_CALC_FOUND_ROWS. `root` writes it once, even if it has no rows.
+  std::optional<Slot> found_row_count = {};
 };
 
 struct Assignment {

@@ -323,6 +323,8 @@ StatusOr<Expression> Binder::BindParameter(const sql::Expression& node) {
     return expression::MakeHexLiteral(context_.parameters[index].GetString());
   }
   if (index < context_.parameter_types.size()) {
+    if (!parameters_fit_ && context_.parameters[index].is_null())
+      return derivation_.MakeMarker(index);
     return expression::MakeDerivedParameter(index, context_.parameters[index],
                                             context_.parameter_types[index], parameters_fit_,
                                             collation_);
@@ -498,8 +500,8 @@ std::vector<DataType> Binder::KeepQuotientDigits(BoundQuery& query, bool is_stor
   std::vector<DataType> declared_types;
   for (Output& output : query.outputs) {
     const DataType& type = declared_types.emplace_back(output.column.type);
-    if (type.id != TypeId::kDecimal || !HasQuotient(*output.value) || query.is_distinct ||
-        !query.windows.empty())
+    if (type.id != TypeId::kDecimal || type.scale == kMaxDecimalScale ||
+        !HasQuotient(*output.value) || query.is_distinct || !query.windows.empty())
       continue;
     if (!is_stored && output.value->IsCall("quotient")) output.value = output.value->arguments()[0];
     const int scale =

@@ -189,7 +189,10 @@ class Binder {
   std::string_view database_;  // That of the view while one is bound.
   // Of literals and casts. An expression from the catalog does not depend on the connection.
   Collation collation_ = context_.settings.connection_collation;
-  expression::ParameterDerivation derivation_{&result_.parameter_types};
+  std::vector<ParameterType> null_parameter_types_;  // Derived again if other values do not fit.
+  expression::ParameterDerivation derivation_{context_.parameter_stage == ParameterStage::kUntyped
+                                                  ? &result_.parameter_types
+                                                  : &null_parameter_types_};
   bool parameters_fit_ = FitDerivedTypes(context_.parameter_types, context_.parameters);
   std::map<const sql::Expression*, DataType> target_columns_;  // By select item.
   CommonTables* common_tables_ = nullptr;

@@ -186,6 +186,7 @@ Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& valu
 Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
                                          InsertTarget& target) {
   std::vector<DataType> column_types;
+  column_types.reserve(target.columns.size());
   for (const uint32_t position : target.columns)
     column_types.push_back(target.source->table->columns[position].type);
   binder_.SetTargetColumns(*statement.query, column_types);

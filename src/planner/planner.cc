@@ -22,9 +22,7 @@ sql::Query MakeSelect(const sql::ExpressionList& values) {
 Status PlanWith(const sql::Statement& statement, StatementPlanner& planner) {
   return std::visit(
       [&]<typename Node>(const Node& node) -> Status {
-        if constexpr (std::is_same_v<Node, sql::SelectStatement>) {
-          return planner.Plan(*node.query, /*is_for_variables=*/!node.into_variables.empty());
-        } else if constexpr (std::is_same_v<Node, sql::DoStatement>) {
+        if constexpr (std::is_same_v<Node, sql::DoStatement>) {
           return planner.Plan(MakeSelect(node.expressions), /*is_for_variables=*/true);
         } else if constexpr (std::is_same_v<Node, sql::SetStatement>) {
           sql::ExpressionList values;

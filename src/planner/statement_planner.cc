@@ -1,5 +1,8 @@
 #include "planner/statement_planner.h"
 
+#include <algorithm>
+
+#include "expression/call_coercion.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {
@@ -17,15 +20,22 @@ Scope StatementPlanner::MakeRowScope(const Source& source, const SlotTable& slot
 namespace {
 
 // MySQL sends a DECIMAL IF or CASE with the digits of the chosen branch: IF(FALSE, 1.50, 0) is 0.
-// A parameter keeps the digits of its value too.
+// So it does the values for which PrintsOwnDigits() is true.
 // Rows that pass through a temporary table, for DISTINCT, a window or a group key, are padded.
 void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
   if (query.is_distinct || !query.windows.empty()) return;
+  const auto is_volatile = [](const Expression& value) {
+    return value && value->HasAny(expression::kVolatile);
+  };
+  const bool reuses_volatile_value =
+      is_volatile(query.having) || std::ranges::any_of(query.order, is_volatile, &OrderKey::value);
   for (Output& output : query.outputs) {
     const Expression& value = output.value;
-    if (value->type().id != TypeId::kDecimal || value->HasAny(expression::kVolatile) ||
-        !(value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case") ||
-          value->kind() == ExpressionKind::kParameter) ||
+    const bool is_choice =
+        value->type().id == TypeId::kDecimal &&
+        (value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case"));
+    if (!(is_choice || expression::PrintsOwnDigits(*value)) ||
+        (is_volatile(value) && reuses_volatile_value) ||
         (!query.group_keys.empty() && !ReadsAny(value, GetComputedSlots(query)))) {
       continue;
     }
@@ -50,6 +60,15 @@ std::optional<plan::RowLock> GetDefaultLock(const sql::LockingClause& clause,
 }  // namespace
 
 Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
+  return PlanSelect(query, is_for_variables, /*counts_found_rows=*/false);
+}
+
+Status StatementPlanner::Plan(const sql::SelectStatement& select) {
+  return PlanSelect(*select.query, !select.into_variables.empty(), select.counts_found_rows);
+}
+
+Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variables,
+                                    bool counts_found_rows) {
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.BindQuery(query, nullptr));
   if (is_for_variables) {
     binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);
@@ -64,7 +83,32 @@ Status StatementPlanner::Plan(const sql::Query& query, bool is_for_variables) {
     body.outputs.push_back(output.slot);
     result_.columns.push_back(output.column);
   }
-  return Finish(&body.root, {body.outputs.begin(), body.outputs.end()}, {});
+  SlotSet required(body.outputs.begin(), body.outputs.end());
+  if (counts_found_rows) {
+    TL_RETURN_IF_ERROR(AddFoundRowCount(query, body));
+    required.insert(*body.found_row_count);
+  }
+  return Finish(&body.root, std::move(required), {});
+}
+
+Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
+  // The query is evaluated twice, which would repeat an assignment such as @n := @n + 1.
+  if (state_.assigns_variables)
+    return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with an assignment to a variable");
+  query.order_by.clear();
+  query.limit = {};
+  query.locking = {};
+  TL_ASSIGN_OR_RETURN(BoundQueryPointer rows, binder_.BindQuery(query, nullptr));
+  TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
+                      expression::MakeAggregate({.name = "count"}));
+  const Slot slot = state_.slots.Add(function->type(), "found_rows");
+  const BoundQuery count{.from = {.sources = {MakeDerivedSource(std::move(rows))}},
+                         .is_grouped = true,
+                         .aggregates = {{slot, std::move(function)}},
+                         .outputs = {{state_.slots.MakeReference(slot), slot, {}}}};
+  body.root = MakeNode(plan::Join{.left = optimizer_.PlanRoot(count), .right = body.root});
+  body.found_row_count = slot;
+  return OkStatus();
 }
 
 Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,

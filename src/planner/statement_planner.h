@@ -18,6 +18,7 @@ class StatementPlanner {
 
   // One of these is called once.
   Status Plan(const sql::Query& query, bool is_for_variables = false);
+  Status Plan(const sql::SelectStatement& select);
   Status Plan(const sql::InsertStatement& insert);
   Status Plan(const sql::LoadDataStatement& load);
   Status Plan(const sql::UpdateStatement& update);
@@ -65,6 +66,10 @@ class StatementPlanner {
   // statement_planner.cc. Completes `*root`, a part of `result_`, which must write `required` and
   // what the assignments of `targets` read.
   Status Finish(plan::NodePointer* root, SlotSet required, std::span<plan::WriteTarget> targets);
+
+  Status PlanSelect(const sql::Query& query, bool is_for_variables, bool counts_found_rows);
+  // Makes `body` count the rows of `query` without its LIMIT first, in the same snapshot.
+  Status AddFoundRowCount(sql::Query query, plan::Query& body);
 
   const PlanContext& context_;
   PlanningState state_{.max_work = context_.max_work};

@@ -120,7 +120,9 @@ void PrepareForNumericContext(const DataType& source, const ConversionContext& c
   } else if (source.IsTemporal()) {
     if (value->kind() == ValueKind::kTimestamp)
       *value = Value::FromDateTime(GetLocalDateTime(*value, context.time_zone));
-    const Decimal number = ConvertToDecimal(*value).Rescale(source.scale);
+    // Whole seconds have no fraction in MySQL, which decides the digits of a quotient.
+    const Decimal exact = ConvertToDecimal(*value);
+    const Decimal number = exact.Rescale(exact == exact.Rescale(0) ? 0 : source.scale);
     *value = source.scale == 0 ? Value::Int(static_cast<int64_t>(number.coefficient()))
                                : Value::FromDecimal(number);
   } else if (value->kind() == ValueKind::kJson) {

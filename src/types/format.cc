@@ -45,7 +45,7 @@ void AppendDouble(double number, const DataType& type, std::string* output) {
   if (type.IsFloatingPoint() && type.scale < kFloatingScale) {
     // Digits beyond the shortest form are zeros, not the binary expansion.
     const Decimal shortest = Decimal::FromDouble(number);
-    const bool is_exact = shortest.scale() <= type.scale && std::abs(number) < 1e80;
+    const bool is_exact = shortest.scale() <= type.scale && std::abs(number) < 1e80 && number != 0;
     output->append(is_exact ? shortest.Rescale(type.scale).ToString()
                             : fmt::format("{:.{}f}", number, type.scale));
   } else if (type.id == TypeId::kFloat) {
@@ -154,7 +154,7 @@ std::string FormatBase64(std::string_view bytes) {
 
 std::string FormatLiteral(const Value& value) {
   const DataType type = GetLiteralType(value);
-  const std::string text = FormatValue(value, type);
+  std::string text = FormatValue(value, type);
   if (value.is_null() || type.IsNumeric()) return text;
   const bool is_utf8 = GetRepresentablePrefixSize(text, kDefaultCollation) == text.size();
   return is_utf8 ? QuoteString(text) : fmt::format("x'{}'", FormatHex(text));

@@ -10,6 +10,8 @@ namespace {
 
 using Usage = ParameterType::Usage;
 
+constexpr size_t kDateLength = 10;
+
 bool IsNumber(ValueKind kind) { return kind >= ValueKind::kInt && kind <= ValueKind::kDecimal; }
 
 bool FitsType(ValueKind kind, const DataType& type) {
@@ -55,7 +57,11 @@ void ParseValue(const ParameterType& derived, const ConversionContext& context, 
   const DataType& type = derived.type;
   const bool is_text = value->kind() == ValueKind::kString;
   if (!is_text && !IsNumber(value->kind())) return;
-  if (type.HasDate()) {
+  // MySQL would read '10:11:12' in HOUR(?) as midnight of a day in 2010.
+  const bool has_date = is_text && value->GetString().find('-', 1) != std::string_view::npos;
+  if (type.IsTemporal() && derived.usage == Usage::kPinned && !has_date) return;
+  if (type.HasDate() ||
+      (type.id == TypeId::kTime && has_date && value->GetString().size() > kDateLength)) {
     const std::optional<ParsedDateTime> date = ConvertToDateTime(*value, context);
     if (!date || date->has_trailing_text) return;
     // A TIMESTAMP column needs the offset, because the local time can be ambiguous.
@@ -66,18 +72,17 @@ void ParseValue(const ParameterType& derived, const ConversionContext& context, 
     const std::optional<ParsedTime> time = ConvertToTime(*value, context);
     if (!time || time->has_trailing_text || std::abs(time->value) > kMaxTime) return;
     *value = Value::Time(time->value);
-  } else if (is_text && type.IsNumeric() && type.id != TypeId::kYear && type.id != TypeId::kBit) {
+  } else if (is_text && type.IsNumeric() && type.id != TypeId::kBit) {
+    // A YEAR column stores '0' as 2000, and 0 as 0000.
+    if (type.id == TypeId::kYear && derived.usage == Usage::kInput) return;
     ParseNumber(type, value);
   }
 }
 
-void WidenValue(const DataType& type, ConversionContext& context, Value* value) {
-  const ValueKind kind = value->kind();
-  if (kind == GetValueKind(type) || kind == ValueKind::kString) return;
-  if (IsNumber(kind) != type.IsNumeric() || type.id == TypeId::kYear) return;
-  if (type.id == TypeId::kDecimal) return value->SetDecimal(ConvertToDecimal(*value));
-  // A cast to DOUBLE, or between temporal types, cannot fail.
-  CastValue(GetParameterType(*value), type, context, value).IgnoreError();
+void WidenNumber(const DataType& type, Value* value) {
+  if (!IsNumber(value->kind())) return;
+  if (type.id == TypeId::kDecimal) value->SetDecimal(ConvertToDecimal(*value));
+  if (type.id == TypeId::kDouble) value->SetDouble(ConvertToDouble(*value));
 }
 
 }  // namespace
@@ -115,11 +120,12 @@ bool NeedsParameterConversion(ParameterTypes types, RowView values) {
   return false;
 }
 
-void ConvertParameters(ParameterTypes types, ConversionContext context, std::span<Value> values) {
+void ConvertParameters(ParameterTypes types, const ConversionContext& context,
+                       std::span<Value> values) {
   for (size_t i = 0; i < types.size(); ++i) ParseValue(types[i], context, &values[i]);
   if (!FitDerivedTypes(types, values)) return;
   for (size_t i = 0; i < types.size(); ++i) {
-    if (types[i].usage == Usage::kOperand) WidenValue(types[i].type, context, &values[i]);
+    if (types[i].usage == Usage::kOperand) WidenNumber(types[i].type, &values[i]);
   }
 }
 

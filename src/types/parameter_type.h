@@ -22,7 +22,6 @@ namespace twinleaf {
 struct ParameterType {
   enum class Usage : uint8_t {
     kOperand,  // The value is converted to `type`, which decides the types of other expressions.
-    kNumeric,  // The same for arithmetic on a date or time, which reads any value as a number.
     kInput,    // Its reader, such as a column or HOUR(), accepts a value of any type.
     kPinned,   // Like kInput, and every value fits: the operand of CAST, or a LIMIT.
   };
@@ -39,9 +38,10 @@ using ParameterTypes = std::span<const ParameterType>;
 // Returns whether ConvertParameters() can affect the statement. It depends only on the
 // GetParameterSignature() of `values`.
 bool NeedsParameterConversion(ParameterTypes types, RowView values);
-// Does step 2. If all values fit, it also widens each operand to the kind of its derived type.
-// A value that is no valid number, date or time stays unchanged.
-void ConvertParameters(ParameterTypes types, ConversionContext context, std::span<Value> values);
+// Does step 2. If all values fit, it also widens each numeric operand to the kind of its derived
+// type. A value that is no valid number, date or time stays unchanged.
+void ConvertParameters(ParameterTypes types, const ConversionContext& context,
+                       std::span<Value> values);
 // Returns false if step 3 applies to the converted `values`.
 bool FitDerivedTypes(ParameterTypes types, RowView values);
 

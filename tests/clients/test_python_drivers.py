@@ -149,3 +149,21 @@ def test_the_greeting_has_the_flags_of_a_new_session(start_cluster):
         with client.cursor() as cursor:
             cursor.execute("SELECT %s", ["O'Brien\\data"])
             assert cursor.fetchone() == ("O'Brien\\data",)
+
+
+def test_calculated_found_rows_come_from_the_snapshot_of_the_rows(cluster, database, connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+
+    def insert_rows():
+        with cluster.connect(1, database=database) as writer:
+            for row_id in range(500):
+                query(writer, f"INSERT INTO t VALUES ({row_id})")
+
+    thread = threading.Thread(target=insert_rows)
+    thread.start()
+    counts = []
+    while thread.is_alive():
+        rows = query(connection, "SELECT SQL_CALC_FOUND_ROWS id FROM t LIMIT 1000")
+        counts.append((len(rows), query(connection, "SELECT FOUND_ROWS()")[0][0]))
+    assert len(set(counts)) > 1
+    assert all(row_count == found_count for row_count, found_count in counts)

@@ -6,7 +6,6 @@ import pytest
 
 from tests.cluster.harness import query
 from tests.differential.outcome import connect
-from tests.differential.test_differential import mysql_port  # noqa: F401
 
 SUFFIXES = ["0900_ai_ci", "0900_as_ci", "0900_as_cs", "unicode_ci", "unicode_520_ci", "general_ci"]
 # All scripts and symbols, and a sample of the ranges whose weights are computed.

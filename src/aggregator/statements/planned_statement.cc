@@ -122,24 +122,6 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   evaluation.group_concat_max_length = settings.group_concat_max_length;
 }
 
-// Plans SELECT COUNT(*) FROM (`query` without its ORDER BY and LIMIT).
-StatusOr<PlanPointer> BuildCountPlan(sql::Query query, size_t column_count,
-                                     const planner::PlanContext& context) {
-  query.order_by.clear();
-  query.limit = {};
-  query.locking = {};
-  sql::TableReference source{.kind = sql::TableReference::Kind::kDerived,
-                             .alias = "found_rows",
-                             .query = std::make_shared<sql::Query>(std::move(query))};
-  for (size_t i = 0; i < column_count; ++i) source.columns.push_back(fmt::format("c{}", i));
-  TL_ASSIGN_OR_RETURN(sql::ExpressionPointer count, sql::ParseExpression("COUNT(*)"));
-  sql::Select select{.items = {{std::move(count), "count"}},
-                     .from = std::make_shared<sql::TableReference>(std::move(source))};
-  return BuildPlan(
-      {sql::SelectStatement{std::make_shared<sql::Query>(sql::Query{.body = std::move(select)})}},
-      context);
-}
-
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
@@ -193,12 +175,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
     plan->obeys_select_limit = select->query->limit.count == nullptr;
-    if (select->counts_found_rows) {
-      // The query is evaluated twice, which would repeat an assignment such as @n := @n + 1.
-      if (!plan->is_cacheable) return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with variables");
-      TL_ASSIGN_OR_RETURN(plan->count_plan,
-                          BuildCountPlan(*select->query, plan->columns.size(), context));
-    }
+    plan->sets_found_rows = select->counts_found_rows;
   }
   return plan;
 }
@@ -261,10 +238,6 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   Session& session = request.session;
   session.set_shape(plan.shape, plan.is_query ? StatementClass::kRead : StatementClass::kWrite);
   if (!plan.into_variables.empty()) return SelectIntoVariables(plan, request);
-  if (plan.count_plan != nullptr) {
-    TL_ASSIGN_OR_RETURN(const Row count, FetchSingleRow(*plan.count_plan, request));
-    request.result.found_row_count = count[0].GetUint();
-  }
   if (plan.is_query) {
     request.result.BeginRows(
         &plan.columns, session.GetStatusFlags(),
@@ -277,10 +250,9 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   }
   if (plan.is_query) {
     request.result.EndRows();
-    if (plan.count_plan == nullptr) {
-      request.result.found_row_count =
-          request.result.row_count() + session.evaluation().skipped_row_count;
-    }
+    request.result.found_row_count =
+        plan.sets_found_rows ? outcome.matched_rows
+                             : request.result.row_count() + session.evaluation().skipped_row_count;
   } else {
     ReportWrite(plan, outcome, request);
   }
