@@ -16,6 +16,9 @@ inline constexpr int64_t kCategoryCount = 20;
 inline constexpr int64_t kInitialOrderCount = 3;
 // The item of the hot-row and hot-item mixes. It never sells out.
 inline constexpr int64_t kHotItemId = 1;
+// A scarce item in high demand, which keeps selling out and being restocked.
+inline constexpr int64_t kSaleItemId = 100;
+inline constexpr int64_t kRestockUnitCount = 500;
 
 class Dataset {
  public:

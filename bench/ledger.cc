@@ -11,8 +11,9 @@
 namespace twinleaf::bench {
 namespace {
 
-// A file is text: this header, four write counts, and one line for each payment.
-constexpr std::string_view kHeader = "twinleaf-ledger-1";
+// A file is text: this header, six write counts, and one line for each payment.
+constexpr std::string_view kHeader = "twinleaf-ledger-2";
+constexpr std::string_view kHeaderWithoutRestocks = "twinleaf-ledger-1";
 constexpr std::string_view kExtension = ".ledger";
 
 StatusOr<std::vector<std::string>> ListLedgerFiles(const std::string& directory) {
@@ -33,7 +34,7 @@ Status Ledger::Save(const std::string& directory) const {
       fmt::format("{}/{:08x}{:08x}{}", directory, random(), random(), kExtension);
   std::ofstream file(path);
   file << kHeader << '\n';
-  for (const WriteCounts& counts : {status_updates, hot_row_updates}) {
+  for (const WriteCounts& counts : {status_updates, hot_row_updates, restocks}) {
     file << counts.acknowledged << ' ' << counts.unknown << '\n';
   }
   for (const Payment& payment : payments) {
@@ -50,13 +51,14 @@ StatusOr<Ledger> Ledger::Load(const std::string& directory) {
     std::ifstream file(path);
     std::string header;
     file >> header;
-    for (WriteCounts* total : {&ledger.status_updates, &ledger.hot_row_updates}) {
+    for (WriteCounts* total : {&ledger.status_updates, &ledger.hot_row_updates, &ledger.restocks}) {
+      if (total == &ledger.restocks && header == kHeaderWithoutRestocks) break;
       WriteCounts counts;
       file >> counts.acknowledged >> counts.unknown;
       total->acknowledged += counts.acknowledged;
       total->unknown += counts.unknown;
     }
-    bool is_valid = file && header == kHeader;
+    bool is_valid = file && (header == kHeader || header == kHeaderWithoutRestocks);
     for (char outcome = 0; is_valid && file >> outcome;) {
       Payment& payment = ledger.payments.emplace_back();
       payment.outcome = static_cast<Outcome>(outcome);

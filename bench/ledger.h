@@ -38,6 +38,7 @@ struct Ledger {
   std::deque<Payment> payments;
   WriteCounts status_updates;
   WriteCounts hot_row_updates;
+  WriteCounts restocks;
 };
 
 }  // namespace twinleaf::bench

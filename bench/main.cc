@@ -48,9 +48,11 @@ void AddOptions(CLI::App& command, Options& options) {
   command.add_option("--warmup", options.warmup_seconds, "Seconds before the measured duration");
   AddChoice(command, "--protocol", options.protocol, "Default: prepared",
             {{"prepared", Protocol::kPrepared}, {"text", Protocol::kText}});
-  AddChoice(
-      command, "--mix", options.mix, "Default: marketplace",
-      {{"marketplace", Mix::kMarketplace}, {"hot-row", Mix::kHotRow}, {"hot-item", Mix::kHotItem}});
+  AddChoice(command, "--mix", options.mix, "Default: marketplace",
+            {{"marketplace", Mix::kMarketplace},
+             {"hot-row", Mix::kHotRow},
+             {"hot-item", Mix::kHotItem},
+             {"sale", Mix::kSale}});
   command.add_option("--dashboard-rate", options.dashboard_rate, "Dashboards per second")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--zipf", options.zipf_exponent, "The skew of customers and viewed items")

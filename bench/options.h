@@ -17,6 +17,7 @@ enum class Mix {
   kMarketplace,
   kHotRow,   // Only autocommit decrements of one row.
   kHotItem,  // Only checkouts of one item.
+  kSale,     // Checkouts of one item that keeps selling out, and its restocking.
 };
 
 struct Options {

@@ -150,7 +150,12 @@ class Verifier {
           hot_row_update_count -= row[2];
           const int64_t initial_stock = Dataset::GetInitialStock(row[0]);
           const int64_t sold = sold_units_[row[0]];
-          if (sold > initial_stock || row[1] != initial_stock - sold) {
+          int64_t surplus = row[1] + sold - initial_stock;
+          if (row[0] == kSaleItemId) {
+            CheckWriteCount("restocks", surplus / kRestockUnitCount, ledger_.restocks);
+            surplus %= kRestockUnitCount;
+          }
+          if (row[1] < 0 || surplus != 0) {
             AddViolation("item {} is oversold or miscounted: initial stock {}, sold {}, stock {}",
                          row[0], initial_stock, sold, row[1]);
           }

@@ -25,6 +25,11 @@ constexpr double kCheckoutWeight = 2.5;
 constexpr std::array<double, 6> kWeights = {
     25, 25, 10, 15, 25 - kCheckoutWeight* kStatementsPerCheckout, kCheckoutWeight};
 
+// The share of the marketplace's checkouts that are for the sale item.
+constexpr double kSaleProbability = 0.04;
+// A checkout asks for two units on average, so this meets half of the demand.
+constexpr double kRestockProbability = 1.0 / kRestockUnitCount;
+
 constexpr size_t kPageSize = 10;
 constexpr Duration kRevenueWindow = std::chrono::seconds(5);
 constexpr std::array kStatuses = {"packed", "shipped", "delivered"};
@@ -80,7 +85,7 @@ Workload::Workload(const Options& options, uint32_t worker_index, const io::Cloc
 
 double Workload::GetStatementsPerOperation() const {
   if (options_.mix == Mix::kHotRow) return 1;
-  if (options_.mix == Mix::kHotItem) return kStatementsPerCheckout - kSecondItemProbability;
+  if (options_.mix != Mix::kMarketplace) return kStatementsPerCheckout - kSecondItemProbability;
   return 100 / std::accumulate(kWeights.begin(), kWeights.end(), 0.0);
 }
 
@@ -90,7 +95,13 @@ Workload::Operation Workload::DrawOperation(MonotonicTime scheduled_time) {
                       .customer_id = keys_->general.DrawId(random_),
                       .item_id = kHotItemId,
                       .small_number = static_cast<int64_t>(random_() % kInitialOrderCount) + 1};
-  if (options_.mix != Mix::kMarketplace) {
+  if (options_.mix == Mix::kSale ||
+      (options_.mix == Mix::kMarketplace && operation.kind == Kind::kCheckout &&
+       std::bernoulli_distribution(kSaleProbability)(random_))) {
+    operation.item_id = kSaleItemId;
+    operation.kind = std::bernoulli_distribution(kRestockProbability)(random_) ? Kind::kRestock
+                                                                               : Kind::kCheckout;
+  } else if (options_.mix != Mix::kMarketplace) {
     operation.kind = options_.mix == Mix::kHotRow ? Kind::kHotRowUpdate : Kind::kCheckout;
   } else if (operation.kind == Kind::kItemRead || operation.kind == Kind::kCheckout) {
     ZipfKeys& items = operation.kind == Kind::kCheckout ? keys_->bought_items : keys_->general;
@@ -142,6 +153,10 @@ Status Workload::RunAttempt(Attempt& attempt, const Operation& operation) {
           attempt, ledger_.hot_row_updates,
           "UPDATE inventory SET promotion_units = promotion_units - 1 WHERE item_id = ?",
           {operation.item_id});
+    case Kind::kRestock:
+      return WriteCounted(attempt, ledger_.restocks,
+                          "UPDATE inventory SET stock = stock + ? WHERE item_id = ?",
+                          {kRestockUnitCount, operation.item_id});
     case Kind::kCategoryDashboard:
       return ShowCategories(attempt);
     case Kind::kRecentOrdersDashboard:
@@ -169,11 +184,12 @@ Status Workload::ReadItem(Attempt& attempt, const Operation& operation) {
                       Execute(attempt, LatencyKind::kRead,
                               "SELECT title, price, stock FROM inventory WHERE item_id = ?", {id}));
   const auto& rows = result.rows;
-  return CheckAnswer(rows.size() == 1 && rows[0][0] == Dataset::GetItemTitle(id) &&
-                         rows[0][1] == FormatCents(Dataset::GetItemPriceCents(id)) &&
-                         ParseInteger(rows[0][2]) >= 0 &&
-                         ParseInteger(rows[0][2]) <= Dataset::GetInitialStock(id),
-                     "item", id, result);
+  return CheckAnswer(
+      rows.size() == 1 && rows[0][0] == Dataset::GetItemTitle(id) &&
+          rows[0][1] == FormatCents(Dataset::GetItemPriceCents(id)) &&
+          ParseInteger(rows[0][2]) >= 0 &&
+          (id == kSaleItemId || ParseInteger(rows[0][2]) <= Dataset::GetInitialStock(id)),
+      "item", id, result);
 }
 
 Status Workload::ReadOrder(Attempt& attempt, const Operation& operation) {

@@ -57,6 +57,7 @@ class Workload {
     kStatusUpdate,
     kCheckout,
     kHotRowUpdate,
+    kRestock,
     kCategoryDashboard,
     kRecentOrdersDashboard,
     kRevenueDashboard,

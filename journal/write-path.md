@@ -33,6 +33,7 @@ can move into a partition that was already read. We considered restarting the st
 locked row has vanished, but a deletion looks the same, and a scan may never see the row at all. Now
 such a scan takes a shared lock on one key of the table in each partition, and a move takes it
 exclusively in its destination. Only tables whose primary key lacks the shard key pay for it.
+[Range locks](range-locks.md) later replaced that key.
 
 The same reasoning showed that a parent's deletion could miss a child whose primary key is changing.
 Such an update now locks the parent, although its foreign key is unchanged.

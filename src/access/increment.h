@@ -17,6 +17,15 @@ struct Increment {
   // The bounds of the field just after this addition, in whichever order the increments commit.
   int64_t min_result = std::numeric_limits<int64_t>::min();
   int64_t max_result = std::numeric_limits<int64_t>::max();
+  // Unless the field is within these bounds before the addition, the update does not apply at all.
+  int64_t min_matching_value = std::numeric_limits<int64_t>::min();
+  int64_t max_matching_value = std::numeric_limits<int64_t>::max();
+};
+
+enum class IncrementResult : uint8_t {
+  kApplied,
+  kNoMatch,    // A field is outside its matching values, however other transactions end.
+  kNeedsLock,  // Nothing is known. The caller must lock the key and read it.
 };
 
 // Finds the numbers in a stored value, without a schema. Thread-safe.

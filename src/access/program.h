@@ -134,13 +134,14 @@ class PartitionAccess {
   virtual bool AllowsIncrements() const { return false; }
 
   // Buffers `increments`, which have distinct fields, without excluding the increments of other
-  // transactions. Returns false, and the caller must lock `key`, unless the key exists, its value
+  // transactions. That needs that the key exists, its value
   // satisfies `accepts_value`, and the bounds hold however those transactions end. `accepts_value`
   // does not suspend, and ignores the fields that can be incremented.
-  virtual StatusOr<bool> TryIncrement(std::string_view /*key*/,
-                                      std::span<const Increment> /*increments*/,
-                                      absl::FunctionRef<bool(std::string_view)> /*accepts_value*/) {
-    return false;
+  // After kNoMatch, the transaction has no new lock.
+  virtual StatusOr<IncrementResult> TryIncrement(
+      std::string_view /*key*/, std::span<const Increment> /*increments*/,
+      absl::FunctionRef<bool(std::string_view)> /*accepts_value*/) {
+    return IncrementResult::kNeedsLock;
   }
 
   // If the transaction has increments on `key`, the key exists until the transaction ends.

@@ -115,8 +115,9 @@ class FragmentProgram : public access::LoadedProgram {
 
   Status ModifyRows(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
     if (increment_update_) {
-      TL_ASSIGN_OR_RETURN(counts.changed, increment_update_->TryRun(frame));
-      if (counts.changed != 0) return OkStatus();
+      TL_ASSIGN_OR_RETURN(const access::IncrementResult result, increment_update_->TryRun(frame));
+      if (result == access::IncrementResult::kApplied) counts.changed = 1;
+      if (result != access::IncrementResult::kNeedsLock) return OkStatus();
     }
     return modification_->Run(frame, entries, counts);
   }

@@ -98,6 +98,11 @@ void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {
                leaf.load.total_duration_microseconds() / 1e6, labels);
     AddCounter("leaf_shed_requests_total", "Requests that the leaf refused under overload.",
                leaf.load.shed_request_count(), labels);
+    for (const auto& [cause, count] : leaf.load.refusal_counts()) {
+      auto cause_labels = labels;
+      cause_labels.insert(cause_labels.end(), {"cause", cause});
+      AddCounter("leaf_refusals_total", "The shed requests, by cause.", count, cause_labels);
+    }
   }
 }
 

@@ -33,6 +33,9 @@ ClusterStatus ClusterStatus::Create(ClusterMapPointer map, const std::vector<Nod
       sum.set_total_duration_microseconds(sum.total_duration_microseconds() +
                                           shard.total_duration_microseconds());
       sum.set_shed_request_count(sum.shed_request_count() + shard.shed_request_count());
+      for (const auto& [cause, count] : shard.refusal_counts()) {
+        (*sum.mutable_refusal_counts())[cause] += count;
+      }
     }
     for (const CopyStatus& copy : report.copies()) {
       if (copy.partition_id() >= map->partition_count()) continue;

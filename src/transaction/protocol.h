@@ -129,7 +129,7 @@ struct Call {
     std::string_view arguments;
     TL_ENCODED_FIELDS(partition, has_branch, arguments)
   };
-  enum Flag : uint8_t {
+  enum Flag : uint16_t {
     // A write of one target that is a whole transaction and commits at once.
     kAutocommit = 1,
     // The transaction may hold locks, here or elsewhere.
@@ -153,6 +153,8 @@ struct Call {
     // After Reply::has_previous_writer, the coordinator sends kSettlesLocks before any call that
     // could read without a lock.
     kAllowsHandover = 128,
+    // An increment that changes no row keeps its lock too.
+    kIsSerializable = 256,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
   size_t GetArgumentSize() const {
@@ -164,7 +166,7 @@ struct Call {
   static constexpr MessageType kType = MessageType::kCall;
   uint64_t request_id = 0;
   uint32_t program_slot = 0;
-  uint8_t flags = 0;
+  uint16_t flags = 0;
   Timestamp transaction = 0;  // The start timestamp, or zero.
   // For writes.
   Timestamp clock = 0;
@@ -423,7 +425,7 @@ struct DeadlockProbe {
   TL_ENCODED_FIELDS(initiator, target, youngest, hop_count)
 };
 
-// For the shard's statistics.
+// For the shard's statistics. It answers with a Reply to no request, which has the current limit.
 struct ReportShedding {
   static constexpr MessageType kType = MessageType::kReportShedding;
   uint64_t statement_count = 0;

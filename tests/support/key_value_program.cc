@@ -44,10 +44,15 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
     return cursor->status();
   }
   if (kind == Kind::kIncrement) {
-    const access::Increment increment{.amount = std::stoll(std::string(argument)), .min_result = 0};
-    TL_ASSIGN_OR_RETURN(const bool is_done,
+    const int64_t amount = std::stoll(std::string(argument));
+    const access::Increment increment{
+        .amount = amount, .min_result = 0, .min_matching_value = -amount};
+    TL_ASSIGN_OR_RETURN(const access::IncrementResult result,
                         partition.TryIncrement(key, {&increment, 1}, [](auto) { return true; }));
-    if (is_done) return OkStatus();
+    if (result == access::IncrementResult::kApplied) return OkStatus();
+    if (result == access::IncrementResult::kNoMatch) {
+      return MakeError(kNegativeBalance, "the value of {} is below {}", key, -amount);
+    }
   }
   if (kind != Kind::kGet) {
     TL_RETURN_IF_ERROR(

@@ -14,6 +14,7 @@
 namespace twinleaf::execution {
 namespace {
 
+using access::IncrementResult;
 using expression::Expression;
 
 constexpr unsigned kUnrepeatable =
@@ -230,41 +231,54 @@ std::optional<access::Increment> IncrementUpdate::EvaluateIncrement(const Counte
   auto [lowest, highest] = GetLimits(column.type);
   lowest = std::max(lowest, counter.has_unsigned_sum ? 0 : kMinField + 1);
   highest = std::min(highest, kMaxField);
+  Int128 lowest_match = kMinField;
+  Int128 highest_match = kMaxField;
   for (const Comparison& comparison : counter.comparisons) {
     const std::optional<int64_t> operand = evaluate(comparison.operand);
     if (!operand) return std::nullopt;
     const Int128 limit = Int128{*operand} + (comparison.is_after_update ? 0 : amount);
     if (comparison.min_offset) lowest = std::max(lowest, limit + *comparison.min_offset);
     if (comparison.max_offset) highest = std::min(highest, limit + *comparison.max_offset);
+    if (comparison.is_after_update) continue;
+    if (comparison.min_offset) {
+      lowest_match = std::clamp(Int128{*operand} + *comparison.min_offset, lowest_match, kMaxField);
+    }
+    if (comparison.max_offset) {
+      highest_match = std::min(highest_match, Int128{*operand} + *comparison.max_offset);
+    }
   }
   if (lowest > highest) return std::nullopt;
-  return access::Increment{column.id, amount, static_cast<int64_t>(lowest),
-                           static_cast<int64_t>(highest)};
+  return access::Increment{column.id,
+                           amount,
+                           static_cast<int64_t>(lowest),
+                           static_cast<int64_t>(highest),
+                           static_cast<int64_t>(lowest_match),
+                           static_cast<int64_t>(highest_match)};
 }
 
-StatusOr<bool> IncrementUpdate::TryRun(Frame& frame) const {
-  if (!frame.partition()->AllowsIncrements()) return false;
-  TL_ASSIGN_OR_RETURN(const bool is_done, TryIncrement(frame));
+StatusOr<IncrementResult> IncrementUpdate::TryRun(Frame& frame) const {
+  if (!frame.partition()->AllowsIncrements()) return IncrementResult::kNeedsLock;
+  TL_ASSIGN_OR_RETURN(const IncrementResult result, TryIncrement(frame));
   // The ordinary run produces the warnings, like the errors, again.
-  if (!is_done) frame.evaluation().warnings.Clear();
-  return is_done;
+  if (result == IncrementResult::kNeedsLock) frame.evaluation().warnings.Clear();
+  return result;
 }
 
-StatusOr<bool> IncrementUpdate::TryIncrement(Frame& frame) const {
+StatusOr<IncrementResult> IncrementUpdate::TryIncrement(Frame& frame) const {
   KeyIntervals intervals;
   if (!EvaluateRanges(codec_, scan_->ranges, frame, &intervals).ok() || intervals.size() != 1 ||
       !intervals[0].is_point) {
-    return false;
+    return IncrementResult::kNeedsLock;
   }
   absl::InlinedVector<access::Increment, 2> increments;
   bool changes_row = false;
   for (const Counter& counter : counters_) {
     const std::optional<access::Increment> increment = EvaluateIncrement(counter, frame);
-    if (!increment) return false;
+    if (!increment) return IncrementResult::kNeedsLock;
     increments.push_back(*increment);
     changes_row |= increment->amount != 0;
   }
-  if (!changes_row) return false;
+  if (!changes_row) return IncrementResult::kNeedsLock;
   return frame.partition()->TryIncrement(
       intervals[0].range.begin, increments, [&](std::string_view row) {
         // Without its host, an evaluation does not suspend the fiber.

@@ -19,9 +19,8 @@ class IncrementUpdate {
   // Returns nothing if `fragment` has another form. `fragment` must outlive the result.
   static std::optional<IncrementUpdate> Match(const Fragment& fragment);
 
-  // Returns true if it has changed the row with increments. Otherwise it has written nothing, and
-  // the update must run in the ordinary way.
-  StatusOr<bool> TryRun(Frame& frame) const;
+  // After kNeedsLock it has written nothing, and the update must run in the ordinary way.
+  StatusOr<access::IncrementResult> TryRun(Frame& frame) const;
 
  private:
   // The counter is compared with `operand`, before or after the update.
@@ -52,7 +51,7 @@ class IncrementUpdate {
   // Returns null if `expression` is not a counter.
   Counter* FindOrAddCounter(const expression::Expression& expression);
   std::optional<access::Increment> EvaluateIncrement(const Counter& counter, Frame& frame) const;
-  StatusOr<bool> TryIncrement(Frame& frame) const;
+  StatusOr<access::IncrementResult> TryIncrement(Frame& frame) const;
 
   const plan::Scan* scan_;
   const plan::WriteTarget* target_;

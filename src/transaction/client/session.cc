@@ -16,6 +16,7 @@ constexpr int kMaxAdmissionWaitCount = 3;
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
+  is_serializable_ = isolation == access::Isolation::kSerializable;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
 }
 

@@ -68,6 +68,7 @@ class Session final : public access::DataSession {
   ReadCoordinator reads_{&state_};
   io::Timer timeout_timer_;
   bool is_in_transaction_ = false;
+  bool is_serializable_ = false;  // The latest transaction.
   bool is_single_call_ = false;
   bool needs_outcome_ = true;
   bool restarts_after_deadlock_ = false;

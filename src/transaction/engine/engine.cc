@@ -215,8 +215,10 @@ void Engine::Handle(Peer& peer, const Fence& message) {
 
 void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(shard_, message); }
 
-void Engine::Handle(Peer&, const ReportShedding& message) {
-  shard_.statistics.shed_count += message.statement_count;
+void Engine::Handle(Peer& peer, const ReportShedding& message) {
+  shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
+  // A coordinator that admits nothing would never learn that its limit has been raised.
+  shard_.SendStatus(peer, 0, OkStatus());
 }
 
 bool Engine::PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition) {
@@ -249,7 +251,7 @@ void Engine::FillStatus(topology::NodeStatus& status) const {
   load.set_request_count(shard_.statistics.request_count);
   load.set_total_duration_microseconds(shard_.statistics.total_duration /
                                        std::chrono::microseconds(1));
-  load.set_shed_request_count(shard_.statistics.shed_count);
+  shard_.refusals.FillLoad(load);
 }
 
 Peer& Engine::FindOrCreatePeer(const rpc::Message& message) {
@@ -286,7 +288,8 @@ void Engine::Tick() {
     active_peer_count += std::exchange(peer->has_sent_request, false) ? 1 : 0;
     is_busy |= TickPeer(*peer);
   }
-  shard_.load_monitor.UpdateLimit(active_peer_count);
+  shard_.load_monitor.UpdateLimit(active_peer_count, kTickPeriod);
+  is_busy |= shard_.refusals.Tick();
   if (is_busy || shard_.load_monitor.request_limit() != 0) ScheduleTick();
 }
 

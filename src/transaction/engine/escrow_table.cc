@@ -22,6 +22,14 @@ bool Counter::CanAdmitIncrements(std::span<const Increment> increments,
   });
 }
 
+bool Counter::CanMatch(std::span<const Increment> increments, const access::FieldCodec& codec) {
+  TL_CHECK(value.has_value());
+  return std::ranges::all_of(increments, [&](const Increment& increment) {
+    const std::optional<int64_t> number = codec.get_field(*value, increment.field);
+    return !number || GetFieldRange(increment.field).CanMatch(*number, increment);
+  });
+}
+
 FieldRange& Counter::GetFieldRange(uint32_t field) {
   const auto range = std::ranges::find(field_ranges, field, &FieldRange::field);
   return range != field_ranges.end() ? *range : field_ranges.emplace_back(field);

@@ -24,6 +24,8 @@ struct Counter {
   // undecided ones do too, whichever of them commit. Requires `value`.
   bool CanAdmitIncrements(std::span<const access::Increment> increments,
                           const access::FieldCodec& codec, bool counts_others);
+  // See FieldRange::CanMatch(). Requires `value`.
+  bool CanMatch(std::span<const access::Increment> increments, const access::FieldCodec& codec);
   FieldRange& GetFieldRange(uint32_t field);
 
   std::string key;

@@ -38,6 +38,13 @@ class FieldRange {
     return value + decrease_sum_ >= lowest_allowed_ && value + increase_sum_ <= highest_allowed_;
   }
 
+  // Returns false if the field, which has `value` without the increments, is outside the matching
+  // values of `increment` whichever of them commit.
+  bool CanMatch(int64_t value, const access::Increment& increment) const {
+    return value + increase_sum_ >= increment.min_matching_value &&
+           value + decrease_sum_ <= increment.max_matching_value;
+  }
+
   uint32_t field() const { return field_; }
 
  private:

@@ -17,8 +17,8 @@ class LoadMonitor {
   void AddIteration(size_t request_count, Duration duration);
 
   // Adjusts the limit to the iterations since the last call, in which `peer_count` coordinators
-  // sent requests.
-  void UpdateLimit(size_t peer_count);
+  // sent requests. At least `period` has passed.
+  void UpdateLimit(size_t peer_count, Duration period);
 
   // Zero means no limit.
   uint32_t request_limit() const { return request_limit_; }
@@ -28,6 +28,7 @@ class LoadMonitor {
   size_t request_count_ = 0;
   size_t max_batch_size_ = 0;
   Duration total_delay_{};
+  Duration busy_duration_{};
 
   int slow_period_count_ = 0;
   uint32_t request_limit_ = 0;

@@ -1,5 +1,7 @@
 #include "transaction/engine/lock_acquirer.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -76,6 +78,23 @@ Status LockAcquirer::AcquireRange(const KeyRange& range, LockMode mode, LockWait
       branch_, 2 * (range.begin.size() + range.end.size()) + kRangeLockOverhead);
 }
 
+StatusOr<bool> LockAcquirer::WaitForIncrement(std::string_view key) {
+  const Lock* lock = locks_.FindLock(key);
+  if (lock == nullptr) return false;
+  // The latest holder is likely to end last.
+  const auto holder =
+      std::find_if(lock->holders.rbegin(), lock->holders.rend(), [&](const LockOwner* owner) {
+        return static_cast<const Branch*>(owner)->escrow.HasIncrements(key);
+      });
+  if (holder == lock->holders.rend()) return false;
+  if (!increment_wait_deadline_) increment_wait_deadline_ = GetTime() + GetWaitTimeout();
+  LockTable::AwaitOwner(branch_, **holder);
+  const Status status = WaitForLock(*increment_wait_deadline_);
+  locks_.CancelWait(branch_);
+  TL_RETURN_IF_ERROR(status);
+  return true;
+}
+
 // The writer that has handed over a row also has the locks of the row's index entries.
 bool LockAcquirer::TakeFromPreviousWriter(std::string_view key, LockMode mode) {
   if (branch_.previous_writer == nullptr) return false;
@@ -142,10 +161,16 @@ bool LockAcquirer::IsQueueOverloaded() const {
 
 Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   if (IsQueueOverloaded()) {
+    shard_.refusals.AddRefusals(RefusalCause::kLockQueue);
     return MakeError(errors::kRetryable,
                      "more than {} transactions wait for a row of partition {}; try again",
                      shard_.options.max_lock_waiter_count, branch_.partition->id());
   }
+  const auto count_waiter = [this](int change) {
+    if (Peer* peer = shard_.FindPeer(branch_.peer_id)) peer->lock_waiter_count += change;
+  };
+  count_waiter(1);
+  const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
   const bool can_be_in_cycle = !branch_.has_short_lock_wait && MayHoldLocks();
   if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch_);

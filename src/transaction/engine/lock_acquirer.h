@@ -31,6 +31,10 @@ class LockAcquirer {
   Status AcquireRange(const KeyRange& range, access::LockMode mode, access::LockWait wait,
                       std::optional<size_t>* held_index);
 
+  // Waits, as for a lock, until a branch with increments on `key` ends. Returns false if there is
+  // none. The branch must not hold `key`. All these waits of a call share one timeout.
+  StatusOr<bool> WaitForIncrement(std::string_view key);
+
   // These apply to the next lock only. The first lets a committing writer hand it over. With the
   // second, its wait ends with kSharingAllowed once `history` allows increments.
   void AcceptHandover() { may_accept_handover_ = true; }
@@ -60,6 +64,7 @@ class LockAcquirer {
   bool may_accept_handover_ = false;
   // Shared by all kNoWait requests of the call.
   std::optional<MonotonicTime> commit_wait_deadline_;
+  std::optional<MonotonicTime> increment_wait_deadline_;
 };
 
 }  // namespace twinleaf::transaction

@@ -215,6 +215,11 @@ void LockTable::BlockRequest(LockOwner& owner, const KeyRange& range, LockMode m
         std::make_unique<BlockedRequest>(BlockedRequest{{range, mode}, blocked_request_count_++});
     blocked_ranges_.AddClaim(range, {&owner, mode});
   }
+  AwaitOwner(owner, blocker);
+}
+
+void LockTable::AwaitOwner(LockOwner& owner, LockOwner& blocker) {
+  TL_CHECK(owner.awaited_lock == nullptr && &owner != &blocker);
   if (blocker.owner_lock == nullptr) {
     blocker.owner_lock = std::make_unique<Lock>();
     blocker.owner_lock->holders.push_back(&blocker);

@@ -103,6 +103,9 @@ class LockTable {
   // Returns whether `owner` has a range lock that includes `key`.
   bool HasRangeLock(LockOwner& owner, std::string_view key) const;
 
+  // Makes `owner` wait for the owner lock of `blocker`, without keeping anybody out.
+  static void AwaitOwner(LockOwner& owner, LockOwner& blocker);
+
   // Does nothing if `owner` is not waiting.
   void CancelWait(LockOwner& owner);
 

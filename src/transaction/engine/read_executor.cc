@@ -295,6 +295,7 @@ class ReadExecutor::Read final : public Operation {
     if (is_cancelled()) return MakeCancelledError();
     ScanLoop& scans = *std::ranges::min_element(executor_.scan_loops_, {}, &ScanLoop::scan_count);
     if (scans.scan_count >= kMaxScansPerLoop) {
+      executor_.shard_->refusals.AddRefusals(RefusalCause::kScans);
       return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with scans",
                        call_->targets[0].partition.id);
     }
@@ -360,6 +361,7 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
   }
   if (!thread) return;
   if (fibers_.size() >= shard_->options.max_fiber_count / 4) {
+    shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
     shard_->SendStatus(peer, call.request_id,
                        MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
                                  call.targets[0].partition.id));

@@ -68,6 +68,8 @@ const std::shared_ptr<Partition>& ShardState::FindServingPartition(PartitionEpoc
 void ShardState::SendReply(Peer& peer, Reply& reply) const {
   if (reply.timestamp == 0) reply.timestamp = clock.latest();
   reply.request_limit = load_monitor.request_limit();
+  // A request that waits for a lock is no load, and must not use up its coordinator's limit.
+  if (reply.request_limit != 0) reply.request_limit += peer.lock_waiter_count;
   reply.scan_parallelism = options.scan_parallelism;
   peer.channel.Send(reply);
 }

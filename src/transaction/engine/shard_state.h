@@ -17,6 +17,7 @@
 #include "transaction/engine/options.h"
 #include "transaction/engine/partition.h"
 #include "transaction/engine/program_cache.h"
+#include "transaction/engine/refusal_log.h"
 #include "transaction/engine/snapshot.h"
 
 namespace twinleaf::transaction {
@@ -41,6 +42,7 @@ struct Peer {
   absl::btree_map<uint64_t, Operation*> operations;                // By request id.
   absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
   FencingToken last_token;
+  int lock_waiter_count = 0;
   int silent_tick_count = 0;
   bool has_sent_request = false;  // Since the last tick.
 };
@@ -97,7 +99,6 @@ struct EngineDependencies {
 struct RequestStatistics {
   uint64_t request_count = 0;
   Duration total_duration{};
-  uint64_t shed_count = 0;
 };
 
 // The state that the parts of an engine share. Used only on the shard's loop.
@@ -148,6 +149,7 @@ struct ShardState : EngineDependencies {
   absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
   LoadMonitor load_monitor;
+  RefusalLog refusals;
   RequestStatistics statistics;
 
  private:

@@ -197,6 +197,8 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
   if (partition->IsStalled()) return partition->MakeUnavailableError(errors::kRetryable);
   if (branch == nullptr && (fibers_.size() >= shard_->options.max_fiber_count / 2 ||
                             !partition->AdmitWriter(shard_->options.stalled_write_reserve))) {
+    shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
+                                                                 : RefusalCause::kWaitingWrites);
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
                      partition_id);
   }

@@ -12,6 +12,8 @@
 namespace twinleaf::transaction {
 namespace {
 
+using access::IncrementResult;
+
 constexpr uint32_t kStepsPerTurn = 512;
 constexpr size_t kBytesPerStep = 1024;
 constexpr size_t kComputedRowsPerStep = 8;
@@ -23,6 +25,8 @@ constexpr size_t kMaxOutputSize = size_t{64} << 20;
 constexpr size_t kEntryOverhead = 96;
 // Per branch. Lookups among them are linear.
 constexpr size_t kMaxIncrementCount = 32;
+// After this many waits for other increments, an update queues for the exclusive lock.
+constexpr int kMaxIncrementWaitCount = 64;
 constexpr size_t kFirstBatchRowCount = 8;
 constexpr size_t kMaxBatchRowCount = 256;
 constexpr size_t kMaxBatchSize = 256 << 10;
@@ -299,46 +303,62 @@ bool WriteRun::HasIncrements(std::string_view key) const {
   return branch_->escrow.HasIncrements(key);
 }
 
-StatusOr<bool> WriteRun::TryIncrement(std::string_view key,
-                                      std::span<const access::Increment> increments,
-                                      absl::FunctionRef<bool(std::string_view)> accepts_value) {
+StatusOr<IncrementResult> WriteRun::TryIncrement(
+    std::string_view key, std::span<const access::Increment> increments,
+    absl::FunctionRef<bool(std::string_view)> accepts_value) {
   Branch& branch = *branch_;
   LockTable& locks = partition_.locks();
-  transaction::Lock* lock = locks.FindLock(key);
+  const transaction::Lock* lock = locks.FindLock(key);
   const bool was_holder = lock != nullptr && lock->HasHolder(branch);
   if (!AllowsIncrements() ||
       branch.escrow.increments().size() + increments.size() > kMaxIncrementCount ||
-      (was_holder && lock->mode != access::LockMode::kIncrement) ||
+      (was_holder && (!allows_increments_ || lock->mode != access::LockMode::kIncrement)) ||
       locks.HasRangeLock(branch, key)) {
-    return false;
+    return IncrementResult::kNeedsLock;
   }
-  TL_RETURN_IF_ERROR(AcquireLock(key, access::LockMode::kIncrement, access::LockWait::kWait));
-  StatusOr<bool> is_admitted = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
-                                               increments, accepts_value);
-  partition_.escrow().UnpinCounter(branch.escrow);
-  // Two holders that both needed the key exclusively would deadlock.
-  if (!is_admitted.value_or(true) && !was_holder && locks.FindLock(key)->holders.size() > 1) {
+  // A program that may not share its row still must not keep a row that it does not change.
+  const auto mode =
+      allows_increments_ ? access::LockMode::kIncrement : access::LockMode::kExclusive;
+  for (int wait_count = 0; wait_count < kMaxIncrementWaitCount; ++wait_count) {
+    TL_RETURN_IF_ERROR(AcquireLock(key, mode, access::LockWait::kWait));
+    if (branch.previous_writer != nullptr) break;
+    const auto admission = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
+                                           increments, accepts_value);
+    partition_.escrow().UnpinCounter(branch.escrow);
+    TL_RETURN_IF_ERROR(admission.status());
+    const std::optional<IncrementResult> result = *admission;
+    if (result == IncrementResult::kApplied || was_holder) {
+      return result.value_or(IncrementResult::kNeedsLock);
+    }
+    if (result != IncrementResult::kNoMatch && locks.FindLock(key)->holders.size() == 1) break;
+    // Also before an exclusive lock: two holders that both needed one would deadlock.
     locks.ReleaseKey(branch, branch.held_locks.size() - 1);
+    if (result) return *result;
+    TL_ASSIGN_OR_RETURN(const bool has_waited, locks_.WaitForIncrement(key));
+    if (!has_waited) break;
   }
-  return is_admitted;
+  return IncrementResult::kNeedsLock;
 }
 
-StatusOr<bool> WriteRun::AdmitIncrements(Counter& counter,
-                                         std::span<const access::Increment> increments,
-                                         absl::FunctionRef<bool(std::string_view)> accepts_value) {
+StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
+    Counter& counter, std::span<const access::Increment> increments,
+    absl::FunctionRef<bool(std::string_view)> accepts_value) {
   TL_RETURN_IF_ERROR(LoadValue(counter));
-  if (!counter.value || !accepts_value(*counter.value) ||
+  if (!counter.value || !accepts_value(*counter.value)) return IncrementResult::kNeedsLock;
+  dependency_lsn_ = std::max(dependency_lsn_, counter.value_lsn);
+  if (!allows_increments_ ||
       !counter.CanAdmitIncrements(increments, shard_.field_codec,
                                   shard_.options.safeguards.counts_undecided_increments)) {
-    return false;
+    if (counter.CanMatch(increments, shard_.field_codec)) return std::nullopt;
+    return call_.HasFlag(Call::kIsSerializable) ? IncrementResult::kNeedsLock
+                                                : IncrementResult::kNoMatch;
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
       *branch_, increments.size() * (counter.key.size() + counter.value->size() + kEntryOverhead)));
-  dependency_lsn_ = std::max(dependency_lsn_, counter.value_lsn);
   for (const access::Increment& increment : increments) {
     EscrowTable::AddIncrement(branch_->escrow, increment, call_.call_number);
   }
-  return true;
+  return IncrementResult::kApplied;
 }
 
 Status WriteRun::LoadValue(Counter& counter) {

@@ -60,9 +60,10 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
                          absl::FunctionRef<StatusOr<bool>()> should_keep) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
-  bool AllowsIncrements() const override { return allows_increments_; }
-  StatusOr<bool> TryIncrement(std::string_view key, std::span<const access::Increment> increments,
-                              absl::FunctionRef<bool(std::string_view)> accepts_value) override;
+  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  StatusOr<access::IncrementResult> TryIncrement(
+      std::string_view key, std::span<const access::Increment> increments,
+      absl::FunctionRef<bool(std::string_view)> accepts_value) override;
   bool HasIncrements(std::string_view key) const override;
 
  private:
@@ -85,9 +86,11 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status WaitForPreviousWriter();
   // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
   Status LockIncrementedKeys();
-  // The part of TryIncrement() that runs while the branch has pinned `counter`.
-  StatusOr<bool> AdmitIncrements(Counter& counter, std::span<const access::Increment> increments,
-                                 absl::FunctionRef<bool(std::string_view)> accepts_value);
+  // The part of TryIncrement() that runs under the lock of `counter`, which the branch has pinned.
+  // Returns nothing if the result depends on undecided increments, or a bound is exceeded.
+  StatusOr<std::optional<access::IncrementResult>> AdmitIncrements(
+      Counter& counter, std::span<const access::Increment> increments,
+      absl::FunctionRef<bool(std::string_view)> accepts_value);
   // Sets the value of the pinned `counter`, unless it is known or the key does not exist.
   Status LoadValue(Counter& counter);
   Status Write(std::string_view key, std::optional<std::string_view> value);

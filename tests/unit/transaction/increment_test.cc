@@ -49,6 +49,46 @@ TEST_F(IncrementTest, TransactionsShareRowAndEndInAnyOrder) {
   EXPECT_EQ(ReadStock(), "stock=5");
 }
 
+TEST_F(IncrementTest, OnlyUncertainDecrementWaitsForLastUnits) {
+  ScriptedClient too_large(&cluster_, 1);
+  ScriptedClient small(&cluster_, 1);
+  ASSERT_TRUE(IncrementsAtOnce(first_, -9));
+  const auto uncertain = StartIncrement(second_, -2);
+  EXPECT_EQ(Describe(too_large.Wait(StartIncrement(too_large, -11), 1ms)), "error 3819");
+  EXPECT_TRUE(IncrementsAtOnce(small, -1));
+  EXPECT_EQ(Describe(small.Commit()), "ok");
+  EXPECT_FALSE(uncertain->has_value());
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(second_.Wait(uncertain)), "error 3819");
+  // The two failed transactions are still open.
+  EXPECT_EQ(Describe(reader_.Wait(reader_.Start({Add(0, "stock", 5)}), 20ms)), "stock=5");
+}
+
+TEST_F(IncrementTest, DecrementWaitsForUndecidedIncrease) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, 5));
+  const auto waiting = StartIncrement(second_, -11);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(second_.Wait(waiting)), "");
+}
+
+TEST(FailedDecrementTest, KeepsLockOnlyIfSerializable) {
+  for (const uint64_t training_count : {0, 8}) {
+    ScriptedCluster cluster(1, {.increment_training_count = training_count});
+    ScriptedClient buyer(&cluster);
+    ScriptedClient other(&cluster, 1);
+    EXPECT_EQ(Describe(other.Run({Put(0, "stock", "0")})), "");
+    for (const bool is_serializable : {false, true}) {
+      buyer.Begin(is_serializable ? access::Isolation::kSerializable
+                                  : access::Isolation::kRepeatableRead);
+      EXPECT_EQ(Describe(buyer.Run({Increment(0, "stock", -1)})), "error 3819");
+      EXPECT_EQ(Describe(other.Run({{test_support::Step::Kind::kGetForUpdateNoWait, 0, "stock"}})),
+                is_serializable ? "error 3572" : "stock=0");
+      EXPECT_EQ(Describe(buyer.Commit()), "ok");
+    }
+  }
+}
+
 TEST_F(IncrementTest, WaitsIfResultDependsOnAnotherTransaction) {
   ASSERT_TRUE(IncrementsAtOnce(first_, -6));
   auto waiting = StartIncrement(second_, -6);

@@ -20,7 +20,7 @@ Duration RunPeriods(LoadMonitor& monitor, int period_count, size_t offered_count
     const size_t count = limit == 0 ? offered_count : std::min(offered_count, limit);
     delay = service_time * count;
     monitor.AddIteration(count, delay);
-    monitor.UpdateLimit(kPeerCount);
+    monitor.UpdateLimit(kPeerCount, delay);
   }
   return delay;
 }
@@ -42,6 +42,26 @@ TEST(LoadMonitorTest, OverloadIsLimitedToShortQueueUntilItEnds) {
     EXPECT_LT(delay, 14ms);
   }
   RunPeriods(monitor, 60, 100, 20us);
+  EXPECT_EQ(monitor.request_limit(), 0);
+}
+
+TEST(LoadMonitorTest, OneLongIterationPerSecondDoesNotKeepLimit) {
+  LoadMonitor monitor;
+  RunPeriods(monitor, 10, 10000, 20us);
+  for (int second = 0; second < 5; ++second) {
+    RunPeriods(monitor, 19, 20, 20us);
+    RunPeriods(monitor, 1, 20, 1ms);
+  }
+  EXPECT_EQ(monitor.request_limit(), 0);
+}
+
+TEST(LoadMonitorTest, MostlyIdleShardEndsLimitDespiteLongIterations) {
+  LoadMonitor monitor;
+  RunPeriods(monitor, 10, 10000, 20us);
+  for (int i = 0; i < 10; ++i) {
+    monitor.AddIteration(20, 15ms);
+    monitor.UpdateLimit(kPeerCount, 50ms);
+  }
   EXPECT_EQ(monitor.request_limit(), 0);
 }
 
