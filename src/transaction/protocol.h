@@ -155,6 +155,10 @@ struct Call {
     kAllowsHandover = 128,
     // An increment that changes no row keeps its lock too.
     kIsSerializable = 256,
+    // As the victim of a deadlock, the statement would run again without an error.
+    kRestartsAfterDeadlock = 512,
+    // The statement has been such a victim, and this is its last attempt.
+    kIsLastAttempt = 1024,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
   size_t GetArgumentSize() const {
@@ -422,7 +426,9 @@ struct DeadlockProbe {
   TransactionId target;
   TransactionId youngest;  // Of the transactions on the path so far.
   uint32_t hop_count = 0;
-  TL_ENCODED_FIELDS(initiator, target, youngest, hop_count)
+  // Of `youngest`, which is the youngest of those with the highest rank.
+  uint8_t victim_rank = 0;
+  TL_ENCODED_FIELDS(initiator, target, youngest, hop_count, victim_rank)
 };
 
 // For the shard's statistics. It answers with a Reply to no request, which has the current limit.

@@ -165,7 +165,7 @@ class ScanOperator : public Operator {
       if (scan_.fetches_rows_) {
         lock.lock_row = [this](std::string_view entry_value) { return LockRow(entry_value); };
       }
-      return partition_.ScanAndLock(range, node_.direction, std::move(lock));
+      return partition_.ScanAndLock(range, node_.direction, lock);
     }
 
     Status LockKey(std::string_view key) {

@@ -61,7 +61,10 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
-  restarts_after_deadlock_ = options.restarts_after_deadlock && state_.transaction == nullptr;
+  deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
+  if (options.restarts_after_deadlock && state_.transaction == nullptr) {
+    deadlock_flag_ = Call::kRestartsAfterDeadlock;
+  }
   is_admitted_ = false;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
@@ -95,10 +98,11 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {
-    if (!restarts_after_deadlock_ || result.status() != MakeDeadlockError()) {
+    if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
       return state_.NoteFailure(result.status());
     }
     state_.transaction = nullptr;
+    has_lost_deadlock_ = true;
     return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
   }
   for (const access::Target& target : targets) router_->NoteSuccess(target.partition);

@@ -71,7 +71,8 @@ class Session final : public access::DataSession {
   bool is_serializable_ = false;  // The latest transaction.
   bool is_single_call_ = false;
   bool needs_outcome_ = true;
-  bool restarts_after_deadlock_ = false;
+  uint16_t deadlock_flag_ = 0;      // Call::kRestartsAfterDeadlock, Call::kIsLastAttempt or zero.
+  bool has_lost_deadlock_ = false;  // In the previous attempt of the statement.
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
   uint64_t last_call_number_ = 0;

@@ -107,7 +107,8 @@ Status Session::SettlePartitions(const access::Program& program,
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
   return {
-      .flags = static_cast<uint16_t>(flags | (is_serializable_ ? Call::kIsSerializable : 0)),
+      .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
+                                     (is_serializable_ ? Call::kIsSerializable : 0)),
       .transaction = transaction,
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,

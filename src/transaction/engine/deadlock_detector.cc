@@ -22,16 +22,21 @@ TransactionId GetYounger(TransactionId left, TransactionId right) {
 }
 
 // Earlier waiters in the queue need no probe: they wait for the same holders.
-void SendProbeToHolders(ShardState& shard, const Branch& waiter, const DeadlockProbe& probe) {
+void SendProbeToHolders(ShardState& shard, const Branch& waiter, DeadlockProbe probe) {
+  if (waiter.victim_rank > probe.victim_rank) {
+    probe.victim_rank = waiter.victim_rank;
+    probe.youngest = waiter.id;
+  } else if (waiter.victim_rank == probe.victim_rank) {
+    probe.youngest = GetYounger(probe.youngest, waiter.id);
+  }
+  ++probe.hop_count;
   int probe_count = 0;
   for (const LockOwner* owner : waiter.awaited_lock->holders) {
     const auto& holder = static_cast<const Branch&>(*owner);
     if (&holder == &waiter || holder.is_prepared()) continue;
     if (++probe_count > kMaxProbedHolderCount) return;
-    if (Peer* peer = shard.FindPeer(holder.peer_id)) {
-      peer->channel.Send(DeadlockProbe{probe.initiator, holder.id,
-                                       GetYounger(probe.youngest, holder.id), probe.hop_count + 1});
-    }
+    probe.target = holder.id;
+    if (Peer* peer = shard.FindPeer(holder.peer_id)) peer->channel.Send(probe);
   }
 }
 

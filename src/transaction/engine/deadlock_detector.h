@@ -5,7 +5,7 @@
 
 // Edge chasing, after Chandy, Misra and Haas. A probe goes from a waiter to the holders of its
 // lock, through their coordinators, which know where each transaction is running. A probe that
-// returns to its initiator has found a cycle, and continues to the youngest transaction on it.
+// returns to its initiator has found a cycle, and continues to the victim on it.
 namespace twinleaf::transaction {
 
 // Sends probes for `waiter`, which is waiting for a lock.

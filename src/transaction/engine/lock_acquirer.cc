@@ -33,6 +33,11 @@ Status MakeLockNotAvailableError() {
       "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
 }
 
+uint8_t GetVictimRank(const Call& call) {
+  if (call.HasFlag(Call::kIsLastAttempt)) return 0;
+  return call.HasFlag(Call::kRestartsAfterDeadlock) ? 2 : 1;
+}
+
 bool MayHaveEnded(const LockOwner* owner) {
   const auto& branch = static_cast<const Branch&>(*owner);
   return branch.is_decided() ||
@@ -172,6 +177,7 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   count_waiter(1);
   const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
+  branch_.victim_rank = GetVictimRank(call_);
   const bool can_be_in_cycle = !branch_.has_short_lock_wait && MayHoldLocks();
   if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch_);
   const auto is_over = [&] {

@@ -46,6 +46,8 @@ struct LockOwner
   access::LockMode awaited_mode = access::LockMode::kShared;
   // Its wait ends soon by itself, so deadlock probes stop here.
   bool has_short_lock_wait = false;
+  // A deadlock aborts the youngest of its waiters with the highest rank.
+  uint8_t victim_rank = 0;
   // It waits ahead of the owners without priority.
   bool has_priority = false;
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.

@@ -3,6 +3,7 @@
 #include <array>
 #include <random>
 
+#include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 namespace twinleaf::transaction {
@@ -98,6 +99,27 @@ TEST_F(RangeLockTest, DeadlockAcrossLeavesAbortsYoungerTransaction) {
   const PendingRows insertion = StartBlocked(first_, Put(1, "k1", "1"));
   EXPECT_EQ(Describe(second_.Wait(second_.Start({Put(0, "k1", "1")}), 1s)), "error 1213");
   EXPECT_EQ(Describe(first_.Wait(insertion)), "");
+}
+
+TEST_F(RangeLockTest, StatementThatCanRestartLosesDeadlocksUntilItsLastAttempt) {
+  const auto start_scan = [&](bool can_restart) {
+    PendingRows rows = first_.Start({LockRange(), {Kind::kScanForUpdate, 1, "k"}},
+                                    {.statement = {.restarts_after_deadlock = can_restart}});
+    cluster_.simulator().RunFor(20ms);
+    return rows;
+  };
+  // The scan is older than the writer, but reaches partition 1 later.
+  const NodeId aggregator = ScriptedCluster::GetAggregatorId(0);
+  cluster_.HoldMessages(aggregator, ScriptedCluster::GetLeafId(1), MessageType::kCall);
+  PendingRows scan = start_scan(/*can_restart=*/true);
+  EXPECT_EQ(Describe(second_.Run({Put(1, "k1", "1")})), "");
+  cluster_.ReleaseMessages(aggregator, ScriptedCluster::GetLeafId(1));
+  EXPECT_EQ(Describe(second_.Run({Put(0, "k7", "7")})), "");
+  EXPECT_TRUE(HasErrorCode(first_.Wait(scan).status(), errors::kRestartStatement));
+
+  scan = start_scan(/*can_restart=*/false);
+  EXPECT_EQ(Describe(second_.Run({Put(0, "k1", "1")})), "error 1213");
+  EXPECT_EQ(Describe(first_.Wait(scan)), "k2=2 k4=4 k6=6");
 }
 
 TEST_F(RangeLockTest, FailedRequestNoLongerKeepsOthersOut) {
