@@ -1,6 +1,7 @@
 // The command line of the `twinleaf-bench` program.
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdlib>
 #include <map>
 #include <string>
@@ -35,7 +36,9 @@ void AddOptions(CLI::App& command, Options& options) {
              {"postgresql", Dialect::kPostgresql}});
   command.add_option("--scale", options.scale, "Customers and items, in ten thousands")
       ->check(CLI::Range(1, 100000));
-  command.add_option("--connections", options.connection_count, "Dashboards use 4 more")
+  command
+      .add_option("--connections", options.connection_count,
+                  "The default grows with --rate. Dashboards use 4 more")
       ->check(CLI::Range(1, 1000000));
   command.add_option("--ledger", options.ledger_directory,
                      "The directory in which `run` records outcomes for `verify`");
@@ -84,6 +87,11 @@ int main(int argc, char** argv) {
   CLI::App* verify = marketplace->add_subcommand("verify", "Check the data against the ledger");
   for (CLI::App* command : {load, run, verify}) bench::AddOptions(*command, options);
   CLI11_PARSE(app, argc, argv);
+  if (run->parsed() && run->count("--connections") == 0) {
+    // Enough for an open loop whose statements take 20 ms.
+    options.connection_count = static_cast<uint32_t>(
+        std::clamp<double>(options.rate * 0.02, options.connection_count, 25'000));
+  }
 
   const twinleaf::Status status = load->parsed()  ? LoadMarketplace(options)
                                   : run->parsed() ? RunMarketplace(options)

@@ -24,7 +24,7 @@ using std::chrono::steady_clock;
 
 constexpr uint32_t kConnectionsPerProcess = 4000;
 constexpr uint32_t kClosedLoopConnectionsPerProcess = 32;
-constexpr double kRatePerProcess = 30000;
+constexpr double kRatePerProcess = 15000;
 constexpr auto kPollPeriod = std::chrono::milliseconds(10);
 
 std::atomic<bool> is_interrupted = false;

@@ -1,6 +1,7 @@
 #include "bench/worker.h"
 
 #include <algorithm>
+#include <ctime>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -21,6 +22,9 @@ constexpr Duration kReconnectDelay = milliseconds(100);
 // Queued operations may start, and running ones finish, for this long after the run.
 constexpr Duration kQueueDrainTimeout = std::chrono::seconds(1);
 constexpr Duration kDrainTimeout = std::chrono::seconds(30);
+// Beyond these, the results describe the load generator rather than the server.
+constexpr double kMaxCpuShare = 0.85;
+constexpr double kMaxQueuedShare = 0.1;
 
 // Connections that serve one queue of operations. A fiber exists only while a connection is busy.
 class ConnectionPool {
@@ -48,7 +52,12 @@ class ConnectionPool {
   // Uses the connection that has been idle longest, so that all connections carry traffic.
   void Submit(const Workload::Operation& operation) {
     queue_.push_back(operation);
-    if (!idle_connections_.empty()) StartIdleConnection();
+    ++submitted_count_;
+    if (idle_connections_.empty()) {
+      ++queued_count_;
+    } else {
+      StartIdleConnection();
+    }
   }
 
   // Keeps every connection busy until StopAccepting().
@@ -60,6 +69,8 @@ class ConnectionPool {
   void StopAccepting() { is_closed_loop_ = false; }
   size_t DropQueue() { return std::exchange(queue_, {}).size(); }
   size_t GetBusyCount() const { return fibers_.size(); }
+  // The share of the submitted operations that found no idle connection.
+  double GetQueuedShare() const { return queued_count_ / std::max<double>(submitted_count_, 1); }
 
  private:
   Status OpenConnection(SqlConnection& connection) {
@@ -95,6 +106,8 @@ class ConnectionPool {
   std::deque<SqlConnection*> idle_connections_;
   std::deque<Workload::Operation> queue_;
   size_t next_host_index_ = 0;
+  uint64_t submitted_count_ = 0;
+  uint64_t queued_count_ = 0;
   bool is_closed_loop_ = false;
   io::FiberGroup fibers_;
 };
@@ -137,6 +150,7 @@ class Worker {
   // Open-loop operations arrive as a Poisson process, and dashboards at a fixed period.
   void GenerateLoad() {
     const MonotonicTime start_time = clock_.GetMonotonicTime();
+    const std::clock_t start_cpu_time = std::clock();
     MonotonicTime operation_time = options_.rate > 0 ? start_time : MonotonicTime::max();
     MonotonicTime dashboard_time = HasDashboards() ? start_time : MonotonicTime::max();
     const double operation_rate =
@@ -156,6 +170,21 @@ class Worker {
                      clock_.GetMonotonicTime());
     }
     pool_.StopAccepting();
+    const std::chrono::duration<double> elapsed = clock_.GetMonotonicTime() - start_time;
+    WarnIfBottleneck(static_cast<double>(std::clock() - start_cpu_time) / CLOCKS_PER_SEC /
+                     elapsed.count());
+  }
+
+  void WarnIfBottleneck(double cpu_share) const {
+    if (cpu_share > kMaxCpuShare) {
+      fmt::print(stderr, "warning: worker {} used {:.0f}% of a core; raise --processes\n", index_,
+                 100 * cpu_share);
+    } else if (pool_.GetQueuedShare() > kMaxQueuedShare) {
+      fmt::print(stderr,
+                 "warning: {:.0f}% of the operations of worker {} waited for a connection; unless "
+                 "the server is saturated, raise --connections\n",
+                 100 * pool_.GetQueuedShare(), index_);
+    }
   }
 
   void Drain() {
