@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/sql_workloads/application.h"
 
@@ -23,6 +24,8 @@ constexpr Duration kBurstPeriod = 300ms;
 constexpr Duration kMaxAdministrationInterval = 3s;
 constexpr int kServerShutdown = 1053;
 constexpr int kUserLocksLost = 1152;
+// An idle shard keeps a reservation of up to 2 MiB, and its cached programs.
+constexpr size_t kMaxIdleShardMemory = size_t{3} << 20;
 constexpr int kTableDefinitionChanged = 1412;
 
 const auto& GetFactories() {
@@ -196,6 +199,11 @@ class SqlWorkload final : public simulation::Workload {
     clients_.Start([this] { ReportError(CheckQuiescentDatabase()); });
     if (!cluster_.WaitUntil([this] { return clients_.size() == 0; })) {
       return MakeError(kViolation, "a schema job has not finished on the healthy cluster");
+    }
+    const size_t shard_count = cluster_.leaves().size() * cluster_.options().shard_count;
+    if (!cluster_.WaitUntil(
+            [&] { return GetReservedMemory() <= shard_count * kMaxIdleShardMemory; })) {
+      return MakeError(kViolation, "the idle nodes have reserved {} bytes", GetReservedMemory());
     }
     TL_ASSIGN_OR_RETURN(const catalog::CatalogPointer catalog,
                         catalog::Catalog::Decode(cluster_.GetMap().state().catalog()));
