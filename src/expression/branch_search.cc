@@ -153,8 +153,9 @@ SearchState* FindIndexedState(const void* list, size_t branch_count, EvaluationC
   std::shared_ptr<void>& stored = context.host->GetRunState(list);
   if (stored == nullptr) stored = std::make_shared<SearchState>();
   auto& state = *static_cast<SearchState*>(stored.get());
-  if (state.linear_search_count <= kLinearSearchCount &&
-      state.linear_search_count++ == kLinearSearchCount) {
+  const bool builds_index = state.linear_search_count == kLinearSearchCount;
+  if (state.linear_search_count <= kLinearSearchCount) ++state.linear_search_count;
+  if (builds_index) {
     context.RunStep({.work = branch_count * kWorkPerBranch}, [&] {
       EvaluationContext scratch_context = context;
       build(state, scratch_context);

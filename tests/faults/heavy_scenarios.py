@@ -12,6 +12,7 @@ from tests.cluster.harness import RETRYABLE_ERROR
 from tests.faults.experiment import Experiment
 from tests.faults.heavy_clients import (
     HEAVY_LOADS,
+    LIMIT_ERRORS,
     HeavyClients,
     measure_peak_memory,
     read_memory_limit,
@@ -51,8 +52,9 @@ def update_many_rows(run: Experiment, seconds: float) -> None:
         )
         for tenant in tenants:
             sizes = [1_500_000] + [2500] * (WIDE_ROW_COUNT - 1)
-            rows = (f"({tenant}, {index}, 0, SPACE({size}))" for index, size in enumerate(sizes))
-            run.run_sql(f"INSERT INTO {table} VALUES {','.join(rows)}")
+            rows = [f"({tenant}, {index}, 0, SPACE({size}))" for index, size in enumerate(sizes)]
+            for start in range(0, len(rows), 500):
+                run.run_sql(f"INSERT INTO {table} VALUES {','.join(rows[start : start + 500])}")
         faults = pool.submit(inject_random_faults, run, list(pair), master, seconds)
         update_counts = dict.fromkeys(tenants, 0)
         while not faults.done():
@@ -62,7 +64,7 @@ def update_many_rows(run: Experiment, seconds: float) -> None:
                     f"UPDATE {table} SET n = n + 1 WHERE tenant IN ({','.join(map(str, chosen))})"
                 )
             except pymysql.MySQLError as error:
-                if error.args[0] != RETRYABLE_ERROR:
+                if error.args[0] not in (RETRYABLE_ERROR, *LIMIT_ERRORS):
                     raise
             else:
                 update_counts.update({tenant: update_counts[tenant] + 1 for tenant in chosen})
@@ -77,6 +79,8 @@ def update_many_rows(run: Experiment, seconds: float) -> None:
         if groups != expected_groups:
             run.report("partial transaction", f"{index_name}: {groups}, expected {expected_groups}")
     run.result.figures["update_count"] = sum(update_counts.values())
+    if not any(update_counts.values()):
+        run.report("no progress", "no large UPDATE committed", is_safety=False)
     run.run_sql(f"DROP TABLE {table}")
 
 

@@ -18,7 +18,15 @@ constexpr size_t kMaxWorkerStepCount = 65536;
 // A program that the planner expects to be short skips the shard's loop after this many long runs
 // in a row. One would let a rare large argument put the next short read behind the scans.
 constexpr uint32_t kMaxLongRunCount = 3;
+// Of the scans that have sent no chunk yet, and of those that have, which may wait for a client.
 constexpr size_t kMaxScansPerLoop = 512;
+constexpr size_t kMaxStreamsPerLoop = 512;
+// How long a scan waits for a burst of others to pass.
+constexpr Duration kScanSlotPollPeriod = std::chrono::milliseconds(10);
+constexpr int kMaxScanSlotPollCount = 100;
+// Further scans get a narrow window, because in a burst the coordinator has chosen wide ones for
+// all.
+constexpr size_t kMaxWideWindowsPerLoop = 16;
 // Loaded. The set-up of a larger program, or its work on one row, takes a millisecond.
 constexpr size_t kMaxInlineProgramSize = size_t{4} << 20;
 // A run that overshoots its budget by this factor, as with a huge row, counts as several long ones.
@@ -132,6 +140,8 @@ class ReadExecutor::Read final : public Operation {
   Status RunAttempt(Thread* thread) {
     TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
     TL_RETURN_IF_ERROR(OpenPartitions());
+    // The reads that waited with this one may have shown that the program is long.
+    if (*thread == Thread::kShardLoop && IsExpectedToBeLong(*program_)) *thread = Thread::kScanLoop;
     if (*thread == Thread::kShardLoop) {
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
@@ -252,7 +262,11 @@ class ReadExecutor::Read final : public Operation {
   }
 
   Status FinishRun(Status status) {
-    if (status.ok()) NoteRunLength(*program_, step_count_ > shard_.options.max_inline_step_count);
+    // A run that has exceeded a budget was counted then, so that the rest of a burst skips the
+    // loop.
+    const bool is_long = step_count_ > shard_.options.max_inline_step_count;
+    if (status.ok() && (!is_long || program_->long_run_count == 0))
+      NoteRunLength(*program_, is_long);
     if (!damaged_target_) return status;
     const PartitionId id = call_->targets[*damaged_target_].partition.id;
     return snapshot_->partitions().at(id).partition->ReportReadError(std::move(status));
@@ -273,6 +287,7 @@ class ReadExecutor::Read final : public Operation {
         status = RunProgram(run, ReadMode::kCacheOnly);
       }
       if (run.has_exceeded_budget()) {
+        NoteRunLength(*program_, /*is_long=*/true);
         *thread = Thread::kScanLoop;
         return std::nullopt;
       } else if (WriteSet* blocker = run.blocker()) {
@@ -294,27 +309,37 @@ class ReadExecutor::Read final : public Operation {
   Status RunOnScanLoop() {
     if (is_cancelled()) return MakeCancelledError();
     ScanLoop& scans = *std::ranges::min_element(executor_.scan_loops_, {}, &ScanLoop::scan_count);
-    if (scans.scan_count >= kMaxScansPerLoop) {
-      executor_.shard_->refusals.AddRefusals(RefusalCause::kScans);
-      return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with scans",
-                       call_->targets[0].partition.id);
+    for (int poll_count = 0; scans.scan_count - scans.stream_count >= kMaxScansPerLoop;
+         ++poll_count) {
+      if (poll_count == kMaxScanSlotPollCount) {
+        executor_.shard_->refusals.AddRefusals(RefusalCause::kScans);
+        return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with scans",
+                         call_->targets[0].partition.id);
+      }
+      io::SleepFiber(kScanSlotPollPeriod);
+      if (is_cancelled()) return MakeCancelledError();
     }
     ++scans.scan_count;
     signals_ = std::make_shared<ScanSignals>();
     signals_->scan_loop = scans.loop;
-    signals_->chunk_credit = StreamingRun::GetChunkCredit(*call_);
-    scans.loop->Post([this, &scans] { scans.fibers->Start([this] { Stream(); }); });
+    signals_->may_stream = scans.stream_count < kMaxStreamsPerLoop;
+    signals_->chunk_window = std::max(call_->chunk_window, 1U);
+    if (scans.scan_count > kMaxWideWindowsPerLoop) signals_->chunk_window = kMinChunkWindow;
+    signals_->chunk_credit = signals_->GetFullCredit();
+    scans.loop->Post([this, &scans] { scans.fibers->Start([this, &scans] { Stream(scans); }); });
     while (!scan_result_) event_->Wait();
     --scans.scan_count;
+    if (has_sent_chunk_) --scans.stream_count;
     return FinishRun(*std::move(scan_result_));
   }
 
   // On the scan loop. Its tasks reach the shard's loop in order, and the last one ends the read.
-  void Stream() {
+  void Stream(ScanLoop& scans) {
     io::EventLoop* shard_loop = shard_.environment.loop;
     StreamingRun run(
         &*call_, &output_, shard_loop, signals_, [&](std::string chunk, size_t split_size) {
-          shard_loop->Post([this, split_size, chunk = std::move(chunk)] {
+          shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
+            if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
             Reply reply{.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size};
             SendReply(reply);
           });
@@ -340,6 +365,7 @@ class ReadExecutor::Read final : public Operation {
   size_t step_count_ = 0;  // Of the latest run.
   std::optional<size_t> damaged_target_;
   std::shared_ptr<ScanSignals> signals_;
+  bool has_sent_chunk_ = false;
   std::optional<Status> scan_result_;
 };
 
@@ -429,6 +455,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, cons
     if (run.FindDamagedTarget()) return Thread::kShardLoop;
   }
   if (run.has_exceeded_budget()) {
+    NoteRunLength(program, /*is_long=*/true);
     if (run.step_count() > kMaxOvershootFactor * shard_->options.max_inline_step_count)
       program.long_run_count = kMaxLongRunCount;
     return Thread::kScanLoop;

@@ -31,6 +31,7 @@ class ReadExecutor {
     io::EventLoop* loop = nullptr;
     std::unique_ptr<io::FiberGroup> fibers;  // Only on `loop`.
     size_t scan_count = 0;
+    size_t stream_count = 0;  // The scans that have sent a chunk.
   };
 
   enum class Thread : uint8_t { kShardLoop, kWorker, kScanLoop };

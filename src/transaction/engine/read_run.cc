@@ -103,6 +103,10 @@ Status StreamingRun::WaitForOutcome(WriteSet& write_set) {
 
 Status StreamingRun::FlushOutputIfFull() {
   if (GetOutput().size() < chunk_size_) return CountRows(kOutputStepCount);
+  if (!signals_->may_stream) {
+    return MakeError(errors::kOutOfMemory,
+                     "A leaf has reached its limit of long results that clients have not read");
+  }
   TL_RETURN_IF_ERROR(stream_memory_.Resize(2 * chunk_size_ + kStreamOverhead));
   TL_RETURN_IF_ERROR(GetOutput().size() > kMaxUnsplitChunkSize ? SendOutputInParts()
                                                                : SendChunk(1, GetOutput(), 0));

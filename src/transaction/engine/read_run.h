@@ -129,9 +129,14 @@ class BoundedRun final : public ReadRun {
 struct ScanSignals : std::enable_shared_from_this<ScanSignals> {
   // Thread-safe.
   void WakeRun();
+  // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
+  // is divided into few large chunks.
+  uint32_t GetFullCredit() const { return std::min(chunk_window, 4U); }
 
   io::EventLoop* scan_loop = nullptr;
-  io::FiberEvent event;  // Only on `scan_loop`.
+  bool may_stream = true;     // If not, the run fails once its output fills a chunk.
+  uint32_t chunk_window = 1;  // As in Call. Constant during the run.
+  io::FiberEvent event;       // Only on `scan_loop`.
   std::atomic<bool> is_cancelled = false;
   std::atomic<uint32_t> chunk_credit = 0;
 };
@@ -143,18 +148,12 @@ class StreamingRun final : public ReadRun {
   // The arguments are those of Reply.
   using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
 
-  // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
-  // is divided into few large chunks.
-  static uint32_t GetChunkCredit(const Call& call) {
-    return std::clamp<uint32_t>(call.chunk_window, 1, 4);
-  }
-
   // `send_chunk` runs on the scan loop.
   StreamingRun(const Call* call, std::string* output, io::EventLoop* shard_loop,
                std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
       : ReadRun(call, output),
-        chunk_size_(std::max<uint32_t>(call->chunk_window, 1) / GetChunkCredit(*call) * kChunkUnit),
-        full_credit_(GetChunkCredit(*call)),
+        chunk_size_(signals->chunk_window / signals->GetFullCredit() * kChunkUnit),
+        full_credit_(signals->GetFullCredit()),
         shard_loop_(shard_loop),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
