@@ -19,16 +19,17 @@ void Page::Reset(std::string_view begin, std::string_view end, uint8_t level) {
 }
 
 uint32_t Page::GetHead(std::string_view key) const {
+  constexpr int kUnusedBitCount = 3;
   const size_t prefix_size = prefix_size_;
   uint32_t head = 0;
   if (key.size() >= prefix_size + sizeof(head)) {
     std::memcpy(&head, key.data() + prefix_size, sizeof(head));
-    return __builtin_bswap32(head);
+    return __builtin_bswap32(head) >> kUnusedBitCount;
   }
   for (size_t i = prefix_size; i < prefix_size + sizeof(head); ++i) {
     head = head << 8 | (i < key.size() ? static_cast<uint8_t>(key[i]) : 0);
   }
-  return head;
+  return head >> kUnusedBitCount;
 }
 
 template <bool kSkipsEqualKey>
@@ -53,9 +54,18 @@ size_t Page::Search(std::string_view key) const {
 template size_t Page::Search<false>(std::string_view key) const;
 template size_t Page::Search<true>(std::string_view key) const;
 
-bool Page::Insert(size_t index, const Entry& entry) {
+void Page::SetState(size_t index, EntryState state) {
+  Slot slot = LoadSlot(index);
+  slot.is_marker = state.is_marker;
+  slot.is_gap_cached = state.is_gap_cached;
+  slot.use_count = state.use_count;
+  __atomic_store_n(reinterpret_cast<Word*>(GetSlotAddress(index)), std::bit_cast<uint64_t>(slot),
+                   __ATOMIC_RELAXED);
+}
+
+bool Page::Insert(size_t index, const Entry& entry, EntryState state) {
   const size_t size = GetEntrySize(entry);
-  if (GetSlotOffset() + entry_size_sum_ + size > kCapacity) return false;
+  if (size > GetFreeSize()) return false;
   if (GetSlotOffset() + entry_count_ * sizeof(Slot) + size > heap_offset_) {
     const Page fragmented = *this;
     Reset(fragmented.begin(), fragmented.end(), level_);
@@ -63,8 +73,13 @@ bool Page::Insert(size_t index, const Entry& entry) {
   }
   heap_offset_ -= size - sizeof(Slot);
   std::ranges::copy(entry.value, std::ranges::copy(entry.key, data_.data() + heap_offset_).out);
-  const Slot slot{GetHead(entry.key), heap_offset_, static_cast<uint32_t>(entry.key.size()),
-                  static_cast<uint32_t>(entry.value.size())};
+  const Slot slot{GetHead(entry.key),
+                  state.is_gap_cached,
+                  state.use_count,
+                  heap_offset_,
+                  static_cast<uint32_t>(entry.key.size()),
+                  static_cast<uint32_t>(entry.value.size()),
+                  state.is_marker};
   char* slot_address = GetSlotAddress(index);
   std::memmove(slot_address + sizeof(Slot), slot_address, (entry_count_ - index) * sizeof(Slot));
   std::memcpy(slot_address, &slot, sizeof(Slot));
@@ -76,7 +91,7 @@ bool Page::Insert(size_t index, const Entry& entry) {
 
 bool Page::Append(const Page& source, size_t first_index, size_t end_index) {
   for (size_t i = first_index; i < end_index; ++i) {
-    if (!Insert(entry_count_, source.GetEntry(i))) return false;
+    if (!Insert(entry_count_, source.GetEntry(i), source.GetState(i))) return false;
   }
   return true;
 }
@@ -89,8 +104,11 @@ void Page::Erase(size_t first_index, size_t end_index) {
 }
 
 void Page::OverwriteValue(size_t index, std::string_view value) {
-  const Slot slot = LoadSlot(index);
+  Slot slot = LoadSlot(index);
   std::ranges::copy(value, data_.data() + slot.offset + slot.key_size);
+  entry_size_sum_ -= slot.value_size - value.size();
+  slot.value_size = value.size();
+  std::memcpy(GetSlotAddress(index), &slot, sizeof(Slot));
 }
 
 size_t Page::ChooseSplitIndex(size_t insert_index) const {

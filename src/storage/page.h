@@ -20,6 +20,14 @@ class Page {
  public:
   using Entry = Cursor::Entry;
 
+  // See row_page.h.
+  struct EntryState {
+    bool is_marker = false;
+    bool is_gap_cached = false;
+    uint8_t use_count = 0;
+  };
+
+  static constexpr uint8_t kMaxUseCount = 3;
   static constexpr size_t kCapacity = 4064;
   static constexpr size_t kMaxReadExtent = 3 * 4096;
   // Any two entries fit between any two fence keys.
@@ -48,12 +56,18 @@ class Page {
     return {{key, slot.key_size}, {key + slot.key_size, slot.value_size}};
   }
 
+  EntryState GetState(size_t index) const {
+    const Slot slot = LoadSlot(index);
+    return {slot.is_marker != 0, slot.is_gap_cached != 0, static_cast<uint8_t>(slot.use_count)};
+  }
+  void SetState(size_t index, EntryState state);
+
   // Returns false if `entry` does not fit. It must not point into this page.
-  bool Insert(size_t index, const Entry& entry);
+  bool Insert(size_t index, const Entry& entry, EntryState state);
   // Appends the entries [first_index, end_index) of another page. Returns false if they do not fit.
   bool Append(const Page& source, size_t first_index, size_t end_index);
   void Erase(size_t first_index, size_t end_index);
-  // `value` has the size of the entry's present value.
+  // `value` is not longer than the entry's present value.
   void OverwriteValue(size_t index, std::string_view value);
 
   // Returns the index at which to split the page, which has two entries or more, for an insertion
@@ -65,14 +79,20 @@ class Page {
   uint8_t level() const { return level_; }  // Zero for a page of rows.
   size_t entry_count() const { return entry_count_; }
   size_t entry_size_sum() const { return entry_size_sum_; }
+  size_t GetFreeSize() const { return kCapacity - GetSlotOffset() - entry_size_sum_; }
 
  private:
+  using Word [[gnu::may_alias]] = uint64_t;
+
   struct Slot {
-    // The four key bytes after the common prefix of the fence keys, which decide most comparisons.
-    uint32_t head;
+    // The key bits after the common prefix of the fence keys, which decide most comparisons.
+    uint32_t head : 29;
+    uint32_t is_gap_cached : 1;
+    uint32_t use_count : 2;
     uint32_t offset : 12;
     uint32_t key_size : 8;
-    uint32_t value_size : 12;
+    uint32_t value_size : 11;
+    uint32_t is_marker : 1;
   };
 
   static size_t GetSlotOffset(size_t begin_size, size_t end_size) {
@@ -85,7 +105,6 @@ class Page {
 
   // One atomic load, so that a concurrent reader uses one value of each field.
   Slot LoadSlot(size_t index) const {
-    using Word [[gnu::may_alias]] = uint64_t;
     const auto* slots = reinterpret_cast<const Word*>(data_.data() + GetSlotOffset());
     return std::bit_cast<Slot>(__atomic_load_n(slots + index, __ATOMIC_RELAXED));
   }

@@ -1,7 +1,8 @@
 #include "storage/page_reader.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
-#include <array>
 #include <cstring>
 #include <random>
 #include <utility>
@@ -15,11 +16,12 @@ namespace {
 constexpr size_t kFirstBatchRowCount = 4;
 constexpr size_t kMaxBatchRowCount = 2048;
 constexpr size_t kMaxSourceBatchSize = 64 << 10;
-// What a scan reads, even beyond its range, where it leaves the cached pages. It fills one page.
+// What a scan reads, even beyond its range, while the tree has much room.
 constexpr size_t kReadAheadSize = Page::kCapacity * 3 / 4;
-// While the tree is full, one such miss in this many reads ahead. Ranges that are read often still
-// get a page soon, and a workload that exceeds the tree pays little for it.
-constexpr uint32_t kFullTreeReadAheadPeriod = 16;
+// While the tree is full, it takes the rows of one short read in this many. Rows that are read
+// often still enter soon, and the many that are read once cost less and evict less.
+constexpr uint32_t kFullTreeAdmissionPeriod = 2;
+constexpr size_t kMaxShortScanSize = Page::kCapacity;
 
 template <typename Entries>
 void DecodeEntries(std::string_view rows, Entries* entries) {
@@ -56,8 +58,7 @@ class PageReader::PageCursor final : public BatchCursor {
           &range_, direction_, reader_.GetVersion(), page_row_limit_, &batch_);
       if (lookup == PageTree::Lookup::kHit) {
         source_.reset();
-        has_missed_ = is_filling_ = false;
-        source_row_limit_ = kFirstBatchRowCount;
+        has_missed_ = false;
         if (!batch_.entries.empty()) {
           page_row_limit_ = std::min(4 * page_row_limit_, kMaxBatchRowCount);
         }
@@ -76,8 +77,6 @@ class PageReader::PageCursor final : public BatchCursor {
 
   // Reads the next batch from RocksDB. Returns false after an error.
   bool ReadSource(bool may_fill) {
-    // As at the head of a queue. A page lets later scans pass them in one step.
-    bool has_many_deletions = false;
     if (source_ == nullptr) {
       const StatusOr<RocksDbReader*> database = reader_.GetSource();
       if (!database.ok()) {
@@ -85,10 +84,8 @@ class PageReader::PageCursor final : public BatchCursor {
         return false;
       }
       const bool is_first_miss = !std::exchange(has_missed_, true);
-      if (may_fill && is_first_miss && ShouldReadAhead()) {
-        if (ReadAhead(**database)) return true;
-        has_many_deletions = mode_ == ReadMode::kBlocking;
-      }
+      if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(**database))
+        return true;
       source_ = (*database)->ScanEncodedRange(range_, direction_, mode_);
     }
     const bool is_cacheable = ReadRows(*source_, range_, source_row_limit_, kMaxSourceBatchSize);
@@ -98,18 +95,16 @@ class PageReader::PageCursor final : public BatchCursor {
       return false;
     }
     source_row_limit_ = std::min(2 * source_row_limit_, kMaxBatchRowCount);
-    is_filling_ =
-        may_fill && is_cacheable &&
-        (has_many_deletions || ((is_filling_ || fill_.rows.size() >= Page::kCapacity / 2) &&
-                                reader_.AdmitLongScan(fill_.rows.size())));
-    if (is_filling_) reader_.OfferFill(fill_);
+    source_size_ += fill_.rows.size();
+    if (may_fill && is_cacheable && AdmitFill()) reader_.OfferFill(fill_);
     TakeRows();
     return true;
   }
 
-  bool ShouldReadAhead() const {
-    static thread_local std::minstd_rand random;
-    return !reader_.pages_->IsFull() || random() % kFullTreeReadAheadPeriod == 0;
+  bool AdmitFill() {
+    if (source_size_ > kMaxShortScanSize) return reader_.AdmitLongScan(fill_.rows.size());
+    if (!is_admitted_) is_admitted_ = reader_.AdmitShortRead();
+    return *is_admitted_;
   }
 
   // Reads one page of rows from the start of `range_`. Returns false if it gets none.
@@ -122,12 +117,9 @@ class PageReader::PageCursor final : public BatchCursor {
     }
     const std::unique_ptr<Cursor> cursor =
         database.ScanEncodedRange(range, direction_, mode_, /*is_speculative=*/true);
-    is_filling_ = ReadRows(*cursor, range, kMaxBatchRowCount, kReadAheadSize);
-    if (fill_.range.begin >= fill_.range.end) {
-      is_filling_ = false;
-      return false;
-    }
-    if (is_filling_) reader_.OfferFill(fill_);
+    const bool is_cacheable = ReadRows(*cursor, range, kMaxBatchRowCount, kReadAheadSize);
+    if (fill_.range.begin >= fill_.range.end) return false;
+    if (is_cacheable) reader_.OfferFill(fill_);
     TakeRows();
     source_row_limit_ = std::max(batch_.entries.size(), kFirstBatchRowCount);
     return true;
@@ -188,9 +180,9 @@ class PageReader::PageCursor final : public BatchCursor {
   std::unique_ptr<Cursor> source_;
   size_t source_row_limit_ = kFirstBatchRowCount;
   PageFill fill_;
-  bool has_missed_ = false;  // Since the last cached page.
-  // The previous batch was offered, so the next one continues its pages.
-  bool is_filling_ = false;
+  bool has_missed_ = false;          // Since the last cached page.
+  size_t source_size_ = 0;           // Of all rows from RocksDB.
+  std::optional<bool> is_admitted_;  // As a short read.
 };
 
 std::unique_ptr<Cursor> PageReader::Scan(PartitionId partition, const KeyRange& range,
@@ -198,17 +190,35 @@ std::unique_ptr<Cursor> PageReader::Scan(PartitionId partition, const KeyRange& 
   return std::make_unique<PageCursor>(this, partition, range, direction, mode);
 }
 
-std::optional<bool> PageReader::GetFromPages(PartitionId partition, std::string_view key,
-                                             std::string* value) const {
-  std::array<char, Page::kMaxKeySize> buffer;
-  if (kPartitionPrefixSize + key.size() > buffer.size()) return std::nullopt;
+StatusOr<bool> PageReader::Get(PartitionId partition, std::string_view key, ReadMode mode,
+                               std::string* value) {
+  absl::FixedArray<char> buffer(kPartitionPrefixSize + key.size());
   const uint32_t prefix = __builtin_bswap32(partition);
   std::memcpy(buffer.data(), &prefix, kPartitionPrefixSize);
   std::ranges::copy(key, buffer.data() + kPartitionPrefixSize);
+  const std::string_view encoded_key(buffer.data(), buffer.size());
   bool exists = false;
-  const PageTree::Lookup lookup =
-      pages_->Get({buffer.data(), kPartitionPrefixSize + key.size()}, GetVersion(), &exists, value);
-  return lookup == PageTree::Lookup::kHit ? std::optional(exists) : std::nullopt;
+  const PageTree::Lookup lookup = pages_->Get(encoded_key, GetVersion(), &exists, value);
+  if (lookup == PageTree::Lookup::kHit) return exists;
+  TL_ASSIGN_OR_RETURN(RocksDbReader* const source, GetSource());
+  TL_ASSIGN_OR_RETURN(exists, source->GetEncodedKey(encoded_key, mode, value));
+  if (exists && lookup == PageTree::Lookup::kNotCached &&
+      PageTree::IsCacheable({encoded_key, *value}) && AdmitShortRead()) {
+    OfferRow(partition, {encoded_key, *value});
+  }
+  return exists;
+}
+
+void PageReader::OfferRow(PartitionId partition, const Cursor::Entry& row) {
+  PageFill fill{partition, {std::string(row.key), std::string(row.key) + '\0'}};
+  ByteWriter(&fill.rows).WriteString(row.key);
+  ByteWriter(&fill.rows).WriteString(row.value);
+  OfferFill(fill);
+}
+
+bool PageReader::AdmitShortRead() const {
+  static thread_local std::minstd_rand random;
+  return !pages_->IsFull() || random() % kFullTreeAdmissionPeriod == 0;
 }
 
 }  // namespace twinleaf::storage

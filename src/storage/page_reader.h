@@ -23,28 +23,30 @@ struct PageFill {
 };
 
 // Reads one version of the rows from a PageTree with RocksDB's keys. For the keys that the tree
-// lacks it reads RocksDB, and scans offer those rows for the tree.
+// lacks it reads RocksDB, and offers those rows for the tree.
 class PageReader : public RowReader {
  public:
   explicit PageReader(const PageTree* pages) : pages_(pages) {}
 
+  StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
+                     std::string* value) final;
   std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
                                ScanDirection direction, ReadMode mode) final;
 
  protected:
-  // Returns nothing if the tree cannot answer.
-  std::optional<bool> GetFromPages(PartitionId partition, std::string_view key,
-                                   std::string* value) const;
-
   virtual PageTree::Version GetVersion() const = 0;
   // Returns the reader of RocksDB at GetVersion().
   virtual StatusOr<RocksDbReader*> GetSource() = 0;
   // Returns whether the tree should get `size` more bytes of a long scan.
   virtual bool AdmitLongScan(size_t size) = 0;
   virtual void OfferFill(const PageFill& fill) = 0;
+  virtual void OfferRow(PartitionId partition, const Cursor::Entry& row);
 
  private:
   class PageCursor;
+
+  // Returns whether the tree should get the rows of a lookup or a short scan.
+  bool AdmitShortRead() const;
 
   const PageTree* pages_;
 };

@@ -20,7 +20,9 @@ constexpr size_t kSearchedSize = 8 * kCacheLineSize;
 // A batch of this many rows belongs to a scan that will probably need the next page too.
 constexpr size_t kMinLongBatchRowCount = 64;
 // Bounds the duration of an eviction when all pages are in use.
-constexpr size_t kMaxClockStepCount = 32;
+constexpr size_t kMaxClockStepCount = 64;
+// Leaves room, so that the next insertion does not split the page again.
+constexpr size_t kMaxMergedSize = Page::kCapacity * 15 / 16;
 constexpr int kMaxReadAttemptCount = 3;
 constexpr uint8_t kFreeLevel = UINT8_MAX;
 
@@ -40,38 +42,18 @@ bool StartsInPage(const Page& page, std::string_view key, ScanDirection directio
          StartsBeforeEnd(page, key, direction);
 }
 
-// Returns the indexes that delimit the entries of `page` in `range`, which overlaps the page.
-std::pair<size_t, size_t> FindEntries(const Page& page, const KeyRange& range) {
-  const size_t first_index = range.begin <= page.begin() ? 0 : page.FindLowerBound(range.begin);
-  const size_t end_index =
-      range.end >= page.end() ? page.entry_count() : page.FindLowerBound(range.end);
-  return {first_index, std::max(first_index, end_index)};
-}
-
 // Returns the end of the interval around `key` that no child of `parent` holds.
 std::string_view FindGapEnd(const Page& parent, std::string_view key) {
   const size_t index = parent.FindUpperBound(key);
   return index < parent.entry_count() ? parent.GetEntry(index).key : parent.end();
 }
 
-// A copy of a key or a value that needs no allocation.
-template <size_t kCapacity>
-class FixedString {
- public:
-  void Assign(std::string_view text) { size_ = text.copy(bytes_.data(), kCapacity); }
-  std::string_view view() const { return {bytes_.data(), size_}; }
-
- private:
-  size_t size_ = 0;
-  std::array<char, kCapacity> bytes_;
-};
-
 }  // namespace
 
 // An entry of a page above level 0 has the `begin` key of a child and its FrameId.
 struct alignas(kFrameSize) PageTree::Frame {
-  std::atomic<uint32_t> sequence;  // Odd during a change.
-  std::atomic<bool> is_referenced;
+  std::atomic<uint32_t> sequence;   // Odd during a change.
+  std::atomic<bool> is_referenced;  // By a long scan, which does not count the uses of entries.
   Version version;
   Page page;
 };
@@ -105,6 +87,10 @@ bool PageTree::IsFull() const {
   return free_frame_count_.load(std::memory_order_relaxed) < kMinFrameCount / 2;
 }
 
+bool PageTree::IsHalfFull() const {
+  return free_frame_count_.load(std::memory_order_relaxed) < frame_count_ / 2;
+}
+
 size_t PageTree::capacity() const { return frame_count_ * kFrameSize; }
 
 // A concurrent reader may get any frame.
@@ -136,7 +122,7 @@ PageTree::Frame& PageTree::FindParent(const Frame& child) const {
 // `read` must tolerate a page that changes, and its results count only if this returns kHit.
 template <typename Reader>
 PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection direction, Version version,
-                                    Reader read) const {
+                                    bool is_long_scan, Reader read) const {
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
     Frame& frame = FindFrame(key, 0, direction);
@@ -145,13 +131,22 @@ PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection directio
     if (frame.page.level() == 0 && StartsInPage(frame.page, key, direction)) {
       lookup = frame.version <= version ? Lookup::kHit : Lookup::kChanged;
     }
-    if (lookup == Lookup::kHit) read(frame.page);
+    const row_page::Answer answer =
+        lookup == Lookup::kNotCached ? row_page::Answer() : read(frame.page);
     ABSL_ANNOTATE_IGNORE_READS_END();
+    if (!answer.is_cached) return Lookup::kNotCached;
     if (lookup != Lookup::kHit) return lookup;
     std::atomic_thread_fence(std::memory_order_acquire);
     if (sequence % 2 != 0 || frame.sequence.load(std::memory_order_relaxed) != sequence) continue;
-    if (!frame.is_referenced.load(std::memory_order_relaxed)) {
-      frame.is_referenced.store(true, std::memory_order_relaxed);
+    if (is_long_scan) {
+      if (!frame.is_referenced.load(std::memory_order_relaxed)) {
+        frame.is_referenced.store(true, std::memory_order_relaxed);
+      }
+    } else if (std::this_thread::get_id() == writer_thread_.load(std::memory_order_relaxed)) {
+      for (size_t index = answer.first_index; index < answer.end_index; ++index) {
+        Page::EntryState state = frame.page.GetState(index);
+        if (state.use_count++ < Page::kMaxUseCount) frame.page.SetState(index, state);
+      }
     }
     return lookup;
   }
@@ -160,13 +155,15 @@ PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection directio
 
 PageTree::Lookup PageTree::Get(std::string_view key, Version version, bool* exists,
                                std::string* value) const {
-  FixedString<Page::kMaxValueSize> found_value;
-  const Lookup lookup = ReadPage(key, ScanDirection::kForward, version, [&](const Page& page) {
-    const size_t index = page.FindLowerBound(key);
-    const Entry entry = index < page.entry_count() ? page.GetEntry(index) : Entry{};
-    *exists = entry.key == key;
-    if (*exists) found_value.Assign(entry.value);
-  });
+  row_page::FixedString<Page::kMaxValueSize> found_value;
+  const Lookup lookup = ReadPage(
+      key, ScanDirection::kForward, version, /*is_long_scan=*/false, [&](const Page& page) {
+        std::optional<std::string_view> row_value;
+        const row_page::Answer answer = row_page::FindRow(page, key, &row_value);
+        *exists = row_value.has_value();
+        if (*exists) found_value.Assign(*row_value);
+        return answer;
+      });
   if (lookup == Lookup::kHit && *exists) value->assign(found_value.view());
   return lookup;
 }
@@ -175,31 +172,10 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
                                      size_t max_row_count, Batch* batch) const {
   const bool is_forward = direction == ScanDirection::kForward;
   std::string& position = is_forward ? range->begin : range->end;
-  FixedString<Page::kMaxKeySize> next_position;
-  const Lookup lookup = ReadPage(position, direction, version, [&](const Page& page) {
-    const auto [first_index, end_index] = FindEntries(page, *range);
-    const size_t row_count = std::min(end_index - first_index, max_row_count);
-    if (row_count < end_index - first_index) {
-      const size_t index = is_forward ? first_index + row_count : end_index - row_count;
-      next_position.Assign(page.GetEntry(index).key);
-    } else {
-      next_position.Assign(is_forward ? page.end() : page.begin());
-    }
-    batch->entries.resize(row_count);
-    if (row_count == 0) return;
-    if (!batch->bytes)
-      batch->bytes = std::make_unique_for_overwrite<decltype(batch->bytes)::element_type>();
-    char* output = batch->bytes->data();
-    const char* const output_end = output + batch->bytes->size();
-    Entry* const entries = batch->entries.data();
-    for (size_t i = 0; i < row_count; ++i) {
-      const auto [key, value] = page.GetEntry(is_forward ? first_index + i : end_index - 1 - i);
-      const size_t size = key.size() + value.size();
-      if (size > static_cast<size_t>(output_end - output)) return;
-      std::memcpy(output, key.data(), size);
-      entries[i] = {{output, key.size()}, {output + key.size(), value.size()}};
-      output += size;
-    }
+  row_page::Key next_position;
+  const bool is_long_scan = max_row_count >= kMinLongBatchRowCount;
+  const Lookup lookup = ReadPage(position, direction, version, is_long_scan, [&](const Page& page) {
+    return row_page::ReadRows(page, *range, direction, max_row_count, batch, &next_position);
   });
   if (lookup != Lookup::kHit) return lookup;
   if (is_forward ? next_position.view() >= range->end : next_position.view() <= range->begin) {
@@ -207,7 +183,7 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
     return lookup;
   }
   position.assign(next_position.view());
-  if (max_row_count >= kMinLongBatchRowCount) {
+  if (is_long_scan) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
     Prefetch(&FindFrame(position, 0, direction), kFrameSize);
     ABSL_ANNOTATE_IGNORE_READS_END();
@@ -216,82 +192,87 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
 }
 
 void PageTree::Fill(const KeyRange& range, std::span<const Entry> rows, Version version) {
-  for (std::string begin = range.begin; begin < range.end;) {
+  FillRange(range.begin, range.end, rows, version);
+}
+
+void PageTree::FillRow(const Entry& row, Version version) {
+  row_page::Key end;
+  end.AssignSuccessor(row.key);
+  FillRange(row.key, end.view(), {&row, 1}, version);
+}
+
+void PageTree::FillRange(std::string_view begin, std::string_view end, std::span<const Entry> rows,
+                         Version version) {
+  writer_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  for (row_page::Key position(begin); position.view() < end;) {
     ReserveFrames();
-    const Page& found = FindFrame(begin).page;
-    if (found.level() == 0) {
-      begin = found.end();
-      rows = {std::ranges::lower_bound(rows, std::string_view(begin), {}, &Entry::key), rows.end()};
-      continue;
-    }
-    const std::string_view limit = std::min<std::string_view>(FindGapEnd(found, begin), range.end);
-    const auto get_end = [&](size_t row_count) {
-      return row_count < rows.size() ? std::min(rows[row_count].key, limit) : limit;
-    };
-    size_t row_count = 0;
-    for (size_t size = 0; get_end(row_count) < limit; ++row_count) {
-      size += Page::GetEntrySize(rows[row_count]);
-      if (size + Page::GetFenceSize(begin, get_end(row_count + 1)) > Page::kCapacity) break;
-    }
-    Frame& frame = AllocateFrame();
+    Frame& found = FindFrame(position.view());
+    Frame& frame = found.page.level() == 0 ? found : AddPage(found.page, position.view());
+    bool has_room = false;
     {
       const WriteGuard guard(frame);
-      frame.version = version;
-      frame.page.Reset(begin, get_end(row_count), 0);
-      for (size_t i = 0; i < row_count; ++i) TL_CHECK(frame.page.Insert(i, rows[i]));
+      frame.version = std::max(frame.version, version);
+      has_room = row_page::FillRange(frame.page, &position, end, &rows);
+      if (!has_room && frame.page.entry_count() == 1) frame.page.Erase(0, 1);
     }
-    rows = rows.subspan(row_count);
-    begin = frame.page.end();
-    Link(frame);
-    MergeWithSiblings(frame);
+    if (!has_room && frame.page.entry_count() > 1) {
+      Split(frame, frame.page.FindLowerBound(position.view()));
+    } else if (&frame != &found) {
+      MergeWithSiblings(frame);
+    }
   }
+}
+
+PageTree::Frame& PageTree::AddPage(const Page& ancestor, std::string_view key) {
+  const size_t index = ancestor.FindUpperBound(key);
+  Frame& frame = AllocateFrame();
+  {
+    const WriteGuard guard(frame);
+    frame.version = 0;
+    frame.page.Reset(index > 0 ? GetChild(ancestor, index - 1).page.end() : ancestor.begin(),
+                     FindGapEnd(ancestor, key), 0);
+  }
+  Link(frame);
+  return frame;
 }
 
 void PageTree::Update(std::string_view key, std::optional<std::string_view> value,
                       Version version) {
-  if (!value) {
-    DeleteRow(key, version);
-    return;
-  }
   for (;;) {
     Frame& frame = FindFrame(key);
-    Page& page = frame.page;
-    if (page.level() != 0) return;
-    if (!IsCacheable({key, *value})) {
-      Truncate(frame, key.substr(0, Page::kMaxKeySize));
+    if (frame.page.level() != 0) return;
+    std::optional<std::string_view> old_value;
+    const row_page::Answer answer = row_page::FindRow(frame.page, key, &old_value);
+    if (!answer.is_cached) return;
+    if (!value) {
+      if (old_value) DeleteRow(frame, key, version);
       return;
     }
-    const size_t index = page.FindLowerBound(key);
+    if (!IsCacheable({key, *value})) {
+      Evict({std::string(key.substr(0, Page::kMaxKeySize)), std::string(key) + '\0'});
+      return;
+    }
     {
       const WriteGuard guard(frame);
       frame.version = version;
-      if (index < page.entry_count() && page.GetEntry(index).key == key) {
-        if (page.GetEntry(index).value.size() == value->size()) {
-          page.OverwriteValue(index, *value);
-          return;
-        }
-        page.Erase(index, index + 1);
-      }
-      if (page.Insert(index, {key, *value})) return;
+      if (row_page::PutRow(frame.page, key, *value)) return;
     }
-    if (!ReserveFrames()) Split(frame, index);
+    if (!ReserveFrames()) Split(frame, answer.end_index);
   }
 }
 
-void PageTree::DeleteRow(std::string_view key, Version version) {
+void PageTree::DeleteRow(Frame& frame, std::string_view key, Version version) {
   constexpr size_t kMergeThreshold = Page::kCapacity / 4;
-  Frame& frame = FindFrame(key);
   Page& page = frame.page;
-  if (page.level() != 0) return;
-  const size_t index = page.FindLowerBound(key);
-  if (index == page.entry_count() || page.GetEntry(index).key != key) return;
   const size_t old_size = page.entry_size_sum();
+  row_page::Key end;
+  end.AssignSuccessor(key);
   {
     const WriteGuard guard(frame);
     frame.version = version;
-    page.Erase(index, index + 1);
+    row_page::DeleteRows(page, key, end.view());
   }
-  if (page.entry_count() > 0) {
+  if (row_page::HasRows(page)) {
     if (old_size >= kMergeThreshold && page.entry_size_sum() < kMergeThreshold) {
       MergeWithSiblings(frame);
     }
@@ -302,8 +283,8 @@ void PageTree::DeleteRow(std::string_view key, Version version) {
   // behind. The next scan replaces these two by one.
   Frame& merged = FindFrame(key);
   Frame& previous = FindFrame(merged.page.begin(), 0, ScanDirection::kBackward);
-  if (merged.page.entry_count() == 0 && previous.page.level() == 0 &&
-      previous.page.entry_count() == 0) {
+  if (!row_page::HasRows(merged.page) && previous.page.level() == 0 &&
+      !row_page::HasRows(previous.page)) {
     Remove(previous);
     Remove(merged);
   }
@@ -325,15 +306,20 @@ void PageTree::DeleteRange(const KeyRange& range, Version version) {
       Remove(frame);
       return;
     }
-    const auto [first_index, end_index] = FindEntries(frame.page, range);
     const WriteGuard guard(frame);
     frame.version = version;
-    frame.page.Erase(first_index, end_index);
+    row_page::DeleteRows(frame.page, range.begin, range.end);
   });
 }
 
 void PageTree::Evict(const KeyRange& range) {
-  VisitPages(range, [this](Frame& frame) { Remove(frame); });
+  VisitPages(range, [&](Frame& frame) {
+    {
+      const WriteGuard guard(frame);
+      row_page::ForgetRange(frame.page, range.begin, range.end);
+    }
+    if (frame.page.entry_count() == 0) Remove(frame);
+  });
 }
 
 void PageTree::Split(Frame& frame, size_t insert_index) {
@@ -388,7 +374,8 @@ void PageTree::Link(const Frame& child) {
     }
     {
       const WriteGuard guard(ancestor);
-      if (ancestor.page.Insert(index, {key, {reinterpret_cast<const char*>(&id), sizeof(id)}})) {
+      if (ancestor.page.Insert(index, {key, {reinterpret_cast<const char*>(&id), sizeof(id)}},
+                               {})) {
         return;
       }
     }
@@ -406,16 +393,11 @@ void PageTree::MergeWithSiblings(const Frame& frame) {
 bool PageTree::MergeChildren(Frame& parent, size_t left_index) {
   Frame& left = GetChild(parent.page, left_index);
   Frame& right = GetChild(parent.page, left_index + 1);
-  const size_t size = Page::GetFenceSize(left.page.begin(), right.page.end()) +
-                      left.page.entry_size_sum() + right.page.entry_size_sum();
-  if (size > Page::kCapacity || left.page.end() != right.page.begin()) return false;
+  if (left.page.entry_size_sum() + right.page.entry_size_sum() > kMaxMergedSize) return false;
   {
-    const Page old_left = left.page;
     const WriteGuard guard(left);
+    if (!row_page::MergePages(left.page, right.page, kMaxMergedSize)) return false;
     left.version = std::max(left.version, right.version);
-    left.page.Reset(old_left.begin(), right.page.end(), 0);
-    TL_CHECK(left.page.Append(old_left, 0, old_left.entry_count()) &&
-             left.page.Append(right.page, 0, right.page.entry_count()));
   }
   if (right.is_referenced.load(std::memory_order_relaxed)) {
     left.is_referenced.store(true, std::memory_order_relaxed);
@@ -424,18 +406,6 @@ bool PageTree::MergeChildren(Frame& parent, size_t left_index) {
   parent.page.Erase(left_index + 1, left_index + 2);
   FreeFrame(right);
   return true;
-}
-
-void PageTree::Truncate(Frame& frame, std::string_view end) {
-  const Page old_page = frame.page;
-  if (end <= old_page.begin() ||
-      Page::GetFenceSize(old_page.begin(), end) + old_page.entry_size_sum() > Page::kCapacity) {
-    Remove(frame);
-    return;
-  }
-  const WriteGuard guard(frame);
-  frame.page.Reset(old_page.begin(), end, 0);
-  TL_CHECK(frame.page.Append(old_page, 0, old_page.FindLowerBound(end)));
 }
 
 void PageTree::Remove(Frame& frame) {
@@ -458,11 +428,13 @@ bool PageTree::ReserveFrames() {
     clock_hand_ = (clock_hand_ + 1) % touched_frame_count_;
     Frame& frame = frames_[clock_hand_];
     if (frame.page.level() != 0) continue;
-    if (frame.is_referenced.exchange(false, std::memory_order_relaxed) &&
-        step_count++ % kMaxClockStepCount != 0) {
-      continue;
+    const bool is_forced = step_count++ % kMaxClockStepCount == 0;
+    if (frame.is_referenced.exchange(false, std::memory_order_relaxed) && !is_forced) continue;
+    {
+      const WriteGuard guard(frame);
+      row_page::AgeEntries(frame.page);
     }
-    Remove(frame);
+    is_forced || frame.page.entry_count() == 0 ? Remove(frame) : MergeWithSiblings(frame);
     has_evicted = true;
   }
   return has_evicted;

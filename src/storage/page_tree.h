@@ -1,8 +1,6 @@
 #ifndef TWINLEAF_STORAGE_PAGE_TREE_H_
 #define TWINLEAF_STORAGE_PAGE_TREE_H_
 
-#include <absl/container/inlined_vector.h>
-
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -11,16 +9,19 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "base/key_range.h"
 #include "storage/memory_region.h"
 #include "storage/page.h"
+#include "storage/row_page.h"
 
 namespace twinleaf::storage {
 
-// An ordered cache: a B+tree whose pages each hold all rows of one key interval. Keys between the
-// pages are not cached. It evicts pages by the CLOCK rule.
+// An ordered cache of single rows and of ranges: a B+tree whose last level has the pages of
+// row_page.h. Keys between those pages are not cached. It evicts entries by the CLOCK rule, with a
+// use count for each, so that a row which is read often outlasts any number of rows read once.
 //
 // One thread changes it, and any threads may call the const methods meanwhile. They take no lock:
 // a reader copies what it needs from a page and then checks that the page has not changed. Memory
@@ -43,11 +44,7 @@ class PageTree {
     kChanged,  // The page is newer than the version of the read.
   };
 
-  // Rows that were copied from a page.
-  struct Batch {
-    absl::InlinedVector<Entry, 4> entries;
-    std::unique_ptr<std::array<char, Page::kCapacity>> bytes;
-  };
+  using Batch = row_page::Batch;
 
   // Takes memory as it fills, up to `capacity` bytes or 256 KiB, whichever is more. `workers` are
   // for the MemoryRegion.
@@ -71,16 +68,19 @@ class PageTree {
 
   // Returns whether a new page would evict another one.
   bool IsFull() const;
+  bool IsHalfFull() const;
   size_t capacity() const;
 
-  // Caches the parts of `range` that are not cached. `rows` are all of its rows at `version` and
+  // Caches `range`. `rows` are all of its rows at `version` and
   // since, in key order, and are cacheable. The bounds have at most Page::kMaxKeySize bytes.
   void Fill(const KeyRange& range, std::span<const Entry> rows, Version version);
+  // The same for the key of one row.
+  void FillRow(const Entry& row, Version version);
 
   // These change the pages that they concern, if any. No `value` means a deletion.
   void Update(std::string_view key, std::optional<std::string_view> value, Version version);
   void DeleteRange(const KeyRange& range, Version version);
-  // Removes the pages that overlap `range`.
+  // Makes `range` uncached.
   void Evict(const KeyRange& range);
 
  private:
@@ -93,24 +93,26 @@ class PageTree {
   Frame& GetChild(const Page& parent, size_t index) const;
   Frame& FindParent(const Frame& child) const;
   template <typename Reader>
-  Lookup ReadPage(std::string_view key, ScanDirection direction, Version version,
+  Lookup ReadPage(std::string_view key, ScanDirection direction, Version version, bool is_long_scan,
                   Reader read) const;
   // Calls `visit(frame)`, which may remove it, for each page of rows that overlaps `range`.
   template <typename Visitor>
   void VisitPages(const KeyRange& range, Visitor visit);
 
-  void DeleteRow(std::string_view key, Version version);
+  void FillRange(std::string_view begin, std::string_view end, std::span<const Entry> rows,
+                 Version version);
+  // Adds an empty page for the keys around `key` that no page below `ancestor` holds.
+  Frame& AddPage(const Page& ancestor, std::string_view key);
+  void DeleteRow(Frame& frame, std::string_view key, Version version);
   void Split(Frame& frame, size_t insert_index);
   // Adds `child`, whose keys no other page of its level holds, to the level above.
   void Link(const Frame& child);
   // Merges `frame` with the adjacent pages of the same parent as far as their rows fit.
   void MergeWithSiblings(const Frame& frame);
   bool MergeChildren(Frame& parent, size_t left_index);
-  // Evicts the keys of `frame` from `end` on, or all of them if that fence key does not fit.
-  void Truncate(Frame& frame, std::string_view end);
   void Remove(Frame& frame);
 
-  // Evicts pages until any one insertion can proceed. Returns whether it has evicted one.
+  // Evicts entries until any one insertion can proceed. Returns whether it has changed a page.
   bool ReserveFrames();
   // The caller fills the page while it holds a WriteGuard.
   Frame& AllocateFrame();
@@ -123,6 +125,8 @@ class PageTree {
   std::vector<uint32_t> free_frame_ids_;
   std::atomic<size_t> free_frame_count_;
   size_t clock_hand_ = 0;
+  // Only the reads of this thread change use counts.
+  std::atomic<std::thread::id> writer_thread_;
 };
 
 }  // namespace twinleaf::storage

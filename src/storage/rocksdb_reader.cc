@@ -4,6 +4,8 @@
 
 #include "base/errors.h"
 #include "storage/block_load_monitor.h"
+#include "storage/key_prefix.h"
+#include "storage/table_files.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -12,32 +14,38 @@ constexpr uint64_t kMaxSpeculativeSkipCount = 256;
 // About a millisecond. A cache-only read runs on the shard's loop.
 constexpr uint64_t kMaxCacheOnlySkipCount = 4096;
 
+// The blocking read that follows a miss reports a real error.
+Status ConvertReadStatus(const rocksdb::Status& status, ReadMode mode) {
+  return ConvertStatus(status.ok() || mode == ReadMode::kBlocking ? status
+                                                                  : rocksdb::Status::Incomplete());
+}
+
 class RocksDbCursor final : public Cursor {
  public:
   RocksDbCursor(rocksdb::DB& database, rocksdb::ReadOptions options, std::string begin,
-                std::string end, ScanDirection direction)
-      : begin_(std::move(begin)),
-        end_(std::move(end)),
-        direction_(direction),
-        is_cache_only_(options.read_tier == rocksdb::kBlockCacheTier) {
+                std::string end, ScanDirection direction, ReadMode mode)
+      : begin_(std::move(begin)), end_(std::move(end)), direction_(direction), mode_(mode) {
     if (begin_ >= end_) return;
     options.iterate_lower_bound = &lower_bound_;
     options.iterate_upper_bound = &upper_bound_;
+    const std::string_view prefix = GetKeyPrefix(begin_);
+    if (!prefix.empty() && end_ <= GetPrefixSuccessor(prefix)) prefix_ = prefix;
+    options.total_order_seek = prefix_.empty();
     iterator_.reset(database.NewIterator(options));
   }
 
   bool Next() override {
     if (!iterator_) return false;
     const bool is_forward = direction_ == ScanDirection::kForward;
-    const rocksdb::Status status = MoveIterator(*iterator_, is_cache_only_, [&] {
+    const rocksdb::Status status = MoveIterator(*iterator_, mode_ == ReadMode::kCacheOnly, [&] {
       if (std::exchange(is_positioned_, true)) {
         is_forward ? iterator_->Next() : iterator_->Prev();
       } else {
-        is_forward ? iterator_->Seek(lower_bound_) : iterator_->SeekToLast();
+        is_forward ? iterator_->Seek(lower_bound_) : SeekToLast();
       }
     });
     if (!status.ok() || !iterator_->Valid()) {
-      status_ = ConvertStatus(status);
+      status_ = ConvertReadStatus(status, mode_);
       iterator_.reset();
       return false;
     }
@@ -47,12 +55,19 @@ class RocksDbCursor final : public Cursor {
   }
 
  private:
+  // Filters are searched for the prefix of the target, which the end of the range may lack.
+  void SeekToLast() {
+    end_.starts_with(prefix_) ? iterator_->SeekToLast()
+                              : iterator_->SeekForPrev(std::string(prefix_).append(kMaxKeySuffix));
+  }
+
   const std::string begin_;
   const std::string end_;
   const rocksdb::Slice lower_bound_{begin_};
   const rocksdb::Slice upper_bound_{end_};
   const ScanDirection direction_;
-  const bool is_cache_only_;
+  const ReadMode mode_;
+  std::string_view prefix_;  // Of all keys in the range, or empty.
   std::unique_ptr<rocksdb::Iterator> iterator_;
   bool is_positioned_ = false;
 };
@@ -99,14 +114,13 @@ RocksDbReader::~RocksDbReader() {
   if (snapshot_ != nullptr) database_->ReleaseSnapshot(snapshot_);
 }
 
-StatusOr<bool> RocksDbReader::Get(PartitionId partition, std::string_view key, ReadMode mode,
-                                  std::string* value) {
+StatusOr<bool> RocksDbReader::GetEncodedKey(std::string_view key, ReadMode mode,
+                                            std::string* value) {
   rocksdb::PinnableSlice found;
   const rocksdb::Status status =
-      database_->Get(MakeReadOptions(mode), database_->DefaultColumnFamily(),
-                     EncodeRocksDbKey(partition, key), &found);
+      database_->Get(MakeReadOptions(mode), database_->DefaultColumnFamily(), key, &found);
   if (status.IsNotFound()) return false;
-  TL_RETURN_IF_ERROR(ConvertStatus(status));
+  TL_RETURN_IF_ERROR(ConvertReadStatus(status, mode));
   value->assign(found.data(), found.size());
   return true;
 }
@@ -117,13 +131,15 @@ std::unique_ptr<Cursor> RocksDbReader::ScanEncodedRange(const KeyRange& range,
   rocksdb::ReadOptions options = MakeReadOptions(mode);
   if (mode == ReadMode::kCacheOnly) options.max_skippable_internal_keys = kMaxCacheOnlySkipCount;
   if (is_speculative) options.max_skippable_internal_keys = kMaxSpeculativeSkipCount;
-  return std::make_unique<RocksDbCursor>(*database_, options, range.begin, range.end, direction);
+  return std::make_unique<RocksDbCursor>(*database_, options, range.begin, range.end, direction,
+                                         mode);
 }
 
 rocksdb::ReadOptions RocksDbReader::MakeReadOptions(ReadMode mode) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_;
-  if (mode == ReadMode::kCacheOnly) options.read_tier = rocksdb::kBlockCacheTier;
+  if (mode == ReadMode::kCacheOnly && !IsReadingWithoutWaiting())
+    options.read_tier = rocksdb::kBlockCacheTier;
   return options;
 }
 

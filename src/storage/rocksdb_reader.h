@@ -40,7 +40,10 @@ class RocksDbReader {
   ~RocksDbReader();
 
   StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
-                     std::string* value);
+                     std::string* value) {
+    return GetEncodedKey(EncodeRocksDbKey(partition, key), mode, value);
+  }
+  StatusOr<bool> GetEncodedKey(std::string_view key, ReadMode mode, std::string* value);
 
   // The bounds of `range` and the keys of the cursor are RocksDB keys. A speculative or cache-only
   // cursor ends with errors::kCacheMiss at a long run of deleted or overwritten rows.

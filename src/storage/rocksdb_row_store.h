@@ -18,7 +18,7 @@ namespace twinleaf::storage {
 // real file system. Thread-safe.
 class RocksDbStoreFactory {
  public:
-  // The stores' caches and write buffers together take at most three quarters of `memory_limit`.
+  // The stores' caches and write buffers together take at most two thirds of `memory_limit`.
   RocksDbStoreFactory(size_t memory_limit, size_t shard_count);
 
   // Opens or creates the store in `directory` for the loop of `environment`. Blocks.
@@ -26,7 +26,9 @@ class RocksDbStoreFactory {
                                                 const io::Environment& environment) const;
 
  private:
-  size_t shard_memory_limit_;
+  // Of each store.
+  size_t write_buffer_size_;
+  size_t row_cache_size_;
   std::shared_ptr<rocksdb::Cache> block_cache_;
 };
 

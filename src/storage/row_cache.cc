@@ -6,9 +6,9 @@
 namespace twinleaf::storage {
 namespace {
 
-// Long scans replace at most the tree's capacity in this period, and half of it at once. Pages that
-// are read more often than that stay.
-constexpr Duration kScanReplacementPeriod = std::chrono::seconds(120);
+// Long scans replace at most the tree's capacity in this period, and a tenth of it at once. Pages
+// that are read more often than that stay.
+constexpr Duration kScanReplacementPeriod = std::chrono::seconds(600);
 // Shares of the tree's capacity, with upper bounds.
 constexpr size_t kPostedFillShare = 16;
 constexpr size_t kMaxPostedFillSize = 2 << 20;
@@ -28,13 +28,6 @@ class RowCache::Snapshot final : public PageReader {
         version_(cache->version_++),
         write_status_(std::move(write_status)),
         source_(cache->database_, cache->database_->GetSnapshot()) {}
-
-  StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
-                     std::string* value) override {
-    if (const std::optional<bool> exists = GetFromPages(partition, key, value)) return *exists;
-    TL_RETURN_IF_ERROR(write_status_);
-    return source_.Get(partition, key, mode, value);
-  }
 
  private:
   PageTree::Version GetVersion() const override { return version_; }
@@ -69,29 +62,14 @@ class RowCache::Snapshot final : public PageReader {
 };
 
 RowCache::RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-                   const io::Environment& environment, Capacities capacities)
+                   const io::Environment& environment, size_t capacity)
     : PageReader(&pages_),
       database_(database),
       source_(database, nullptr),
       write_mutations_(std::move(write_mutations)),
       environment_(environment),
-      pages_(capacities.pages, environment.workers),
-      scan_admission_time_(MonotonicTime::min()),
-      points_(capacities.points) {}
-
-StatusOr<bool> RowCache::Get(PartitionId partition, std::string_view key, ReadMode mode,
-                             std::string* value) {
-  if (const std::optional<bool> exists = GetFromPages(partition, key, value)) return *exists;
-  const std::string_view point_key = MakePointKey(partition, key);
-  if (const auto cached_value = points_.Find(point_key)) {
-    value->assign(*cached_value);
-    return true;
-  }
-  TL_RETURN_IF_ERROR(write_mutations_());
-  TL_ASSIGN_OR_RETURN(const bool exists, source_.Get(partition, key, mode, value));
-  if (exists) points_.Insert(point_key, *value);
-  return exists;
-}
+      pages_(capacity, environment.workers),
+      scan_admission_time_(MonotonicTime::min()) {}
 
 std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
   return std::make_shared<Snapshot>(this, write_mutations_());
@@ -103,21 +81,17 @@ void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
     pages_.DeleteRange({std::string(encoded_key), EncodeRocksDbRangeEnd(partition, mutation.value)},
                        version_);
     ForgetRecentWrites();
-    generations_.erase(partition);
     return;
   }
   const auto value =
       mutation.kind == Mutation::Kind::kPut ? std::optional(mutation.value) : std::nullopt;
   pages_.Update(encoded_key, value, version_);
   RecordWrite(partition, encoded_key);
-  if (generations_.contains(partition))
-    points_.Update(MakePointKey(partition, mutation.key), value);
 }
 
 void RowCache::InvalidatePartition(PartitionId partition) {
   pages_.Evict(GetPartitionKeyRange(partition));
   ForgetRecentWrites();
-  generations_.erase(partition);
 }
 
 StatusOr<RocksDbReader*> RowCache::GetSource() {
@@ -129,7 +103,7 @@ bool RowCache::AdmitLongScan(size_t size) {
   if (!pages_.IsFull()) return true;
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   const MonotonicTime time =
-      std::max(scan_admission_time_.load(), now - kScanReplacementPeriod / 2);
+      std::max(scan_admission_time_.load(), now - kScanReplacementPeriod / 10);
   if (time > now) return false;
   const double share = static_cast<double>(size) / static_cast<double>(pages_.capacity());
   scan_admission_time_ =
@@ -181,14 +155,6 @@ void RowCache::RecordWrite(PartitionId partition, std::string_view encoded_key) 
 void RowCache::ForgetRecentWrites() {
   min_fill_version_ = version_;
   if (std::exchange(recent_write_size_, 0) > 0) recent_writes_.clear();
-}
-
-std::string_view RowCache::MakePointKey(PartitionId partition, std::string_view key) {
-  Generation& generation = generations_[partition];
-  if (generation == 0) generation = ++last_generation_;
-  key_buffer_.clear();
-  ByteWriter(&key_buffer_).WriteBigEndian(generation);
-  return key_buffer_.append(key);
 }
 
 }  // namespace twinleaf::storage

@@ -14,31 +14,22 @@
 
 #include "io/environment.h"
 #include "storage/page_reader.h"
-#include "storage/point_cache.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::storage {
 
-// Reads the latest rows of a RocksDB database, and snapshots of them, through two write-through
-// caches. A PageTree has the intervals that scans have read and the partitions that began empty
-// here. A PointCache has single rows outside those. Used on the loop of its environment.
+// Reads the latest rows of a RocksDB database, and snapshots of them, through a write-through
+// PageTree. It has the rows and ranges that were read, and the partitions that began empty here.
+// Used on the loop of its environment.
 class RowCache final : public PageReader {
  public:
-  struct Capacities {
-    size_t pages = 0;
-    size_t points = 0;
-  };
-
   // The owner reports every mutation of `database`, and may write it later: `write_mutations` must
   // write all that have been reported.
   RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-           const io::Environment& environment, Capacities capacities);
+           const io::Environment& environment, size_t capacity);
   RowCache(const RowCache&) = delete;
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache() override { *self_ = nullptr; }
-
-  StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
-                     std::string* value) override;
 
   // See RowStore::CreateSnapshot().
   std::shared_ptr<RowReader> CreateSnapshot();
@@ -53,10 +44,6 @@ class RowCache final : public PageReader {
  private:
   class Snapshot;
 
-  // A point's key is the partition's generation followed by the row's key. Invalidation retires the
-  // generation, and eviction removes its entries later.
-  using Generation = uint32_t;
-
   struct RecentWrite {
     PageTree::Version version;
     std::string encoded_key;
@@ -66,14 +53,14 @@ class RowCache final : public PageReader {
   StatusOr<RocksDbReader*> GetSource() override;
   bool AdmitLongScan(size_t size) override;  // Thread-safe.
   void OfferFill(const PageFill& fill) override;
+  void OfferRow(PartitionId /*partition*/, const Cursor::Entry& row) override {
+    pages_.FillRow(row, version_);
+  }
 
   // Installs rows that a snapshot has read, and repeats the writes to them since then.
   void InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version);
   void RecordWrite(PartitionId partition, std::string_view encoded_key);
   void ForgetRecentWrites();
-
-  // The view is valid until the next call.
-  std::string_view MakePointKey(PartitionId partition, std::string_view key);
 
   rocksdb::DB* const database_;
   RocksDbReader source_;
@@ -92,12 +79,6 @@ class RowCache final : public PageReader {
   absl::flat_hash_map<PartitionId, std::vector<RecentWrite>> recent_writes_;
   size_t recent_write_size_ = 0;
   PageTree::Version min_fill_version_ = 0;
-
-  PointCache points_;
-  // A partition that is absent has no points.
-  absl::flat_hash_map<PartitionId, Generation> generations_;
-  Generation last_generation_ = 0;
-  std::string key_buffer_;
 };
 
 }  // namespace twinleaf::storage

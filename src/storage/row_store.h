@@ -1,9 +1,12 @@
 #ifndef TWINLEAF_STORAGE_ROW_STORE_H_
 #define TWINLEAF_STORAGE_ROW_STORE_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -15,6 +18,10 @@
 #include "base/task.h"
 #include "storage/metadata.h"
 
+namespace twinleaf::io {
+class FileDescriptor;
+}
+
 namespace twinleaf::storage {
 
 // See RowStore::Apply().
@@ -24,6 +31,16 @@ enum class ReadMode {
   kCacheOnly,  // Fails with errors::kCacheMiss instead of reading the disk.
   kBlocking,
 };
+
+// A part of a file that a cache-only read has needed.
+struct MissingBlock {
+  std::shared_ptr<const io::FileDescriptor> file;
+  uint64_t offset = 0;
+  size_t size = 0;
+};
+
+// A read that has waited for this many blocks, each time to start again, should block instead.
+inline constexpr int kMaxBlockWaitCount = 6;
 
 // Reads committed rows. A damaged block gives errors::kCorruption.
 class RowReader {
@@ -82,6 +99,13 @@ class RowStore : public RowReader {
   // Returns the present rows of all partitions. Any threads may read and destroy the snapshot,
   // which must not outlive the store.
   virtual std::shared_ptr<RowReader> CreateSnapshot() = 0;
+
+  // Runs `read`, which must not suspend its fiber. Its cache-only reads of this store and its
+  // snapshots may also take some blocks from the operating system's cache. Returns the first block
+  // that was not there.
+  virtual std::optional<MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) = 0;
+  // Suspends the fiber until `block` is in that cache. Returns false at once if it cannot.
+  virtual bool WaitForBlock(const MissingBlock& block) = 0;
 
   // Returns about how many stored bytes the rows from `first_key` on take, or 0 if that is unknown.
   // Blocks; any thread.

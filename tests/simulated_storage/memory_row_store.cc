@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "io/fiber.h"
 #include "storage/checkpointing_row_store.h"
 #include "tests/simulated_io/simulated_disk.h"
 
@@ -103,6 +104,18 @@ class MemoryRowStore final : public CheckpointingRowStore {
       : path_(std::move(path)),
         environment_(environment),
         reader_(environment.random, cache_miss_percent) {}
+
+  std::optional<storage::MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) override {
+    read();
+    return storage::MissingBlock();
+  }
+
+  bool WaitForBlock(const storage::MissingBlock& /*block*/) override {
+    const uint64_t number = (*environment_.random)();
+    if (number % 2 == 0) return false;
+    io::SleepFiber(std::chrono::microseconds(number % 1000));
+    return true;
+  }
 
   Status Load() {
     const StatusOr<std::string> bytes =

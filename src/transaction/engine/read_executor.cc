@@ -99,7 +99,15 @@ class ReadExecutor::Read final : public Operation {
         call_(call),
         program_(std::move(program)) {}
 
-  void Execute(Thread thread) {
+  // `missing_block` is what has kept the inline read from answering, if anything.
+  void Execute(Thread thread, std::optional<storage::MissingBlock> missing_block) {
+    while (WaitForBlock(std::exchange(missing_block, std::nullopt))) {
+      Peer* const peer = FindPeer();
+      if (peer == nullptr || is_cancelled()) return SendStatus(MakeCancelledError());
+      const auto next_thread = executor_.TryInlineRead(*peer, *call_, *program_, &missing_block);
+      if (!next_thread) return;
+      thread = *next_thread;
+    }
     const bool reads_present_state = call_->snapshot_id == 0 && call_->read_timestamp == 0;
     waits_for_outcomes_ = reads_present_state && thread == Thread::kScanLoop;
     Status status = RunAttempt(&thread);
@@ -131,6 +139,12 @@ class ReadExecutor::Read final : public Operation {
   }
 
  private:
+  // Returns whether the read should start again on the shard's loop.
+  bool WaitForBlock(const std::optional<storage::MissingBlock>& block) {
+    return block && ++block_wait_count_ <= storage::kMaxBlockWaitCount &&
+           shard_.store->WaitForBlock(*block);
+  }
+
   Status Refuse(PartitionId partition) {
     refused_id_ = partition;
     return MakeErrorFromText(kNotServing, "");
@@ -284,7 +298,9 @@ class ReadExecutor::Read final : public Operation {
         io::RunOnWorker(*shard_.environment.workers,
                         [&] { status = RunProgram(run, ReadMode::kBlocking); });
       } else {
-        status = RunProgram(run, ReadMode::kCacheOnly);
+        const auto missing_block = shard_.store->RunNonBlockingRead(
+            [&] { status = RunProgram(run, ReadMode::kCacheOnly); });
+        if (HasErrorCode(status, errors::kCacheMiss) && WaitForBlock(missing_block)) continue;
       }
       if (run.has_exceeded_budget()) {
         NoteRunLength(*program_, /*is_long=*/true);
@@ -362,6 +378,7 @@ class ReadExecutor::Read final : public Operation {
   List<std::shared_ptr<const WriteBuffer>> own_writes_;  // By target.
   std::string output_;
   PartitionId refused_id_ = 0;
+  int block_wait_count_ = 0;
   size_t step_count_ = 0;  // Of the latest run.
   std::optional<size_t> damaged_target_;
   std::shared_ptr<ScanSignals> signals_;
@@ -382,8 +399,9 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
   }
   std::optional<Thread> thread =
       IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
+  std::optional<storage::MissingBlock> missing_block;
   if (thread == Thread::kShardLoop && call.snapshot_id == 0) {
-    thread = TryInlineRead(peer, call, *program);
+    thread = TryInlineRead(peer, call, *program, &missing_block);
   }
   if (!thread) return;
   if (fibers_.size() >= shard_->options.max_fiber_count / 4) {
@@ -393,7 +411,8 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
                                  call.targets[0].partition.id));
     return;
   }
-  fibers_.Start([&] { Read(this, peer, call, program).Execute(*thread); });
+  fibers_.Start(
+      [&] { Read(this, peer, call, program).Execute(*thread, std::move(missing_block)); });
 }
 
 std::shared_ptr<Snapshot> ReadExecutor::FindSharedSnapshot(PartitionEpoch target) const {
@@ -418,8 +437,9 @@ ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& pro
                                                                 : Thread::kWorker;
 }
 
-std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, const Call& call,
-                                                                const CachedProgram& program) {
+std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
+    Peer& peer, const Call& call, const CachedProgram& program,
+    std::optional<storage::MissingBlock>* missing_block) {
   BoundedRun run(&call, &inline_output_, shard_->options.max_inline_step_count);
   absl::InlinedVector<Partition*, 16> partitions;
   // The present state is read at the earliest timestamp that includes all known commits, which
@@ -449,9 +469,13 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(Peer& peer, cons
                  shard_->MakeVisibility(Visibility::Kind::kTimestamp, timestamp),
                  &run});
   }
-  Reply reply{call.request_id, (*program.code)->Run(run)};
+  Reply reply{call.request_id};
+  auto block = shard_->store->RunNonBlockingRead([&] { reply.status = (*program.code)->Run(run); });
   if (!reply.status.ok()) {
-    if (HasErrorCode(reply.status, errors::kCacheMiss)) return ChooseBlockingThread(program);
+    if (HasErrorCode(reply.status, errors::kCacheMiss)) {
+      *missing_block = std::move(block);
+      return ChooseBlockingThread(program);
+    }
     if (run.FindDamagedTarget()) return Thread::kShardLoop;
   }
   if (run.has_exceeded_budget()) {

@@ -39,7 +39,8 @@ class ReadExecutor {
   // Returns where a run that has missed the cache continues.
   Thread ChooseBlockingThread(const CachedProgram& program) const;
   // Returns nothing if it has answered, and otherwise where the read continues.
-  std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program);
+  std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program,
+                                      std::optional<storage::MissingBlock>* missing_block);
   // The reads of one partition's present state share a snapshot until the loop sends its output,
   // since no client can learn of a newer state before. A pin costs time for each write in flight,
   // which would otherwise grow with the square of the load on a hot row.

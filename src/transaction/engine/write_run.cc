@@ -138,12 +138,19 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
   Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
   visibility.assumed_set = branch_->previous_writer.get();
   visibility.is_assumed_visible = sees_previous_writes_;
-  for (;;) {
+  for (int block_wait_count = 0;;) {
     NonBlockingController controller;
     RowView view({partition_.id(), shard_.store, storage::ReadMode::kCacheOnly,
                   &partition_.overlay(), own_writes},
                  visibility, &controller);
-    Status status = read(view);
+    Status status;
+    const auto missing_block = shard_.store->RunNonBlockingRead([&] { status = read(view); });
+    if (HasErrorCode(status, errors::kCacheMiss) && missing_block &&
+        ++block_wait_count <= storage::kMaxBlockWaitCount &&
+        shard_.store->WaitForBlock(*missing_block)) {
+      TL_RETURN_IF_ERROR(branch_->interruption);
+      continue;
+    }
     std::optional<Snapshot> snapshot;
     if (HasErrorCode(status, errors::kCacheMiss)) {
       snapshot.emplace(*shard_.store);

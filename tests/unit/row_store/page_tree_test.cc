@@ -39,12 +39,14 @@ TEST(PageTreeTest, ReadSkipsOnlyNewerPages) {
   PageTree tree(0);
   tree.Fill({"a", "b"}, {}, 1);
   tree.Fill({"c", "d"}, {}, 1);
+  for (const char* key : {"c1", "c2", "c3", "c4"})
+    tree.Update(key, std::string(Page::kMaxValueSize, 'v'), 1);
   tree.Update("a1", "new", 2);
   bool exists = true;
   std::string value;
   EXPECT_EQ(tree.Get("a2", 1, &exists, &value), Lookup::kChanged);
   EXPECT_EQ(tree.Get("b", 2, &exists, &value), Lookup::kNotCached);
-  EXPECT_EQ(tree.Get("c", 1, &exists, &value), Lookup::kHit);
+  EXPECT_EQ(tree.Get("c5", 1, &exists, &value), Lookup::kHit);
   EXPECT_FALSE(exists);
   EXPECT_EQ(tree.Get("a1", 2, &exists, &value), Lookup::kHit);
   EXPECT_EQ(value, "new");
@@ -59,6 +61,25 @@ TEST(PageTreeTest, LargeRowEvictsNoLowerKey) {
   std::string value;
   EXPECT_EQ(tree.Get("l", 1, &exists, &value), Lookup::kHit);
   EXPECT_EQ(tree.Get("m", 1, &exists, &value), Lookup::kNotCached);
+}
+
+TEST(PageTreeTest, FrequentRowsOutlastRowsThatAreReadOnce) {
+  PageTree tree(1 << 20);
+  std::mt19937_64 random(1);
+  const auto read_row = [&](uint64_t number) {
+    const std::string key = fmt::format("{:08}", number);
+    bool exists = false;
+    std::string value;
+    if (tree.Get(key, 1, &exists, &value) == Lookup::kHit) return true;
+    tree.FillRow({key, std::string(40, 'v')}, 1);
+    return false;
+  };
+  int hit_count = 0;
+  for (int i = 0; i < 200'000; ++i) {
+    hit_count += read_row(random() % 3000 * 1000) ? 1 : 0;
+    read_row(random() % 3'000'000);
+  }
+  EXPECT_GT(hit_count, 180'000);
 }
 
 TEST(PageTreeTest, AscendingInsertionsFillTheirPages) {
@@ -129,7 +150,10 @@ class PageTreeModelTest : public testing::TestWithParam<int> {
     } else if (action < 900) {
       bool exists = false;
       std::string value;
-      if (tree.Get(key, 1, &exists, &value) != Lookup::kHit) return;
+      if (tree.Get(key, 1, &exists, &value) != Lookup::kHit) {
+        if (rows.contains(key)) tree.FillRow({key, rows[key]}, 1);
+        return;
+      }
       ASSERT_EQ(exists, rows.contains(key));
       ASSERT_EQ(value, exists ? rows[key] : "");
     } else if (action < 980) {

@@ -1,5 +1,6 @@
 #include "storage/rocksdb_row_store.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -13,6 +14,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "io/linux/file_descriptor.h"
 #include "io/linux/linux_runtime.h"
 #include "storage/write_batch.h"
 
@@ -113,6 +115,14 @@ class RocksDbRowStoreTest : public testing::Test {
     return batch;
   }
 
+  // Removes the files from the operating system's cache.
+  void EvictFiles() {
+    for (const auto& file : std::filesystem::directory_iterator(directory)) {
+      const io::FileDescriptor descriptor(open(file.path().c_str(), O_RDONLY));
+      posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_DONTNEED);
+    }
+  }
+
   // Returns whether the table files shrink to `max_size` bytes within a minute.
   bool WaitForFileSize(size_t max_size) {
     for (int attempt = 0; attempt < 6000; ++attempt) {
@@ -178,6 +188,22 @@ TEST_F(RocksDbRowStoreTest, CacheOnlyReadNeverGuesses) {
     EXPECT_EQ(store->Get(1, "key3000", mode, &value), StatusOr<bool>(true));
     EXPECT_EQ(value, std::string(100, 'v'));
   }
+}
+
+TEST_F(RocksDbRowStoreTest, NonBlockingReadTakesALimitedNumberOfCachedBlocks) {
+  Apply(1, MakeLargeRows("key", 200));
+  Checkpoint();
+  Reopen();
+  int row_count = 0;
+  Status status;
+  const auto missing_block = store->RunNonBlockingRead([&] {
+    const auto cursor = store->Scan(1, {}, ScanDirection::kForward, ReadMode::kCacheOnly);
+    while (cursor->Next()) ++row_count;
+    status = cursor->status();
+  });
+  EXPECT_GT(row_count, 10);
+  EXPECT_TRUE(HasErrorCode(status, errors::kCacheMiss));
+  EXPECT_FALSE(missing_block.has_value());
 }
 
 TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
@@ -308,6 +334,7 @@ TEST_F(RocksDbRowStoreTest, SnapshotOnAnotherThreadIgnoresLaterWrites) {
 class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamInterface<int> {
  protected:
   static constexpr PartitionId kPartitionCount = 2;
+  static constexpr std::string_view kIntegerPartHead = "indx\x82";
 
   using Partitions = std::array<Rows, kPartitionCount>;
 
@@ -316,9 +343,18 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
     Partitions expected;
   };
 
+  bool HasPrefixes() const { return GetParam() >= 6; }
+
+  KeyRange MakeDigitRange(const std::string& key, size_t digit_count) const {
+    return MakePrefixRange(
+        key.substr(0, (HasPrefixes() ? kIntegerPartHead.size() : 0) + digit_count));
+  }
+
   // Depending on the seed, the rows fit into the cache or not, and some keys are very long.
   std::string DrawKey() {
     std::string key = std::to_string(random() % (GetParam() % 2 == 0 ? 1500 : 9000));
+    // An index, and an integer key part of the first two digits, so that the key has a prefix.
+    if (HasPrefixes()) key.insert(0, kIntegerPartHead);
     if (GetParam() % 3 == 0 && random() % 8 == 0) key.append(random() % 260, '\0');
     return key;
   }
@@ -331,8 +367,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
   KeyRange DrawRange() {
     const std::string key = DrawKey();
     if (random() % 16 == 0) return {random() % 2 == 0 ? key : "", ""};
-    return random() % 2 == 0 ? MakePrefixRange(key.substr(0, 1 + random() % 4))
-                             : KeyRange{key, key + "5"};
+    return random() % 2 == 0 ? MakeDigitRange(key, 1 + random() % 4) : KeyRange{key, key + "5"};
   }
 
   void Write(PartitionId partition) {
@@ -346,7 +381,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
         AppendMutation({Mutation::Kind::kDelete, key}, &batch);
         expected[partition].erase(key);
       } else {
-        const KeyRange range = MakePrefixRange(key.substr(0, 2));
+        const KeyRange range = MakeDigitRange(key, 2);
         AppendMutation({Mutation::Kind::kDeleteRange, range.begin, range.end}, &batch);
         std::erase_if(expected[partition],
                       [&](const auto& row) { return range.Contains(row.first); });
@@ -381,7 +416,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
         ASSERT_TRUE(begin == end) << "missing " << begin->first;
         return;
       }
-      if (random() % 500 == 0) {
+      if (!is_non_blocking && random() % 500 == 0) {
         ReadRows(*store, partition, DrawRange(), ScanDirection::kForward, 50);
         loop.RunPostedTasks();
         if (&reader != store.get()) Write(partition);
@@ -399,8 +434,12 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
     RowReader& reader = is_snapshot ? *snapshots[index].reader : *store;
     const Rows& rows = (is_snapshot ? snapshots[index].expected : expected)[partition];
     const ReadMode mode = random() % 2 == 0 ? ReadMode::kBlocking : ReadMode::kCacheOnly;
-    random() % 2 == 0 ? CheckGet(reader, partition, rows, mode)
-                      : CheckScan(reader, partition, rows, mode);
+    const auto check_read = [&] {
+      random() % 2 == 0 ? CheckGet(reader, partition, rows, mode)
+                        : CheckScan(reader, partition, rows, mode);
+    };
+    is_non_blocking = mode == ReadMode::kCacheOnly && random() % 2 == 0;
+    is_non_blocking ? static_cast<void>(store->RunNonBlockingRead(check_read)) : check_read();
   }
 
   void ReplacePartition(PartitionId partition) {
@@ -429,6 +468,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
     } else if (action < 19900) {
       loop.RunPostedTasks();
     } else if (action < 19960) {
+      EvictFiles();
       snapshots[random() % snapshots.size()] = {store->CreateSnapshot(), expected};
     } else if (action < 19994) {
       snapshots[random() % snapshots.size()] = {};
@@ -448,6 +488,7 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
   }
 
   std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+  bool is_non_blocking = false;
   Partitions expected;
   std::array<Snapshot, 2> snapshots;
 };
@@ -459,7 +500,7 @@ TEST_P(RowStoreModelTest, AgreesWithOrderedMaps) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RowStoreModelTest, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, RowStoreModelTest, testing::Range(0, 10));
 
 }  // namespace
 }  // namespace twinleaf::storage

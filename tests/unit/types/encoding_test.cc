@@ -142,6 +142,17 @@ TEST(StoredFormatTest, KeysRowsAndHashesAreUnchanged) {
   EXPECT_EQ(HashShardKey(rows), 11208244248757990517U);
 }
 
+TEST(KeyEncodingTest, SuccessorsOfLegacyCollationsKeepTheOrderOfCommonTexts) {
+  for (const OrderedValues& ordered : GetOrderedValues()) {
+    DataType type = ordered.type;
+    type.collation = *FindCollationById(GetMysqlId(type.collation));
+    const Row values = MakeValues(ordered);
+    for (size_t i = 1; i < values.size(); ++i) {
+      EXPECT_LT(MakeKey(values[i - 1], type), MakeKey(values[i], type));
+    }
+  }
+}
+
 TEST(StoredFormatTest, WeightsOfAllCharactersAreUnchanged) {
   std::string text;
   for (char32_t character = 0; character < kInvalidCharacterBase; ++character) {

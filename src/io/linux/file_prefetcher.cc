@@ -1,0 +1,72 @@
+#include "io/linux/file_prefetcher.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <liburing.h>
+
+#include <array>
+#include <utility>
+
+#include "base/check.h"
+#include "io/linux/epoll_loop.h"
+
+namespace twinleaf::io {
+namespace {
+
+constexpr unsigned kRingSize = 1024;
+
+class IoUringPrefetcher final : public FilePrefetcher, private EpollLoop::Watcher {
+ public:
+  IoUringPrefetcher(const io_uring& ring, EpollLoop* loop) : ring_(ring), loop_(*loop) {
+    loop_.Watch(ring_.ring_fd, this);
+  }
+
+  ~IoUringPrefetcher() override {
+    loop_.Unwatch(ring_.ring_fd);
+    io_uring_queue_exit(&ring_);
+  }
+
+  bool Prefetch(int descriptor, uint64_t offset, size_t size, Task callback) override {
+    // Nothing reads it, so all reads share it.
+    static std::array<char, 256 << 10> buffer;
+    if (size > buffer.size() || callbacks_.size() == kRingSize) return false;
+    if (io_uring_sq_ready(&ring_) == 0) loop_.DeferFlush([this] { SubmitReads(); });
+    io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+    io_uring_prep_read(entry, descriptor, buffer.data(), size, offset);
+    entry->user_data = ++last_read_id_;
+    callbacks_.emplace(last_read_id_, std::move(callback));
+    return true;
+  }
+
+ private:
+  void SubmitReads() {
+    while (io_uring_sq_ready(&ring_) > 0) {
+      const int result = io_uring_submit(&ring_);
+      TL_CHECK(result > 0, "io_uring_submit returned {}", result);
+    }
+  }
+
+  void HandleEvents(uint32_t /*events*/) override {
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_peek_cqe(&ring_, &completion) == 0) {
+      auto callback = callbacks_.extract(completion->user_data);
+      io_uring_cqe_seen(&ring_, completion);
+      callback.mapped()();
+    }
+  }
+
+  io_uring ring_;
+  EpollLoop& loop_;
+  uint64_t last_read_id_ = 0;
+  absl::flat_hash_map<uint64_t, Task> callbacks_;
+};
+
+}  // namespace
+
+std::unique_ptr<FilePrefetcher> FilePrefetcher::Create(EventLoop* loop) {
+  auto* epoll_loop = dynamic_cast<EpollLoop*>(loop);
+  io_uring ring{};
+  if (epoll_loop == nullptr || io_uring_queue_init(kRingSize, &ring, 0) != 0) return nullptr;
+  return std::make_unique<IoUringPrefetcher>(ring, epoll_loop);
+}
+
+}  // namespace twinleaf::io

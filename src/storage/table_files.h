@@ -1,0 +1,25 @@
+#ifndef TWINLEAF_STORAGE_TABLE_FILES_H_
+#define TWINLEAF_STORAGE_TABLE_FILES_H_
+
+#include <absl/functional/function_ref.h>
+#include <rocksdb/env.h>
+
+#include <optional>
+
+#include "storage/row_store.h"
+
+// Lets RocksDB read its table files on an event loop, as far as the operating system has cached
+// them.
+namespace twinleaf::storage {
+
+// Returns the value for `Options::env`.
+rocksdb::Env* GetTableFileEnvironment();
+
+// Runs `read`, during which a file read of this thread fails instead of waiting for the disk. So do
+// all after about half a millisecond's worth. Returns the first block that was not cached.
+std::optional<MissingBlock> ReadWithoutWaiting(absl::FunctionRef<void()> read);
+bool IsReadingWithoutWaiting();
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_TABLE_FILES_H_
