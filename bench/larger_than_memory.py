@@ -1,125 +1,151 @@
-"""Measures a pair of leaves whose data is ten times their memory limit.
+"""Runs the marketplace on one pair of leaves whose data is ten times their memory limit.
 
-Prints the resident memory, the effect of cache misses on cached reads, the write rate over time and
-the restart time. Run `/usr/bin/python3 -m bench.larger_than_memory` from the repository's root.
+It kills a leaf under load, refills it and lets it take its primaries back. Then it offers fixed
+rates with one leaf down, and verifies the data. Run `/usr/bin/python3 -m bench.larger_than_memory`
+from the repository's root.
 """
 
 from __future__ import annotations
 
 import argparse
 import os
-import re
+import random
 import tempfile
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
+from bench.comparison.systems import Twinleaf
+from bench.comparison.workloads import Stopwatch, is_within_limits
+from bench.file_cache import evict_files
 from bench.process_statistics import read_memory_bytes
-from tests.cluster.harness import HOST, Cluster, query, run_program
+from tests.cluster.harness import Marketplace, run_program, wait_until
 
-TABLE_COUNT = 8
-ROW_SIZE = 200
-DATA_TO_MEMORY_RATIO = 10
 MEBIBYTE = 2**20
-LEAVES = ("leaf-0", "leaf-1")
+SURVIVOR, VICTIM = "leaf-0", "leaf-1"
+PHASE_SECONDS = 15
+TIMEOUT_SECONDS = 86400
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
+    add("--scale", type=int, default=400, help="of the marketplace")
+    add("--memory-mebibytes", type=int, default=512, help="each node's limit")
+    add("--connections", type=int, default=512)
+    add("--refill-rates", type=int, nargs="*", default=[50_000], help="during kill and refill")
+    add("--rates", type=int, nargs="*", default=[100_000], help="0 is a closed loop")
+    add("--disk-rates", type=int, nargs="*", default=[60_000], help="with the files evicted")
+    add("--duration", type=int, default=300, help="seconds at each rate")
+    add("--server-cores", type=int, default=8, help="the clients get the other cores")
+    add("--aggregator-threads", type=int, default=3)
+    add("--leaf-threads", type=int, default=4)
+    add("--port", type=int, default=7000)
+    add("--directory", default="/var/tmp", help="gets a temporary directory for the data")
+    add("--data-directory", help="keeps the data there instead, and loads it only once")
+    add("--skip-verify", action="store_true")
+    return parser.parse_args()
 
 
 class Benchmark:
-    def __init__(self, cluster: Cluster, memory_limit: int):
-        self._cluster = cluster
-        self._table_size = memory_limit * DATA_TO_MEMORY_RATIO // ROW_SIZE // TABLE_COUNT
-        self._executor = ThreadPoolExecutor()
+    def __init__(self, system: Twinleaf, options: argparse.Namespace):
+        self._system = system
+        self._options = options
+        self._marketplace = Marketplace(system.cluster, options.scale)
+        cores = sorted(os.sched_getaffinity(0))
+        self._server_cores = cores[: options.server_cores]
+        self._client_cores = cores[options.server_cores :] or cores
 
-    def _start_sysbench(self, script: str, *arguments: str) -> Future[str]:
-        options = [
-            f"--mysql-host={HOST}",
-            f"--mysql-port={self._cluster.base_port}",
-            *"--mysql-user=root --rand-type=uniform --percentile=99 --create_secondary=off".split(),
-            f"--tables={TABLE_COUNT}",
-            f"--table-size={self._table_size}",
-        ]
-        command = ["sysbench", script, *options, *arguments]
-        return self._executor.submit(run_program, *command, timeout_seconds=86400)
+    def start_servers(self) -> None:
+        """Starts those that are not running, and waits until each partition has two copies."""
+        os.sched_setaffinity(0, self._server_cores)
+        self._system.start()
+        os.sched_setaffinity(0, self._client_cores)
 
-    def _wait_with_cold_files(self, run: Future[str]) -> str:
-        """Keeps the row store out of the page cache, as it would be if it exceeded the machine."""
-        while not run.done():
-            for path in self._cluster.directory.rglob("*.sst"):
-                try:
-                    with path.open() as file:
-                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                except FileNotFoundError:
-                    continue
-            time.sleep(1)
-        return run.result()
+    def run_action(self, action: str) -> None:
+        command = self._marketplace.get_command(action)
+        output = run_program(*command, timeout_seconds=TIMEOUT_SECONDS)
+        paths = (self._system.directory / SURVIVOR).rglob("*.sst")
+        stored_size = sum(path.stat().st_size for path in paths if path.exists())
+        peak_size = read_memory_bytes(self._system.cluster.get_pid(SURVIVOR), "VmHWM")
+        print(
+            output.strip(),
+            f"A leaf has {stored_size // MEBIBYTE} MiB of files",
+            f"and has used {peak_size // MEBIBYTE} MiB of memory.",
+        )
 
-    def _print_memory(self) -> None:
-        peak = max(read_memory_bytes(self._cluster.get_pid(name), "VmHWM") for name in LEAVES)
-        stored = sum(p.stat().st_size for p in (self._cluster.directory / LEAVES[0]).rglob("*.sst"))
-        print(f"  peak resident {peak // MEBIBYTE} MiB, row store {stored // MEBIBYTE} MiB")
+    def _get_arguments(self, rate: int, seconds: int) -> list[str]:
+        options = {"rate": rate, "duration": seconds, "warmup": 3, "seed": random.randrange(2**31)}
+        options["connections"] = self._options.connections
+        return [f"--{name}={value}" for name, value in options.items()]
 
     @staticmethod
-    def _summarize(output: str) -> str:
-        match = re.search(r"queries: +\d+ +\((\d+).*99th percentile: +([\d.]+)", output, re.S)
-        assert match is not None
-        return f"{match[1]}/s, p99 {match[2]} ms"
-
-    def load(self) -> None:
-        start_time = time.monotonic()
-        with self._cluster.connect() as connection:
-            query(connection, "CREATE DATABASE sbtest")
-        self._start_sysbench("oltp_point_select", "--threads=2", "prepare").result()
-        row_count = self._table_size * TABLE_COUNT
-        print(f"loaded {row_count} rows in {time.monotonic() - start_time:.0f} s")
-        self._print_memory()
-
-    def measure_reads(self) -> None:
-        cached = ("oltp_point_select", "--table-size=100", "--threads=2", "--time=10", "run")
-        print("cached reads alone:", self._summarize(self._start_sysbench(*cached).result()))
-        cold_run = self._start_sysbench("oltp_point_select", "--threads=16", "--time=10", "run")
-        cached_run = self._start_sysbench(*cached)
-        print("uncached reads:", self._summarize(self._wait_with_cold_files(cold_run)))
-        print("cached reads beside them:", self._summarize(cached_run.result()))
-
-    def measure_writes(self, minutes: int) -> None:
-        arguments = ["--threads=64", f"--time={minutes * 60 + 1}", "--report-interval=1", "run"]
-        output = self._wait_with_cold_files(
-            self._start_sysbench("oltp_update_non_index", *arguments)
+    def _summarize_run(report: dict[str, Any]) -> str:
+        seconds = [i for i, second in enumerate(report["timeline"]) if not is_within_limits(second)]
+        return (
+            f"{report['statements_per_second']:.0f}/s, p99 {report['reads']['p99_ms']:.1f}/"
+            f"{report['writes']['p99_ms']:.1f} ms, {sum(report['errors'].values())} errors, "
+            f"{len(seconds)} seconds over the limits {seconds[:12]}"
         )
-        seconds = re.findall(r"qps: ([\d.]+).*99%\): ([\d.]+) err/s: ([\d.]+)", output)
-        for minute in range(minutes):
-            samples = [list(map(float, second)) for second in seconds[minute * 60 :][:60]]
-            rates, latencies, errors = zip(*samples, strict=True)
-            print(
-                f"minute {minute + 1}: {sum(rates) / len(rates):.0f} updates/s, slowest second "
-                f"{min(rates):.0f}, worst p99 {max(latencies)} ms, {sum(errors):.0f} refused"
-            )
-        self._print_memory()
 
-    def measure_restart(self) -> None:
-        self._cluster.stop()
+    def measure_refill(self, rate: int) -> None:
+        cluster = self._system.cluster
+        run = self._marketplace.start_run(*self._get_arguments(rate, TIMEOUT_SECONDS))
+        time.sleep(PHASE_SECONDS)
+        self._system.kill_leaf()
+        cluster.erase_node(VICTIM)
+        time.sleep(PHASE_SECONDS)
         start_time = time.monotonic()
-        self._cluster.start()
-        print(f"restart after SIGKILL: {time.monotonic() - start_time:.1f} s")
+        self.start_servers()
+        refill_seconds = time.monotonic() - start_time
+        wait_until(
+            lambda: (
+                cluster.get_node(VICTIM)["primary_count"]
+                == cluster.get_node(SURVIVOR)["primary_count"]
+            ),
+            "the failback",
+        )
+        time.sleep(PHASE_SECONDS)
+        summary = self._summarize_run(self._marketplace.finish_run(run, interrupt=True))
+        print(f"kill at {PHASE_SECONDS} s, refill in {refill_seconds:.0f} s: {summary}")
+
+    def measure_rate(self, label: str, rate: int) -> None:
+        stopwatch = Stopwatch(self._system)
+        report = self._marketplace.run(*self._get_arguments(rate, self._options.duration))
+        cpu = stopwatch.stop(sum(second["statement_count"] for second in report["timeline"]))
+        print(f"{label}: {self._summarize_run(report)}, {cpu.cpu_microseconds:.0f} us", flush=True)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--memory-mebibytes", type=int, default=256, help="a leaf's limit")
-    parser.add_argument("--minutes", type=int, default=30, help="of the write run")
-    parser.add_argument("--port", type=int, default=7000)
-    parser.add_argument("--directory", default="/var/tmp")
-    options = parser.parse_args()
-    memory_limit = options.memory_mebibytes * MEBIBYTE
-    with (
-        tempfile.TemporaryDirectory(dir=options.directory) as directory,
-        Cluster(Path(directory), options.port, 1, leaves=2, memory_limit=memory_limit) as cluster,
-    ):
-        benchmark = Benchmark(cluster, memory_limit)
-        benchmark.load()
-        benchmark.measure_reads()
-        benchmark.measure_writes(options.minutes)
-        benchmark.measure_restart()
+    options = parse_options()
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        system = Twinleaf(
+            Path(options.data_directory or directory),
+            options.port,
+            options.memory_mebibytes,
+            options.aggregator_threads,
+            options.leaf_threads,
+        )
+        benchmark = Benchmark(system, options)
+        try:
+            benchmark.start_servers()
+            if not (system.directory / "ledger").exists():
+                benchmark.run_action("load")
+            for rate in options.refill_rates:
+                benchmark.measure_refill(rate)
+            if options.rates or options.disk_rates:
+                system.kill_leaf()
+            for rate in options.rates:
+                benchmark.measure_rate("cached files", rate)
+            with evict_files(system.list_data_files):
+                for rate in options.disk_rates:
+                    benchmark.measure_rate("evicted files", rate)
+            if not options.skip_verify:
+                benchmark.run_action("verify")
+        finally:
+            system.stop()
 
 
 if __name__ == "__main__":

@@ -20,6 +20,7 @@ from pathlib import Path
 
 from bench.comparison.systems import Mariadb, Mysql, Postgresql, System, Twinleaf
 from bench.comparison.workloads import WORKLOADS, Measurement, Workload
+from bench.file_cache import evict_files
 
 PEERS: dict[str, type[System]] = {"postgresql": Postgresql, "mariadb": Mariadb, "mysql": Mysql}
 # "previous" runs --previous-program. "_leaf_down" kills one leaf after the data has been loaded.
@@ -67,6 +68,8 @@ def parse_options() -> argparse.Namespace:
     add("--server-cores", type=int, default=8, help="the clients get the other cores")
     add("--aggregator-threads", type=int, default=6, help="of Twinleaf's aggregator")
     add("--leaf-threads", type=int, default=2, help="of each Twinleaf leaf")
+    add("--memory-mebibytes", type=int, default=8192, help="a node's limit; a peer's buffer pool")
+    add("--evict-files", action="store_true", help="from the operating system's cache, during runs")
     add("--scale", type=int, default=10, help="of the marketplace")
     add("--rows", type=int, default=10_000_000, help="of the dashboard and the bulk load")
     add("--port", type=int, default=7000, help="the first of 100 ports per system")
@@ -86,9 +89,11 @@ def create_system(name: str, index: int, options: argparse.Namespace) -> System:
     directory.mkdir()
     port = options.port + 100 * index
     if name in PEERS:
-        return PEERS[name](directory, port)
+        return PEERS[name](directory, port, options.memory_mebibytes)
     leaf_threads = 1 if name.endswith("_one_leaf_thread") else options.leaf_threads
-    system = Twinleaf(directory, port, options.aggregator_threads, leaf_threads)
+    system = Twinleaf(
+        directory, port, options.memory_mebibytes, options.aggregator_threads, leaf_threads
+    )
     if name.startswith("previous"):
         system.cluster.program = options.previous_program
     return system
@@ -125,7 +130,8 @@ def measure_workload(
             for connection_count in connection_counts[name]:
                 wait_until_idle(list(systems.values()))
                 options.connections = connection_count
-                measurement = workload.measure(system, options)
+                with evict_files(system.list_data_files if options.evict_files else list):
+                    measurement = workload.measure(system, options)
                 logging.info(format_result("run", f"{name}:{connection_count}", [measurement]))
                 results[name, connection_count].append(measurement)
                 rates.append((measurement.per_second, connection_count))

@@ -20,8 +20,11 @@ class System(ABC):
 
     dialect = "mysql"
     user = "root"
+    DATA_FILE_PATTERN = "*/*/*.ibd"
 
-    def __init__(self, directory: Path, port: int):
+    def __init__(self, directory: Path, port: int, memory_mebibytes: int):
+        """`memory_mebibytes` is a Twinleaf node's whole limit, and a peer's buffer pool."""
+        self.memory_mebibytes = memory_mebibytes
         self.directory = directory
         self.ports = [port]
         self._processes: list[subprocess.Popen[bytes]] = []
@@ -36,6 +39,9 @@ class System(ABC):
 
     def get_pids(self) -> list[int]:
         return [process.pid for process in self._processes]
+
+    def list_data_files(self) -> list[Path]:
+        return list(self.directory.glob(self.DATA_FILE_PATTERN))
 
     def get_cpu_seconds(self) -> float:
         return sum(map(read_cpu_seconds, self.get_pids()))
@@ -86,9 +92,17 @@ class Twinleaf(System):
     """One aggregator and one pair of leaves."""
 
     dialect = "twinleaf"
+    DATA_FILE_PATTERN = "leaf-*/shard-*/rows/*.sst"
 
-    def __init__(self, directory: Path, port: int, aggregator_threads: int, leaf_threads: int):
-        super().__init__(directory, port)
+    def __init__(
+        self,
+        directory: Path,
+        port: int,
+        memory_mebibytes: int,
+        aggregator_threads: int,
+        leaf_threads: int,
+    ):
+        super().__init__(directory, port, memory_mebibytes)
         self.cluster = ProgramCluster(
             directory,
             port,
@@ -96,12 +110,18 @@ class Twinleaf(System):
             leaves=2,
             aggregator_threads=aggregator_threads,
             leaf_threads=leaf_threads,
-            memory_limit="8GiB",
+            memory_limit=f"{memory_mebibytes}MiB",
         )
         self._node_names = ["aggregator-0", "leaf-0", "leaf-1"]
 
     def start(self) -> None:
-        self.cluster.start()
+        """Starts the cluster, or the leaf that kill_leaf() has killed."""
+        if "leaf-1" in self._node_names:
+            self.cluster.start()
+            return
+        self.cluster.start_node("leaf-1")
+        self._node_names.append("leaf-1")
+        self.cluster.wait_until_redundant(3600)
 
     def stop(self) -> None:
         self.cluster.stop()
@@ -120,7 +140,8 @@ class Postgresql(System):
 
     dialect = "postgresql"
     user = "postgres"
-    SETTINGS = ("shared_buffers=4GB", "max_wal_size=16GB", "max_connections=600", "jit=off")
+    DATA_FILE_PATTERN = "*/base/[0-9]*/[0-9]*"
+    SETTINGS = ("max_wal_size=16GB", "max_connections=600", "jit=off")
 
     def start(self) -> None:
         port = self.ports[0]
@@ -131,7 +152,7 @@ class Postgresql(System):
         programs = POSTGRESQL_PROGRAM_DIRECTORY
         primary, standby = self.directory / "primary", self.directory / "standby"
         settings = [f"--{setting}" for setting in (*self.SETTINGS, "unix_socket_directories=")]
-        server = [programs / "postgres", "-h", HOST, *settings]
+        server = [programs / "postgres", "-h", HOST, "-B", f"{self.memory_mebibytes}MB", *settings]
         run_program(programs / "initdb", "-U", self.user, "--locale=C", primary, user=owner)
         self._spawn(*server, "-D", primary, "-p", port, "--synchronous_standby_names=*", user=owner)
         self._wait_for_result("SELECT 1", "1")
@@ -157,7 +178,7 @@ class SemiSynchronousPair(System):
     COMMON_OPTIONS = (
         f"--bind-address={HOST} --socket=server.sock --performance-schema=OFF --local-infile=ON "
         "--transaction-isolation=READ-COMMITTED --max-connections=1000 --log-bin=binlog "
-        "--max-prepared-stmt-count=1000000 --innodb-buffer-pool-size=4G --relay-log=relay "
+        "--max-prepared-stmt-count=1000000 --relay-log=relay "
         "--innodb-flush-method=O_DIRECT --innodb-flush-log-at-trx-commit=1 --sync-binlog=1 "
         "--sync-relay-log=0 --binlog-format=ROW --binlog-row-image=MINIMAL --user=root"
     )
@@ -170,6 +191,7 @@ class SemiSynchronousPair(System):
             port = self.ports[0] + index
             run_program(*install.split(), *paths)
             options = f"{server} {self.COMMON_OPTIONS} {role_options} --server-id={index + 1}"
+            options += f" --innodb-buffer-pool-size={self.memory_mebibytes}M"
             self._spawn(*options.split(), *paths, f"--port={port}")
             self._wait_for_result("SELECT 1", "1", port)
         self.run_sql(follow, port=self.ports[0] + 1)

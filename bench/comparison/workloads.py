@@ -21,6 +21,15 @@ READ_P99_LIMIT_MILLISECONDS = 10
 WRITE_P99_LIMIT_MILLISECONDS = 20
 
 
+def is_within_limits(report: dict[str, Any]) -> bool:
+    """`report` is that of a `twinleaf-bench` run, or one second of its timeline."""
+    return (
+        report["reads"]["p99_ms"] <= READ_P99_LIMIT_MILLISECONDS
+        and report["writes"]["p99_ms"] <= WRITE_P99_LIMIT_MILLISECONDS
+        and not any(report["errors"].values())
+    )
+
+
 @dataclass
 class Measurement:
     per_second: float
@@ -147,11 +156,7 @@ class MarketplaceWithinLimits(Marketplace):
             read_p99, write_p99 = report["reads"]["p99_ms"], report["writes"]["p99_ms"]
             error_count = sum(report["errors"].values())
             logging.info("%.0f/s: p99 %.1f/%.1f, %d errors", rate, read_p99, write_p99, error_count)
-            if (
-                read_p99 <= READ_P99_LIMIT_MILLISECONDS
-                and write_p99 <= WRITE_P99_LIMIT_MILLISECONDS
-                and not error_count
-            ):
+            if is_within_limits(report):
                 statement_count = sum(second["statement_count"] for second in report["timeline"])
                 return stopwatch.stop(statement_count, report["statements_per_second"])
         return Measurement(0, 0)
