@@ -168,6 +168,22 @@ TEST_F(LeasedSequenceTest, WaitsOnlyForTheLeasesOfOtherAggregators) {
   });
 }
 
+TEST_F(LeasedSequenceTest, GeneratesAboveAValueThatNoAvailableAllocatorHasSeen) {
+  const Sequence sequence{*database_.GetTable("t"), 0};
+  const auto keep_only_pair = [&](uint32_t pair) {
+    for (PartitionId id = 0; id < 16; ++id) {
+      database_.client().SetPartitionAvailable(id, id / 4 == pair);
+    }
+  };
+  RunFiber([&] {
+    const io::Clock* clock = database_.environment().clock;
+    keep_only_pair(0);
+    EXPECT_EQ(SequenceCache(clock).AdvancePast(database_.client(), sequence, 5000), OkStatus());
+    keep_only_pair(1);
+    EXPECT_GT(SequenceCache(clock).Generate(database_.client(), sequence, 1).value_or(0), 5000);
+  });
+}
+
 TEST_F(LeasedSequenceTest, GeneratesAboveAcknowledgedValuesWhileAllocatorsFail) {
   constexpr int kAggregatorCount = 4;
   const Sequence sequence{*database_.GetTable("t"), 0};
