@@ -49,6 +49,13 @@ For a million rows on one pair, three runs on a saturated machine took 7.8 to 9.
 
 A new primary key is published and fenced while the job holds the lock.
 
+## A second deadlock
+With the lock in place, the fault checker's `primary-key` scenario still counted 9 deadlocks in 6 runs,
+after its transfers had been changed to lock their rows in order. It accepts deadlocks of transfers, so it had
+passed. In the simulator all of them fell into the job's first version, not into the switch: a row that has
+not been rewritten has NULL as its new key, so the writers of all such rows locked one shadow entry to delete
+it. No such entry can exist, and the deletion is now skipped.
+
 ## What remains
 The switch of a primary key logs nothing under the lock. If the master fails while it commits the new
 definition, and the next master recovers that version, transactions from between the two can overlap with

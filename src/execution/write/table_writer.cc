@@ -50,6 +50,14 @@ std::tuple<bool, bool, bool> RankUniqueIndex(const catalog::Table& table,
           std::ranges::any_of(index.columns, has_prefix)};
 }
 
+// Returns whether `index` is a shadow whose primary key has not been computed for `row`.
+bool LacksShadowKey(const catalog::Index& index, RowView row) {
+  return index.shadow &&
+         std::ranges::any_of(index.shadow->primary_key, [&](const catalog::IndexColumn& column) {
+           return row[column.position].is_null();
+         });
+}
+
 }  // namespace
 
 TableWriter::TableWriter(catalog::TablePointer table)
@@ -110,6 +118,10 @@ Status TableWriter::InsertEntry(const IndexCodec& codec, RowView row, bool has_g
 }
 
 Status TableWriter::DeleteEntry(const IndexCodec& codec, RowView row, EntryWriter& entries) const {
+  // Such a row has no entry, and all such rows would lock the same key.
+  if (codec.index().state == SchemaState::kDeleteOnly && LacksShadowKey(codec.index(), row)) {
+    return OkStatus();
+  }
   // Until a unique index is public, the key can belong to another row with the same values.
   const bool may_be_shared = codec.index().state != SchemaState::kPublic && codec.HasUniqueKey(row);
   return ApplyToEntry(may_be_shared ? Kind::kDeleteIfEqual : Kind::kDelete, codec, row, entries);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "catalog/catalog.h"
@@ -167,6 +168,36 @@ TEST(PrimaryKeyChangeTest, TransactionsOfOneRowNeitherDeadlockNorShareItsLock) {
   is_finished = true;
   ASSERT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
   EXPECT_EQ(test.client->Query("SELECT value FROM t"), std::to_string(commit_count));
+}
+
+TEST(PrimaryKeyChangeTest, TransactionsThatLockRowsInOrderGetNoError) {
+  constexpr int kRowCount = 8;
+  TableCluster test;
+  for (int id = 0; id < kRowCount; ++id) {
+    ASSERT_EQ(test.client->Query(fmt::format("INSERT INTO t VALUES ({}, 0, '')", id)), "OK 1");
+  }
+  bool is_finished = false;
+  std::mt19937 random(1);
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int i = 0; i < 8; ++i) {
+    fibers.Start([&, writer = test.Connect(i % 3)] {
+      while (!is_finished) {
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        for (const auto id : std::set{random() % kRowCount, random() % kRowCount}) {
+          ASSERT_EQ(writer->Query(fmt::format("UPDATE t SET value = value + 1 WHERE id = {}", id)),
+                    "OK 1");
+        }
+        ASSERT_EQ(writer->Query(random() % 3 == 0 ? "ROLLBACK" : "COMMIT"), "OK");
+        io::SleepFiber(10ms);
+      }
+    });
+  }
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_EQ(test.client->Query(kKeyChange), "OK");
+    EXPECT_EQ(test.client->Query("ALTER TABLE t MODIFY id INT"), "OK");
+  }
+  is_finished = true;
+  EXPECT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
 }
 
 TEST(PrimaryKeyChangeTest, WritersDoNotQueueBehindAnIdleTransaction) {
