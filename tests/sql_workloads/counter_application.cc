@@ -1,6 +1,8 @@
 // Checkouts on hot counters. A quantity equals the sum of its orders and is never negative, and no
 // AUTO_INCREMENT value is generated twice.
 
+#include <array>
+
 #include "execution/errors.h"
 #include "tests/sql_workloads/application.h"
 #include "tests/sql_workloads/write_history.h"
@@ -57,6 +59,21 @@ class CounterApplication final : public Application {
   Status AddOrder(SqlSession& session, int64_t number) {
     const int item = DrawNumber(kItemCount);
     const int amount = DrawNumber(4) == 0 ? 1 + DrawNumber(10) : -1 - DrawNumber(3);
+    const int earlier_supply = acknowledged_supply_[item];
+    if (amount < 0) possible_demand_[item] -= amount;
+    Status status = WriteOrder(session, number, item, amount);
+    if (status.ok() && amount > 0) acknowledged_supply_[item] += amount;
+    if (status.ok() || IsOutcomeUnknown(status)) return status;
+    if (HasErrorCode(status, execution::kCheckViolated) &&
+        earlier_supply >= possible_demand_[item]) {
+      return MakeError(kViolation, "order {} was refused although item {} is in stock", number,
+                       item);
+    }
+    if (amount < 0) possible_demand_[item] += amount;
+    return status;
+  }
+
+  Status WriteOrder(SqlSession& session, int64_t number, int item, int amount) {
     const std::string condition =
         DrawNumber(2) == 0 ? "" : fmt::format(" AND quantity >= {}", -amount);
     TL_RETURN_IF_ERROR(BeginTransaction(session));
@@ -76,6 +93,9 @@ class CounterApplication final : public Application {
   }
 
   WriteHistory history_{scheduler()};
+  std::array<int, kItemCount> acknowledged_supply_{};
+  std::array<int, kItemCount>
+      possible_demand_{};  // Of the orders that were started and not refused.
 };
 
 }  // namespace
