@@ -54,7 +54,8 @@ With the lock in place, the fault checker's `primary-key` scenario still counted
 after its transfers had been changed to lock their rows in order. It accepts deadlocks of transfers, so it had
 passed. In the simulator all of them fell into the job's first version, not into the switch: a row that has
 not been rewritten has NULL as its new key, so the writers of all such rows locked one shadow entry to delete
-it. No such entry can exist, and the deletion is now skipped.
+it. No such entry can exist, and the deletion is now skipped. Six runs with the original transfers then
+had no deadlock.
 
 ## What remains
 The switch of a primary key logs nothing under the lock. If the master fails while it commits the new
