@@ -27,6 +27,7 @@ void LoadMonitor::AddIteration(size_t request_count, Duration duration) {
   max_batch_size_ = std::max(max_batch_size_, request_count);
   total_delay_ += duration * request_count;
   busy_duration_ += duration;
+  total_busy_duration_.store(GetTotalBusyDuration() + duration, std::memory_order_relaxed);
 }
 
 void LoadMonitor::UpdateLimit(size_t peer_count, Duration period) {

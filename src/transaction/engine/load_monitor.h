@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_LOAD_MONITOR_H_
 #define TWINLEAF_TRANSACTION_ENGINE_LOAD_MONITOR_H_
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 
@@ -23,7 +24,14 @@ class LoadMonitor {
   // Zero means no limit.
   uint32_t request_limit() const { return request_limit_; }
 
+  // Returns the sum of all iterations' durations. Thread-safe.
+  Duration GetTotalBusyDuration() const {
+    return total_busy_duration_.load(std::memory_order_relaxed);
+  }
+
  private:
+  std::atomic<Duration> total_busy_duration_{};
+
   // Since the last update.
   size_t request_count_ = 0;
   size_t max_batch_size_ = 0;

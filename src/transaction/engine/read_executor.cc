@@ -353,7 +353,8 @@ class ReadExecutor::Read final : public Operation {
   void Stream(ScanLoop& scans) {
     io::EventLoop* shard_loop = shard_.environment.loop;
     StreamingRun run(
-        &*call_, &output_, shard_loop, signals_, [&](std::string chunk, size_t split_size) {
+        &*call_, &output_, shard_.environment, &shard_.load_monitor, signals_,
+        [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
             if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
             Reply reply{.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size};

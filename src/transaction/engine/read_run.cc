@@ -86,7 +86,9 @@ Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
   if (step_count_ - turn_start_step_count_ < kStepsPerTurn) return OkStatus();
   turn_start_step_count_ = step_count_;
-  io::YieldFiber();
+  const Duration pause =
+      pacer_.EndTimeSlice(clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration());
+  pause > Duration() ? io::SleepFiber(pause) : io::YieldFiber();
   return CheckCancellation();
 }
 

@@ -9,9 +9,11 @@
 
 #include "access/program.h"
 #include "base/node_memory.h"
-#include "io/event_loop.h"
+#include "io/environment.h"
 #include "io/fiber.h"
+#include "transaction/engine/load_monitor.h"
 #include "transaction/engine/row_view.h"
+#include "transaction/engine/scan_pacer.h"
 #include "transaction/protocol.h"
 
 namespace twinleaf::transaction {
@@ -149,12 +151,15 @@ class StreamingRun final : public ReadRun {
   using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
 
   // `send_chunk` runs on the scan loop.
-  StreamingRun(const Call* call, std::string* output, io::EventLoop* shard_loop,
-               std::shared_ptr<ScanSignals> signals, ChunkSender send_chunk)
+  StreamingRun(const Call* call, std::string* output, const io::Environment& shard_environment,
+               const LoadMonitor* shard_load, std::shared_ptr<ScanSignals> signals,
+               ChunkSender send_chunk)
       : ReadRun(call, output),
         chunk_size_(signals->chunk_window / signals->GetFullCredit() * kChunkUnit),
         full_credit_(signals->GetFullCredit()),
-        shard_loop_(shard_loop),
+        shard_loop_(shard_environment.loop),
+        clock_(*shard_environment.clock),
+        shard_load_(*shard_load),
         signals_(std::move(signals)),
         send_chunk_(std::move(send_chunk)) {}
 
@@ -174,6 +179,9 @@ class StreamingRun final : public ReadRun {
   size_t chunk_size_;
   uint32_t full_credit_;
   io::EventLoop* shard_loop_;
+  const io::Clock& clock_;
+  const LoadMonitor& shard_load_;
+  ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
   size_t turn_start_step_count_ = 0;
