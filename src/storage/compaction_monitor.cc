@@ -1,5 +1,8 @@
 #include "storage/compaction_monitor.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <string_view>
 #include <utility>
@@ -17,6 +20,12 @@ Status CompactionMonitor::GetCompactionError() const {
 void CompactionMonitor::OnFlushCompleted(rocksdb::DB* database,
                                          const rocksdb::FlushJobInfo& /*flush*/) {
   MeasureLevel0Depth(*database);
+}
+
+void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
+                                          const rocksdb::CompactionJobInfo& /*compaction*/) {
+  constexpr int kNiceness = 5;
+  setpriority(PRIO_PROCESS, gettid(), kNiceness);
 }
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,

@@ -24,6 +24,9 @@ class CompactionMonitor final : public rocksdb::EventListener {
   Status GetCompactionError() const;
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override;
+  // Lowers the priority of the thread, which RocksDB itself can only do to the lowest one.
+  void OnCompactionBegin(rocksdb::DB* database,
+                         const rocksdb::CompactionJobInfo& compaction) override;
   void OnCompactionCompleted(rocksdb::DB* database,
                              const rocksdb::CompactionJobInfo& compaction) override;
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "storage/rocksdb_options.h"
 #include "storage/rocksdb_reader.h"
 
 namespace twinleaf::storage {
@@ -17,9 +18,7 @@ namespace {
 
 constexpr size_t kThreadCount = 2;
 constexpr int kBuildNiceness = 10;
-constexpr uint64_t kMaxFileSize = uint64_t{128} << 20;
-// What the writer of a file keeps for its filter and its index.
-constexpr size_t kMemoryPerEntry = 12;
+constexpr uint64_t kMaxFileSize = uint64_t{64} << 20;
 
 class LoadPartitioner final : public rocksdb::SstPartitioner {
  public:
@@ -110,26 +109,23 @@ class RocksDbIngester::Load {
   // Writes the current entry and some that follow. A file has entries of one index, so that its
   // range covers no other keys. Returns whether `entries` is at a further entry.
   StatusOr<bool> BuildFile(Cursor& entries) {
-    rocksdb::SstFileWriter writer(rocksdb::EnvOptions(), owner_.database_->GetOptions(), nullptr,
-                                  /*invalidate_page_cache=*/false);
+    const auto writer = CreateTableWriter(owner_.database_->GetOptions());
     paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
-    TL_RETURN_IF_ERROR(ConvertStatus(writer.Open(paths_.back())));
+    TL_RETURN_IF_ERROR(ConvertStatus(writer->Open(paths_.back())));
     const std::string index_prefix(entries.key().substr(0, access::kIndexPrefixSize));
     std::string key = EncodeRocksDbKey(partition_, "");
-    size_t memory_size = 0;
     bool has_entry = true;
     do {
       if (is_cancelled_) return MakeCancellationError();
       key.resize(kPartitionPrefixSize);
       key.append(entries.key());
-      if (const rocksdb::Status status = writer.Put(key, entries.value()); !status.ok()) {
+      if (const rocksdb::Status status = writer->Put(key, entries.value()); !status.ok()) {
         return ConvertStatus(status);
       }
-      memory_size += kMemoryPerEntry;
       has_entry = entries.Next();
     } while (has_entry && entries.key().starts_with(index_prefix) &&
-             memory_size < owner_.memory_limit_ && writer.FileSize() < kMaxFileSize);
-    TL_RETURN_IF_ERROR(ConvertStatus(writer.Finish()));
+             writer->FileSize() < kMaxFileSize);
+    TL_RETURN_IF_ERROR(ConvertStatus(writer->Finish()));
     return has_entry;
   }
 
@@ -174,10 +170,9 @@ class RocksDbIngester::Load {
 };
 
 RocksDbIngester::RocksDbIngester(rocksdb::DB* database, std::string path_prefix,
-                                 size_t memory_limit, io::EventLoop* loop)
+                                 io::EventLoop* loop)
     : database_(database),
       path_prefix_(std::move(path_prefix)),
-      memory_limit_(memory_limit),
       loop_(loop),
       build_threads_(kThreadCount),
       ingestion_threads_(kThreadCount) {}

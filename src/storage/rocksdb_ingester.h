@@ -3,7 +3,6 @@
 
 #include <rocksdb/db.h>
 
-#include <cstddef>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -25,10 +24,8 @@ std::shared_ptr<rocksdb::SstPartitionerFactory> CreateLoadPartitionerFactory();
 // state is only a cache: a stage can be repeated from the runs. Used on one loop.
 class RocksDbIngester {
  public:
-  // The files get names that start with `path_prefix`. A merge uses about `memory_limit` bytes for
-  // the filter and the index of a file.
-  RocksDbIngester(rocksdb::DB* database, std::string path_prefix, size_t memory_limit,
-                  io::EventLoop* loop);
+  // The files get names that start with `path_prefix`.
+  RocksDbIngester(rocksdb::DB* database, std::string path_prefix, io::EventLoop* loop);
   ~RocksDbIngester();
 
   // Brings the load to `stage` from the present runs, and then runs `callback` on the loop.
@@ -51,7 +48,6 @@ class RocksDbIngester {
 
   rocksdb::DB* database_;
   const std::string path_prefix_;
-  const size_t memory_limit_;
   io::EventLoop* loop_;
   uint64_t load_count_ = 0;
   std::mutex flush_mutex_;

@@ -7,6 +7,7 @@
 
 #include "base/errors.h"
 #include "storage/checkpointing_row_store.h"
+#include "storage/rocksdb_options.h"
 #include "storage/rocksdb_reader.h"
 #include "storage/space_reclaimer.h"
 
@@ -55,8 +56,7 @@ class RocksDbLoader final : public PartitionLoader {
  private:
   Status AddRow(std::string_view key, std::string_view value) {
     if (!writer_) {
-      writer_ =
-          std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), database_->GetOptions());
+      writer_ = CreateTableWriter(database_->GetOptions());
       paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
       TL_RETURN_IF_ERROR(ConvertStatus(writer_->Open(paths_.back())));
     }

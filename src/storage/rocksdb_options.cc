@@ -64,7 +64,7 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = cache;
   table.checksum = rocksdb::kXXH3;
-  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(8));
   // Index and filter blocks count against the cache, so memory does not grow with the data.
   table.cache_index_and_filter_blocks = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
@@ -113,6 +113,12 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
   options.stats_persist_period_sec = 0;
   options.info_log = std::make_shared<NodeLogger>();
   return options;
+}
+
+std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options) {
+  return std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), options, nullptr,
+                                                  /*invalidate_page_cache=*/false,
+                                                  rocksdb::Env::IO_TOTAL, /*skip_filters=*/true);
 }
 
 }  // namespace twinleaf::storage

@@ -2,6 +2,7 @@
 #define TWINLEAF_STORAGE_ROCKSDB_OPTIONS_H_
 
 #include <rocksdb/options.h>
+#include <rocksdb/sst_file_writer.h>
 
 #include <cstddef>
 #include <cstdint>
@@ -23,6 +24,9 @@ std::shared_ptr<rocksdb::Cache> CreateBlockCache(size_t capacity);
 rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
                                     const std::shared_ptr<rocksdb::Cache>& cache,
                                     io::WorkerPool* workers);
+
+// Returns a writer of files for ingestion. They belong in the last level, so they get no filters.
+std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options);
 
 }  // namespace twinleaf::storage
 

@@ -49,8 +49,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         reader_(
             database_.get(), [this] { return WriteStagedMutations(); }, environment,
             cache_capacity),
-        ingester_(database_.get(), load_directory_ + "/run-", cache_capacity / 64,
-                  environment.loop),
+        ingester_(database_.get(), load_directory_ + "/run-", environment.loop),
         reclaimer_(database_.get()) {
     write_options_.disableWAL = true;
   }
@@ -252,8 +251,8 @@ Status PrepareDirectory(io::Disk& disk, const std::string& directory,
 
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count) {
   const size_t total_size = GetStoreMemorySize(memory_limit);
-  // Indexes and filters take about a hundredth of the files' size.
-  const size_t block_cache_size = total_size / 6;
+  // Indexes and filters take about a fiftieth of the files' size.
+  const size_t block_cache_size = total_size / 5;
   block_cache_ = CreateBlockCache(block_cache_size);
   const size_t shard_size = (total_size - block_cache_size) / shard_count;
   write_buffer_size_ = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
