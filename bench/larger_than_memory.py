@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from bench.comparison.systems import Twinleaf
+from bench.comparison.systems import Twinleaf, wait_until_idle
 from bench.comparison.workloads import Stopwatch, is_within_limits
 from bench.file_cache import evict_files
 from bench.process_statistics import read_memory_bytes
@@ -133,6 +133,7 @@ def main() -> None:
             benchmark.start_servers()
             if not (system.directory / "ledger").exists():
                 benchmark.run_action("load")
+            wait_until_idle([system])
             for rate in options.refill_rates:
                 benchmark.measure_refill(rate)
             if options.rates or options.disk_rates:

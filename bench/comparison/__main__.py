@@ -12,13 +12,12 @@ import logging
 import os
 import statistics
 import tempfile
-import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from itertools import repeat
 from pathlib import Path
 
-from bench.comparison.systems import Mariadb, Mysql, Postgresql, System, Twinleaf
+from bench.comparison.systems import Mariadb, Mysql, Postgresql, System, Twinleaf, wait_until_idle
 from bench.comparison.workloads import WORKLOADS, Measurement, Workload
 from bench.file_cache import evict_files
 
@@ -29,9 +28,6 @@ SYSTEMS = (
     *("previous", "previous_leaf_down"),
     *PEERS,
 )
-IDLE_CORE_COUNT = 0.3
-IDLE_POLL_SECONDS = 0.25
-IDLE_TIMEOUT_SECONDS = 120
 
 
 def parse_system(text: str) -> tuple[str, list[int]]:
@@ -97,17 +93,6 @@ def create_system(name: str, index: int, options: argparse.Namespace) -> System:
     if name.startswith("previous"):
         system.cluster.program = options.previous_program
     return system
-
-
-def wait_until_idle(systems: list[System]) -> None:
-    """Lets replicas and background work catch up, so that they do not slow the next run."""
-    deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        cpu_seconds = sum(system.get_cpu_seconds() for system in systems)
-        time.sleep(IDLE_POLL_SECONDS)
-        cpu_seconds = sum(system.get_cpu_seconds() for system in systems) - cpu_seconds
-        if cpu_seconds < IDLE_CORE_COUNT * IDLE_POLL_SECONDS:
-            return
 
 
 def format_result(workload: str, system: str, measurements: list[Measurement]) -> str:

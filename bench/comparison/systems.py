@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from abc import ABC, abstractmethod
 from pathlib import Path
 
@@ -13,6 +14,9 @@ from bench.process_statistics import read_cpu_seconds
 from tests.cluster.harness import HOST, TWINLEAF, Cluster, run_program, wait_until
 
 POSTGRESQL_PROGRAM_DIRECTORY = Path("/usr/lib/postgresql/15/bin")
+IDLE_CORE_COUNT = 0.3
+IDLE_POLL_SECONDS = 0.25
+IDLE_TIMEOUT_SECONDS = 120
 
 
 class System(ABC):
@@ -77,6 +81,17 @@ class System(ABC):
                 return False
 
         wait_until(has_result, f"'{sql}' to return {expected_text}", 120)
+
+
+def wait_until_idle(systems: list[System]) -> None:
+    """Lets replicas and background work catch up, so that they do not slow the next run."""
+    deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        cpu_seconds = sum(system.get_cpu_seconds() for system in systems)
+        time.sleep(IDLE_POLL_SECONDS)
+        cpu_seconds = sum(system.get_cpu_seconds() for system in systems) - cpu_seconds
+        if cpu_seconds < IDLE_CORE_COUNT * IDLE_POLL_SECONDS:
+            return
 
 
 class ProgramCluster(Cluster):
