@@ -62,3 +62,26 @@ three flaws, which were found by reading the code and fixed together.
 A row whose queue has had over 512 waiters for a second also refuses further ones, so that it cannot take
 all connections. Afterwards 5,000 connections on one item reached 67,000 statements/s on one machine, with
 the item's leaf at about one core (one run).
+
+## A sale that sells out
+
+A decrement that could not be admitted took the exclusive lock, and kept it until its client rolled back. So
+buyers of a sold-out item were served at one per round trip, and the rest got error 1213.
+
+The bounds of the `WHERE` clause are now separate from those of checks and types. If the row is outside them
+whichever increments commit, the update answers "no row" and keeps no lock. That does not depend on the
+statement's history, which only commits can train. For the last units, using the exclusive lock as a barrier
+was rejected: it stops all other buyers, and after aborts it sells the rest one commit at a time. An uncertain
+update instead waits for the latest holder without a place in the queue, and looks again.
+
+`twinleaf-bench marketplace run --mix sale`, in which half of the checkouts find no stock. One aggregator and
+one pair on 8 cores, three alternating runs; a proxy added about 14 ms to the clients' round trip.
+
+| Load | Before | After |
+|---|---|---|
+| 2,000 checkouts/s for 5 s, with the delay | About 250 sold, 800 sold out, 9,040 errors | About 4,970 sold, 5,100 sold out, no errors |
+| 256 connections in a closed loop, no delay: answers per second | 820 to 1,520 | 8,000 to 8,640 |
+| The same with `--mix hot-item` | 7,200 to 8,030 | 7,350 to 8,100 |
+
+With the delay, the checkout p99 was still 1.0 to 1.2 s. Each run began with an untrained history, which is
+the likely cause; it was not measured separately.

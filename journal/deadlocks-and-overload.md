@@ -53,3 +53,22 @@ p99 comes from about 300 probes per run, so it is rough.
 Because the first p99 straddles 50 ms, the target is now 11 ms and a statement sleeps three times instead
 of four. A run on a busy machine said nothing about that change: the leaf was not the bottleneck, and
 nothing was shed.
+
+## Refusals without overload
+
+On 240 machines, about 1,000 statements a second were refused for 50 s at a rate that had never loaded a leaf
+beyond 44%, and nothing recorded why. That run was not reproduced. Reading the code found three ways for a
+limit to outlast its overload:
+
+- A limit needs about 60 good periods to rise and end, but one period above 11 ms reset it to its minimum,
+  which is 2 requests for each of 240 coordinators. So one long iteration every three seconds kept it for
+  ever. Lowering now takes two slow periods in a row, and a period that is two thirds idle doubles the limit.
+- Requests that wait for a lock counted as in flight, so two buyers of a busy item closed a link. The leaf
+  now adds them to the limit.
+- The limit travels only in replies, so a coordinator that admitted nothing never saw it rise. The leaf now
+  answers each report of shedding.
+
+Each cause of refusal is now counted and logged. `bench.cascade` on 8 cores, which is fewer than it needs,
+three alternating runs: the survivor served 72, 81 and 98% of one leaf's capacity before, and 77, 90 and 86%
+after, with a p99 of 74 to 112 ms and 82 to 105 ms. No `verify` was refused. One run after the change logged
+three leaf failures for two kills; its logs were not kept.

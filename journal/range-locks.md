@@ -58,6 +58,14 @@ and locked the whole range. A cluster test showed it. The plan now remembers the
 `FOR UPDATE` of a reference table locked one copy, while foreign key checks lock the copy beside the child.
 It now locks all copies.
 
+Restarting only the youngest transaction was not enough. Two clients repeated `UPDATE ... WHERE state = 0` on
+16 partitions without a pause, beside ten that inserted three such rows per transaction. Half of all
+transactions got error 1213, because a scan that has queued behind another is older than the inserters. A
+statement that can restart is now the preferred victim, and wins in its tenth attempt so that it cannot
+starve. That leaves 5% in this extreme case (three runs of 2 s; 0.2.0, without ranges, had 0.3%). Eight queue
+workers beside four producers went from 1% to none, and six other patterns had none either way. Removing the
+rest needs a scan that drains all partitions before it locks any; that is not built.
+
 ## Cost
 
 The marketplace takes no range lock. `twinleaf-bench marketplace run --scale 5 --connections 256`, one
@@ -69,3 +77,7 @@ aggregator with 4 threads and two leaves with 2, on an idle 32-core EPYC; five a
 | 2000d08, range locks | 197,300 (190,500 to 206,300) | 37.6 µs (35.6 to 38.7) |
 
 The medians differ by 1.0% and 1.6%, which is less than the spread of either.
+
+Statements that now lock cost more. `INSERT ... SELECT COUNT(*)` over 524,288 rows takes about 50 ms instead
+of 14, because it leaves the scan threads. `INSERT ... WHERE NOT EXISTS` through a local index fell from
+3,200 to 550 a second with 12 clients on one key, and from 3,205 duplicates to none.
