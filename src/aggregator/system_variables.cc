@@ -72,6 +72,7 @@ Status SetIsolation(Value* value, SessionSettings* settings) {
     return MakeError(kWrongVariableValue,
                      "Variable 'transaction_isolation' can't be set to the value of '{}'", level);
   }
+  settings->has_assigned_isolation = true;
   value->SetString(level);
   return OkStatus();
 }

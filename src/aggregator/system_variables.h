@@ -35,6 +35,7 @@ struct SessionSettings {
   std::optional<Collation> result_collation = kDefaultCollation;
   TimeZone time_zone;
   access::Isolation isolation = access::Isolation::kReadCommitted;
+  bool has_assigned_isolation = false;
   bool autocommit = true;
   bool is_read_only = false;
   bool is_client_latin1 = false;

@@ -42,9 +42,10 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind == Kind::kBegin) {
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
-    if (statement.with_consistent_snapshot) {
-      next_isolation_ = std::max(next_isolation_.value_or(settings_->isolation),
-                                 access::Isolation::kRepeatableRead);
+    // MySQL ignores the clause at any other level than its default, REPEATABLE READ.
+    if (statement.with_consistent_snapshot && !next_isolation_ &&
+        !settings_->has_assigned_isolation) {
+      next_isolation_ = access::Isolation::kRepeatableRead;
     }
     Begin();
     return statement.with_consistent_snapshot ? data_->AcquireTransactionSnapshot() : OkStatus();

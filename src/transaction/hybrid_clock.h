@@ -28,6 +28,7 @@ class HybridClock {
 
   void ObserveTimestamp(Timestamp timestamp) { latest_ = std::max(latest_, timestamp); }
   Timestamp latest() const { return latest_; }
+  MonotonicTime GetMonotonicTime() const { return clock_->GetMonotonicTime(); }
 
  private:
   const io::Clock* clock_;

@@ -70,3 +70,16 @@ def test_many_own_writes_replace_their_entries(connection, reader):
     for condition in ("a = -1", "a >= 0"):
         rows = query(reader, f"SELECT COUNT(*) FROM t FORCE INDEX (a) WHERE {condition}")
         assert rows == [(row_count // 2,)]
+
+
+def test_consistent_snapshot_is_ignored_after_an_explicit_read_committed(connection, reader):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+    query(reader, "INSERT INTO t VALUES (1)")
+    query(reader, "COMMIT")
+    assert query(connection, "SELECT COUNT(*) FROM t") == [(0,)]
+    query(connection, "SET SESSION TRANSACTION ISOLATION LEVEL READ COMMITTED")
+    query(connection, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+    query(reader, "INSERT INTO t VALUES (2)")
+    query(reader, "COMMIT")
+    assert query(connection, "SELECT COUNT(*) FROM t") == [(2,)]

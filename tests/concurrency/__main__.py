@@ -33,9 +33,8 @@ def main() -> int:
         ):
             violation_count += 1
             print(report, end="\n\n", flush=True)
-    print(
-        f"{violation_count} violations in {arguments.seed_count * arguments.scenario_count} histories"
-    )
+    history_count = arguments.seed_count * arguments.scenario_count
+    print(f"{violation_count} violations in {history_count} histories")
     return 1 if violation_count else 0
 
 

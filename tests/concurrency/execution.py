@@ -129,6 +129,7 @@ def format_history(records: list[TransactionRecord]) -> str:
         level = f"[{record.isolation_level}] " if event is record.events[0] else ""
         wait = f" (after {last_number})" if last_number > number else ""
         lines.append(
-            f"{number:3} client {record.client_index}: {level}{event.statement.sql} -> {event.result}{wait}"
+            f"{number:3} client {record.client_index}: {level}{event.statement.sql} "
+            f"-> {event.result}{wait}"
         )
     return "\n".join(lines)

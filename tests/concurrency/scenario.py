@@ -43,8 +43,8 @@ COUNTER_TEMPLATES = (
     "UPDATE counter SET stock = stock - {key} WHERE id = {group} AND stock >= {key}",
     "UPDATE counter SET sold = sold + {amount} WHERE id = {group}",
 )
-# A column that is not read gets a new value: with an equal one, MySQL's settings decide whether the
-# row counts as written by the transaction.
+# A column that is not read gets a new value: with an equal one, MySQL's settings decide whether
+# the row counts as written by the transaction.
 WRITE_TEMPLATES = (
     "INSERT INTO parent VALUES ({key}, {other}, {group}, {amount})",
     "INSERT IGNORE INTO parent VALUES ({key}, {other}, {group}, {amount})",

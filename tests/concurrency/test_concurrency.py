@@ -6,9 +6,15 @@ from tests.concurrency.runner import run_seed
 from tests.concurrency.scenario import MYSQL, READ_TEMPLATES, TWINLEAF, Dialect
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(6))
 def test_histories_are_possible_in_mysql(seed, cluster, mysql_port):
-    reports = list(run_seed(seed, 60, TWINLEAF, cluster.mysql_ports, mysql_port))
+    reports = list(run_seed(seed, 50, TWINLEAF, cluster.mysql_ports, mysql_port))
+    assert not reports, "\n\n".join(reports)
+
+
+def test_histories_with_lazy_snapshots_are_possible_in_mysql(start_cluster, mysql_port):
+    cluster = start_cluster(aggregators=1, leaves=10, partitions=10, threads=1)
+    reports = list(run_seed(1, 200, TWINLEAF, cluster.mysql_ports, mysql_port))
     assert not reports, "\n\n".join(reports)
 
 

@@ -147,7 +147,7 @@ def check_snapshots(operations: Sequence[Operation], final: FinalState) -> Itera
 
 
 def check_commit_order(operations: Sequence[Operation], final: FinalState) -> Iterator[Violation]:
-    """One order of all writes explains every read of several accounts, and agrees with real time."""
+    """One order of all writes explains every read of several accounts and agrees with real time."""
     lists = {key: split_write_ids(write_ids) for key, write_ids in final.lists.items()}
     writes = {op.write_id: op for op in operations if op.kind in LIST_WRITES}
     # A node is a write id, the index of a read, or a time.

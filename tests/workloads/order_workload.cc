@@ -1,5 +1,6 @@
 #include "tests/workloads/order_workload.h"
 
+#include <array>
 #include <string>
 
 #include "io/fiber.h"
@@ -48,6 +49,7 @@ Status OrderWorkload::RunWrite(access::DataSession& session, uint32_t partition_
     TL_RETURN_IF_ERROR(test_support::RunScript(session, {step}).status());
   }
   TL_RETURN_IF_ERROR(session.Commit());
+  group.acknowledged_writes.set(write_index);
   if (have_clocks_agreed_()) {
     write.start_time = start_time;
     write.acknowledgement_time = now();
@@ -59,19 +61,34 @@ Status OrderWorkload::RunWrite(access::DataSession& session, uint32_t partition_
 Status OrderWorkload::RunRead(access::DataSession& session, uint32_t partition_count,
                               Group& group) {
   Read read{DrawPartitions()};
-  const bool is_transaction = DrawNumber(4) == 0;
+  const bool is_transaction = DrawNumber(3) == 0;
+  const WriteMask earlier_writes = group.acknowledged_writes;
   std::vector<std::vector<Step>> statements;
   for (size_t i = 0; i < kGroupPartitionCount; ++i) {
     if (!read.partitions[i]) continue;
     if (is_transaction || statements.empty()) statements.emplace_back();
     statements.back().push_back(MakeStep(Step::Kind::kScan, group.index, i, partition_count));
   }
+  std::array<size_t, kGroupWriteCount> partition_counts{};
   if (is_transaction) session.BeginTransaction(access::Isolation::kRepeatableRead);
   for (const std::vector<Step>& steps : statements) {
     TL_ASSIGN_OR_RETURN(const std::vector<test_support::Row> rows,
-                        test_support::RunScript(session, steps, {.is_scan = DrawNumber(4) == 0}));
-    for (const test_support::Row& row : rows) read.visible_writes |= std::stoull(row.value);
+                        test_support::RunScript(session, steps,
+                                                {.is_scan = DrawNumber(4) == 0,
+                                                 .has_lazy_snapshot = DrawNumber(4) != 0}));
+    for (const test_support::Row& row : rows) {
+      const WriteMask writes = std::stoull(row.value);
+      read.visible_writes |= writes;
+      for (size_t i = 0; i < kGroupWriteCount; ++i) partition_counts[i] += writes[i];
+    }
     if (is_transaction) io::SleepFiber(std::chrono::milliseconds(DrawNumber(10)));
+  }
+  for (size_t i = 0; i < group.writes.size(); ++i) {
+    const size_t expected_count = (group.writes[i].partitions & read.partitions).count();
+    if ((read.visible_writes[i] || earlier_writes[i]) && partition_counts[i] != expected_count) {
+      ReportViolation("a read saw write {} of group {} in {} partitions, expected {}", i,
+                      group.index, partition_counts[i], expected_count);
+    }
   }
   group.reads.push_back(read);
   return OkStatus();

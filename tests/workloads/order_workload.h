@@ -41,6 +41,7 @@ class OrderWorkload final : public Workload {
   struct Group {
     size_t index = 0;
     std::deque<Write> writes;
+    WriteMask acknowledged_writes;
     std::vector<Read> reads;
   };
 

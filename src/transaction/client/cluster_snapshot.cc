@@ -14,7 +14,7 @@ ClusterSnapshot::~ClusterSnapshot() {
 }
 
 Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
-                                StatementWaiter* waiter) {
+                                bool needs_history, StatementWaiter* waiter) {
   catalog_version_ = router_->catalog_version();
   RequestBatch batch(router_, waiter);
   size_t available_count = 0;
@@ -27,7 +27,8 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   for (Request& request : batch.requests()) {
     PaceFanOut(links_.size());
     router_->StartRequest(request);
-    PinSnapshot message{request.id, id_, available_count < router_->partition_count()};
+    PinSnapshot message{request.id, id_, available_count < router_->partition_count(),
+                        needs_history};
     message.partitions.reserve(request.target_indexes.size());
     for (const PartitionId partition : request.target_indexes) {
       message.partitions.push_back(router_->GetEpoch(partition));

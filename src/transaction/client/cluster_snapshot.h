@@ -26,8 +26,8 @@ class ClusterSnapshot {
 
   // Pins those of `partitions` that are available, and fixes the timestamp. Fails only if it is
   // interrupted. Call it once. `is_read_next` promises a read of all of them at once, which
-  // then carries the second round.
-  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next,
+  // then carries the second round. See PinSnapshot for `needs_history`.
+  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next, bool needs_history,
                  StatementWaiter* waiter);
 
   // Returns the link on which `partition` is pinned, or null.

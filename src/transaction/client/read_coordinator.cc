@@ -25,6 +25,8 @@ constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
+// Of a transaction's first read, each at a later timestamp. Then it pins a snapshot.
+constexpr int kMaxLazyAttemptCount = 3;
 
 // Returns whether a read is likely to meet a concurrent write, if there are any.
 bool IsWide(const access::Program& program, size_t target_count) {
@@ -151,7 +153,9 @@ class ReadResult final : public access::CallResult {
 
 void ReadCoordinator::EndTransaction() {
   has_transaction_snapshot_ = false;
-  if (snapshot_ != nullptr) conflicts_ = {};
+  if (IsSnapshotPinned()) conflicts_ = {};
+  lazy_snapshot_.reset();
+  predictor_.reset();
   snapshot_ = nullptr;
 }
 
@@ -171,8 +175,19 @@ Status ReadCoordinator::AcquireTransactionSnapshot() {
   return AcquireSnapshot({});
 }
 
+void ReadCoordinator::FillWriteCall(Call& call) const {
+  if (!has_transaction_snapshot_) return;
+  if (snapshot_ != nullptr) call.snapshot_id = snapshot_->id();
+  if (lazy_snapshot_) lazy_snapshot_->FillCall(call);
+}
+
+Link* ReadCoordinator::FindLink(PartitionId partition) const {
+  if (snapshot_ != nullptr) return snapshot_->FindLink(partition);
+  return lazy_snapshot_ ? lazy_snapshot_->FindLink(partition) : router_->FindLink(partition);
+}
+
 void ReadCoordinator::AddWriteConflicts(const Request& request) {
-  if (GetTransactionSnapshotId() == 0) return;
+  if (!has_transaction_snapshot_ || !IsSnapshotPinned()) return;
   conflicts_.written_partitions.insert(request.partitions.begin(), request.partitions.end());
   for (ByteReader reader(request.write_conflicts); !reader.empty();) {
     Reply::WriteConflict conflict;
@@ -209,7 +224,8 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
   }
   for (RetryState retry;;) {
     auto snapshot = std::make_unique<ClusterSnapshot>(router_);
-    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call, &state_.waiter));
+    TL_RETURN_IF_ERROR(snapshot->Acquire(
+        partitions, is_single_call, predictor_ && UsesLazySnapshots(*router_), &state_.waiter));
     // It does without the partitions that have failed, but waits for one that is moving.
     const auto moving = std::ranges::find_if(partitions, [&](PartitionId id) {
       return snapshot->FindLink(id) == nullptr && router_->IsAvailable(id);
@@ -230,14 +246,14 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
                                   PartitionId* refused) {
   for (uint32_t i = 0; i < invocation.targets.size(); ++i) {
     *refused = invocation.targets[i].partition;
-    Link* link = snapshot_ != nullptr ? snapshot_->FindLink(*refused) : router_->FindLink(*refused);
+    Link* link = FindLink(*refused);
     if (!IsUsable(link)) return MakeErrorFromText(kNotServing, "");
     batch.AddTarget(link, i);
   }
   // More streams would only add to the work of merging a long output.
   const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
   // Only one call sees one present state, so several need a snapshot or a timestamp.
-  const bool can_split = snapshot_ != nullptr || read_timestamp_ != 0;
+  const bool can_split = IsSnapshotPinned() || read_timestamp_ != 0;
   if (is_scan && can_split && !invocation.targets.empty() && !invocation.program.has_long_output &&
       !IsLarge(invocation)) {
     SplitRequests(batch.requests());
@@ -260,6 +276,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
     message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
     if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
+    if (lazy_snapshot_) lazy_snapshot_->FillCall(message);
     state_.SendCall(invocation, message, request);
   }
   const Request* failed = batch.Wait(
@@ -280,8 +297,52 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
-    const Invocation& invocation) {
+    const std::shared_ptr<const access::Program>& program, const Invocation& invocation) {
   auto result = std::make_unique<ReadResult>(&state_);
+  const bool is_first_read = has_transaction_snapshot_ && !IsSnapshotPinned();
+  if (is_first_read) predictor_.emplace(router_, program);
+  if (predictor_) predictor_->NoteRead(IsWide(*program, invocation.targets.size()));
+  const bool is_lazy =
+      is_first_read ? predictor_->PrefersLazySnapshot() : lazy_snapshot_.has_value();
+  TL_RETURN_IF_ERROR(is_lazy ? SendLazyReads(invocation, result->batch())
+                             : SendSnapshotReads(invocation, result->batch()));
+  TL_RETURN_IF_ERROR(result->ReserveWindows());
+  return result;
+}
+
+Status ReadCoordinator::SendLazyReads(const Invocation& invocation, RequestBatch& batch) {
+  const bool is_first_read = !lazy_snapshot_;
+  int remaining_attempt_count = kMaxLazyAttemptCount;
+  for (RetryState retry;;) {
+    if (is_first_read) lazy_snapshot_.emplace(router_);
+    if (lazy_snapshot_->HasCatalogChanged()) {
+      return MakeError(errors::kRetryable,
+                       "the catalog has changed since the transaction's snapshot; try again");
+    }
+    PartitionId partition = 0;
+    Status status = SendReads(invocation, batch, &partition);
+    const bool is_refused = HasErrorCode(status, kNotServing);
+    const bool is_too_old = HasErrorCode(status, kSnapshotTooOld);
+    if (!is_refused && !is_too_old && !HasErrorCode(status, errors::kRestartStatement)) {
+      if (is_first_read && !status.ok()) lazy_snapshot_.reset();
+      return status;
+    }
+    batch.Clear();
+    if (is_first_read) lazy_snapshot_.reset();
+    if (is_refused && (is_first_read || !lazy_snapshot_->UsesPreviousPrimary(partition))) {
+      TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
+    } else if (is_first_read) {
+      if (--remaining_attempt_count == 0) return SendSnapshotReads(invocation, batch);
+    } else if (!is_too_old || !lazy_snapshot_->UsePreviousPrimary(partition)) {
+      predictor_->NoteLazySnapshotFailure();
+      return MakeError(errors::kRetryable,
+                       "the transaction's snapshot is not available in partition {}: {}; try again",
+                       partition, is_refused || is_too_old ? "it is too old" : GetMessage(status));
+    }
+  }
+}
+
+Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestBatch& batch) {
   // The state that an earlier call has read cannot be replaced.
   const bool has_earlier_read = snapshot_ != nullptr || read_timestamp_ != 0;
   if (read_timestamp_ != 0 && !CanReadAtTimestamp(invocation)) {
@@ -309,10 +370,9 @@ StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
       }
     }
     PartitionId refused = 0;
-    Status status = SendReads(invocation, result->batch(), &refused);
-    if (status.ok()) status = result->ReserveWindows();
-    if (status.ok()) return result;
-    result->batch().Clear();
+    Status status = SendReads(invocation, batch, &refused);
+    if (status.ok()) return status;
+    batch.Clear();
     const bool is_refused = HasErrorCode(status, kNotServing);
     if (!is_refused && !HasErrorCode(status, errors::kRestartStatement)) return status;
     if (has_earlier_read && has_transaction_snapshot_) {

@@ -331,7 +331,7 @@ void Router::HandleMapChanged() {
       // The partner may have failed too. A write to it would then wait for one of them to return.
       if (link != nullptr) link->has_answered = false;
     }
-    route.link = link;
+    if (route.link != link) route.previous_link = std::exchange(route.link, link);
     route.epoch = map.GetPartition(id).epoch();
     if (link != nullptr) ++link->primary_count;
   }

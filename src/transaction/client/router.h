@@ -91,6 +91,8 @@ class Router {
 
   // Returns null if the partition has no primary. `partition` is below partition_count().
   Link* FindLink(PartitionId partition) const { return routes_[partition].link; }
+  // Returns the link of the primary before the present one, or null.
+  Link* FindPreviousLink(PartitionId partition) const { return routes_[partition].previous_link; }
   PartitionEpoch GetEpoch(PartitionId partition) const {
     return {partition, routes_[partition].epoch};
   }
@@ -131,6 +133,7 @@ class Router {
 
   const io::Environment& environment() const { return environment_; }
   uint32_t partition_count() const { return routes_.size(); }
+  size_t link_count() const { return links_.size(); }
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
@@ -141,6 +144,7 @@ class Router {
 
   struct Route {
     Link* link = nullptr;
+    Link* previous_link = nullptr;
     Epoch epoch = 0;
     // When the partition was last known to be failing over, unless it has served since.
     MonotonicTime failure_time = kNever;

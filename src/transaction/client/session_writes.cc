@@ -106,15 +106,16 @@ Status Session::SettlePartitions(const access::Program& program,
 }
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
-  return {
+  transaction::Call call{
       .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
                                      (is_serializable_ ? Call::kIsSerializable : 0)),
       .transaction = transaction,
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,
       .lock_wait_milliseconds = static_cast<uint64_t>(std::max<int64_t>(
-          std::chrono::duration_cast<std::chrono::milliseconds>(lock_wait_timeout_).count(), 0)),
-      .snapshot_id = reads_.GetTransactionSnapshotId()};
+          std::chrono::duration_cast<std::chrono::milliseconds>(lock_wait_timeout_).count(), 0))};
+  reads_.FillWriteCall(call);
+  return call;
 }
 
 // Every write is awaited, also after an error, so that the transaction knows all its branches.

@@ -128,6 +128,8 @@ void DrainPartition(ShardState& shard, Partition& partition, Task drained) {
        elapsed += kPollPeriod) {
     io::SleepFiber(kPollPeriod);
   }
+  // The final ceiling then covers the lazy snapshots that have begun.
+  shard.clock.CreateTimestamp();
   partition.StopWriting();
   partition.WaitUntilCanAnswer(partition.last_lsn());
   if (!partition.is_stopped()) drained();

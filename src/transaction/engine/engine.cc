@@ -45,6 +45,7 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
 
 void Engine::NotifyWhenIdle(Task callback) {
   barrier_fibers_.Start([this, callback = std::move(callback)]() mutable {
+    if (reads_.histories().is_enabled()) io::SleepFiber(kShortSnapshotDuration);
     WaitForReaders(shard_);
     callback();
   });
@@ -55,6 +56,7 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
   partition->start_time = shard_.environment.clock->GetMonotonicTime();
   participant_.RecoverBranches(partition);
+  reads_.histories().HandlePrimaryStarted(*partition);
   shard_.partitions[id] = std::move(partition);
   ScheduleTick();
 }
@@ -68,6 +70,7 @@ void Engine::HandlePrimaryStopped(PartitionId id) {
   if (entry.empty()) return;
   Partition& partition = *entry.mapped();
   partition.Stop();
+  reads_.histories().HandlePrimaryStopped(entry.mapped());
   const Status reason = MakeLostBranchError(id);
   for (const BranchPointer& branch : shard_.branches.ListPartition(partition)) {
     shard_.branches.EndBranch(*branch, reason);

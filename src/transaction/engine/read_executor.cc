@@ -118,6 +118,9 @@ class ReadExecutor::Read final : public Operation {
     }
     if (HasErrorCode(status, kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
+    } else if (HasErrorCode(status, kSnapshotTooOld)) {
+      Reply reply{.status = status, .partitions = {{refused_id_}}};
+      SendReply(reply);
     } else if (!status.ok()) {
       SendStatus(status);
     } else {
@@ -145,14 +148,18 @@ class ReadExecutor::Read final : public Operation {
            shard_.store->WaitForBlock(*block);
   }
 
-  Status Refuse(PartitionId partition) {
+  Status Refuse(PartitionId partition, ErrorCode code = kNotServing) {
     refused_id_ = partition;
-    return MakeErrorFromText(kNotServing, "");
+    return MakeErrorFromText(code, "");
   }
 
   // Updates `*thread` as the run moves on.
   Status RunAttempt(Thread* thread) {
-    TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
+    if (call_->has_lazy_snapshot()) {
+      TL_RETURN_IF_ERROR(PinPastState());
+    } else {
+      TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
+    }
     TL_RETURN_IF_ERROR(OpenPartitions());
     // The reads that waited with this one may have shown that the program is long.
     if (*thread == Thread::kShardLoop && IsExpectedToBeLong(*program_)) *thread = Thread::kScanLoop;
@@ -160,8 +167,8 @@ class ReadExecutor::Read final : public Operation {
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
     // A stream cannot start again after its first chunk, and a long run should not be wasted.
-    const bool can_stream =
-        !snapshot_->can_conflict() || call_->snapshot_id != 0 || waits_for_outcomes_;
+    const bool can_stream = !snapshot_->can_conflict() || call_->snapshot_id != 0 ||
+                            call_->has_lazy_snapshot() || waits_for_outcomes_;
     if (*thread == Thread::kWorker || (!can_stream && program_->kind != Program::Kind::kScan)) {
       *thread = Thread::kWorker;
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
@@ -171,14 +178,14 @@ class ReadExecutor::Read final : public Operation {
   }
 
   // On success, every target is served under a lease until the fiber waits again.
-  Status WaitForTargets() {
+  Status WaitForTargets(std::span<const Call::Target> targets) {
     const auto is_ready = [&](const Call::Target& target) {
       const auto& partition = shard_.FindServingPartition(target.partition);
       return partition != nullptr && partition->CanAnswer(0) && shard_.HasClockReached(*partition);
     };
     for (;;) {
-      const auto target = std::ranges::find_if_not(call_->targets, is_ready);
-      if (target == call_->targets.end()) return OkStatus();
+      const auto target = std::ranges::find_if_not(targets, is_ready);
+      if (target == targets.end()) return OkStatus();
       // A copy, because the shard's table can change during the wait.
       std::shared_ptr<Partition> partition = shard_.FindServingPartition(target->partition);
       if (partition == nullptr) return Refuse(target->partition.id);
@@ -190,7 +197,7 @@ class ReadExecutor::Read final : public Operation {
   }
 
   Status PinPresentState() {
-    TL_RETURN_IF_ERROR(WaitForTargets());
+    TL_RETURN_IF_ERROR(WaitForTargets(call_->targets));
     const Timestamp timestamp = call_->read_timestamp;
     const bool can_share = call_->targets.size() == 1 && timestamp == 0 && !waits_for_outcomes_;
     snapshot_ = can_share ? executor_.FindSharedSnapshot(call_->targets[0].partition) : nullptr;
@@ -213,6 +220,28 @@ class ReadExecutor::Read final : public Operation {
                                           ChoosePresentTimestamp(*snapshot_, shard_.clock)),
                     /*is_partial=*/true);
     if (can_share) executor_.ShareSnapshot(snapshot_);
+    return OkStatus();
+  }
+
+  Status PinPastState() {
+    const Timestamp timestamp = call_->read_timestamp;
+    const MonotonicTime start_time = call_->GetSnapshotStartBound(shard_.clock.GetMonotonicTime());
+    List<std::shared_ptr<Partition>> terms;
+    List<Call::Target> present_targets;
+    for (const Call::Target& target : call_->targets) {
+      auto term = executor_.histories_.FindFormerTerm(target.partition.id, timestamp, start_time);
+      term != nullptr ? terms.push_back(std::move(term)) : present_targets.push_back(target);
+    }
+    TL_RETURN_IF_ERROR(WaitForTargets(present_targets));
+    for (const Call::Target& target : present_targets)
+      terms.push_back(shard_.FindServingPartition(target.partition));
+    snapshot_ = std::make_shared<Snapshot>();
+    for (const std::shared_ptr<Partition>& term : terms) {
+      if (!snapshot_->PinPast(term, timestamp, start_time))
+        return Refuse(term->id(), kSnapshotTooOld);
+    }
+    snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot, timestamp),
+                    /*is_partial=*/true);
     return OkStatus();
   }
 
@@ -397,6 +426,7 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
   if (call.read_timestamp != 0) {
     shard_->clock.ObserveTimestamp(call.read_timestamp);
     shard_->clock.CreateTimestamp();
+    if (call.has_lazy_snapshot()) histories_.Enable();
   }
   std::optional<Thread> thread =
       IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
@@ -478,6 +508,10 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
       return ChooseBlockingThread(program);
     }
     if (run.FindDamagedTarget()) return Thread::kShardLoop;
+    // A lazy snapshot may be able to hide the later version.
+    if (call.has_lazy_snapshot() && HasErrorCode(reply.status, errors::kRestartStatement)) {
+      return Thread::kShardLoop;
+    }
   }
   if (run.has_exceeded_budget()) {
     NoteRunLength(program, /*is_long=*/true);
@@ -497,6 +531,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
 }
 
 void ReadExecutor::HandlePinSnapshot(Peer& peer, const PinSnapshot& request) {
+  if (request.needs_history) histories_.Enable();
   fibers_.Start([&] { PinPartitions(peer, request); });
 }
 
@@ -535,7 +570,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
 void ReadExecutor::WaitForPreparedTransactions(const Snapshot& snapshot) {
   std::vector<WriteSet*> write_sets;
   for (const auto& [id, pinned] : snapshot.partitions()) {
-    std::ranges::copy_if(pinned.prepared_sets, std::back_inserter(write_sets),
+    std::ranges::copy_if(pinned.uncertain_sets, std::back_inserter(write_sets),
                          [](const WriteSet* write_set) { return !write_set->is_overdue; });
   }
   if (write_sets.empty()) return;

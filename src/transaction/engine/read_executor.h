@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/fiber.h"
+#include "transaction/engine/history_keeper.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/engine/snapshot.h"
 
@@ -23,6 +24,8 @@ class ReadExecutor {
   void HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program);
   void HandlePinSnapshot(Peer& peer, const PinSnapshot& request);
   void HandleSealSnapshot(Peer& peer, const SealSnapshot& request);
+
+  HistoryKeeper& histories() { return histories_; }
 
  private:
   class Read;
@@ -50,6 +53,7 @@ class ReadExecutor {
   void WaitForPreparedTransactions(const Snapshot& snapshot);
 
   ShardState* shard_;
+  HistoryKeeper histories_{shard_};
   std::string inline_output_;
   std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
   io::FiberGroup fibers_;

@@ -48,10 +48,26 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   std::ranges::copy(partition->write_sets(), std::back_inserter(pinned.write_sets));
   for (const auto& write_set : pinned.write_sets) {
     if (write_set->state() == WriteSet::State::kPrepared) {
-      pinned.prepared_sets.push_back(write_set.get());
+      pinned.uncertain_sets.push_back(write_set.get());
     }
   }
   partition->write_set_subscribers.push_back(&pinned.write_sets);
+}
+
+bool Snapshot::PinPast(const std::shared_ptr<Partition>& partition, Timestamp timestamp,
+                       MonotonicTime start_time) {
+  TL_CHECK(!is_sealed_);
+  PinnedPartition pinned{partition};
+  pinned.past_rows = partition->version_history().FindRows(timestamp, &pinned.write_sets);
+  if (pinned.past_rows == nullptr) return false;
+  std::ranges::copy(partition->write_sets(), std::back_inserter(pinned.write_sets));
+  for (const auto& write_set : pinned.write_sets) {
+    if (write_set->state() >= WriteSet::State::kPrepared && write_set->durable_time <= start_time) {
+      pinned.uncertain_sets.push_back(write_set.get());
+    }
+  }
+  partitions_.try_emplace(partition->id(), std::move(pinned));
+  return true;
 }
 
 void Snapshot::Seal(Visibility visibility, bool is_partial) {
@@ -67,12 +83,12 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
              "partition {} has rows of timestamp {}, above the snapshot's {}", id,
              pinned.max_applied_timestamp, visibility.timestamp);
     // Both lists are in the same order.
-    auto next_prepared = pinned.prepared_sets.begin();
+    auto next_uncertain = pinned.uncertain_sets.begin();
     for (const auto& write_set : pinned.write_sets) {
-      const bool was_prepared =
-          next_prepared != pinned.prepared_sets.end() && *next_prepared == write_set.get();
-      if (was_prepared) ++next_prepared;
-      const bool may_precede_reader = is_partial && was_prepared;
+      const bool is_uncertain =
+          next_uncertain != pinned.uncertain_sets.end() && *next_uncertain == write_set.get();
+      if (is_uncertain) ++next_uncertain;
+      const bool may_precede_reader = is_partial && is_uncertain;
       if (may_precede_reader || CanBecomeVisible(*write_set, visibility)) {
         pinned.overlay.Add(write_set.get(), may_precede_reader);
         can_conflict_ |= (may_precede_reader || visibility.kind == Visibility::Kind::kTimestamp) &&
@@ -85,7 +101,9 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
 RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
                              const WriteBuffer* own_writes, ReadController* controller) const {
   TL_CHECK(is_sealed_);
-  return {{partition, rows_.get(), mode, &partitions_.at(partition).overlay, own_writes},
+  const PinnedPartition& pinned = partitions_.at(partition);
+  return {{partition, (pinned.past_rows != nullptr ? pinned.past_rows : rows_).get(), mode,
+           &pinned.overlay, own_writes},
           visibility_,
           controller};
 }

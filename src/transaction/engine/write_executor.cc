@@ -136,7 +136,7 @@ class WriteExecutor::Write final : public Operation {
     shard_.WaitForClock(*branch.partition);
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
     run.output_memory = context.TakeOutputMemory();
-    if (status.ok() && call_->snapshot_id != 0) {
+    if (status.ok() && (call_->snapshot_id != 0 || call_->has_lazy_snapshot())) {
       write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
     }
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());
