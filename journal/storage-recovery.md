@@ -25,6 +25,11 @@ partition that moves away and back can have new files there by then. Files are t
 before a check that their range has no row. That check needs no record of the deletion, so a restart, and
 the first start on a directory of 0.2.0, simply run it on all files.
 
+The first version assumed that a deletion marker in the last level hides nothing outside its own file. But
+RocksDB 7.8 can end a file between two versions of one key, if a snapshot keeps both. After a mass `DELETE`
+and a restart, deleting that file brought the row back: a test that deleted 1,000 rows found row 832 again. A file that
+shares its last key with the next one is now left to the compaction.
+
 ## A queue table fell from 2,900 to 136 polls/s after a restart
 
 Each poll passed three million deletion markers, on the shard's loop, and the few rows behind them were

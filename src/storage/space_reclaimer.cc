@@ -17,24 +17,33 @@ constexpr auto kSnapshotPollPeriod = std::chrono::milliseconds(200);
 struct DeadFile {
   std::string name;
   KeyRange range;
+  // The next file of its level starts with its last key, and may have a row that this one deletes.
+  bool shares_last_key = false;
 };
 
 // Returns the files that satisfy `is_candidate` and whose key range has no row. Files never change,
 // so later readers will not need their rows either.
 template <typename Predicate>
 StatusOr<std::vector<DeadFile>> FindDeadFiles(rocksdb::DB& database, Predicate is_candidate) {
+  // An ingested file can be listed before reads see its sequence number.
+  const rocksdb::SequenceNumber visible_sequence = database.GetLatestSequenceNumber();
   std::vector<rocksdb::LiveFileMetaData> files;
   database.GetLiveFilesMetaData(&files);
   RocksDbReader reader(&database, nullptr);
   std::vector<DeadFile> dead_files;
   for (const rocksdb::LiveFileMetaData& file : files) {
-    if (!is_candidate(file)) continue;
+    if (file.largest_seqno > visible_sequence || !is_candidate(file)) continue;
     KeyRange range{file.smallestkey, file.largestkey + '\0'};
     const auto cursor =
         reader.ScanEncodedRange(range, ScanDirection::kForward, ReadMode::kBlocking);
     if (cursor->Next()) continue;
     TL_RETURN_IF_ERROR(cursor->status());
-    dead_files.push_back({file.name, std::move(range)});
+    const bool shares_last_key =
+        std::ranges::any_of(files, [&](const rocksdb::LiveFileMetaData& other) {
+          return &other != &file && other.level == file.level &&
+                 other.smallestkey == file.largestkey;
+        });
+    dead_files.push_back({file.name, std::move(range), shares_last_key});
   }
   return dead_files;
 }
@@ -106,7 +115,9 @@ Status SpaceReclaimer::FreeFiles(const std::vector<KeyRange>& ranges) {
   TL_RETURN_IF_ERROR(FlushMemtables(database_));
   // This frees the last level without reading it. RocksDB refuses the files of other levels, whose
   // deletion markers may still hide rows, and those that a compaction has replaced.
-  for (const DeadFile& file : dead_files) database_.DeleteFile(file.name).PermitUncheckedError();
+  for (const DeadFile& file : dead_files) {
+    if (!file.shares_last_key) database_.DeleteFile(file.name).PermitUncheckedError();
+  }
   for (const KeyRange& range : ranges) TL_RETURN_IF_ERROR(CompactKeyRange(database_, range));
   return OkStatus();
 }

@@ -1,0 +1,83 @@
+#include "storage/space_reclaimer.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <chrono>
+#include <filesystem>
+#include <thread>
+
+#include "storage/block_load_monitor.h"
+#include "storage/rocksdb_reader.h"
+
+namespace twinleaf::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+class SpaceReclaimerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    options.statistics = CreateBlockLoadMonitor();
+    options.compression = rocksdb::kNoCompression;
+    options.target_file_size_base = 2 << 20;
+    // As after a crash, no compaction follows the end of a snapshot.
+    options.disable_auto_compactions = true;
+    rocksdb::DB* opened = nullptr;
+    ASSERT_TRUE(rocksdb::DB::Open(options, directory, &opened).ok());
+    database.reset(opened);
+  }
+
+  void TearDown() override {
+    database.reset();
+    std::filesystem::remove_all(directory);
+  }
+
+  static std::string MakeKey(size_t index) { return fmt::format("{:06}", index); }
+
+  // Returns false after a timeout.
+  bool WaitForFileSize(uint64_t max_total_size) const {
+    const auto deadline = std::chrono::steady_clock::now() + 60s;
+    for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(10ms)) {
+      uint64_t size = 0;
+      database->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+      if (size <= max_total_size) return true;
+    }
+    return false;
+  }
+
+  const std::string directory = "space_reclaimer_test_" + std::to_string(getpid());
+  std::unique_ptr<rocksdb::DB> database;
+};
+
+TEST_F(SpaceReclaimerTest, KeepsADeletionWhoseRowIsInTheNextFile) {
+  constexpr size_t kRowCount = 1200;
+  constexpr size_t kDeletedRowCount = 1000;
+  // Above the block size, so that each file ends after a deletion marker and before its row.
+  const std::string value(5000, 'v');
+  const KeyRange all_keys{MakeKey(0), MakeKey(kRowCount)};
+  for (size_t i = 0; i < kRowCount; ++i) ASSERT_TRUE(database->Put({}, MakeKey(i), value).ok());
+  {
+    const RocksDbReader snapshot(database.get(), database->GetSnapshot());
+    for (size_t i = 0; i < kDeletedRowCount; ++i) {
+      ASSERT_TRUE(database->Delete({}, MakeKey(i)).ok());
+    }
+    ASSERT_TRUE(FlushMemtables(*database).ok());
+    // The first compaction only moves the file.
+    for (int i = 0; i < 2; ++i) ASSERT_TRUE(CompactKeyRange(*database, all_keys).ok());
+  }
+
+  const SpaceReclaimer reclaimer(database.get());
+  ASSERT_TRUE(WaitForFileSize(kRowCount * value.size() / 3));
+
+  RocksDbReader reader(database.get(), nullptr);
+  const auto rows = reader.ScanEncodedRange(all_keys, ScanDirection::kForward, ReadMode::kBlocking);
+  ASSERT_TRUE(rows->Next());
+  EXPECT_EQ(rows->key(), MakeKey(kDeletedRowCount));
+}
+
+}  // namespace
+}  // namespace twinleaf::storage
