@@ -14,22 +14,12 @@ using Urgency = storage::LogWriter::Urgency;
 
 // A larger message would delay the replica's first sync, and could exceed the transport's limit.
 constexpr size_t kMaxBatchedSize = size_t{1} << 20;
-constexpr Duration kDialDelay = std::chrono::milliseconds(20);
 
 }  // namespace
 
 Peer::Peer(const io::Environment& environment, rpc::Transport* transport,
            topology::ControlClient* control, rpc::Endpoint endpoint)
-    : environment_(environment),
-      transport_(transport),
-      control_(control),
-      endpoint_(endpoint),
-      dial_timer_(environment.loop) {
-  // If both dialed at once, each direction would have a connection, and acknowledgements, of its
-  // own.
-  if (endpoint < transport->GetLocalEndpoint())
-    dial_timer_.Start(kDialDelay, [this] { ScheduleFlush(); });
-}
+    : environment_(environment), transport_(transport), control_(control), endpoint_(endpoint) {}
 
 bool Peer::IsUnresponsive() const { return silent_tick_count_ >= kUnresponsiveTickCount; }
 
@@ -59,7 +49,6 @@ void Peer::ScheduleFlush() {
 }
 
 void Peer::Flush() {
-  if (dial_timer_.is_pending()) return;
   transport_->Send(endpoint_, rpc::Service::kReplication, [this](ByteWriter& writer) {
     writer.WriteVarint(control_->GetMap()->version());
     writer.WriteFixed<int64_t>(environment_.clock->GetMonotonicTime().time_since_epoch().count());
@@ -83,10 +72,6 @@ void Peer::HandleMessage(const rpc::Message& message, SectionHandler handler) {
   received_send_time_ = send_time;
   grant_expiry_ = now + kGrantDuration;
   silent_tick_count_ = 0;
-  if (dial_timer_.is_pending()) [[unlikely]] {
-    dial_timer_.Cancel();
-    ScheduleFlush();
-  }
   while (!reader.empty()) {
     const Section section = ReadSection(reader);
     if (reader.ok()) handler(section);

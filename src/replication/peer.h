@@ -72,7 +72,6 @@ class Peer : public std::enable_shared_from_this<Peer> {
   std::string output_;
   bool has_immediate_output_ = false;
   bool is_flush_scheduled_ = false;
-  io::Timer dial_timer_;  // Pending while the output waits for the peer to open the link.
 };
 
 // The peers that some partition refers to. A peer ends with its last reference.
