@@ -84,6 +84,7 @@ class ClientConnection final : private ClientChannel::Handler {
   void SendStatus(const Status& status);
 
   SqlThread* thread_;
+  MonotonicTime last_command_time_;
   io::FiberGroup* fibers_;
   Task destroy_;
   ClientChannel channel_;

@@ -31,6 +31,15 @@ class EventLoop {
 
   // Does nothing if the timer has fired.
   virtual void CancelTimer(TimerId id) = 0;
+
+  // Reports a request whose client would hardly notice if this loop polled only every `interval`.
+  // Call it for each request. From `min_requests_per_second` on, the loop may then collect events
+  // for about the mean of these intervals.
+  virtual void AllowPollInterval(Duration /*interval*/, int /*min_requests_per_second*/) {}
+
+  // Returns the present least time between two polls. I/O, timers and the tasks of other threads
+  // can wait for that long.
+  virtual Duration GetPollInterval() const { return {}; }
 };
 
 // A restartable timer that is cancelled when it is destroyed.

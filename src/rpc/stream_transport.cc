@@ -25,6 +25,15 @@ class StreamTransport::Connection final : private io::StreamHandler {
     handshake_timer_.Start(kHandshakeTimeout, [this] { transport_->CloseConnection(*this); });
   }
 
+  // Tells the peer if the poll interval of this side's loop has changed.
+  void AnnouncePollInterval() {
+    const Duration interval = transport_->environment_.loop->GetPollInterval();
+    if (std::exchange(announced_poll_interval_, interval) == interval) return;
+    AppendFrame(
+        kPollIntervalFrameType, [&](ByteWriter& writer) { writer.WriteVarint(interval.count()); },
+        &stream->GetOutputBuffer());
+  }
+
   std::unique_ptr<io::Stream> stream;
   std::list<Connection>::iterator position;
   // Empty for an accepted connection.
@@ -47,11 +56,23 @@ class StreamTransport::Connection final : private io::StreamHandler {
         return consumed_size;
       } else {
         consumed_size += (*frame)->GetEncodedSize();
-        has_hello ? transport_->Dispatch((*frame)->type, {peer, peer_boot_id_, (*frame)->payload})
-                  : HandleHello(**frame);
+        has_hello ? HandleFrame(**frame) : HandleHello(**frame);
       }
     }
     return input.size();
+  }
+
+  void HandleFrame(const Frame& frame) {
+    if (frame.type == kPollIntervalFrameType) {
+      peer_poll_interval_ = Duration(static_cast<uint32_t>(ByteReader(frame.payload).ReadVarint()));
+      return;
+    }
+    if (frame.type == static_cast<uint8_t>(Service::kRequest)) {
+      // The peer is busy, or it would have no interval, and a frame can hold several requests.
+      constexpr int kMinFramesPerSecond = 1500;
+      transport_->environment_.loop->AllowPollInterval(peer_poll_interval_, kMinFramesPerSecond);
+    }
+    transport_->Dispatch(frame.type, {peer, peer_boot_id_, frame.payload});
   }
 
   void HandleHello(const Frame& frame) {
@@ -84,6 +105,8 @@ class StreamTransport::Connection final : private io::StreamHandler {
   StreamTransport* transport_;
   io::Timer handshake_timer_;
   BootId peer_boot_id_ = 0;
+  Duration announced_poll_interval_{};
+  Duration peer_poll_interval_{};
 };
 
 StreamTransport::StreamTransport(Messenger* messenger, ShardIndex shard,
@@ -110,6 +133,7 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
     const auto entry = links_.find(receiver);
     const Link& link = entry != links_.end() ? entry->second : OpenLink(receiver);
     if (!link.is_failed) {
+      if (service == Service::kRequest) link.connections.front()->AnnouncePollInterval();
       io::Stream& stream = *link.connections.front()->stream;
       AppendFrame(type, encode, &stream.GetOutputBuffer());
       if (stream.GetPendingOutputSize() > kMaxPendingOutputSize) CloseLink(receiver);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <thread>
 
 #include "base/check.h"
 #include "io/linux/durable_writer.h"
@@ -64,6 +65,7 @@ void EpollLoop::CancelTimer(TimerId id) {
 void EpollLoop::Run() {
   while (!is_stopped_) {
     FinishIteration();
+    WaitForPollInterval();
     WaitForEvents();
     if (durable_writer_) durable_writer_->RunCompletions();
     RunExpiredTimers();
@@ -101,6 +103,13 @@ DurableWriter& EpollLoop::GetDurableWriter() {
   return *durable_writer_;
 }
 
+// Senders find no waiter on the sockets meanwhile, which saves them the wake-up.
+void EpollLoop::WaitForPollInterval() {
+  const Duration interval = poll_controller_.interval();
+  if (interval == Duration::zero() || has_posted_tasks_) return;
+  std::this_thread::sleep_for(poll_time_ + interval - clock_->GetMonotonicTime());
+}
+
 void EpollLoop::WaitForEvents() {
   is_sleeping_ = true;
   Duration timeout = has_posted_tasks_ ? Duration::zero() : kMaxSleep;
@@ -116,6 +125,8 @@ void EpollLoop::WaitForEvents() {
   is_sleeping_.store(false, std::memory_order_relaxed);
   // After SIGCONT the wait fails with EINTR. Input that arrived meanwhile precedes the timers.
   if (event_count < 0) event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  poll_time_ = clock_->GetMonotonicTime();
+  poll_controller_.AdvanceTime(poll_time_);
   for (int i = 0; i < event_count; ++i) {
     if (Watcher* watcher = watchers_[events[i].data.fd]) watcher->HandleEvents(events[i].events);
   }

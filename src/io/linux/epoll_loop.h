@@ -13,6 +13,7 @@
 
 #include "io/clock.h"
 #include "io/linux/file_descriptor.h"
+#include "io/linux/poll_interval_controller.h"
 #include "io/phased_loop.h"
 
 namespace twinleaf::io {
@@ -38,6 +39,10 @@ class EpollLoop final : public PhasedLoop {
   void Post(Task task) override;
   TimerId StartTimer(Duration delay, Task task) override;
   void CancelTimer(TimerId id) override;
+  void AllowPollInterval(Duration interval, int min_requests_per_second) override {
+    poll_controller_.RecordRequest(interval, min_requests_per_second);
+  }
+  Duration GetPollInterval() const override { return poll_controller_.interval(); }
 
   // Runs iterations on the calling thread until RequestStop(), which is thread-safe.
   void Run();
@@ -53,6 +58,7 @@ class EpollLoop final : public PhasedLoop {
   DurableWriter& GetDurableWriter();
 
  private:
+  void WaitForPollInterval();
   void WaitForEvents();
   void RunExpiredTimers();
   void RunPostedTasks();
@@ -63,6 +69,8 @@ class EpollLoop final : public PhasedLoop {
   std::vector<Watcher*> watchers_;  // Indexed by descriptor.
   std::unique_ptr<DurableWriter> durable_writer_;
   bool is_stopped_ = false;
+  PollIntervalController poll_controller_;
+  MonotonicTime poll_time_;  // When the last poll returned.
 
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;
   absl::flat_hash_map<TimerId, MonotonicTime> timer_deadlines_;
