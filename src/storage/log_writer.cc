@@ -24,6 +24,7 @@ LogWriter::LogWriter(const io::Environment& environment, const std::string& path
       options_(options),
       buffer_(kFrameHeaderSize, '\0'),
       lazy_timer_(environment.loop),
+      window_timer_(environment.loop),
       blocking_tasks_(environment) {}
 
 StatusOr<std::unique_ptr<LogWriter>> LogWriter::Open(const io::Environment& environment,
@@ -66,12 +67,18 @@ FrameNumber LogWriter::Append(const LogRecord& record, Urgency urgency) {
 
 void LogWriter::ScheduleWrite() {
   if (std::exchange(is_write_requested_, true) || is_writing_) return;
-  environment_.loop->DeferFlush([this] { StartWrite(); });
+  const auto start_write = [this] { environment_.loop->DeferFlush([this] { StartWrite(); }); };
+  // While the loop polls at intervals, only every second iteration starts a write.
+  const Duration window = environment_.loop->GetPollInterval() * 3 / 2;
+  if (window == Duration::zero()) return start_write();
+  const Duration delay = write_start_time_ + window - environment_.clock->GetMonotonicTime();
+  delay > Duration::zero() ? window_timer_.Start(delay, start_write) : start_write();
 }
 
 void LogWriter::StartWrite() {
   is_write_requested_ = false;
   is_writing_ = true;
+  write_start_time_ = environment_.clock->GetMonotonicTime();
   lazy_timer_.Cancel();
   // Without a prepared segment the current file grows, which is slower but never waits.
   if (next_segment_ && segments_.back().end_offset + buffer_.size() > segments_.back().file_size) {

@@ -122,6 +122,8 @@ class LogWriter {
   bool is_write_requested_ = false;
   bool is_writing_ = false;
   io::Timer lazy_timer_;
+  io::Timer window_timer_;  // Pending while a requested write waits for more records.
+  MonotonicTime write_start_time_;
   io::BlockingTasks blocking_tasks_;
 };
 
