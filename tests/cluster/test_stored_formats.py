@@ -7,6 +7,7 @@ directories and a backup. Archives of earlier releases never change.
 import contextlib
 import json
 import shutil
+import signal
 import sys
 import tarfile
 import tempfile
@@ -70,6 +71,7 @@ QUERIES = [
 ]
 # Enough for LOAD DATA to ingest sorted runs.
 LOADED_ROW_COUNT = 80_000
+PAYMENT_COUNT = 50
 
 
 def read_answers(cluster, queries):
@@ -139,6 +141,23 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
         assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
 
 
+def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
+        assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+
+
+def archive_cluster(directory, archive_path):
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for path in sorted(directory.iterdir()):
+            if path.suffix not in (".log", ".pid"):
+                is_kept = lambda entry: None if "/LOG" in entry.name else entry  # noqa: E731
+                archive.add(path, path.name, filter=is_kept)
+
+
 def write_archive(version):
     with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
         directory = Path(directory_name)
@@ -164,12 +183,24 @@ def write_archive(version):
         with tarfile.open(ARCHIVE_DIRECTORY / f"backups/{version}.tar.xz", "w:xz") as archive:
             archive.add(backup_directory, ".")
         shutil.rmtree(backup_directory)
-        with tarfile.open(ARCHIVE_DIRECTORY / f"{version}.tar.xz", "w:xz") as archive:
-            for path in sorted(directory.iterdir()):
-                if path.suffix not in (".log", ".pid"):
-                    is_kept = lambda entry: None if "/LOG" in entry.name else entry  # noqa: E731
-                    archive.add(path, path.name, filter=is_kept)
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"{version}.tar.xz")
+
+
+def write_single_copy_archive(version):
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
+        directory = Path(directory_name)
+        with (
+            Cluster(directory, FIRST_PORT, aggregators=1, leaves=2, partitions=4) as cluster,
+            cluster.connect() as connection,
+        ):
+            query(connection, "CREATE DATABASE shop")
+            query(connection, "CREATE TABLE shop.payments (id INT PRIMARY KEY)")
+            cluster.kill_node("leaf-1", signal.SIGTERM)
+            for number in range(PAYMENT_COUNT):
+                query(connection, "INSERT INTO shop.payments VALUES (%s)", [number])
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"single-copy/{version}.tar.xz")
 
 
 if __name__ == "__main__":
     write_archive(sys.argv[1])
+    write_single_copy_archive(sys.argv[1])
