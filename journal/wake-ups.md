@@ -23,7 +23,9 @@ One run each; all runs saturated the machine. CPU per statement of aggregators a
 
 The pause was a `nanosleep` before `epoll_wait`, so that senders would find no waiter to wake.
 
-## Decision
+## First decision, since reversed
+
+[The poll interval](poll-interval.md) has the measurements at the real load per node.
 
 No delay. Wrong guess: we expected the pause to halve the wake-ups. A leaf of this topology gets a
 request every 1.3 ms, so a pause that fits the latency limit collects about one request, and adds a
