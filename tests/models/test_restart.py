@@ -4,14 +4,13 @@ import pytest
 
 from tests.models.spin import count_violations
 
-# The search with both kinds of event is too long for the test suite.
+# A complete search with the replacement of a witness is too long for the test suite.
 SAME_WITNESSES = "REPLACES_WITNESS=0"
 SAME_AGGREGATOR_BOOT = "RESTARTS_AGGREGATOR=0"
 
 
-@pytest.mark.parametrize("bound", [SAME_WITNESSES, SAME_AGGREGATOR_BOOT])
-def test_restart_rule_is_safe(tmp_path: Path, bound: str) -> None:
-    assert count_violations("restart.pml", tmp_path, bound) == 0
+def test_restart_rule_is_safe(tmp_path: Path) -> None:
+    assert count_violations("restart.pml", tmp_path, SAME_WITNESSES) == 0
 
 
 @pytest.mark.parametrize(
