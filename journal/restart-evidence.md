@@ -55,6 +55,9 @@ after a power loss no map may show the last drop.
   told the restarted leaf "nothing". The aggregator now closes its link to the silent copy first.
 - Leaves that resolve a transaction tell each other of committed state, and no aggregator learns that
   position. Those answers wait for the witnesses, even with a replica.
+- A participant acknowledged a commit decision without its position, and the others then deleted their
+  outcomes. An old disk with only the prepare record passed every check, and aborted its half of an
+  acknowledged transaction. That acknowledgement now carries the position.
 - In a cluster of three or five nodes the dead partner stayed a voter, and after restarts an election
   needs all voters. A lost voter now goes even without a replacement.
 - `REMOVE LEAF ... FORCE` made the returning leaf delete the very writes that had been given up.

@@ -78,6 +78,12 @@ class RestartTest : public ControlPlaneFixture {
     WriteEveryPartition();
   }
 
+  PartitionId FindPartitionOfOtherPair() const {
+    PartitionId id = 1;
+    while (FindCopy(cluster_->GetMap().GetPartition(id), leaf_->id()) != nullptr) ++id;
+    return id;
+  }
+
   void CutAllPower() {
     for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
   }
@@ -329,8 +335,7 @@ TEST_F(RestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
   for (const bool is_only_copy : {true, false}) {
     StartPair({.aggregator_count = 5});
     if (is_only_copy) DropPartner();
-    PartitionId other_id = 1;
-    while (FindCopy(cluster_->GetMap().GetPartition(other_id), leaf_->id()) != nullptr) ++other_id;
+    const PartitionId other_id = FindPartitionOfOtherPair();
     const Image image = leaf_->disk().CaptureImage();
     SimulatedNode& coordinator = cluster_->GetAggregator(1);
     coordinator.StartClient(0, [&, other_id](access::DataClient& client) {
@@ -353,6 +358,34 @@ TEST_F(RestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
     cluster_->RunFor(10s);
     EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
   }
+}
+
+// The old disk has only the prepare record, and would abort it for lack of an outcome elsewhere.
+TEST_F(RestartTest, OldDiskDoesNotForgetACommitWhoseOutcomesAreDeleted) {
+  StartPair({.aggregator_count = 5});
+  const PartitionId other_id = FindPartitionOfOtherPair();
+  ASSERT_TRUE(cluster_
+                  ->RunClient(cluster_->GetAggregator(0),
+                              [&](access::DataClient& client) {
+                                return test_support::RunScript(
+                                           *client.CreateSession(),
+                                           {{Step::Kind::kPut, 0, "key", "value"},
+                                            {Step::Kind::kPut, other_id, "key", "value"}})
+                                    .status();
+                              })
+                  .ok());
+  const Image image = leaf_->disk().CaptureImage();
+  cluster_->RunFor(1s);
+  // This record carries the deletion of the outcome.
+  ASSERT_TRUE(RunStep({Step::Kind::kPut, other_id, "other", "value"}).ok());
+  for (SimulatedNode* node : {leaf_, partner_}) node->LosePower();
+  RestartWithDisk(*leaf_, image);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
+  EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "error");
+  cluster_->StartNode(*partner_);
+  ExpectServiceWithin(3s);
+  EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
 }
 
 TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileItIsAlone) {

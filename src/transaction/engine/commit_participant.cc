@@ -599,7 +599,11 @@ void CommitParticipant::SendAcknowledgements() {
     if (entry.peer_id == 0) {
       ReportToLeaf(entry.receiver, entry.reply);
     } else if (Peer* peer = shard_->FindPeer(entry.peer_id)) {
-      peer->channel.Defer(entry.reply);
+      // The other participants will delete their outcomes, so the coordinator must be able to veto
+      // an old disk that has only the prepare record.
+      ResolveReply reply = entry.reply;
+      reply.partition = entry.partition->DescribePosition();
+      peer->channel.Defer(reply);
     }
     return true;
   });
