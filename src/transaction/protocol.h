@@ -39,7 +39,6 @@ inline constexpr uint32_t kProgramSlotCount = 2048;
 // Of CallPart and OutputPart.
 inline constexpr size_t kMessagePartSize = 256 << 10;
 // Of Call::chunk_window.
-inline constexpr size_t kMinChunkWindow = 2;
 inline constexpr size_t kChunkUnit = 32 << 10;
 // A larger chunk is sent in parts, so that other replies can pass between them.
 inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;

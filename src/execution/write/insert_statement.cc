@@ -298,6 +298,9 @@ class InsertBody : public StatementBody {
 
   Status WriteOnLeaves(NewRows& rows, Frame& frame, WriteCounts& counts) const {
     const IndexCodec& primary = table_.writer.codecs().front();
+    const auto is_large = [](const Value& value) {
+      return value.GetHeapSize() > kMaxLeafBatchSize;
+    };
     PartitionArguments batch;
     size_t batch_size = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -307,7 +310,11 @@ class InsertBody : public StatementBody {
       ByteWriter writer(&arguments);
       writer.WriteVarint(row.number);
       writer.WriteBool(row.has_generated_value);
-      WriteValues(row.values, writer);
+      if (std::ranges::none_of(row.values, is_large)) {
+        WriteValues(row.values, writer);
+      } else {
+        TL_RETURN_IF_ERROR(frame.RunLongStep(0, [&] { WriteValues(row.values, writer); }));
+      }
       batch_size += arguments.size();
       const bool is_last = index + 1 == rows.size();
       if (!is_last && batch_size < kMaxLeafBatchSize) continue;

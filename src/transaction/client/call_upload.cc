@@ -3,18 +3,23 @@
 #include <string>
 
 #include "base/node_memory.h"
+#include "io/fiber.h"
 
 namespace twinleaf::transaction {
 
 void UploadCall(const access::Program& program, const Call& call, Request& request,
-                StatementWaiter& waiter) {
+                StatementWaiter& waiter, io::WorkerPool& compute_workers) {
+  constexpr size_t kMaxInlineCopySize = size_t{4} << 20;
   std::string bytes;
   bytes.reserve(program.code.size() + call.GetArgumentSize() + kMessagePartSize);
-  ByteWriter writer(&bytes);
-  Encode(DefineProgram::Describe(0, program), writer);
-  Encode(call, writer);
   MemoryReservation memory;
-  memory.ForceResize(bytes.size());
+  memory.ForceResize(bytes.capacity() - kMessagePartSize);
+  const auto encode = [&] {
+    ByteWriter writer(&bytes);
+    Encode(DefineProgram::Describe(0, program), writer);
+    Encode(call, writer);
+  };
+  memory.size() > kMaxInlineCopySize ? io::RunOnWorker(compute_workers, encode) : encode();
   for (size_t offset = 0; offset < bytes.size(); offset += kMessagePartSize) {
     while (request.is_in_flight() && request.call_part_credit == 0 && waiter.interruption.ok()) {
       waiter.event.Wait();

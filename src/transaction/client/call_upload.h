@@ -17,7 +17,7 @@ inline bool IsLargeCall(const access::Program& program, size_t argument_size) {
 // behind. `request` is in flight. Returns early if it ends, or if the statement is interrupted; the
 // caller then cancels it like any other.
 void UploadCall(const access::Program& program, const Call& call, Request& request,
-                StatementWaiter& waiter);
+                StatementWaiter& waiter, io::WorkerPool& compute_workers);
 
 }  // namespace twinleaf::transaction
 

@@ -16,6 +16,7 @@ namespace {
 
 // The chunks in flight are divided among the streams of a call, within these bounds per stream.
 constexpr size_t kTotalChunkWindow = 64;
+constexpr size_t kMinChunkWindow = 2;
 constexpr size_t kMaxChunkWindow = 16;
 // Once streams take this part of the memory budget, new ones get the minimum window.
 constexpr size_t kWideWindowDivisor = 8;

@@ -27,7 +27,8 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
   }
   const size_t argument_size = message.GetArgumentSize();
   if (IsLargeCall(invocation.program, argument_size)) [[unlikely]] {
-    return UploadCall(invocation.program, message, request, waiter);
+    return UploadCall(invocation.program, message, request, waiter,
+                      *router->environment().compute_workers);
   }
   message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
   request.link->channel.Send(message);

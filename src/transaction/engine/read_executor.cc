@@ -24,9 +24,10 @@ constexpr size_t kMaxStreamsPerLoop = 512;
 // How long a scan waits for a burst of others to pass.
 constexpr Duration kScanSlotPollPeriod = std::chrono::milliseconds(10);
 constexpr int kMaxScanSlotPollCount = 100;
-// Further scans get a narrow window, because in a burst the coordinator has chosen wide ones for
-// all.
-constexpr size_t kMaxWideWindowsPerLoop = 16;
+// A scan's window is at most its share of this size. Other replies queue behind the chunks in
+// flight, and in a burst the coordinator has chosen wide windows for all scans.
+constexpr size_t kSharedWindowSize = size_t{2} << 20;
+constexpr size_t kMinWindowSize = size_t{16} << 10;
 // Loaded. The set-up of a larger program, or its work on one row, takes a millisecond.
 constexpr size_t kMaxInlineProgramSize = size_t{4} << 20;
 // A run that overshoots its budget by this factor, as with a huge row, counts as several long ones.
@@ -368,8 +369,8 @@ class ReadExecutor::Read final : public Operation {
     signals_ = std::make_shared<ScanSignals>();
     signals_->scan_loop = scans.loop;
     signals_->may_stream = scans.stream_count < kMaxStreamsPerLoop;
-    signals_->chunk_window = std::max(call_->chunk_window, 1U);
-    if (scans.scan_count > kMaxWideWindowsPerLoop) signals_->chunk_window = kMinChunkWindow;
+    signals_->window_size = std::clamp<size_t>(kSharedWindowSize / scans.scan_count, kMinWindowSize,
+                                               std::max(call_->chunk_window, 1U) * kChunkUnit);
     signals_->chunk_credit = signals_->GetFullCredit();
     scans.loop->Post([this, &scans] { scans.fibers->Start([this, &scans] { Stream(scans); }); });
     while (!scan_result_) event_->Wait();

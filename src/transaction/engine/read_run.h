@@ -133,12 +133,15 @@ struct ScanSignals : std::enable_shared_from_this<ScanSignals> {
   void WakeRun();
   // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
   // is divided into few large chunks.
-  uint32_t GetFullCredit() const { return std::min(chunk_window, 4U); }
+  uint32_t GetFullCredit() const {
+    return static_cast<uint32_t>(std::clamp<size_t>(window_size / kChunkUnit, 1, 4));
+  }
 
   io::EventLoop* scan_loop = nullptr;
-  bool may_stream = true;     // If not, the run fails once its output fills a chunk.
-  uint32_t chunk_window = 1;  // As in Call. Constant during the run.
-  io::FiberEvent event;       // Only on `scan_loop`.
+  bool may_stream = true;  // If not, the run fails once its output fills a chunk.
+  size_t window_size =
+      kChunkUnit;        // The bytes that may be unacknowledged. Constant during the run.
+  io::FiberEvent event;  // Only on `scan_loop`.
   std::atomic<bool> is_cancelled = false;
   std::atomic<uint32_t> chunk_credit = 0;
 };
@@ -155,7 +158,7 @@ class StreamingRun final : public ReadRun {
                const LoadMonitor* shard_load, std::shared_ptr<ScanSignals> signals,
                ChunkSender send_chunk)
       : ReadRun(call, output),
-        chunk_size_(signals->chunk_window / signals->GetFullCredit() * kChunkUnit),
+        chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
         shard_loop_(shard_environment.loop),
         clock_(*shard_environment.clock),
