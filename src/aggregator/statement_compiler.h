@@ -53,6 +53,11 @@ class StatementCompiler {
   // Returns about how much memory the plan of the last parsed statement keeps, or 0 if it is short.
   size_t EstimatePlanSize() const;
 
+  // Runs other planning work for the last parsed statement, on a worker if that is long.
+  void RunPlanner(absl::FunctionRef<void()> plan) {
+    long_statement_ == nullptr ? plan() : RunStage(plan);
+  }
+
   void EndStatement() {
     if (long_statement_ != nullptr) [[unlikely]] {
       ReleaseLongStatement();

@@ -182,6 +182,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
                      name.name);
   }
 
+  TL_RETURN_IF_ERROR(ValidateDefinitionSize(name.name, sql::FormatQuery(*statement.query).size()));
   const SessionContext& session = builder.session();
   const planner::PlanContext context{.catalog = &builder.catalog(),
                                      .database = session.database,

@@ -90,21 +90,21 @@ class CollectingAggregate : public Aggregate {
       if (skips_nulls_ && i < call().arguments.size() && rows.candidate[i].is_null())
         return OkStatus();
     }
-    AddCandidate(rows);
-    return OkStatus();
+    return AddCandidate(rows, context);
   }
 
   Value ExportPartial(const AggregateState& state) const final {
     return Value::String(GetEncodedRows(state));
   }
 
-  Status MergePartial(const Value& partial, EvaluationContext& /*context*/,
+  Status MergePartial(const Value& partial, EvaluationContext& context,
                       AggregateState& state) const final {
     Rows& rows = GetRows(state);
     for (ByteReader reader(partial.GetString()); !reader.empty();) {
       ReadValues(reader, rows.candidate);
       if (!reader.ok()) return MakeInvalidPartialError();
-      AddCandidate(rows);
+      context.CountWork(kWorkPerMergedRow);
+      TL_RETURN_IF_ERROR(AddCandidate(rows, context));
     }
     return OkStatus();
   }
@@ -132,6 +132,9 @@ class CollectingAggregate : public Aggregate {
   const DataType& GetColumnType(size_t index) const { return columns_[index]->type(); }
 
  private:
+  static constexpr uint64_t kWorkPerMergedRow = 16;
+  static constexpr size_t kMinGrownTableSize = 32768;
+
   struct Rows : AggregateState::Collection {
     explicit Rows(const KeyLayout& layout) : distinct_keys(layout) {}
 
@@ -155,19 +158,30 @@ class CollectingAggregate : public Aggregate {
     return static_cast<Rows&>(*state.collection);
   }
 
-  void AddCandidate(Rows& rows) const {
+  // Rehashes a large `table` as a long step, just before an insertion would.
+  template <typename Table>
+  static void GrowTable(Table& table, EvaluationContext& context) {
+    if (table.size() < kMinGrownTableSize || table.size() < table.capacity() / 8 * 7) return;
+    context.RunStep({.work = table.size() * kWorkPerMergedRow},
+                    [&] { table.reserve(table.capacity()); });
+  }
+
+  Status AddCandidate(Rows& rows, EvaluationContext& context) const {
     if (call().distinct) {
       KeyIndex& keys = rows.distinct_keys;
       const size_t key_count = keys.size();
       rows.heap_size -= keys.GetHeapSize();
+      GrowTable(keys.scalar_table(), context);
+      GrowTable(keys.encoded_table(), context);
       const bool is_new = keys.FindOrInsert(rows.candidate) == key_count;
       rows.heap_size += keys.GetHeapSize();
-      if (!is_new) return;
+      if (!is_new) return context.TakeError();
     }
     const size_t old_capacity = rows.encoded.capacity();
     ByteWriter writer(&rows.encoded);
     WriteValues(rows.candidate, writer);
     rows.heap_size += rows.encoded.capacity() - old_capacity;
+    return context.TakeError();
   }
 
   ExpressionList columns_;

@@ -106,8 +106,10 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   }
 
   sql::InsertStatement insert{.query = std::exchange(create.query, nullptr)};
-  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query,
-                      planner::PlanQuery(*insert.query, MakePlanContext(request)));
+  const planner::PlanContext context = MakePlanContext(request);
+  StatusOr<planner::StatementPlan> planned;
+  session.compiler().RunPlanner([&] { planned = planner::PlanQuery(*insert.query, context); });
+  TL_ASSIGN_OR_RETURN(const planner::StatementPlan query, std::move(planned));
   TL_RETURN_IF_ERROR(CheckPlanPrivileges({.table_uses = query.table_uses}, session));
   TL_RETURN_IF_ERROR(
       AddSelectedColumns(query.columns, session.settings().time_zone, create.elements.columns));
