@@ -32,6 +32,11 @@ iterations that used over 50 ms of their thread's CPU time, which works on a bus
 **Yielding is not enough.** 500 fibers that each yield after 0.5 ms make an iteration of 250 ms. Yielded
 fibers therefore wait in one queue per loop, and two continue per iteration.
 
+**Bursts defeat limits that learn.** 600 scans that arrived together each made their bounded attempt on
+the shard's loop, because none had yet ended to show that the program is long, and each had the widest
+window. The gap was 1.06 s. An attempt now counts when it exceeds its budget, which gave 0.3 s. The rest
+was replies queueing behind chunks: dividing 2 MiB of window among a loop's scans gave 0.19 s.
+
 **Long lists.** A row `IN` stays a disjunction of equalities, so that there is one set of comparison
 rules, and the `OR` chains of object-relational mappers gain as well. A node for row `IN` would have needed
 its own. If the list is a key, the routed intervals replace the filter, and the leaf gets no list at all.

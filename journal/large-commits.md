@@ -31,6 +31,9 @@ do for any commit whose record is in flight. Writers wait for the locks.
   for 131,072 keys during the seconds of the apply. A staged set has a sorted index that all share.
 - **One row can exceed a part.** Its value is appended to a metadata entry, and the last record moves it
   into the row. That step still copies the value twice.
+- **The primary cannot see its replica's backlog.** That leaf then stalled for some 50 ms and refused ten
+  point writes to the partitions that it leads. Reporting the backlog in acknowledgements would not cover a
+  row of 30 MiB, which fills three write buffers at once. A partition instead accepts 256 KiB per stall.
 - The first version left the batch in the prepare record as well, and took an autocommit branch whose
   buffer had been staged for one without writes. The random fault test, with parts of 24 bytes, reported the
   lost writes in all five seeds that staged. After the fix, 600 more seeds passed, 100 of them with staging.
