@@ -47,6 +47,9 @@ class CallChannel {
   // By storage id, the encoded IndexPatch of each index that the statement has read.
   std::map<uint32_t, std::string>& index_patches() { return index_patches_; }
 
+  // The rows that leaves have reported reading.
+  uint64_t& read_row_count() { return read_row_count_; }
+  uint64_t call_count() const { return call_count_; }
   // The sum over all calls.
   uint64_t target_count() const { return target_count_; }
 
@@ -60,6 +63,7 @@ class CallChannel {
           is_last && !(is_locked && program->kind == access::Program::Kind::kWrite);
       session_->BeginStatement(options_);
     }
+    ++call_count_;
     target_count_ += targets.size();
     if (is_locked) [[unlikely]] {
       return CallUnderTableLocks(*session_, table_locks_, program, shared_arguments, targets);
@@ -83,6 +87,8 @@ class CallChannel {
   uint32_t partition_count_;
   access::StatementOptions options_;
   std::span<const catalog::TableLock> table_locks_;
+  uint64_t read_row_count_ = 0;
+  uint64_t call_count_ = 0;
   uint64_t target_count_ = 0;
   std::map<uint32_t, std::string> index_patches_;
   bool has_begun_ = false;

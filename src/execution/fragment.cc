@@ -68,8 +68,14 @@ class FragmentWriter {
   void TransferNode(const plan::NodePointer& node) {
     writer_.WriteVarint(node->operation.index());
     if (const auto* scan = std::get_if<plan::Scan>(&node->operation)) {
-      const ScannedIndex index{scan->table, scan->index};
-      if (std::ranges::count(scanned_indexes_, index) == 0) scanned_indexes_.push_back(index);
+      const auto add_index = [&](uint32_t position) {
+        const ScannedIndex index{scan->table, position};
+        if (std::ranges::count(scanned_indexes_, index) == 0) scanned_indexes_.push_back(index);
+      };
+      add_index(scan->index);
+      for (const plan::IndexUnion& alternative : scan->alternatives) {
+        for (const plan::IndexSearch& search : alternative) add_index(search.index);
+      }
     }
     std::visit([this](auto operation) { Transfer(*this, operation); }, node->operation);
   }

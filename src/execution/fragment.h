@@ -13,10 +13,15 @@
 // The part of a plan that runs on leaves, and its wire format.
 namespace twinleaf::execution {
 
-// The header of an output record: the warnings of the run, or kFirstRowHeader plus the index of the
-// input row, which is 0 unless the fragment is batched. A write's only row is its WriteCounts.
+// The header of an output record: the warnings of the run, its count of read rows, or
+// kFirstRowHeader plus the index of the input row, which is 0 unless the fragment is batched. A
+// write's only row is its WriteCounts.
 inline constexpr uint64_t kWarningsHeader = 0;
-inline constexpr uint64_t kFirstRowHeader = 1;
+// Each run, unless it inserts, counts as one read row, so a point statement sends no such record.
+// The record adds its varint, minus one. It starts a chunk, because a limit can leave the rest
+// unread.
+inline constexpr uint64_t kReadRowsHeader = 1;
+inline constexpr uint64_t kFirstRowHeader = 2;
 
 struct Fragment {
   enum class Action : uint8_t {

@@ -58,6 +58,14 @@ void Transfer(Archive& archive, plan::IndexRange& range) {
   Transfer(archive, range.prefix);
   Transfer(archive, range.lower);
   Transfer(archive, range.upper);
+  Transfer(archive, range.excluded);
+  TransferOptional(archive, range.guard);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::IndexSearch& search) {
+  archive.TransferNumber(search.index);
+  Transfer(archive, search.ranges);
 }
 
 template <typename Archive>
@@ -89,8 +97,22 @@ void Transfer(Archive& archive, plan::Scan& scan) {
   if (has_key_slot) archive.TransferSlot(scan.key_slot.emplace(scan.key_slot.value_or(0)));
   TransferOptional(archive, scan.last_key);
   archive.TransferBool(scan.has_routed_intervals);
-  for (const plan::IndexRange& range : scan.ranges) {
-    archive.Require(range.prefix.size() <= scan.table->indexes[scan.index].columns.size());
+  TransferOptional(archive, scan.previous_key);
+  Transfer(archive, scan.alternatives);
+  archive.TransferBool(scan.stops_early);
+  archive.TransferNumber(scan.distinct_part_count);
+  const std::vector<catalog::Index>& indexes = scan.table->indexes;
+  const auto require_key_parts = [&](uint32_t index, std::span<const plan::IndexRange> ranges,
+                                     size_t part_count) {
+    for (const plan::IndexRange& range : ranges)
+      part_count = std::max(part_count, range.prefix.size());
+    archive.Require(index < indexes.size() &&
+                    part_count <= plan::GetKeyColumns(*scan.table, indexes[index]).size());
+  };
+  require_key_parts(scan.index, scan.ranges, scan.distinct_part_count);
+  for (const plan::IndexUnion& alternative : scan.alternatives) {
+    for (const plan::IndexSearch& search : alternative)
+      require_key_parts(search.index, search.ranges, 0);
   }
   for (const plan::ColumnSlot& column : scan.columns) {
     archive.Require(column.column < scan.table->columns.size());
@@ -124,7 +146,7 @@ void Transfer(Archive& archive, plan::Project& project) {
 
 template <typename Archive>
 void Transfer(Archive& archive, plan::Join& join) {
-  archive.TransferEnum(join.kind, plan::Join::Kind::kLeftOuter);
+  archive.TransferEnum(join.kind, plan::Join::Kind::kAnti);
   Transfer(archive, join.left);
   Transfer(archive, join.right);
   TransferOptional(archive, join.condition);
@@ -190,6 +212,7 @@ void Transfer(Archive& archive, plan::Limit& limit) {
   Transfer(archive, limit.input);
   Transfer(archive, limit.limit);
   archive.TransferBool(limit.is_partial);
+  TransferSlots(archive, limit.group_keys);
 }
 
 template <typename Archive>

@@ -17,6 +17,24 @@ namespace {
 
 using Action = Fragment::Action;
 
+// Writes the kReadRowsHeader records of one run.
+class ReadRowReporter {
+ public:
+  // Puts the rows that `frame` has read since the last report at the start of `chunk`.
+  void ReportRows(const Frame& frame, std::string& chunk) {
+    if (frame.read_row_count() == reported_count_) return;
+    std::string record;
+    ByteWriter writer(&record);
+    writer.WriteVarint(kReadRowsHeader);
+    writer.WriteVarint(frame.read_row_count() + 1 - reported_count_);
+    chunk.insert(0, record);
+    reported_count_ = frame.read_row_count();
+  }
+
+ private:
+  uint64_t reported_count_ = 1;
+};
+
 class FragmentProgram : public access::LoadedProgram {
  public:
   explicit FragmentProgram(DecodedFragment decoded)
@@ -55,12 +73,14 @@ class FragmentProgram : public access::LoadedProgram {
     if (fragment_.action != Action::kSelectBatch) frame.ReadSlots(fragment_.inputs, arguments);
     while (!arguments.empty()) frame.index_patches().push_back(IndexPatch::Read(arguments));
     if (!arguments.ok() || partition_count == 0) return MakeMalformedError("fragment arguments");
+    ReadRowReporter reporter;
     if (fragment_.action == Action::kSelect) {
-      TL_RETURN_IF_ERROR(SelectRows(0, frame));
+      TL_RETURN_IF_ERROR(SelectRows(0, frame, reporter));
     } else {
-      TL_RETURN_IF_ERROR(fragment_.action == Action::kSelectBatch ? SelectBatch(frame)
+      TL_RETURN_IF_ERROR(fragment_.action == Action::kSelectBatch ? SelectBatch(frame, reporter)
                                                                   : WriteRows(frame));
     }
+    if (fragment_.action != Action::kInsert) reporter.ReportRows(frame, context.GetOutput());
     if (evaluation.HasDiagnostics()) {
       ByteWriter writer(&context.GetOutput());
       writer.WriteVarint(kWarningsHeader);
@@ -70,10 +90,11 @@ class FragmentProgram : public access::LoadedProgram {
   }
 
  private:
-  Status SelectRows(uint64_t input_row, Frame& frame) const {
+  Status SelectRows(uint64_t input_row, Frame& frame, ReadRowReporter& reporter) const {
     access::ProgramContext& context = *frame.program();
     return root_->Run(frame, [&] {
       std::string& output = context.GetOutput();
+      if (output.empty()) reporter.ReportRows(frame, output);
       const auto write_row = [&] {
         ByteWriter(&output).WriteVarint(kFirstRowHeader + input_row);
         frame.WriteSlots(fragment_.outputs, &output);
@@ -88,7 +109,7 @@ class FragmentProgram : public access::LoadedProgram {
     });
   }
 
-  Status SelectBatch(Frame& frame) const {
+  Status SelectBatch(Frame& frame, ReadRowReporter& reporter) const {
     for (size_t index = 0; index < frame.program()->GetPartitionCount(); ++index) {
       for (ByteReader reader(frame.program()->GetPartitionArguments(index)); !reader.empty();) {
         const uint64_t input_row = reader.ReadVarint();
@@ -96,7 +117,7 @@ class FragmentProgram : public access::LoadedProgram {
         if (!reader.ok()) return MakeMalformedError("batch of input rows");
         frame.RestrictPartitions({index, index + 1});
         TL_RETURN_IF_ERROR(frame.CountRow());
-        TL_RETURN_IF_ERROR(SelectRows(input_row, frame));
+        TL_RETURN_IF_ERROR(SelectRows(input_row, frame, reporter));
       }
     }
     return OkStatus();
@@ -117,7 +138,10 @@ class FragmentProgram : public access::LoadedProgram {
     if (increment_update_) {
       TL_ASSIGN_OR_RETURN(const access::IncrementResult result, increment_update_->TryRun(frame));
       if (result == access::IncrementResult::kApplied) counts.changed = 1;
-      if (result != access::IncrementResult::kNeedsLock) return OkStatus();
+      if (result != access::IncrementResult::kNeedsLock) {
+        frame.CountReadRows(1);
+        return OkStatus();
+      }
     }
     return modification_->Run(frame, entries, counts);
   }

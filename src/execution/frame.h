@@ -158,6 +158,10 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
 
   uint64_t row_count() const { return row_count_ + scanned_row_count_; }
 
+  // The index entries that scans have examined. An entry and its row count as one.
+  void CountReadRows(size_t count) { read_row_count_ += count; }
+  uint64_t read_row_count() const { return read_row_count_; }
+
   // Returns the state that OperatorBuilder::AllocateState() reserved, which starts as null.
   std::unique_ptr<OperatorState>& GetState(uint32_t index) {
     if (states_.empty()) states_.resize(layout_.state_count);
@@ -184,6 +188,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   uint32_t max_recursion_depth_;
   uint64_t row_count_ = 0;
   uint64_t scanned_row_count_ = 0;
+  uint64_t read_row_count_ = 0;
   uint32_t subquery_depth_ = 0;
   bool is_single_call_ = false;
   StatementContext* statement_ = nullptr;

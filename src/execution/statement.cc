@@ -94,6 +94,8 @@ class StatementRunner : public CompiledStatement {
       status = channel.Finish(std::move(status));
       if (status.ok()) {
         result->partition_access_count = channel.target_count();
+        result->call_count = channel.call_count();
+        result->read_row_count = channel.read_row_count();
         return result;
       }
       if (!HasErrorCode(status, errors::kRestartStatement) &&

@@ -115,6 +115,9 @@ struct StatementResult {
   uint64_t last_insert_id = 0;
   // Counts each partition once for each call that it was a target of.
   uint64_t partition_access_count = 0;
+  uint64_t call_count = 0;
+  // The index entries that scans examined. A stream that a limit left unread counts as one.
+  uint64_t read_row_count = 0;
 };
 
 // Immutable, so threads share it.

@@ -66,7 +66,10 @@ Status EntryDecoder::DecodeColumns(std::string_view entry_value, std::span<Value
 }
 
 IndexCodec::IndexCodec(const catalog::Table& table, const catalog::Index& index)
-    : table_(&table), index_(&index), key_prefix_(MakeKeyPrefix(index.id)) {
+    : table_(&table),
+      index_(&index),
+      key_prefix_(MakeKeyPrefix(index.id)),
+      key_columns_(plan::GetKeyColumns(table, index)) {
   const std::vector<uint32_t>& shard_key = index.shadow ? index.shadow->shard_key : table.shard_key;
   if (index.shadow ? index.shadow->is_global : index.is_global) {
     routing_columns_ = index.columns;
@@ -126,6 +129,11 @@ void IndexCodec::EncodeKey(RowView row, std::string* key) const {
   key->assign(key_prefix_);
   AppendKeyParts(index_->columns, row, key);
   if (!HasUniqueKey(row)) AppendKeyParts(GetPrimaryKey(), row, key);
+}
+
+void IndexCodec::EncodeKeyPrefix(RowView row, size_t part_count, std::string* prefix) const {
+  prefix->assign(key_prefix_);
+  AppendKeyParts(std::span(key_columns_).first(part_count), row, prefix);
 }
 
 void IndexCodec::EncodeValue(RowView row, std::string* value) const {

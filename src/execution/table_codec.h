@@ -55,6 +55,8 @@ class IndexCodec {
   const catalog::Index& index() const { return *index_; }
   bool is_primary() const { return index_ == &table_->GetPrimaryIndex(); }
   const std::string& key_prefix() const { return key_prefix_; }
+  // See plan::GetKeyColumns().
+  const std::vector<catalog::IndexColumn>& key_columns() const { return key_columns_; }
   // The columns whose hash selects the partition of an entry. Empty for a reference table.
   const std::vector<catalog::IndexColumn>& routing_columns() const { return routing_columns_; }
   // The columns in the value of a secondary entry. They locate the row.
@@ -69,6 +71,8 @@ class IndexCodec {
   // These replace the content of their output.
   void EncodeKey(RowView row, std::string* key) const;
   void EncodeValue(RowView row, std::string* value) const;
+  // Gives the bytes that all keys with the first `part_count` key columns of `row` start with.
+  void EncodeKeyPrefix(RowView row, size_t part_count, std::string* prefix) const;
 
   // Returns 0 for a reference table.
   PartitionId GetPartition(RowView row, uint32_t partition_count) const;
@@ -95,6 +99,7 @@ class IndexCodec {
   const catalog::Table* table_;
   const catalog::Index* index_;
   std::string key_prefix_;
+  std::vector<catalog::IndexColumn> key_columns_;
   std::vector<catalog::IndexColumn> routing_columns_;
   std::vector<catalog::IndexColumn> stored_columns_;
   // For the primary index: the position of each ColumnId, or -1 for a dropped column.

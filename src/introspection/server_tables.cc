@@ -55,7 +55,7 @@ constexpr VirtualTable kTables[] = {
      GenerateSessionRows<SessionTable::kProcessList>},
     {"STATEMENT_STATISTICS",
      "DB:name STATEMENT EXECUTIONS:int ERRORS:int TOTAL_ROWS:int MEAN_PARTITIONS:int "
-     "TOTAL_MICROSECONDS:int MEAN_MICROSECONDS:int MAX_MICROSECONDS:int",
+     "TOTAL_MICROSECONDS:int MEAN_MICROSECONDS:int MAX_MICROSECONDS:int TOTAL_ROWS_READ:int",
      GenerateSessionRows<SessionTable::kStatementStatistics>},
     {"CHARACTER_SETS", "CHARACTER_SET_NAME DEFAULT_COLLATE_NAME DESCRIPTION MAXLEN:int",
      GenerateCharacterSets},

@@ -42,17 +42,47 @@ struct KeyValue {
   bool matches_null = false;
 };
 
+// Returns whether equal keys mean that the comparison is true, and raises no warning.
+inline bool IsEqualityOfKeys(const DataType& column, const DataType& operand) {
+  return (column.IsInteger() && operand.IsInteger() && column.id != TypeId::kYear) ||
+         (column.IsString() && operand.IsString() && !column.HasMembers());
+}
+
 struct Bound {
   Expression value;  // NULL selects nothing.
   bool is_inclusive = true;
 };
 
-// The index entries whose first columns equal `prefix` and whose next column is within the bounds.
+// The index entries whose first key columns (GetKeyColumns) equal `prefix` and whose next one is
+// within the bounds.
 struct IndexRange {
   std::vector<KeyValue> prefix;
   std::optional<Bound> lower;
   std::optional<Bound> upper;
+  std::vector<Expression> excluded;  // The next column is not NULL, and equals none of these.
+  Expression guard;                  // Optional. The range is empty unless it is true.
 };
+
+// Returns the columns that order the entries of `index` and that ranges can restrict: its own, and
+// unless it is unique or global those of the primary key.
+inline std::vector<catalog::IndexColumn> GetKeyColumns(const catalog::Table& table,
+                                                       const catalog::Index& index) {
+  std::vector<catalog::IndexColumn> columns = index.columns;
+  const catalog::Index& primary = table.GetPrimaryIndex();
+  if (!index.is_unique && !index.is_global && &index != &primary) {
+    columns.insert(columns.end(), primary.columns.begin(), primary.columns.end());
+  }
+  return columns;
+}
+
+// Ranges of one local index. `ranges` is not empty.
+struct IndexSearch {
+  uint32_t index = 0;
+  std::vector<IndexRange> ranges;
+};
+
+// The rows that any of the searches finds.
+using IndexUnion = std::vector<IndexSearch>;
 
 struct ColumnSlot {
   uint32_t column = 0;  // Position in the table.
@@ -82,9 +112,18 @@ struct Scan {
   std::vector<ColumnSlot> columns;
   Expression filter;  // Optional. It repeats the predicates that `ranges` came from.
   std::optional<RowLock> lock;
-  // These two require `lock`. The first gets the stored key of each entry, as a binary string. The
-  // second is optional, and ends the scan after such a key unless it is NULL.
+  // Each has all rows that pass `filter`. While the scan rejects rows it counts their entries, and
+  // it takes its remaining rows from one that proves short. The order of the rows stays the same.
+  std::vector<IndexUnion> alternatives;
+  // A limit may end the scan, so the number of entries in `ranges` does not tell its cost.
+  bool stops_early = false;
+  // If nonzero, the scan may leave out the rows that have the same values in this many key columns
+  // as a row that it has returned: a loose index scan. Excludes `lock`.
+  uint32_t distinct_part_count = 0;
+  // Gets the stored key of each entry, as a binary string.
   std::optional<Slot> key_slot;
+  // Optional. Unless they are NULL, the scan starts after and ends at these stored keys.
+  Expression previous_key;
   Expression last_key;
   // The partition's arguments replace `ranges`. They list the begin and end keys of intervals in
   // scan order; an empty end marks a single key. Only execution::IntervalRouter sets it.
@@ -126,6 +165,8 @@ struct Join {
   enum class Kind : uint8_t {
     kInner,
     kLeftOuter,  // An unmatched left row is returned with `right_slots` set to NULL.
+    kSemi,       // Returns each left row that has a match, once.
+    kAnti,       // Returns the left rows without a match.
   };
 
   Kind kind = Kind::kInner;
@@ -170,8 +211,11 @@ struct Aggregate {
     kPartial,
     // Like kPartial, without `keys`: a group consists of rows with identical `carried` values.
     kBeforeJoin,
-    kFinal,  // Merges the states that it finds in those slots, and writes the results there.
+    kAfterJoin,  // Merges states like kFinal, and writes states like kPartial.
+    kFinal,      // Merges the states that it finds in those slots, and writes the results there.
   };
+
+  bool MergesStates() const { return phase >= Phase::kAfterJoin; }
 
   NodePointer input;
   Phase phase = Phase::kComplete;
@@ -190,7 +234,7 @@ struct SortKey {
   bool is_descending = false;
 };
 
-// Non-negative integers that depend only on parameters. Their sum saturates.
+// Non-negative integers, evaluated when the node starts. Their sum saturates.
 struct RowLimit {
   Expression count;
   Expression offset;  // Optional.
@@ -213,6 +257,9 @@ struct Limit {
   RowLimit limit;
   // Returns the first offset + count rows, for another Limit to finish after a merge.
   bool is_partial = false;
+  // If not empty, consecutive rows that are equal in these slots count as one. Requires
+  // `is_partial`.
+  Slots group_keys;
 };
 
 struct FrameBound {
@@ -305,6 +352,15 @@ struct Route {
   bool locks_all_copies = false;
 };
 
+// Reads a sorted result with several calls, each for more rows than the last, so that a consumer
+// that stops early has not paid for the rest.
+struct Pagination {
+  Slot key = 0;  // An output that is unique, and in whose order the rows come.
+  // Inputs of the fragment, which returns the first `page_size` rows after `previous_key`.
+  Slot previous_key = 0;
+  Slot page_size = 0;
+};
+
 // Runs `fragment` on the leaves, with the statement's parameters and the values of `inputs`, and
 // returns `outputs` of its rows. A fragment contains no Remote and no VirtualScan.
 struct Remote {
@@ -319,6 +375,7 @@ struct Remote {
   std::vector<SortKey> merge_keys;
   // The planner expects few rows, so the program is a kShortRead unless it locks.
   bool is_short = false;
+  std::optional<Pagination> pagination;
 };
 
 struct Node {

@@ -6,7 +6,8 @@
 #include "planner/bound_query.h"
 
 // Chooses indexes and partitions. There are no statistics: estimates follow from the schema and the
-// form of the predicates, so a plan changes only when the statement or the schema does.
+// form of the predicates, so a plan changes only when the statement or the schema does. Where
+// several indexes apply, the scan gets them all and compares them on each partition's data.
 namespace twinleaf::planner {
 
 // The assumed size of a sharded table.
@@ -18,11 +19,14 @@ inline constexpr double kFanOutCost = 500;
 struct OrderRequest {
   std::vector<plan::SortKey> keys;
   bool has_limit = false;
+  // The scans lock the ranges that they search, so they should search as little as possible.
+  bool locks_ranges = false;
 };
 
 struct AccessPath {
   uint32_t index = 0;
   std::vector<plan::IndexRange> ranges;
+  std::vector<plan::IndexUnion> alternatives;  // See plan::Scan.
   ScanDirection direction = ScanDirection::kForward;
   plan::Route route;        // Of the index, if it is global.
   bool is_ordered = false;  // Within each partition, as requested.
@@ -37,6 +41,17 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts);
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
                             const OrderRequest& order);
+
+// Returns the slots of the leading key columns of index `position` that it holds in full.
+plan::Slots GetOrderedKeySlots(const Source& source, uint32_t position);
+
+// Returns the ranges of index `position` that have all rows that pass `conjuncts`, or none.
+std::vector<plan::IndexRange> FindIndexRanges(const Source& source, uint32_t position,
+                                              const ExpressionList& conjuncts,
+                                              unsigned excluded_properties = 0);
+
+// Returns whether all rows that pass `conjuncts` are equal in `slot`.
+bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts);
 
 }  // namespace twinleaf::planner
 

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_PLANNER_BOUND_QUERY_H_
 #define TWINLEAF_PLANNER_BOUND_QUERY_H_
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -131,7 +132,7 @@ struct PlanningState {
   Status ChargeCopy(const Expression& value);
 
   SlotTable slots;
-  std::vector<BoundSubquery> subqueries;
+  std::deque<BoundSubquery> subqueries;       // It grows while its elements are being planned.
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   bool assigns_variables = false;
   size_t volatile_call_count = 0;

@@ -32,30 +32,47 @@ bool CanRunEarly(const expression::AggregateCall& call, const SlotSet& columns) 
          });
 }
 
+// Returns `input` below a kBeforeJoin aggregate, or null unless `scan`, which gives its rows, can
+// run `aggregate`.
+plan::NodePointer CombineRows(plan::NodePointer input, const plan::Scan& scan,
+                              const plan::Aggregate& aggregate) {
+  if (scan.lock) return nullptr;
+  SlotSet columns;
+  for (const plan::ColumnSlot& column : scan.columns) columns.insert(column.slot);
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    if (!CanRunEarly(output.function->call(), columns)) return nullptr;
+  }
+  return MakeNode(plan::Aggregate{.input = std::move(input),
+                                  .phase = plan::Aggregate::Phase::kBeforeJoin,
+                                  .aggregates = aggregate.aggregates});
+}
+
 // Returns null unless `remote` is a long scan of one table that can run `aggregate`.
 plan::NodePointer AddPartialAggregate(plan::Remote remote, const plan::Aggregate& aggregate) {
   const auto* partitions = std::get_if<plan::EachPartition>(&remote.fragment->operation);
   if (partitions == nullptr || remote.is_short) return nullptr;
   const auto* scan = std::get_if<plan::Scan>(&partitions->input->operation);
-  if (scan == nullptr || scan->lock) return nullptr;
-  SlotSet columns;
-  for (const plan::ColumnSlot& column : scan->columns) columns.insert(column.slot);
-  for (const plan::AggregateOutput& output : aggregate.aggregates) {
-    if (!CanRunEarly(output.function->call(), columns)) return nullptr;
-  }
-  remote.fragment = MakeNode(plan::Aggregate{.input = std::move(remote.fragment),
-                                             .phase = plan::Aggregate::Phase::kBeforeJoin,
-                                             .aggregates = aggregate.aggregates});
-  return MakeNode(std::move(remote));
+  if (scan == nullptr) return nullptr;
+  remote.fragment = CombineRows(remote.fragment, *scan, aggregate);
+  return remote.fragment == nullptr ? nullptr : MakeNode(std::move(remote));
 }
 
 plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggregate,
-                                    bool is_below_join) {
+                                    bool is_below_join, bool has_only_hash_joins) {
   plan::NodePointer* input = nullptr;
   if (auto* remote = std::get_if<plan::Remote>(&node.operation)) {
     return is_below_join ? AddPartialAggregate(std::move(*remote), aggregate) : nullptr;
   }
+  if (const auto* scan = std::get_if<plan::Scan>(&node.operation)) {
+    // A lookup within a partition is by the shard key, which leaves few rows to combine.
+    const bool is_long =
+        scan->ranges.empty() && scan->alternatives.empty() && !scan->table->is_reference;
+    return is_below_join && has_only_hash_joins && is_long
+               ? CombineRows(MakeNode(*scan), *scan, aggregate)
+               : nullptr;
+  }
   if (auto* join = std::get_if<plan::Join>(&node.operation)) {
+    has_only_hash_joins &= std::holds_alternative<plan::Materialize>(join->right->operation);
     input = &join->left;
     is_below_join = true;
   } else if (auto* filter = std::get_if<plan::Filter>(&node.operation)) {
@@ -65,7 +82,7 @@ plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggr
   } else {
     return nullptr;
   }
-  *input = RewriteLeftInputs(**input, aggregate, is_below_join);
+  *input = RewriteLeftInputs(**input, aggregate, is_below_join, has_only_hash_joins);
   return *input == nullptr ? nullptr : MakeNode(std::move(node.operation));
 }
 
@@ -74,7 +91,8 @@ plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggr
 plan::NodePointer AggregateBeforeJoins(const plan::NodePointer& input,
                                        const plan::Aggregate& aggregate) {
   if (aggregate.aggregates.empty()) return nullptr;
-  return RewriteLeftInputs(*input, aggregate, /*is_below_join=*/false);
+  return RewriteLeftInputs(*input, aggregate, /*is_below_join=*/false,
+                           /*has_only_hash_joins=*/true);
 }
 
 }  // namespace twinleaf::planner

@@ -37,12 +37,14 @@ std::string FormatCondition(std::string_view name, const Expression& condition) 
   return condition == nullptr ? "" : fmt::format(" {}={}", name, Format(condition));
 }
 
-std::string FormatRange(const plan::IndexRange& range, const plan::Scan& scan) {
-  const std::vector<catalog::IndexColumn>& columns = scan.table->indexes[scan.index].columns;
+std::string FormatRange(const plan::IndexRange& range, const catalog::Table& table,
+                        uint32_t index) {
+  const std::vector<catalog::IndexColumn> columns =
+      plan::GetKeyColumns(table, table.indexes[index]);
   std::vector<std::string> terms;
   const auto add_term = [&](size_t part, std::string_view op, const Expression& value) {
-    terms.push_back(fmt::format("{} {} {}", scan.table->columns[columns[part].position].name, op,
-                                Format(value)));
+    terms.push_back(
+        fmt::format("{} {} {}", table.columns[columns[part].position].name, op, Format(value)));
   };
   const size_t size = range.prefix.size();
   for (size_t i = 0; i < size; ++i) {
@@ -50,7 +52,24 @@ std::string FormatRange(const plan::IndexRange& range, const plan::Scan& scan) {
   }
   if (range.lower) add_term(size, range.lower->is_inclusive ? ">=" : ">", range.lower->value);
   if (range.upper) add_term(size, range.upper->is_inclusive ? "<=" : "<", range.upper->value);
+  for (const Expression& value : range.excluded) add_term(size, "<>", value);
+  if (range.guard) terms.push_back(Format(range.guard));
   return fmt::to_string(fmt::join(terms, " and "));
+}
+
+std::string FormatRanges(const std::vector<plan::IndexRange>& ranges, const catalog::Table& table,
+                         uint32_t index) {
+  return FormatList(
+      ranges, [&](const plan::IndexRange& range) { return FormatRange(range, table, index); },
+      " or ");
+}
+
+std::string FormatIndexUnion(const plan::IndexUnion& searches, const catalog::Table& table) {
+  const auto format_search = [&](const plan::IndexSearch& search) {
+    return table.indexes[search.index].name + ": " +
+           FormatRanges(search.ranges, table, search.index);
+  };
+  return FormatList(searches, format_search, " union ");
 }
 
 std::string FormatLimit(const plan::RowLimit& limit) {
@@ -174,11 +193,11 @@ class Explainer {
     const catalog::Index& index = scan.table->indexes[scan.index];
     std::string text = fmt::format("Scan {} {}index={}", scan.table->name,
                                    index.is_global ? "global " : "", index.name);
-    text += FormatProperty(
-        "ranges",
-        FormatList(
-            scan.ranges, [&](const plan::IndexRange& range) { return FormatRange(range, scan); },
-            " or "));
+    text += FormatProperty("ranges", FormatRanges(scan.ranges, *scan.table, scan.index));
+    for (const plan::IndexUnion& alternative : scan.alternatives) {
+      text += FormatProperty("alternative", FormatIndexUnion(alternative, *scan.table));
+    }
+    if (scan.distinct_part_count != 0) text += fmt::format(" loose={}", scan.distinct_part_count);
     if (scan.direction == ScanDirection::kBackward) text += " backward";
     text += FormatCondition("filter", scan.filter);
     text += FormatCondition("last_key", scan.last_key);
@@ -208,7 +227,8 @@ class Explainer {
   }
 
   void Describe(const plan::Join& join) {
-    AddLine(fmt::format("{}{}{}", join.kind == plan::Join::Kind::kLeftOuter ? "LeftJoin" : "Join",
+    constexpr std::string_view kNames[] = {"Join", "LeftJoin", "SemiJoin", "AntiJoin"};
+    AddLine(fmt::format("{}{}{}", kNames[static_cast<int>(join.kind)],
                         join.batched_left_slots ? " batched" : "",
                         FormatCondition("on", join.condition)),
             {join.left, join.right});
@@ -223,7 +243,8 @@ class Explainer {
   }
 
   void Describe(const plan::Aggregate& aggregate) {
-    constexpr std::string_view kPhaseNames[] = {"", " partial", " before join", " final"};
+    constexpr std::string_view kPhaseNames[] = {"", " partial", " before join", " after join",
+                                                " final"};
     plan::Slots results;
     for (const plan::AggregateOutput& output : aggregate.aggregates) results.push_back(output.slot);
     AddLine(fmt::format("Aggregate{}{}{}", kPhaseNames[static_cast<int>(aggregate.phase)],
@@ -239,7 +260,8 @@ class Explainer {
   }
 
   void Describe(const plan::Limit& limit) {
-    AddLine((limit.is_partial ? "Limit partial " : "Limit ") + FormatLimit(limit.limit),
+    AddLine((limit.is_partial ? "Limit partial " : "Limit ") + FormatLimit(limit.limit) +
+                FormatProperty("groups", FormatSlots(limit.group_keys)),
             {limit.input});
   }
 
@@ -260,6 +282,7 @@ class Explainer {
 
   void Describe(const plan::Remote& remote) {
     AddLine("Remote partitions=" + FormatRoute(remote.route) +
+                (remote.pagination ? " paginated" : "") +
                 FormatProperty("merge", FormatKeys(remote.merge_keys)) +
                 FormatProperty("bindings", FormatComputations(remote.bindings)),
             {remote.fragment});

@@ -11,11 +11,15 @@ namespace {
 
 // A conjunction multiplies the alternatives of its terms only up to this number.
 constexpr size_t kMaxProductSize = 4096;
+// Each range has its own copy of the excluded values.
+constexpr size_t kMaxExcludedCount = 16;
 
 struct Constraint {
   std::optional<plan::KeyValue> equal;
   std::optional<plan::Bound> lower;
   std::optional<plan::Bound> upper;
+  ExpressionList excluded;
+  Expression guard;  // Only in the first column. See plan::IndexRange.
 };
 
 // One constraint for each key column.
@@ -24,7 +28,8 @@ using Box = std::vector<Constraint>;
 using Boxes = std::vector<Box>;
 
 bool IsConstrained(const Constraint& constraint) {
-  return constraint.equal || constraint.lower || constraint.upper;
+  return constraint.equal || constraint.lower || constraint.upper || !constraint.excluded.empty() ||
+         constraint.guard;
 }
 
 // Adds to `box` what it lacks. Dropping the other constraints only widens the result.
@@ -37,6 +42,10 @@ void Narrow(const Box& other, Box& box) {
     }
     if (!box[i].lower) box[i].lower = other[i].lower;
     if (!box[i].upper) box[i].upper = other[i].upper;
+    if (!box[i].guard) box[i].guard = other[i].guard;
+    for (const Expression& value : other[i].excluded) {
+      if (box[i].excluded.size() < kMaxExcludedCount) box[i].excluded.push_back(value);
+    }
   }
 }
 
@@ -49,6 +58,30 @@ bool AddsConstraint(const Boxes& other, const Boxes& boxes) {
     }
   }
   return false;
+}
+
+// Returns bounds of the values of `column` that match the LIKE `pattern`.
+StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& pattern) {
+  using expression::MakeCall;
+  using expression::MakeConstant;
+  constexpr uint32_t kMaxPaddedLength = 3072;
+  const auto make_string = [&](std::string_view text) {
+    return MakeConstant(Value::String(text),
+                        DataType::Text(text.size(), pattern->type().collation));
+  };
+  TL_ASSIGN_OR_RETURN(const Expression prefix,
+                      MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
+  TL_ASSIGN_OR_RETURN(const Expression upper, MakeCall("concat", {prefix, make_string("\xff")}));
+  const CollationInfo& collation = GetCollationInfo(column.collation);
+  if (!collation.pads_with_spaces) return Constraint{.lower = {{prefix}}, .upper = {{upper}}};
+  if (column.length > kMaxPaddedLength || collation.weighting == Weighting::kIcuRoot)
+    return Constraint{.upper = {{upper}}};
+  // With PAD SPACE, a prefix sorts after its continuations with characters below the space.
+  const std::string lowest_character(1, collation.weighting >= Weighting::kUca400 ? '\t' : '\0');
+  TL_ASSIGN_OR_RETURN(const Expression lower,
+                      MakeCall("rpad", {prefix, MakeConstant(Value::Int(column.length)),
+                                        make_string(lowest_character)}));
+  return Constraint{.lower = {{lower}}, .upper = {{upper}}};
 }
 
 class RangeFinder {
@@ -92,6 +125,15 @@ class RangeFinder {
       if (!boxes.empty()) return boxes;
       return AnalyzeComparison(name, arguments[1], arguments[0], /*is_mirrored=*/true);
     }
+    if (name == "<>") {
+      Boxes boxes = AnalyzeExclusion(arguments[0], std::span(arguments).last(1));
+      if (!boxes.empty()) return boxes;
+      return AnalyzeExclusion(arguments[1], std::span(arguments).first(1));
+    }
+    if (name == "not" && arguments[0]->IsCall("in")) {
+      const std::span operands(arguments[0]->arguments());
+      return AnalyzeExclusion(operands[0], operands.subspan(1));
+    }
     if (name == "is_null") {
       return MakeBoxes(
           arguments[0],
@@ -115,9 +157,30 @@ class RangeFinder {
     return boxes;
   }
 
+  Boxes AnalyzeExclusion(const Expression& column, std::span<const Expression> values) const {
+    if (values.size() > kMaxExcludedCount ||
+        !std::ranges::all_of(values, [&](const Expression& value) {
+          return IsUsable(column, value, /*is_range=*/false) &&
+                 plan::IsEqualityOfKeys(column->type(), value->type());
+        })) {
+      return {};
+    }
+    return MakeBoxes(column, {.excluded = {values.begin(), values.end()}});
+  }
+
+  // A term that is the same for all rows, as in `? IS NULL OR a = ?`, guards the whole key space.
   Boxes AnalyzeDisjunction(const ExpressionList& terms) const {
+    const auto is_guard = [&](const Expression& term) {
+      return !term->HasAny(excluded_properties_ | expression::kVolatile | expression::kUsesColumns |
+                           expression::kUsesSubqueries);
+    };
+    if (std::ranges::all_of(terms, is_guard)) return {};
     Boxes boxes;
     for (const Expression& term : terms) {
+      if (is_guard(term)) {
+        boxes.emplace_back(key_.size())[0].guard = term;
+        continue;
+      }
       Boxes alternatives = Analyze(term);
       // Nested products must not make a plan much larger than its statement.
       if (alternatives.empty() || boxes.size() > std::max(kMaxProductSize, terms.size())) return {};
@@ -136,25 +199,16 @@ class RangeFinder {
     return MakeBoxes(column, {.lower = bound});
   }
 
-  // Bounds the column by the leading letters and digits of the pattern. In the default collation
-  // they form no contractions, nothing is padded, and the byte 0xff, which no column holds, has the
-  // highest weight.
+  // Bounds the column by the leading letters and digits of the pattern. They form no contractions,
+  // and the byte 0xff, which no text column holds, has the highest weight.
   Boxes AnalyzeLike(const Expression& column, const Expression& pattern) const {
-    const auto make_string = [](std::string_view text) {
-      return expression::MakeConstant(Value::String(text));
-    };
-    if (!IsUsable(column, pattern, /*is_range=*/true) ||
-        GetMysqlId(column->type().collation) != GetMysqlId(kDefaultCollation) ||
-        pattern->type().collation != kDefaultCollation) {
+    if (!IsUsable(column, pattern, /*is_range=*/true) || !column->type().IsString() ||
+        !pattern->type().IsString() || column->type().IsBinaryString() ||
+        pattern->type().IsBinaryString()) {
       return {};
     }
-    const StatusOr<Expression> lower =
-        expression::MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")});
-    if (!lower.ok()) return {};
-    const StatusOr<Expression> upper =
-        expression::MakeCall("concat", {*lower, make_string("\xff")});
-    if (!upper.ok()) return {};
-    return MakeBoxes(column, {.lower = {{*lower}}, .upper = {{*upper}}});
+    StatusOr<Constraint> bounds = MakePrefixBounds(column->type(), pattern);
+    return bounds.ok() ? MakeBoxes(column, *std::move(bounds)) : Boxes();
   }
 
   size_t FindPosition(const Expression& column) const {
@@ -194,17 +248,29 @@ std::vector<plan::IndexRange> FindKeyRanges(const plan::Slots& key, const Expres
                                             const SlotSet& own_slots,
                                             unsigned excluded_properties) {
   std::vector<plan::IndexRange> ranges;
+  if (key.empty()) return ranges;
   for (const Box& box :
        RangeFinder(key, own_slots, excluded_properties).AnalyzeConjunction(conjuncts)) {
     if (!IsConstrained(box[0])) return {};
     plan::IndexRange& range = ranges.emplace_back();
-    for (const Constraint& constraint : box) {
+    range.guard = box[0].guard;
+    for (const Slot slot : key) {
+      // A column of the primary key can be in the index too.
+      const Constraint& constraint = box[std::ranges::find(key, slot) - key.begin()];
       if (!constraint.equal) {
         range.lower = constraint.lower;
         range.upper = constraint.upper;
+        range.excluded = constraint.excluded;
         break;
       }
       range.prefix.push_back(*constraint.equal);
+    }
+    const auto is_repeated = [&](size_t part) {
+      return std::ranges::find(key, key[part]) != key.begin() + part;
+    };
+    while (!range.lower && !range.upper && range.excluded.empty() && !range.prefix.empty() &&
+           is_repeated(range.prefix.size() - 1)) {
+      range.prefix.pop_back();
     }
   }
   return ranges;

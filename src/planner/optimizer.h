@@ -11,6 +11,7 @@
 #include "planner/access_path.h"
 #include "planner/bound_query.h"
 #include "planner/stream.h"
+#include "planner/subquery_rewriter.h"
 
 namespace twinleaf::planner {
 
@@ -45,11 +46,19 @@ class Optimizer {
     const ExpressionList& conjuncts;
     double match_count;  // Estimated, for each left row.
     bool keeps_left_side;
+    bool has_limit;  // The rows after the first few in the requested order may not be needed.
+    bool is_semi_join = false;  // Nothing after the step reads the slots of `source`.
   };
 
   // plan_query.cc
   Stream PlanQuery(const BoundQuery& query, const Request& request);
   Stream PlanInput(const BoundQuery& query, const Request& request);
+  // Plans `group`, the input of `query`, for the MIN or MAX that `order` stands for. If the result
+  // is ordered, it has only the deciding row of each partition.
+  Stream PlanExtremum(const BoundQuery& query, const JoinGroup& group, plan::SortKey order,
+                      const Request& request);
+  Stream PlanFilteredGroup(const BoundQuery& query, const JoinGroup& group,
+                           const OrderRequest& order, const Request& request);
   // Returns a slot for each of `values`, which are computed unless `computed` has them.
   plan::Slots ComputeSlots(const ExpressionList& values, std::vector<plan::Computation>& computed,
                            Stream& stream);
@@ -95,6 +104,7 @@ class Optimizer {
   // plan_join.cc
   Stream PlanGroup(JoinGroup group, const OrderRequest& order, const Request& request);
   Stream JoinSource(Stream left, const JoinStep& step);
+  std::optional<Stream> TrySemiJoin(const Stream& left, const JoinStep& step, double max_cost);
   std::optional<Stream> JoinInPartition(Stream left, Stream right, const ExpressionList& links,
                                         bool is_outer, bool is_hashed);
   Stream BuildJoin(Stream left, Stream right, const ExpressionList& links, bool is_outer,
@@ -106,6 +116,8 @@ class Optimizer {
   Expression TryLower(const Expression& value, Stream& stream);
   // Lowers `*values`, which may be null, and closes `stream` if that is necessary.
   void Lower(const std::vector<Expression*>& values, Stream& stream);
+  // Applies `conjunct` to the closed `stream` as a batched join, if it is a suitable [NOT] EXISTS.
+  bool TryApplyAsJoin(const Expression& conjunct, Stream& stream);
   Expression LowerSubquery(const Expression& node, Stream& stream);
   Expression BuildSubquery(const Expression& node, const plan::NodePointer& root, Stream& stream);
   Expression AddSubquery(plan::Subquery subquery, const Expression& node);
@@ -118,6 +130,7 @@ class Optimizer {
   bool ChargeWork(size_t units);
 
   PlanningState& state_;
+  SubqueryRewriter subquery_rewriter_{state_};
   std::vector<plan::Subquery> subqueries_;
   // Earlier plans, so that trying alternatives at each level of nesting does not multiply work.
   std::map<std::pair<const BoundQuery*, bool>, Stream> planned_queries_;
@@ -131,6 +144,10 @@ class Optimizer {
 void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
                         const std::optional<plan::RowLimit>& limit, Stream& stream,
                         bool is_partial = false);
+
+// Closes `left`, and keeps its rows for which the open stream `lookup` has a row (kSemi) or has
+// none (kAnti).
+void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left);
 
 // Returns the keys by which the conditions `links` can join through a hash table, whose rows have
 // the slots `build_slots`. Rows that satisfy `links` have equal keys.

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/input_requirements.h"
 #include "planner/key_ranges.h"
 #include "planner/optimizer.h"
+#include "planner/row_estimates.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -15,6 +17,7 @@ using expression::kVolatile;
 // A lookup up to this cost is preferred to a hash table however many rows probe it, because it
 // needs no memory.
 constexpr double kMaxLookupCost = 100;
+constexpr double kMaxFanOutLookupCount = 100;
 // Planning a derived table a second time, for lookups, doubles the work at each level of nesting.
 constexpr int kMaxLookupDepth = 2;
 // Breaking ties takes time that is quadratic in the sources of a join.
@@ -85,46 +88,6 @@ void PropagateConstants(ExpressionList& conjuncts, const SlotSet& own_slots) {
       }
     }
   }
-}
-
-ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots) {
-  ExpressionList usable;
-  for (const Expression& conjunct : conjuncts) {
-    if (!ReadsAny(conjunct, unread_slots)) usable.push_back(conjunct);
-  }
-  return usable;
-}
-
-double EstimateRows(const Source& source, const ExpressionList& conjuncts,
-                    const OrderRequest& order);
-
-// Takes the most selective source of `group` to determine its size.
-double EstimateGroupRows(const JoinGroup& group) {
-  double rows = group.sources.empty() ? 1 : kTableRowCount;
-  const SlotSet slots = group.GetSlots();
-  for (const SourcePointer& source : group.sources) {
-    const SlotSet others = Subtract(slots, source->slots);
-    rows = std::min(rows, EstimateRows(*source, FindUsableConjuncts(group.conditions, others), {}));
-  }
-  return rows;
-}
-
-double EstimateRows(const Source& source, const ExpressionList& conjuncts,
-                    const OrderRequest& order) {
-  constexpr double kLimitedRowCount = 100;
-  double rows = kTableRowCount;
-  if (source.kind == Source::Kind::kTable) {
-    const AccessPath path = ChooseAccessPath(source, conjuncts, order);
-    return path.is_ordered && order.has_limit ? std::max(1.0, path.row_count / kLimitedRowCount)
-                                              : path.row_count;
-  }
-  if (source.kind == Source::Kind::kDerived) {
-    const BoundQuery& query = *source.query;
-    if (query.is_grouped && query.group_keys.empty()) return 1;
-    rows = EstimateGroupRows(query.from);
-    if (query.limit) rows = std::min(rows, kLimitedRowCount);
-  }
-  return std::max(1.0, rows * EstimateSelectivity(conjuncts, source.slots));
 }
 
 // Returns whether another table of `group` can be read by a lookup once `source` has been read.
@@ -234,12 +197,18 @@ Stream Optimizer::PlanGroup(JoinGroup group, const OrderRequest& order, const Re
                   [&](const Expression& conjunct) { return !ReadsAny(conjunct, unread_slots); });
     if (source->kind == Source::Kind::kOuterJoin) {
       stream = JoinSource(stream ? *std::move(stream) : Stream::MakeSingleRow(),
-                          {*source, source->group.conditions, match_count, true});
+                          {*source, source->group.conditions, match_count, true, order.has_limit});
       ApplyFilter(conjuncts, *stream);
     } else if (stream) {
       const bool keeps_left_side =
           request.run_count || stream->is_ordered || !source->earlier_slots.empty();
-      stream = JoinSource(*std::move(stream), {*source, conjuncts, match_count, keeps_left_side});
+      const bool is_semi_join =
+          source->is_subquery &&
+          std::ranges::none_of(group.conditions, [&](const Expression& conjunct) {
+            return ReadsAny(conjunct, source->slots);
+          });
+      stream = JoinSource(*std::move(stream), {*source, conjuncts, match_count, keeps_left_side,
+                                               order.has_limit, is_semi_join});
     } else {
       stream = PlanSource(*source, conjuncts, order);
     }
@@ -268,9 +237,17 @@ Stream Optimizer::JoinSource(Stream left, const JoinStep& step) {
     ++lookup_depth_;
     Stream lookup = PlanSource(step.source, step.conjuncts, {});
     --lookup_depth_;
+    if (step.is_semi_join && !lookup.is_open) {
+      if (std::optional<Stream> joined = TrySemiJoin(left, step, right.cost))
+        return *std::move(joined);
+    }
     // The calls of a closed stream cannot be batched.
     const double lookup_cost = lookup.cost + (lookup.is_open ? 0 : kFanOutCost);
-    if (left.row_count * lookup_cost <= right.cost ||
+    // The size of the hash table is a guess, but the cost of few indexed lookups has a bound.
+    const bool has_few_lookups = left.row_count <= kMaxFanOutLookupCount &&
+                                 left.row_count < right.row_count &&
+                                 lookup_cost <= kFanOutCost + kMaxLookupCost;
+    if (has_few_lookups || left.row_count * lookup_cost <= right.cost ||
         (lookup_cost <= kMaxLookupCost && lookup_cost <= right.cost)) {
       cost = left.cost + left.row_count * lookup.cost;
       right = std::move(lookup);
@@ -285,6 +262,7 @@ Stream Optimizer::JoinSource(Stream left, const JoinStep& step) {
   std::optional<Stream> joined = JoinInPartition(left, right, links, is_outer, is_hashed);
   if (!joined) {
     const bool is_batched = !is_hashed && right.is_open;
+    if (step.has_limit) ApplyPagination(state_.slots, left);
     left.Close();
     right.Close();
     joined = BuildJoin(std::move(left), std::move(right), links, is_outer, is_hashed, is_batched);
@@ -292,6 +270,32 @@ Stream Optimizer::JoinSource(Stream left, const JoinStep& step) {
   joined->row_count = std::min(row_count, kTableRowCount * kTableRowCount);
   joined->cost = cost;
   return *std::move(joined);
+}
+
+// The distinct rows of a subquery come together on the aggregator, which prevents batched lookups.
+// A semi-join needs no DISTINCT.
+std::optional<Stream> Optimizer::TrySemiJoin(const Stream& left, const JoinStep& step,
+                                             double max_cost) {
+  const BoundQueryPointer query = SubqueryRewriter::RemoveDistinct(step.source);
+  if (query == nullptr) return std::nullopt;
+  Stream lookup = PlanDerived(*query, step.conjuncts, {});
+  if (!lookup.is_open || !lookup.residual.empty() || left.row_count * lookup.cost > max_cost)
+    return std::nullopt;
+  lookup.Push(plan::Limit{.limit = {expression::MakeConstant(Value::Int(1))}});
+  Stream joined = left;
+  if (step.has_limit) ApplyPagination(state_.slots, joined);
+  ApplyBatchedFilter(plan::Join::Kind::kSemi, std::move(lookup), joined);
+  return joined;
+}
+
+void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left) {
+  left.Close();
+  lookup.Close();
+  left.cost += left.row_count * lookup.cost;
+  left.node = MakeNode(plan::Join{.kind = kind,
+                                  .left = std::move(left.node),
+                                  .right = std::move(lookup.node),
+                                  .batched_left_slots = plan::Slots()});
 }
 
 std::optional<Stream> Optimizer::JoinInPartition(Stream left, Stream right,

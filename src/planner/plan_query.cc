@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "planner/eager_aggregation.h"
+#include "planner/input_requirements.h"
 #include "planner/optimizer.h"
 
 namespace twinleaf::planner {
@@ -15,27 +16,8 @@ using plan::Computation;
 constexpr double kGroupSize = 10;
 constexpr double kLimitedRowCount = 100;
 
-// Returns the order that an index could give to the result of `query`.
-OrderRequest GetOrderRequest(const BoundQuery& query) {
-  if (query.is_grouped || !query.windows.empty()) return {};
-  OrderRequest request{.has_limit = query.limit.has_value()};
-  for (const OrderKey& key : query.order) {
-    if (!IsColumn(key.value)) return {};
-    request.keys.push_back({key.value->index(), key.is_descending});
-  }
-  return request;
-}
-
-// Returns the order in which the first row decides a query that has only MIN or MAX of a column.
-std::optional<OrderKey> GetExtremumOrder(const BoundQuery& query) {
-  if (!query.group_keys.empty() || query.aggregates.size() != 1) return std::nullopt;
-  const expression::AggregateCall& call = query.aggregates[0].function->call();
-  if ((call.name != "min" && call.name != "max") || !IsColumn(call.arguments[0]) ||
-      call.arguments[0]->type().HasMembers()) {
-    return std::nullopt;
-  }
-  return OrderKey{call.arguments[0], call.name == "max"};
-}
+// Each MIN or MAX that is read from an end of an index takes a call.
+constexpr size_t kMaxExtremumCount = 4;
 
 // Returns `value` with the volatile expressions of `computed` replaced by their slots, so that an
 // alias of RAND() has one value in all clauses.
@@ -115,17 +97,58 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
 Stream Optimizer::PlanInput(const BoundQuery& query, const Request& request) {
   JoinGroup group = query.from;
   group.Append({.conditions = request.conjuncts});
-  OrderRequest order = GetOrderRequest(query);
-  const std::optional<OrderKey> extremum = GetExtremumOrder(query);
-  if (extremum) order = {{{extremum->value->index(), extremum->is_descending}}, true};
-  Stream stream = PlanGroup(group, order, request);
-  if (!request.run_count) stream = ReduceLocks(query, group, order, std::move(stream));
-  ApplyResidual(stream);
-  if (extremum && stream.is_ordered) {
-    const Expression is_null = Unwrap(expression::MakeCall("is_null", {extremum->value}));
+  const OrderRequest order = GetOrderRequest(query);
+  if (!request.run_count) subquery_rewriter_.RewriteConditions(group, order.has_limit);
+
+  const auto extrema =
+      query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
+  if (extrema.size() == 1) return PlanExtremum(query, group, extrema[0], request);
+  const auto has_index = [&](plan::SortKey key) {
+    const Source& table = *group.sources[0];
+    return table.kind == Source::Kind::kTable && !table.lock &&
+           ChooseAccessPath(table, group.conditions, {{key}, true}).is_ordered;
+  };
+  if (!extrema.empty() && extrema.size() <= kMaxExtremumCount && group.sources.size() == 1 &&
+      state_.subqueries.empty() && !query.is_volatile && !request.run_count &&
+      std::ranges::all_of(extrema, has_index)) {
+    Stream stream{.produced_slots = group.GetSlots()};
+    plan::Append ends;
+    for (const plan::SortKey key : extrema) {
+      Stream end = PlanExtremum(query, group, key, request);
+      end.Close();
+      stream.cost += end.cost;
+      ends.inputs.push_back(std::move(end.node));
+    }
+    stream.node = MakeNode(std::move(ends));
+    return stream;
+  }
+
+  Stream stream = PlanFilteredGroup(query, group, order, request);
+  ApplyLooseScan(query, stream);
+  if (stream.is_ordered && !order.keys.empty()) ApplyGroupLimit(query, stream);
+  return stream;
+}
+
+Stream Optimizer::PlanExtremum(const BoundQuery& query, const JoinGroup& group, plan::SortKey order,
+                               const Request& request) {
+  Stream stream = PlanFilteredGroup(query, group, {{order}, /*has_limit=*/true}, request);
+  if (stream.is_ordered) {
+    const Expression column =
+        expression::MakeColumn(order.slot, state_.slots.GetType(order.slot).WithNullable(true),
+                               state_.slots.GetName(order.slot));
+    const Expression is_null = Unwrap(expression::MakeCall("is_null", {column}));
     ApplyFilter({Unwrap(expression::MakeCall("not", {is_null}))}, stream);
     stream.Push(plan::Limit{.limit = {MakeConstant(Value::Int(1))}});
   }
+  return stream;
+}
+
+Stream Optimizer::PlanFilteredGroup(const BoundQuery& query, const JoinGroup& group,
+                                    const OrderRequest& order, const Request& request) {
+  Stream stream = PlanGroup(group, order, request);
+  if (!request.run_count) stream = ReduceLocks(query, group, order, std::move(stream));
+  if (order.has_limit && !stream.residual.empty()) ApplyPagination(state_.slots, stream);
+  ApplyResidual(stream);
   return stream;
 }
 
@@ -214,6 +237,12 @@ void Optimizer::ApplyAggregate(plan::Aggregate aggregate, Stream& stream) {
     plan::Aggregate partial = aggregate;
     partial.phase = plan::Aggregate::Phase::kPartial;
     partial.has_default_row = false;
+    if (plan::NodePointer input = state_.volatile_call_count == 0
+                                      ? AggregateBeforeJoins(stream.node, aggregate)
+                                      : nullptr) {
+      stream.node = std::move(input);
+      partial.phase = plan::Aggregate::Phase::kAfterJoin;
+    }
     stream.EndPartition();
     stream.Push(std::move(partial));
     stream.Gather();

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/input_requirements.h"
 #include "planner/key_ranges.h"
 #include "planner/optimizer.h"
+#include "planner/row_estimates.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -13,6 +15,9 @@ using expression::kUsesSubqueries;
 using expression::kVolatile;
 
 constexpr double kVirtualRowCount = 1e3;
+constexpr double kRecursionRowCount = 1e3;
+// The rows that an ordered scan is taken to return before a limit above it is reached.
+constexpr double kRowCountBeforeLimit = 1e3;
 // Limits the conditions that are copied into the branches of a UNION.
 constexpr size_t kMaxCopiedNodeCount = 100'000;
 
@@ -35,9 +40,8 @@ SlotSet GetLocatorSlots(const Source& source) {
 
 // Returns whether filtering the input of `query` by `conjunct` equals filtering its result.
 bool CanPushIntoQuery(const Expression& conjunct, const BoundQuery& query) {
-  if (query.limit || query.is_volatile || !query.windows.empty() ||
-      (query.is_grouped && query.group_keys.empty()) || query.has_grand_total ||
-      conjunct->HasAny(kUsesSubqueries | kVolatile)) {
+  if (query.limit || query.is_volatile || (query.is_grouped && query.group_keys.empty()) ||
+      query.has_grand_total || conjunct->HasAny(kUsesSubqueries | kVolatile)) {
     return false;
   }
   const SlotSet slots = GetSlots(conjunct);
@@ -47,11 +51,15 @@ bool CanPushIntoQuery(const Expression& conjunct, const BoundQuery& query) {
     if (!slots.contains(output.slot)) return true;
     const auto is_output = [&](const Expression& key) { return IsSameValue(key, output.value); };
     if (!from_slots.contains(output.slot) ||
-        (query.is_grouped && std::ranges::none_of(query.group_keys, is_output))) {
+        (query.is_grouped && std::ranges::none_of(query.group_keys, is_output)) ||
+        std::ranges::any_of(query.windows, [&](const BoundWindow& window) {
+          return std::ranges::none_of(window.partition_keys, is_output);
+        })) {
       return false;
     }
     // Strings of one group can differ, and only their own collation does not see it.
-    return !(query.is_grouped || query.is_distinct) || !output.value->type().IsString() ||
+    return !(query.is_grouped || query.is_distinct || !query.windows.empty()) ||
+           !output.value->type().IsString() ||
            (conjunct->IsCall("=") &&
             ((is_output(operands[0]) && CanCompareByKey(operands[0], operands[1], false)) ||
              (is_output(operands[1]) && CanCompareByKey(operands[1], operands[0], false))));
@@ -116,21 +124,37 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
     (lowered ? filters : stream.residual).push_back(lowered ? lowered : conjunct);
   }
   stream.AddEqualities(filters);
-  AccessPath path = ChooseAccessPath(source, filters, order);
+  const std::optional<plan::RowLock> lock = source.lock ? source.lock : state_.default_lock;
+  const bool locks_ranges = lock && lock->wait != plan::RowLock::Wait::kSkipLocked;
+  AccessPath path = ChooseAccessPath(source, filters, {order.keys, order.has_limit, locks_ranges});
   stream.route = std::move(path.route);
   stream.is_ordered = path.is_ordered;
   if (path.is_ordered) stream.ordered_direction = path.direction;
   stream.row_count = path.row_count;
-  stream.cost = path.cost + stream.cost * path.row_count;
+  if (path.is_ordered && order.has_limit && !locks_ranges)
+    stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
+  stream.cost = path.cost + stream.cost * stream.row_count;
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   // The lock of a global entry keeps its row from moving before it is fetched.
-  scan.lock = source.lock ? source.lock : state_.default_lock;
+  scan.lock = lock;
   if (scan.lock) scan.lock->is_acquired = source.acquires_locks;
+  scan.alternatives = std::move(path.alternatives);
+  scan.stops_early = order.has_limit && (order.keys.empty() || path.is_ordered);
   scan.key_slot = source.key_slot;
   scan.last_key = source.last_key;
   if (source.table->indexes[path.index].is_global) {
-    scan.columns = ListColumns(source, GetLocatorSlots(source));
+    SlotSet entry_slots = GetLocatorSlots(source);
+    if (stream.route.keys.empty()) {
+      // Saves the fetches of rows that the entries rule out.
+      const plan::Slots key = GetOrderedKeySlots(source, path.index);
+      entry_slots.insert(key.begin(), key.end());
+      scan.filter = expression::MakeConjunction(
+          FindUsableConjuncts(filters, Subtract(source.slots, {key.begin(), key.end()})));
+      if (scan.filter && scan.filter->HasAny(kUsesSubqueries | kVolatile)) scan.filter = nullptr;
+    }
+    scan.columns = ListColumns(source, entry_slots);
     stream.node = MakeNode(std::move(scan));
+    ApplyPagination(state_.slots, stream);
     stream.residual.clear();
     FetchRows(source, conjuncts, stream);
     return stream;
@@ -244,7 +268,7 @@ Stream Optimizer::PlanAppend(const Source& source, const ExpressionList& conjunc
     const SlotSet previous_slots(source.previous_slots.begin(), source.previous_slots.end());
     plan::Append steps;
     for (const Branch& step : source.steps) {
-      add_branch(step, PlanRepeatedQuery(*step.query, previous_slots, kTableRowCount), steps);
+      add_branch(step, PlanRepeatedQuery(*step.query, previous_slots, kRecursionRowCount), steps);
     }
     stream.node = MakeNode(plan::Recursion{std::move(stream.node),
                                            MakeNode(std::move(steps)),
@@ -273,7 +297,11 @@ void Optimizer::ApplyResidual(Stream& stream) {
   ApplyFilter(std::exchange(stream.residual, {}), stream);
   if (stream.residual.empty()) return;
   stream.Close();
-  ApplyFilter(std::exchange(stream.residual, {}), stream);
+  ExpressionList filters;
+  for (Expression& conjunct : std::exchange(stream.residual, {})) {
+    if (!TryApplyAsJoin(conjunct, stream)) filters.push_back(std::move(conjunct));
+  }
+  ApplyFilter(filters, stream);
 }
 
 }  // namespace twinleaf::planner

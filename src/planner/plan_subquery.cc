@@ -18,6 +18,10 @@ constexpr double kMaxRepeatedCost = 1e7;
 // Unless each run costs at most this much.
 constexpr double kMaxLookupCost = 100;
 
+bool ShouldReadOnce(const Stream& query, double run_count) {
+  return query.cost > kMaxLookupCost && run_count > 1 && query.cost * run_count > kMaxRepeatedCost;
+}
+
 bool IsSessionCall(const Expression& value) {
   return value->HasAny(kNeedsSession) &&
          std::ranges::none_of(value->arguments(), [](const Expression& argument) {
@@ -104,12 +108,37 @@ const Stream& Optimizer::PlanOnce(const BoundQuery& query, const Request& reques
 Stream Optimizer::PlanRepeatedQuery(const BoundQuery& query, const SlotSet& outer_slots,
                                     double run_count) {
   Stream stream = PlanOnce(query, {});
-  if (!outer_slots.empty() && stream.cost > kMaxLookupCost && run_count > 1 &&
-      stream.cost * run_count > kMaxRepeatedCost) {
+  if (!outer_slots.empty() && ShouldReadOnce(stream, run_count)) {
     stream = PlanOnce(query, {.run_count = run_count, .outer_slots = outer_slots});
   }
   stream.Close();
   return stream;
+}
+
+bool Optimizer::TryApplyAsJoin(const Expression& conjunct, Stream& stream) {
+  const bool is_negated = conjunct->IsCall("not");
+  const Expression& node = is_negated ? conjunct->arguments()[0] : conjunct;
+  if (node->kind() != ExpressionKind::kSubquery || state_.volatile_call_count != 0 ||
+      !ReadsAny(node, stream.produced_slots)) {
+    return false;
+  }
+  const BoundSubquery& subquery = state_.subqueries[node->index()];
+  // Without outputs, the only limit is the binder's LIMIT 1, which each partition can apply.
+  if (subquery.kind != SubqueryKind::kExists || !subquery.query->outputs.empty()) return false;
+  BoundQuery query = *subquery.query;
+  const std::optional<plan::RowLimit> limit = std::exchange(query.limit, std::nullopt);
+  // Planning nested subqueries once more would multiply the work at each level.
+  if (std::ranges::any_of(query.from.conditions, [](const Expression& condition) {
+        return condition->HasAny(kUsesSubqueries);
+      })) {
+    return false;
+  }
+  Stream lookup = PlanQuery(query, {});
+  if (!lookup.is_open || ShouldReadOnce(lookup, stream.row_count)) return false;
+  lookup.Push(plan::Limit{.limit = *limit});
+  ApplyBatchedFilter(is_negated ? plan::Join::Kind::kAnti : plan::Join::Kind::kSemi,
+                     std::move(lookup), stream);
+  return true;
 }
 
 Expression Optimizer::LowerSubquery(const Expression& node, Stream& stream) {

@@ -104,11 +104,20 @@ SlotResolver::Usage SlotResolver::ResolveScan(std::vector<plan::ColumnSlot>& col
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::Scan& scan, const SlotSet& required) {
   SlotSet read_slots;
   ResolveExpression(scan.filter, &read_slots);
-  for (plan::IndexRange& range : scan.ranges) {
-    for (plan::KeyValue& part : range.prefix) ResolveExpression(part.value, &read_slots);
-    if (range.lower) ResolveExpression(range.lower->value, &read_slots);
-    if (range.upper) ResolveExpression(range.upper->value, &read_slots);
+  const auto resolve_ranges = [&](std::vector<plan::IndexRange>& ranges) {
+    for (plan::IndexRange& range : ranges) {
+      for (plan::KeyValue& part : range.prefix) ResolveExpression(part.value, &read_slots);
+      if (range.lower) ResolveExpression(range.lower->value, &read_slots);
+      if (range.upper) ResolveExpression(range.upper->value, &read_slots);
+      for (Expression& value : range.excluded) ResolveExpression(value, &read_slots);
+      ResolveExpression(range.guard, &read_slots);
+    }
+  };
+  resolve_ranges(scan.ranges);
+  for (plan::IndexUnion& alternative : scan.alternatives) {
+    for (plan::IndexSearch& search : alternative) resolve_ranges(search.ranges);
   }
+  ResolveExpression(scan.previous_key, &read_slots);
   ResolveExpression(scan.last_key, &read_slots);
   Usage usage = ResolveScan(scan.columns, required, read_slots);
   if (scan.key_slot) usage.written.insert(*scan.key_slot);
@@ -195,9 +204,10 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Aggregate& aggregate,
     results.insert(output.slot);
     ResolveAggregate(output.function, &arguments);
   }
-  const bool is_final = aggregate.phase == plan::Aggregate::Phase::kFinal;
+
   const SlotSet others = Subtract(required, results);
-  Usage usage = ResolveInput(aggregate.input, others, Unite(keys, is_final ? results : arguments));
+  Usage usage = ResolveInput(aggregate.input, others,
+                             Unite(keys, aggregate.MergesStates() ? results : arguments));
   const SlotSet carried = Subtract(Intersect(others, usage.written), keys);
   // A key from an outer query is the same in all rows.
   std::erase_if(aggregate.keys, [&](Slot slot) { return !usage.written.contains(slot); });
@@ -216,7 +226,9 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Sort& sort, const SlotS
 }
 
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::Limit& limit, const SlotSet& required) {
-  return Resolve(limit.input, required);
+  return ResolveInput(
+      limit.input, required,
+      Unite({limit.group_keys.begin(), limit.group_keys.end()}, GetSlots(limit.limit.count)));
 }
 
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::Window& window, const SlotSet& required) {
@@ -271,6 +283,10 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Remote& remote, const S
                 [&](const plan::SortKey& key) { return !usage.written.contains(key.slot); });
   remote.outputs = ConvertToList(usage.written);
   remote.inputs = ConvertToList(usage.outer);
+  if (remote.pagination) {
+    usage.outer.erase(remote.pagination->previous_key);
+    usage.outer.erase(remote.pagination->page_size);
+  }
   for (ExpressionList& key : remote.route.keys) {
     for (Expression& value : key) ResolveExpression(value, &usage.outer);
   }

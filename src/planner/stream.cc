@@ -93,12 +93,14 @@ void Stream::EndPartition() {
   if (IsSplit()) is_ordered = false;
 }
 
-void Stream::Gather(std::vector<plan::SortKey> merge_keys) {
+void Stream::Gather(std::vector<plan::SortKey> merge_keys,
+                    std::optional<plan::Pagination> pagination) {
   node = MakeNode(plan::Remote{.fragment = std::move(node),
                                .bindings = std::exchange(bindings, {}),
                                .route = std::exchange(route, {}),
                                .merge_keys = std::move(merge_keys),
-                               .is_short = cost <= kMaxShortCost});
+                               .is_short = cost <= kMaxShortCost,
+                               .pagination = pagination});
   is_open = false;
   partition_key.clear();
 }

@@ -46,7 +46,8 @@ struct Stream {
 
   // Close() does both steps. Nodes that are pushed between them run once on each leaf shard.
   void EndPartition();
-  void Gather(std::vector<plan::SortKey> merge_keys = {});
+  void Gather(std::vector<plan::SortKey> merge_keys = {},
+              std::optional<plan::Pagination> pagination = {});
   void Close();
 
   plan::NodePointer node;

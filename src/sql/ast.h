@@ -22,6 +22,7 @@ struct EmptyStatement {};
 
 struct ExplainStatement {
   std::shared_ptr<const Statement> statement;  // SELECT, INSERT, UPDATE or DELETE.
+  bool is_analyze = false;
 };
 
 struct UseStatement {

@@ -27,6 +27,16 @@ def test_answers_equal_those_of_mysql(workload, is_prepared, mysql_port, twinlea
     assert not reports, "\n".join(reports)
 
 
+@pytest.mark.parametrize("workload", ["access_paths", "prefixes"])
+def test_index_searches_equal_the_table_scans_of_mysql(workload, mysql_port, twinleaf_ports):
+    reports = [
+        report
+        for seed in range(3)
+        for report in run_workload(workload, seed, mysql_port, twinleaf_ports)
+    ]
+    assert not reports, "\n".join(reports)
+
+
 def test_reports_over_many_rows_equal_those_of_mysql(mysql_port, twinleaf_ports):
     reports = list(run_workload("reports", 0, mysql_port, twinleaf_ports))
     assert not reports, "\n".join(reports)

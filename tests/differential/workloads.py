@@ -4,6 +4,7 @@ import itertools
 import random
 from collections.abc import Callable, Iterator
 
+from tests.differential.access_paths import generate_access_paths, generate_prefix_searches
 from tests.differential.expressions import (
     CHOICES,
     EXTENDED_TEMPLATES,
@@ -201,5 +202,7 @@ WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "time_zones": generate_time_zone_statements,
     "queries": generate_queries,
     "reports": generate_reports,
+    "access_paths": generate_access_paths,
+    "prefixes": generate_prefix_searches,
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),
 }

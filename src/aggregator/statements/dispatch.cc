@@ -213,7 +213,7 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
   if (!ReadsDiagnostics(statement)) request.session.ClearDiagnostics();
   return std::visit(
       [&]<typename Node>(const Node& node) {
-        if constexpr (kIsDataStatement<Node> || std::is_same_v<Node, sql::ExplainStatement>) {
+        if constexpr (kIsDataStatement<Node>) {
           return ExecuteUncached(statement, request);
         } else {
           return ExecuteStatement(node, request);

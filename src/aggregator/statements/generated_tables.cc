@@ -89,6 +89,7 @@ StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
       sum.set_execution_count(sum.execution_count() + shape.execution_count());
       sum.set_error_count(sum.error_count() + shape.error_count());
       sum.set_row_count(sum.row_count() + shape.row_count());
+      sum.set_read_row_count(sum.read_row_count() + shape.read_row_count());
       sum.set_partition_count(sum.partition_count() + shape.partition_count());
       sum.set_total_nanoseconds(sum.total_nanoseconds() + shape.total_nanoseconds());
       sum.set_max_nanoseconds(std::max(sum.max_nanoseconds(), shape.max_nanoseconds()));
@@ -104,7 +105,7 @@ StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
                     Value::Uint((sum.partition_count() + success_count / 2) / success_count),
                     Value::Uint(microseconds),
                     Value::Uint(microseconds / std::max<uint64_t>(sum.execution_count(), 1)),
-                    Value::Uint(sum.max_nanoseconds() / 1000)});
+                    Value::Uint(sum.max_nanoseconds() / 1000), Value::Uint(sum.read_row_count())});
   }
   constexpr size_t kTotalTimeColumn = 6;
   std::ranges::stable_sort(rows, std::greater(),

@@ -20,6 +20,7 @@ struct Request {
   ParameterTypes parameter_types = {};  // Of a prepared statement that is planned when it runs.
 };
 
+Status ExecuteStatement(const sql::ExplainStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::SetStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::SetTransactionStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::AccountStatement& statement, const Request& request);

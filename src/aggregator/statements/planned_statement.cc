@@ -247,6 +247,7 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
                       ExecutePlan(plan, request, &request.result));
   if (plan.shape != nullptr) {
     plan.shape->set_partition_count(plan.shape->partition_count() + outcome.partition_access_count);
+    plan.shape->set_read_row_count(plan.shape->read_row_count() + outcome.read_row_count);
   }
   if (plan.is_query) {
     request.result.EndRows();

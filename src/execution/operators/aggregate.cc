@@ -45,7 +45,7 @@ class AggregateOperator : public Operator {
       }
       AggregateState* state = groups->states.data() + group * width;
       for (const plan::AggregateOutput& aggregate : node_.aggregates) {
-        if (node_.phase == Phase::kFinal || !aggregate.function->TryAddInline(row, *state)) {
+        if (node_.MergesStates() || !aggregate.function->TryAddInline(row, *state)) {
           TL_RETURN_IF_ERROR(Accumulate(aggregate, frame, *state, groups->state_charge));
         }
         ++state;
@@ -82,9 +82,7 @@ class AggregateOperator : public Operator {
     MemoryCharge state_charge;
   };
 
-  bool IsPartial() const {
-    return node_.phase == Phase::kPartial || node_.phase == Phase::kBeforeJoin;
-  }
+  bool IsPartial() const { return node_.phase != Phase::kComplete && node_.phase != Phase::kFinal; }
 
   Status AddGroup(Groups& groups) const {
     const size_t width = node_.aggregates.size();
@@ -137,7 +135,7 @@ class AggregateOperator : public Operator {
                     MemoryCharge& charge) const {
     const size_t old_size = state.GetHeapSize();
     TL_RETURN_IF_ERROR(
-        node_.phase == Phase::kFinal
+        node_.MergesStates()
             ? aggregate.function->MergePartial(frame[aggregate.slot], frame.evaluation(), state)
             : aggregate.function->Add(frame.slots(), frame.evaluation(), state));
     // Unsigned arithmetic makes the sum right when a state shrinks too.

@@ -47,11 +47,7 @@ plan::NodePointer ReplaceDrivingScan(plan::Node node, plan::Scan scan) {
   return std::make_shared<const plan::Node>(std::move(node));
 }
 
-// Returns whether equal keys mean that the comparison is true, and raises no warning.
-bool IsEqualityOfKeys(const DataType& column, const DataType& operand) {
-  return (column.IsInteger() && operand.IsInteger() && column.id != TypeId::kYear) ||
-         (column.IsString() && operand.IsString() && !column.HasMembers());
-}
+using plan::IsEqualityOfKeys;
 
 // Returns the value that `range` of `scan` requires `tested` to equal in full, or null.
 const expression::Expression* FindKeyValue(const expression::Expression& tested,
@@ -60,7 +56,9 @@ const expression::Expression* FindKeyValue(const expression::Expression& tested,
   if (tested.kind() != expression::ExpressionKind::kColumn || column == scan.columns.end()) {
     return nullptr;
   }
-  const auto parts = std::span(scan.table->indexes[scan.index].columns).first(range.prefix.size());
+  const std::vector<catalog::IndexColumn> key_columns =
+      plan::GetKeyColumns(*scan.table, scan.table->indexes[scan.index]);
+  const auto parts = std::span(key_columns).first(range.prefix.size());
   const auto part = std::ranges::find(parts, column->column, &catalog::IndexColumn::position);
   if (part == parts.end() || part->prefix_length != 0) return nullptr;
   const plan::KeyValue& key = range.prefix[part - parts.begin()];
@@ -113,8 +111,9 @@ std::unique_ptr<IntervalRouter> IntervalRouter::Create(const plan::Remote& remot
   plan::Scan routed = *scan;
   routed.ranges.clear();
   routed.has_routed_intervals = true;
-  // A row can leave the ranges of a secondary index while the scan waits for its lock.
-  if (!scan->lock || scan->index == 0) {
+  // A row can leave the ranges of a secondary index while the scan waits for its lock, and an
+  // alternative can find rows outside the ranges.
+  if ((!scan->lock || scan->index == 0) && scan->alternatives.empty()) {
     expression::ExpressionList conjuncts = expression::SplitConjunction(scan->filter);
     std::erase_if(conjuncts, [&](const auto& item) { return IsImpliedByRanges(*item, *scan); });
     routed.filter = expression::MakeConjunction(std::move(conjuncts));

@@ -16,14 +16,15 @@ namespace {
 // Joins the left row in the slots with the rows that `run_right` produces.
 template <typename RunRight>
 Status JoinRow(const plan::Join& node, Frame& frame, RunRight run_right, RowConsumer consume) {
+  using enum plan::Join::Kind;
   bool has_match = false;
   Status status = run_right([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const bool is_match, frame.TestCondition(node.condition));
     if (!is_match) return OkStatus();
-    has_match = true;
-    return consume();
+    const bool is_first = !std::exchange(has_match, true);
+    return node.kind == kAnti || (node.kind == kSemi && !is_first) ? OkStatus() : consume();
   });
-  if (!status.ok() || has_match || node.kind != plan::Join::Kind::kLeftOuter) return status;
+  if (!status.ok() || has_match || node.kind == kInner || node.kind == kSemi) return status;
   for (const plan::Slot slot : node.right_slots) frame[slot].SetNull();
   return consume();
 }
@@ -55,6 +56,12 @@ class BatchedJoinOperator : public Operator {
         remote_(std::get<plan::Remote>(node.right->operation)),
         call_(MakeBatchFragment(remote_), builder) {
     builder.CountCall(/*is_repeated=*/true);
+    // Below a limit, an unused lookup in all partitions costs more than a further call.
+    const auto* left = std::get_if<plan::Remote>(&node.left->operation);
+    if (left != nullptr && left->pagination && remote_.route.kind == plan::Route::Kind::kAll) {
+      first_batch_size_ = 8;
+      batch_growth_factor_ = 2;
+    }
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
@@ -65,8 +72,6 @@ class BatchedJoinOperator : public Operator {
   }
 
  private:
-  // Batches start small, so that a LIMIT above the join does not pay for unused lookups.
-  static constexpr size_t kFirstBatchSize = 64;
   static constexpr size_t kMaxBatchSize = 8192;
   static constexpr size_t kMaxArgumentSize = size_t{1} << 20;
 
@@ -88,7 +93,7 @@ class BatchedJoinOperator : public Operator {
       left_lookups_.push_back(lookup);
       TL_RETURN_IF_ERROR(left_rows_.SaveRow());
       if (left_rows_.size() < batch_size_ && argument_size_ < kMaxArgumentSize) return OkStatus();
-      batch_size_ = std::min(batch_size_ * 4, kMaxBatchSize);
+      batch_size_ = std::min(batch_size_ * join_.batch_growth_factor_, kMaxBatchSize);
       return JoinBatch();
     }
 
@@ -164,7 +169,7 @@ class BatchedJoinOperator : public Operator {
     Frame& frame_;
     RowConsumer consume_;
     // The batch. It starts with the first row that needs a call.
-    size_t batch_size_ = kFirstBatchSize;
+    size_t batch_size_ = join_.first_batch_size_;
     RowBuffer left_rows_;
     std::vector<size_t> left_lookups_;
     PartitionArguments arguments_;
@@ -188,6 +193,9 @@ class BatchedJoinOperator : public Operator {
   plan::Join node_;
   const plan::Remote& remote_;  // Owned by `node_`.
   FragmentCall call_;
+  // Batches start small, so that a LIMIT above the join does not pay for unused lookups.
+  size_t first_batch_size_ = 64;
+  size_t batch_growth_factor_ = 4;
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "execution/operators/key_intervals.h"
 
 #include <algorithm>
+#include <set>
 
 #include "execution/operators/key_prefix.h"
 #include "types/key_encoding.h"
@@ -16,7 +17,7 @@ constexpr size_t kMaxInlineIntervalCount = 8192;
 // Returns the index of the part that holds `column` among the first `part_count` of the index of
 // `codec`, or `part_count`.
 size_t FindPart(const IndexCodec& codec, size_t part_count, const catalog::IndexColumn& column) {
-  const auto parts = std::span(codec.index().columns).first(part_count);
+  const auto parts = std::span(codec.key_columns()).first(part_count);
   const auto found = std::ranges::find(parts, column.position, &catalog::IndexColumn::position);
   return found != parts.end() && found->prefix_length == column.prefix_length
              ? found - parts.begin()
@@ -34,7 +35,7 @@ bool DeterminesPartition(const IndexCodec& codec, size_t part_count) {
 class IntervalBuilder {
  public:
   IntervalBuilder(const IndexCodec& codec, Frame& frame, KeyIntervals* intervals)
-      : codec_(codec), columns_(codec.index().columns), frame_(frame), intervals_(*intervals) {}
+      : codec_(codec), columns_(codec.key_columns()), frame_(frame), intervals_(*intervals) {}
 
   // Adds an interval, unless no entry can match.
   Status AddRange(const plan::IndexRange& range, bool should_find_partition) {
@@ -58,6 +59,10 @@ class IntervalBuilder {
 
   // Stops before an operand that gives no key. Returns false if no entry can match.
   StatusOr<bool> EvaluatePrefix(const plan::IndexRange& range) {
+    if (range.guard != nullptr) {
+      TL_ASSIGN_OR_RETURN(const bool is_enabled, frame_.TestCondition(range.guard));
+      if (!is_enabled) return false;
+    }
     prefix_ = codec_.key_prefix();
     part_offsets_.assign(1, prefix_.size());
     has_null_ = false;
@@ -88,11 +93,34 @@ class IntervalBuilder {
         is_complete && (codec_.is_primary() || (codec_.index().is_unique && !has_null_));
     if (interval.is_point) return OkStatus();
     interval.range.end = GetPrefixSuccessor(prefix_);
-    if (is_complete || GetPartCount() != range.prefix.size() || (!range.lower && !range.upper)) {
+    if (is_complete || GetPartCount() != range.prefix.size() ||
+        (!range.lower && !range.upper && range.excluded.empty())) {
       return OkStatus();
     }
     TL_ASSIGN_OR_RETURN(const bool can_match, ApplyBounds(range, interval.range));
     if (!can_match) intervals_.pop_back();
+    return can_match && !range.excluded.empty() ? ExcludeValues(range.excluded) : OkStatus();
+  }
+
+  // Splits the last interval around the entries whose next column has one of `values`.
+  Status ExcludeValues(std::span<const plan::Expression> values) {
+    if (GetNextColumn().prefix_length != 0) return OkStatus();
+    std::set<std::string> excluded_prefixes;
+    for (const plan::Expression& value : values) {
+      TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(value));
+      if (match == KeyMatch::kExact)
+        excluded_prefixes.insert(MakeBoundary(prefix_, /*is_after=*/false));
+    }
+    KeyInterval rest = std::move(intervals_.back());
+    intervals_.pop_back();
+    for (const std::string& excluded : excluded_prefixes) {
+      if (excluded >= rest.range.end) break;
+      if (rest.range.begin < excluded) {
+        intervals_.push_back({.range = {rest.range.begin, excluded}, .partition = rest.partition});
+      }
+      rest.range.begin = std::max(rest.range.begin, GetPrefixSuccessor(excluded));
+    }
+    if (rest.range.begin < rest.range.end) intervals_.push_back(std::move(rest));
     return OkStatus();
   }
 
@@ -263,7 +291,7 @@ Status EvaluateRanges(const IndexCodec& codec, std::span<const plan::IndexRange>
 }
 
 bool CanRouteRanges(const IndexCodec& codec, std::span<const plan::IndexRange> ranges) {
-  const std::vector<catalog::IndexColumn>& parts = codec.index().columns;
+  const std::vector<catalog::IndexColumn>& parts = codec.key_columns();
   return !ranges.empty() && std::ranges::all_of(ranges, [&](const plan::IndexRange& range) {
     const size_t part_count = range.prefix.size();
     return DeterminesPartition(codec, part_count) ||
@@ -287,14 +315,16 @@ StatusOr<bool> EvaluateRoutedRanges(const IndexCodec& codec,
 }
 
 bool AreRangesConstant(std::span<const plan::IndexRange> ranges) {
-  const auto is_constant = [](const auto& operand) {
-    return !operand.value->HasAny(expression::kUsesColumns | expression::kUsesSubqueries |
-                                  expression::kVolatile);
+  const auto is_constant = [](const plan::Expression& value) {
+    return !value->HasAny(expression::kUsesColumns | expression::kUsesSubqueries |
+                          expression::kVolatile);
   };
   return std::ranges::all_of(ranges, [&](const plan::IndexRange& range) {
-    return std::ranges::all_of(range.prefix, is_constant) &&
-           (!range.lower || is_constant(*range.lower)) &&
-           (!range.upper || is_constant(*range.upper));
+    return std::ranges::all_of(range.prefix, is_constant, &plan::KeyValue::value) &&
+           (!range.lower || is_constant(range.lower->value)) &&
+           (!range.upper || is_constant(range.upper->value)) &&
+           std::ranges::all_of(range.excluded, is_constant) &&
+           (!range.guard || is_constant(range.guard));
   });
 }
 

@@ -13,10 +13,35 @@ class RemoteOperator : public Operator {
  public:
   RemoteOperator(const plan::Remote& node, OperatorBuilder& builder)
       : node_(node), call_(node_, MakeSelectFragment(node), builder) {
-    builder.CountCall(/*is_repeated=*/false);
+    builder.CountCall(/*is_repeated=*/node.pagination.has_value());
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
+    return node_.pagination ? ReadPages(*node_.pagination, frame, consume)
+                            : ReadRows(frame, consume);
+  }
+
+ private:
+  // The sizes of the batches of a join, which therefore need no row of the next page.
+  static constexpr int64_t kFirstPageSize = 64;
+  static constexpr int64_t kMaxPageSize = 8192;
+
+  Status ReadPages(const plan::Pagination& pagination, Frame& frame, RowConsumer consume) const {
+    Value last_key = Value::Null();
+    for (int64_t size = kFirstPageSize;; size = std::min(4 * size, kMaxPageSize)) {
+      frame[pagination.previous_key] = last_key;
+      frame[pagination.page_size] = Value::Int(size);
+      int64_t row_count = 0;
+      Status status = ReadRows(frame, [&]() -> Status {
+        if (row_count + 1 == size) last_key = frame[pagination.key];
+        TL_RETURN_IF_ERROR(consume());
+        return ++row_count == size ? StopRows() : OkStatus();
+      });
+      if (row_count < size) return status;
+    }
+  }
+
+  Status ReadRows(Frame& frame, RowConsumer consume) const {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result, call_.Start(frame, frame.is_single_call()));
     if (!node_.merge_keys.empty() && result->GetStreamCount() > 1) {
       return MergeStreams(*result, frame, consume);
@@ -30,7 +55,6 @@ class RemoteOperator : public Operator {
     });
   }
 
- private:
   // The next row of one stream.
   struct StreamHead {
     size_t stream = 0;

@@ -71,12 +71,17 @@ Fragment MakeSelectFragment(const plan::Remote& remote) {
 
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame) {
   const uint64_t header = reader.ReadVarint();
-  if (header != kWarningsHeader) return header - kFirstRowHeader;
-  frame.evaluation().ReadDiagnostics(reader);
+  if (header >= kFirstRowHeader) return header - kFirstRowHeader;
+  if (header == kReadRowsHeader) {
+    frame.channel()->read_row_count() += reader.ReadVarint() - 1;
+  } else {
+    frame.evaluation().ReadDiagnostics(reader);
+  }
   return std::nullopt;
 }
 
-FragmentCall::FragmentCall(Fragment fragment, const OperatorBuilder& builder) {
+FragmentCall::FragmentCall(Fragment fragment, const OperatorBuilder& builder)
+    : reads_rows_(fragment.action != Fragment::Action::kInsert) {
   if (fragment.action != Fragment::Action::kSelectBatch) shared_inputs_ = fragment.inputs;
   if (fragment.locks_all_copies) {
     Fragment lock_fragment = fragment;
@@ -107,8 +112,12 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
       frame.channel()->session().GetWriteConflicts() != nullptr) {
     TL_RETURN_IF_ERROR(AppendIndexPatches(encoded_.scanned_indexes, *frame.channel(), &arguments));
   }
-  if (lock_program_ != nullptr) return CallAllCopies(frame, arguments, targets[0]);
-  return frame.channel()->Call(encoded_.program, arguments, targets, is_last);
+  StatusOr<CallResultPointer> result =
+      lock_program_ != nullptr
+          ? CallAllCopies(frame, arguments, targets[0])
+          : frame.channel()->Call(encoded_.program, arguments, targets, is_last);
+  if (result.ok() && reads_rows_) frame.channel()->read_row_count() += (*result)->GetStreamCount();
+  return result;
 }
 
 StatusOr<CallResultPointer> FragmentCall::CallAllCopies(Frame& frame, std::string_view arguments,

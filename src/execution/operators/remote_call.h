@@ -23,7 +23,8 @@ Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets);
 Fragment MakeSelectFragment(const plan::Remote& remote);
 
 // Reads the header of the next output record of a fragment. For a row, returns the index of its
-// input row, and the values follow. Otherwise adds the record's warnings to the statement.
+// input row, and the values follow. Otherwise adds the record's warnings or read rows to the
+// statement.
 std::optional<uint64_t> ReadRecordHeader(ByteReader& reader, Frame& frame);
 
 // The aggregator's side of a fragment.
@@ -43,6 +44,7 @@ class FragmentCall {
   StatusOr<CallResultPointer> CallAllCopies(Frame& frame, std::string_view arguments,
                                             access::Target first_copy) const;
 
+  bool reads_rows_;
   EncodedFragment encoded_;
   ProgramPointer lock_program_;  // Set for Fragment::locks_all_copies. It returns no values.
   plan::Slots shared_inputs_;

@@ -8,6 +8,7 @@
 
 #include "execution/errors.h"
 #include "execution/operator_builder.h"
+#include "execution/operators/alternative_indexes.h"
 #include "execution/operators/foldable_expression.h"
 #include "execution/operators/key_intervals.h"
 #include "execution/row_buffer.h"
@@ -16,10 +17,15 @@
 namespace twinleaf::execution {
 namespace {
 
-access::LockWait GetLockWait(const plan::RowLock& lock) {
-  return lock.wait == plan::RowLock::Wait::kWait ? access::LockWait::kWait
-                                                 : access::LockWait::kNoWait;
-}
+// The entries that the first and the last probe of a scan's alternatives count at most.
+constexpr size_t kFirstProbeSize = 8;
+constexpr size_t kMaxProbeSize = size_t{1} << 17;
+// Up to this size, a scan that locks ranges compares the indexes before it takes a lock.
+constexpr size_t kMaxProbeSizeBeforeLocks = 512;
+// The rows of a sequential read that are taken to cost as much as one lookup.
+constexpr size_t kRowsPerLookup = 4;
+// A loose index scan steps over this many entries of a group before it seeks the next group.
+constexpr size_t kMaxSkippedEntryCount = 8;
 
 // The arguments of a subquery expression are the outer slots that it reads.
 absl::flat_hash_set<plan::Slot> CollectSlots(const plan::Expression& root) {
@@ -58,33 +64,47 @@ class ScanOperator : public Operator {
     if ((node.ranges.size() > 1 || builder.spans_partitions()) && AreRangesConstant(node.ranges)) {
       state_index_ = builder.AllocateState();
     }
+    if (!node.alternatives.empty()) {
+      alternatives_.emplace(node_, locks_ranges_);
+      choice_state_index_ = builder.AllocateState();
+    }
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     Reader reader(*this, frame, consume);
-    if (node_.last_key != nullptr) TL_RETURN_IF_ERROR(reader.EvaluateLastKey());
-    if (node_.has_routed_intervals) return reader.ReadIntervals(frame.GetPartitionArguments());
-    KeyIntervals local_intervals;
-    const KeyIntervals* intervals = &local_intervals;
-    if (state_index_) {
-      TL_ASSIGN_OR_RETURN(intervals, GetCachedIntervals(frame));
-    } else {
-      TL_RETURN_IF_ERROR(EvaluateRanges(codec_, node_.ranges, frame, &local_intervals));
-    }
-    const bool is_forward = node_.direction == ScanDirection::kForward;
-    const PartitionId partition = frame.partition()->GetPartitionId();
-    for (size_t i = 0; i < intervals->size(); ++i) {
-      const KeyInterval& interval = (*intervals)[is_forward ? i : intervals->size() - 1 - i];
-      if (interval.partition.value_or(partition) != partition) continue;
-      TL_RETURN_IF_ERROR(interval.is_point ? reader.ReadPoint(interval.range.begin)
-                                           : reader.ReadRange(interval.range));
-    }
-    return OkStatus();
+    if (node_.previous_key || node_.last_key) TL_RETURN_IF_ERROR(reader.EvaluateBounds());
+    // An alternative would need the patch of its own index.
+    if (alternatives_ && frame.index_patches().empty()) return ReadWithAlternatives(reader, frame);
+    return VisitIntervals(frame, reader);
   }
 
  private:
   struct CachedIntervals : OperatorState {
     KeyIntervals intervals;
+  };
+
+  // The alternative that the previous start chose at its first probe, if any.
+  struct PreviousChoice : OperatorState {
+    std::optional<size_t> alternative;
+  };
+
+  // Counts the entries of intervals, without locks, until there are more than `max_count`.
+  struct EntryCounter {
+    Status ReadPoint(std::string_view /*key*/) {
+      ++count;
+      return OkStatus();
+    }
+
+    Status ReadRange(const KeyRange& range) {
+      if (count > max_count) return OkStatus();
+      const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+      while (count <= max_count && cursor->Next()) ++count;
+      return cursor->status();
+    }
+
+    access::PartitionAccess& partition;
+    size_t max_count = 0;
+    size_t count = 0;
   };
 
   // The state of one start of the scan.
@@ -102,29 +122,47 @@ class ScanOperator : public Operator {
       }
     }
 
-    // See plan::Scan::has_routed_intervals.
-    Status ReadIntervals(std::string_view arguments) {
-      for (ByteReader reader(arguments); !reader.empty();) {
-        const std::string_view begin = reader.ReadString();
-        const std::string_view end = reader.ReadString();
-        if (!reader.ok() || !begin.starts_with(scan_.codec_.key_prefix())) {
-          return MakeMalformedError("list of key intervals");
-        }
-        TL_RETURN_IF_ERROR(end.empty() ? ReadPoint(begin)
-                                       : ReadRange({std::string(begin), std::string(end)}));
+    Status EvaluateBounds() {
+      KeyRange& bounds = bounds_.emplace();
+      for (const bool is_last : {false, true}) {
+        const plan::Expression& bound = is_last ? node_.last_key : node_.previous_key;
+        Value key;
+        if (bound != nullptr) TL_RETURN_IF_ERROR(frame_.Evaluate(bound, &key));
+        if (key.kind() != ValueKind::kString) continue;
+        std::string& boundary = is_last == IsForward() ? bounds.end : bounds.begin;
+        boundary = key.GetString();
+        if (IsForward()) boundary.push_back('\0');
       }
       return OkStatus();
     }
 
-    Status EvaluateLastKey() {
-      Value key;
-      TL_RETURN_IF_ERROR(frame_.Evaluate(node_.last_key, &key));
-      if (key.kind() != ValueKind::kString) return OkStatus();
-      bounds_ = node_.direction == ScanDirection::kForward
-                    ? KeyRange{"", std::string(key.GetString()) + '\0'}
-                    : KeyRange{std::string(key.GetString()), ""};
-      return OkStatus();
+    // Makes ReadRange() probe the alternatives for `size` entries once it has rejected rows at a
+    // similar cost, and then for twice as many. If one is that short, it returns the remaining rows
+    // of the whole scan, and then StopRows().
+    void ScheduleProbe(size_t size) {
+      probe_size_ = size > kMaxProbeSize ? 0 : size;
+      max_rejected_count_ =
+          size * (scan_.fetches_rows_ || size == kFirstProbeSize ? 1 : kRowsPerLookup);
     }
+
+    // Returns the rows of `alternative` after the entry `position`, or all if that is empty.
+    Status ReadAlternative(size_t alternative, std::string_view position) {
+      TL_ASSIGN_OR_RETURN(const auto keys,
+                          scan_.alternatives_->FindKeys(frame_, alternative, charge_));
+      const auto read_keys = [&](auto key, const auto& end) -> Status {
+        for (; key != end; ++key) {
+          if (position.empty() || (IsForward() ? *key > position : *key < position)) {
+            TL_RETURN_IF_ERROR(ReadPoint(*key));
+          }
+        }
+        return OkStatus();
+      };
+      return IsForward() ? read_keys(keys.begin(), keys.end())
+                         : read_keys(keys.rbegin(), keys.rend());
+    }
+
+    // Whether ReadRange() has finished the scan through an alternative.
+    bool is_finished() const { return is_finished_; }
 
     Status ReadPoint(std::string_view key) {
       TL_RETURN_IF_ERROR(frame_.CountRow());
@@ -143,17 +181,75 @@ class ScanOperator : public Operator {
     }
 
    private:
+    bool IsForward() const { return node_.direction == ScanDirection::kForward; }
+
     Status ReadBoundedRange(const KeyRange& range) {
+      if (node_.distinct_part_count != 0) return ReadFirstRowsOfGroups(range);
       const std::unique_ptr<Cursor> cursor = OpenCursor(range);
       for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
         frame_.NoteScannedRows(batch.size());
-        if (!node_.lock && !scan_.fetches_rows_) {
-          TL_RETURN_IF_ERROR(EmitBatch(batch));
+        TL_RETURN_IF_ERROR(probe_size_ == 0 ? VisitEntries(batch) : VisitEntriesAndProbe(batch));
+      }
+      return cursor->status();
+    }
+
+    Status VisitEntries(std::span<const Cursor::Entry> entries) {
+      if (!node_.lock && !node_.key_slot && !scan_.fetches_rows_) return EmitBatch(entries);
+      for (const Cursor::Entry& entry : entries)
+        TL_RETURN_IF_ERROR(VisitEntry(entry.key, entry.value));
+      return OkStatus();
+    }
+
+    Status VisitEntriesAndProbe(std::span<const Cursor::Entry> entries) {
+      while (probe_size_ != 0 && rejected_count_ + entries.size() >= max_rejected_count_) {
+        const auto part =
+            entries.first(max_rejected_count_ - std::min(rejected_count_, max_rejected_count_ - 1));
+        entries = entries.subspan(part.size());
+        TL_RETURN_IF_ERROR(VisitEntries(part));
+        if (rejected_count_ >= max_rejected_count_)
+          TL_RETURN_IF_ERROR(ProbeAlternatives(part.back().key));
+      }
+      return VisitEntries(entries);
+    }
+
+    Status ProbeAlternatives(std::string_view position) {
+      TL_ASSIGN_OR_RETURN(const std::optional<size_t> alternative,
+                          scan_.alternatives_->FindShortAlternative(frame_, probe_size_, 0));
+      if (!alternative) {
+        ScheduleProbe(2 * probe_size_);
+        return OkStatus();
+      }
+      if (probe_size_ == kFirstProbeSize) scan_.GetPreviousChoice(frame_) = alternative;
+      TL_RETURN_IF_ERROR(ReadAlternative(*alternative, position));
+      is_finished_ = true;
+      return StopRows();
+    }
+
+    // See plan::Scan::distinct_part_count.
+    Status ReadFirstRowsOfGroups(KeyRange range) {
+      std::string group_prefix;  // Of the last row that was returned.
+      size_t skipped_count = 0;
+      std::unique_ptr<Cursor> cursor = OpenCursor(range);
+      while (cursor->Next()) {
+        TL_RETURN_IF_ERROR(frame_.CountRow());
+        if (group_prefix.empty() || !cursor->key().starts_with(group_prefix)) {
+          const size_t earlier_rejected_count = rejected_count_;
+          TL_RETURN_IF_ERROR(VisitEntry(cursor->key(), cursor->value()));
+          if (rejected_count_ != earlier_rejected_count) continue;
+          TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(cursor->value(), &entry_row_));
+          scan_.codec_.EncodeKeyPrefix(entry_row_, node_.distinct_part_count, &group_prefix);
+          skipped_count = 0;
           continue;
         }
-        for (const Cursor::Entry& entry : batch) {
-          TL_RETURN_IF_ERROR(VisitEntry(entry.key, entry.value));
+        frame_.CountReadRows(1);
+        if (++skipped_count < kMaxSkippedEntryCount) continue;
+        if (IsForward()) {
+          range.begin = GetPrefixSuccessor(group_prefix);
+        } else {
+          range.end = group_prefix;
         }
+        if (range.begin >= range.end) break;
+        cursor = OpenCursor(range);
       }
       return cursor->status();
     }
@@ -259,10 +355,14 @@ class ScanOperator : public Operator {
 
     [[gnu::always_inline]] StatusOr<bool> DecodeAndFilter(std::string_view value,
                                                           const plan::Expression& filter) {
+      frame_.CountReadRows(1);
       if (filter != nullptr) {
         TL_RETURN_IF_ERROR(scan_.filter_decoder_.Decode(value, frame_.slots()));
         TL_ASSIGN_OR_RETURN(const bool is_selected, frame_.TestCondition(filter));
-        if (!is_selected) return false;
+        if (!is_selected) {
+          ++rejected_count_;
+          return false;
+        }
       }
       TL_RETURN_IF_ERROR(scan_.output_decoder_.Decode(value, frame_.slots()));
       return true;
@@ -277,10 +377,83 @@ class ScanOperator : public Operator {
     std::string value_;
     std::string row_key_;
     Row entry_row_;
-    std::optional<KeyRange> bounds_;  // From plan::Scan::last_key.
+    std::optional<KeyRange> bounds_;  // From plan::Scan::previous_key and last_key.
+    size_t rejected_count_ = 0;
+    size_t max_rejected_count_ = 0;  // At which the next probe is due.
+    size_t probe_size_ = 0;          // Zero if no probe is scheduled.
+    bool is_finished_ = false;
     absl::flat_hash_set<std::string> emitted_keys_;
     MemoryCharge charge_;
   };
+
+  // Calls `reader.ReadPoint()` or `reader.ReadRange()` for each interval, in scan order.
+  template <typename IntervalReader>
+  Status VisitIntervals(Frame& frame, IntervalReader& reader) const {
+    if (node_.has_routed_intervals)
+      return VisitRoutedIntervals(frame.GetPartitionArguments(), reader);
+    KeyIntervals local_intervals;
+    const KeyIntervals* intervals = &local_intervals;
+    if (state_index_) {
+      TL_ASSIGN_OR_RETURN(intervals, GetCachedIntervals(frame));
+    } else {
+      TL_RETURN_IF_ERROR(EvaluateRanges(codec_, node_.ranges, frame, &local_intervals));
+    }
+    const bool is_forward = node_.direction == ScanDirection::kForward;
+    const PartitionId partition = frame.partition()->GetPartitionId();
+    for (size_t i = 0; i < intervals->size(); ++i) {
+      const KeyInterval& interval = (*intervals)[is_forward ? i : intervals->size() - 1 - i];
+      if (interval.partition.value_or(partition) != partition) continue;
+      TL_RETURN_IF_ERROR(interval.is_point ? reader.ReadPoint(interval.range.begin)
+                                           : reader.ReadRange(interval.range));
+    }
+    return OkStatus();
+  }
+
+  // See plan::Scan::has_routed_intervals.
+  template <typename IntervalReader>
+  Status VisitRoutedIntervals(std::string_view arguments, IntervalReader& reader) const {
+    for (ByteReader list(arguments); !list.empty();) {
+      const std::string_view begin = list.ReadString();
+      const std::string_view end = list.ReadString();
+      if (!list.ok() || !begin.starts_with(codec_.key_prefix())) {
+        return MakeMalformedError("list of key intervals");
+      }
+      TL_RETURN_IF_ERROR(end.empty() ? reader.ReadPoint(begin)
+                                     : reader.ReadRange({std::string(begin), std::string(end)}));
+    }
+    return OkStatus();
+  }
+
+  Status ReadWithAlternatives(Reader& reader, Frame& frame) const {
+    std::optional<size_t>& previous_choice = GetPreviousChoice(frame);
+    if (previous_choice) {
+      TL_ASSIGN_OR_RETURN(previous_choice, alternatives_->FindShortAlternative(
+                                               frame, kFirstProbeSize, *previous_choice));
+      if (previous_choice) return reader.ReadAlternative(*previous_choice, {});
+    }
+    size_t size = kFirstProbeSize;
+    // An alternative locks all its rows, even those beyond a limit.
+    for (; locks_ranges_ && !node_.stops_early && size <= kMaxProbeSizeBeforeLocks; size *= 4) {
+      EntryCounter counter{*frame.partition(), size};
+      TL_RETURN_IF_ERROR(VisitIntervals(frame, counter));
+      if (counter.count == 0) break;
+      TL_ASSIGN_OR_RETURN(const std::optional<size_t> alternative,
+                          alternatives_->FindShortAlternative(frame, counter.count - 1, 0));
+      if (!alternative && counter.count <= size) break;
+      frame.CountReadRows(counter.count);
+      if (size == kFirstProbeSize) previous_choice = alternative;
+      if (alternative) return reader.ReadAlternative(*alternative, {});
+    }
+    reader.ScheduleProbe(size);
+    Status status = VisitIntervals(frame, reader);
+    return reader.is_finished() ? OkStatus() : std::move(status);
+  }
+
+  std::optional<size_t>& GetPreviousChoice(Frame& frame) const {
+    std::unique_ptr<OperatorState>& state = frame.GetState(choice_state_index_);
+    if (state == nullptr) state = std::make_unique<PreviousChoice>();
+    return static_cast<PreviousChoice&>(*state).alternative;
+  }
 
   // Constant ranges are evaluated once for all partitions of a run.
   StatusOr<const KeyIntervals*> GetCachedIntervals(Frame& frame) const {
@@ -304,6 +477,8 @@ class ScanOperator : public Operator {
   EntryDecoder filter_decoder_;
   EntryDecoder output_decoder_;  // The other columns, which only selected rows need.
   std::optional<uint32_t> state_index_;
+  std::optional<AlternativeIndexes> alternatives_;
+  uint32_t choice_state_index_ = 0;
 };
 
 }  // namespace

@@ -114,6 +114,33 @@ class LimitOperator : public Operator {
   bool is_partial_;
 };
 
+// See plan::Limit::group_keys.
+class GroupLimitOperator : public Operator {
+ public:
+  GroupLimitOperator(const plan::Limit& node, OperatorBuilder& builder)
+      : input_(builder.Build(node.input)), limit_(node.limit), keys_(node.group_keys) {}
+
+  Status Run(Frame& frame, RowConsumer consume) const override {
+    TL_ASSIGN_OR_RETURN(const uint64_t end, EvaluateLimitEnd(limit_, frame));
+    uint64_t group_count = 0;
+    std::string key;
+    std::string previous_key;
+    Status status = input_->Run(frame, [&] {
+      key.swap(previous_key);
+      key.clear();
+      frame.AppendKey(keys_, &key);
+      if (group_count == 0 || key != previous_key) ++group_count;
+      return group_count > end ? StopRows() : consume();
+    });
+    return group_count > end ? OkStatus() : std::move(status);
+  }
+
+ private:
+  OperatorPointer input_;
+  plan::RowLimit limit_;
+  plan::Slots keys_;
+};
+
 class AppendOperator : public Operator {
  public:
   AppendOperator(const plan::Append& node, OperatorBuilder& builder) {
@@ -168,6 +195,7 @@ OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder
 }
 
 OperatorPointer MakeOperator(const plan::Limit& node, OperatorBuilder& builder) {
+  if (!node.group_keys.empty()) return std::make_unique<GroupLimitOperator>(node, builder);
   return std::make_unique<LimitOperator>(node, builder);
 }
 

@@ -201,12 +201,13 @@ PrepareStatement ReadPrepare(TokenStream& tokens) {
 
 // Starts after EXPLAIN or DESCRIBE.
 Statement ReadExplain(TokenStream& tokens) {
+  const bool is_analyze = tokens.Accept("ANALYZE");
   tokens.AcceptAny({"FORMAT = TREE", "FORMAT = TRADITIONAL"});
-  tokens.RefuseAny({"ANALYZE", "FORMAT = JSON", "FOR CONNECTION"}, "EXPLAIN ");
-  if (!IsPlannedStatement(tokens)) return {ReadDescribe(tokens)};
+  tokens.RefuseAny({"FORMAT = JSON", "FOR CONNECTION"}, "EXPLAIN ");
+  if (!is_analyze && !IsPlannedStatement(tokens)) return {ReadDescribe(tokens)};
   Statement explained = ReadPlannedStatement(tokens);
   explained.parameter_count = tokens.parameter_count();
-  return {ExplainStatement{std::make_shared<const Statement>(std::move(explained))}};
+  return {ExplainStatement{std::make_shared<const Statement>(std::move(explained)), is_analyze}};
 }
 
 }  // namespace

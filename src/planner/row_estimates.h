@@ -1,0 +1,22 @@
+#ifndef TWINLEAF_PLANNER_ROW_ESTIMATES_H_
+#define TWINLEAF_PLANNER_ROW_ESTIMATES_H_
+
+#include "planner/access_path.h"
+#include "planner/bound_query.h"
+
+namespace twinleaf::planner {
+
+// Returns the rows of `source` that pass `conjuncts`, or fewer if an index lets it stop at the
+// limit of `order`.
+double EstimateRows(const Source& source, const ExpressionList& conjuncts,
+                    const OrderRequest& order);
+
+// Takes the most selective source of `group` to determine its size.
+double EstimateGroupRows(const JoinGroup& group);
+
+// Returns those of `conjuncts` that read none of `unread_slots`.
+ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots);
+
+}  // namespace twinleaf::planner
+
+#endif  // TWINLEAF_PLANNER_ROW_ESTIMATES_H_
