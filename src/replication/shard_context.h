@@ -69,8 +69,6 @@ struct ShardContext {
   storage::RowStore* store = nullptr;
   storage::LogWriter* log_writer = nullptr;
   io::BlockingTasks* blocking_tasks = nullptr;
-  // At a lower priority than statements, for the rows of snapshots.
-  io::BlockingTasks* background_tasks = nullptr;
   PeerTable* peers = nullptr;
   AggregatorPoller* aggregators = nullptr;
   WitnessClient* witnesses = nullptr;

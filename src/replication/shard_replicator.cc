@@ -13,14 +13,6 @@
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
-namespace {
-
-io::Environment SelectComputeWorkers(io::Environment environment) {
-  environment.workers = environment.compute_workers;
-  return environment;
-}
-
-}  // namespace
 
 StatusOr<std::unique_ptr<ReplicatedLog>> OpenReplicatedLog(
     const io::Environment& environment, rpc::Transport* transport, topology::ControlClient* control,
@@ -42,13 +34,11 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
                .control = control,
                .store = store,
                .blocking_tasks = &blocking_tasks_,
-               .background_tasks = &background_tasks_,
                .peers = &peers_,
                .aggregators = &aggregators_,
                .witnesses = &witnesses_,
                .schedule_advance = [this] { ScheduleAdvance(); }},
       blocking_tasks_(environment),
-      background_tasks_(SelectComputeWorkers(environment)),
       peers_(environment, transport, control),
       aggregators_(environment, transport, control, [this] { ScheduleAdvance(); }),
       witnesses_(environment, transport, control,

@@ -90,7 +90,6 @@ class ShardReplicator final : public ReplicatedLog {
   ShardContext context_;
   std::unique_ptr<storage::LogWriter> log_writer_;
   io::BlockingTasks blocking_tasks_;
-  io::BlockingTasks background_tasks_;
   PeerTable peers_;
   AggregatorPoller aggregators_;
   WitnessClient witnesses_;

@@ -60,7 +60,7 @@ void SnapshotReceiver::RunNextStep() {
   if (is_cancelled_) return std::exchange(completion_handler_, nullptr)();
   is_busy_ = !pending_rows_.empty() || position_;
   if (!pending_rows_.empty()) {
-    context_->background_tasks->Run(
+    context_->blocking_tasks->Run(
         [this, rows = std::move(pending_rows_.front())] { return loader_->AddRows(rows); },
         [this](const Status& status) {
           if (!context_->RequireSuccess(status)) return;

@@ -35,7 +35,7 @@ void SnapshotSender::ReadRows() {
   if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
   is_reading_ = true;
   const auto remaining_size = std::make_shared<uint64_t>(remaining_size_);
-  context_->background_tasks->Run(
+  context_->blocking_tasks->Run(
       [scan = scan_, remaining_size, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
         TL_RETURN_IF_ERROR(scan->ReadChunk());
         if (is_estimate_due) *remaining_size = scan->EstimateRemainingSize();
