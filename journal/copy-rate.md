@@ -31,3 +31,19 @@ stored size. It does so once per session, so that writes during a snapshot canno
 - Six snapshots can keep six workers of the survivor busy, and put 6 MiB ahead of other partitions'
   records on the link. Their effect on the p99 of a busy survivor was not measured.
 - A backlog that is small for its partition is still applied at about 60 MB/s per shard.
+
+## Marketplace rows, and a refill under load
+
+One pair with two shards per leaf and scale 100 (509 MB of copied rows), with three aggregators and the
+clients on one 8-core machine. Three refills of an empty leaf each, timed from its launch:
+
+| | Time | Statements served, of those offered |
+|---|---|---|
+| No load | 1.6-1.8 s: 280-320 MB/s | |
+| 80% of the survivor's closed-loop rate | 3.2-4.2 s | 60-64%, with a p99 of 2.5-2.8 s |
+| The same, with snapshot rows on the low-priority workers | 4.5-4.6 s | 60-69% |
+
+The refill ends, but the p99 limits do not hold. The guess that its workers displace statements was not
+confirmed, so the commit "Read and write snapshot rows at a low priority" is reverted. That build also
+had other changes and a lower closed-loop rate (87k against 116k/s), so the comparison is rough. The
+second leaf has no cores of its own here; the test needs separate machines.
