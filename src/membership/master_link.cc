@@ -88,7 +88,7 @@ void MasterLink::HandleChangeReply(NodeId sender_id, const master::ChangeReply& 
   // A master that has handed over refuses without changing anything, so its successor is asked.
   if (HasErrorCode(*request.result, errors::kNoMaster) && !request.refusing_term) {
     request.refusing_term = request.term;
-    request.result.reset();
+    request.refusal = *std::exchange(request.result, std::nullopt);
     request.receiver_id = 0;
     request.tick_count = 0;
   }
@@ -209,6 +209,7 @@ std::optional<Status> MasterLink::AdvanceRequest(Request& request) {
   }
   if (request.receiver_id == 0) {
     if (request.tick_count <= kUnsentRequestTickCount && IsMasterExpected()) return std::nullopt;
+    if (HasMaster() && request.refusing_term == term_) return request.refusal;
   } else if (request.tick_count < kSentRequestTickCount &&
              (request.result || request.tick_count <= kUnsentRequestTickCount ||
               (request.receiver_id == master_id_ && !IsMasterLost()))) {

@@ -56,6 +56,7 @@ class MasterLink {
     int tick_count = 0;
     uint64_t term = 0;  // Of the master that it was sent to.
     std::optional<uint64_t> refusing_term;
+    Status refusal;  // The reply of the master of `refusing_term`.
     // Zero until the request is sent.
     NodeId receiver_id = 0;
     // Set by the reply. The callback waits until the map has `awaited_version`.

@@ -11,6 +11,7 @@ from tests.conftest import FIRST_PORT
 
 MYSQL_PORT = FIRST_PORT + 990
 NODE_PORT = FIRST_PORT + 991
+LEAF_PORT = FIRST_PORT + 992
 PASSWORD = "root password"
 AGGREGATOR_COMMAND = [
     TWINLEAF,
@@ -18,6 +19,12 @@ AGGREGATOR_COMMAND = [
     *"--tls-certificate=certificate.pem --tls-key=key.pem".split(),
     f"--listen={HOST}:{NODE_PORT}",
     f"--mysql-listen={HOST}:{MYSQL_PORT}",
+]
+LEAF_COMMAND = [
+    TWINLEAF,
+    *"leaf --data-dir=leaf --threads=1 --memory-limit=128MiB --secret-file=secret".split(),
+    f"--listen={HOST}:{LEAF_PORT}",
+    f"--join={HOST}:{NODE_PORT}",
 ]
 
 
@@ -45,6 +52,17 @@ def connect(user="root", password=PASSWORD, **options):
 
 
 @contextlib.contextmanager
+def run_node(directory, *command):
+    with open(directory / "log", "a") as log:
+        process = subprocess.Popen(command, cwd=directory, stderr=log)
+    try:
+        yield
+    finally:
+        process.kill()
+        process.wait()
+
+
+@contextlib.contextmanager
 def run_aggregator(directory, *options):
     """Yields PyMySQL's options for verified TLS."""
     tls = {"ssl": {"ca": str(directory / "certificate.pem")}}
@@ -53,14 +71,20 @@ def run_aggregator(directory, *options):
         with contextlib.suppress(pymysql.MySQLError), connect(**tls) as connection:
             return query(connection, "CREATE DATABASE IF NOT EXISTS shop") == []
 
-    with open(directory / "log", "a") as log:
-        process = subprocess.Popen([*AGGREGATOR_COMMAND, *options], cwd=directory, stderr=log)
-    try:
+    # Account changes need a second node.
+    with run_node(directory, *AGGREGATOR_COMMAND, *options), run_node(directory, *LEAF_COMMAND):
         wait_until(has_master, "the aggregator to start")
         yield tls
-    finally:
-        process.kill()
-        process.wait()
+
+
+def test_account_changes_need_a_second_node(node_directory):
+    def is_refused_by_the_master():
+        with pytest.raises(pymysql.MySQLError) as error, connect() as connection:
+            query(connection, "CREATE USER clerk")
+        return "no other node has reached it" in str(error.value)
+
+    with run_node(node_directory, *AGGREGATOR_COMMAND):
+        wait_until(is_refused_by_the_master, "an error that names the missing second node")
 
 
 def test_required_tls(node_directory):
