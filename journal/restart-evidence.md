@@ -58,6 +58,10 @@ after a power loss no map may show the last drop.
 - A participant acknowledged a commit decision without its position, and the others then deleted their
   outcomes. An old disk with only the prepare record passed every check, and aborted its half of an
   acknowledged transaction. That acknowledgement now carries the position.
+- Reads reported no position either. A write whose reply was lost could be read through another
+  aggregator, and then vanish with an old disk. Each read now returns the position of each target, a few
+  bytes whose cost has not been measured. Refusing to restart while any write is in doubt would cost
+  reads nothing, but under load a power loss always leaves such writes.
 - In a cluster of three or five nodes the dead partner stayed a voter, and after restarts an election
   needs all voters. A lost voter now goes even without a replacement.
 - `REMOVE LEAF ... FORCE` made the returning leaf delete the very writes that had been given up.

@@ -270,9 +270,11 @@ struct Reply {
   uint64_t split_chunk_size = 0;
   // For a write, its targets if it was started, so that they have branches, even if it failed.
   List<Partition> partitions;
+  // For a read, its targets. It may reveal a write whose own reply has reached no aggregator.
+  List<Partition> read_positions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
-                    split_chunk_size, partitions)
+                    split_chunk_size, partitions, read_positions)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.

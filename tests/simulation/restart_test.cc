@@ -27,12 +27,13 @@ class RestartTest : public ControlPlaneFixture {
     WriteEveryPartition();
   }
 
-  StatusOr<std::string> RunStep(const Step& step, int aggregator_index = 0) {
+  StatusOr<std::string> RunStep(const Step& step, int aggregator_index = 0,
+                                const test_support::ScriptOptions& options = {}) {
     std::string value;
     TL_RETURN_IF_ERROR(cluster_->RunClient(
         cluster_->GetAggregator(aggregator_index), [&](access::DataClient& client) {
           TL_ASSIGN_OR_RETURN(const auto rows,
-                              test_support::RunScript(*client.CreateSession(), {step}));
+                              test_support::RunScript(*client.CreateSession(), {step}, options));
           if (!rows.empty()) value = rows.back().value;
           return OkStatus();
         }));
@@ -386,6 +387,33 @@ TEST_F(RestartTest, OldDiskDoesNotForgetACommitWhoseOutcomesAreDeleted) {
   cluster_->StartNode(*partner_);
   ExpectServiceWithin(3s);
   EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
+}
+
+TEST_F(RestartTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
+  for (const bool is_scan : {false, true}) {
+    StartPair();
+    const Image image = leaf_->disk().CaptureImage();
+    SimulatedNode& coordinator = cluster_->GetAggregator(1);
+    coordinator.StartClient(0, [&](access::DataClient& client) {
+      const auto session = client.CreateSession();
+      session->BeginTransaction({});
+      EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, "key", "value"}}).ok());
+      cluster_->fabric().SetBlocked(leaf_->name(), coordinator.name(), true);
+      session->Commit().IgnoreError();
+    });
+    cluster_->RunFor(50ms);
+    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "key"}, 0, {.is_scan = is_scan}).value_or("error"),
+              "value");
+    for (SimulatedNode* node : {leaf_, partner_}) node->LosePower();
+    cluster_->fabric().BreakConnections(leaf_->name(), coordinator.name());
+    cluster_->fabric().Heal();
+    RestartWithDisk(*leaf_, image);
+    cluster_->RunFor(10s);
+    EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
+    cluster_->StartNode(*partner_);
+    ExpectServiceWithin(3s);
+    EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
+  }
 }
 
 TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileItIsAlone) {

@@ -269,6 +269,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
   request->split_chunk_size += reply.split_chunk_size;
+  for (const Reply::Partition& partition : reply.read_positions) RecordPosition(partition);
   for (const Reply::Partition& partition : reply.partitions) {
     if (partition.id >= routes_.size()) continue;
     RecordPosition(partition);

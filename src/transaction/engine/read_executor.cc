@@ -125,8 +125,7 @@ class ReadExecutor::Read final : public Operation {
     } else if (!status.ok()) {
       SendStatus(status);
     } else {
-      Reply reply{.chunk = output_};
-      SendReply(reply);
+      SendChunk({.chunk = output_});
     }
   }
 
@@ -143,6 +142,15 @@ class ReadExecutor::Read final : public Operation {
   }
 
  private:
+  void SendChunk(Reply reply) const {
+    for (const Call::Target& target : call_->targets) {
+      if (const auto& partition = shard_.FindPartition(target.partition.id)) {
+        reply.read_positions.push_back(partition->DescribePosition());
+      }
+    }
+    SendReply(reply);
+  }
+
   // Returns whether the read should start again on the shard's loop.
   bool WaitForBlock(const std::optional<storage::MissingBlock>& block) {
     return block && ++block_wait_count_ <= storage::kMaxBlockWaitCount &&
@@ -387,8 +395,7 @@ class ReadExecutor::Read final : public Operation {
         [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
             if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
-            Reply reply{.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size};
-            SendReply(reply);
+            SendChunk({.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size});
           });
         });
     shard_loop->Post([this, status = RunProgram(run, ReadMode::kBlocking)] {
@@ -524,7 +531,11 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   for (Partition* partition : partitions) {
     if (!partition->CanAnswer(0)) return Thread::kShardLoop;
   }
-  for (Partition* partition : partitions) ++partition->request_count;
+  reply.read_positions.reserve(partitions.size());
+  for (Partition* partition : partitions) {
+    ++partition->request_count;
+    reply.read_positions.push_back(partition->DescribePosition());
+  }
   if (reply.status.ok()) reply.chunk = inline_output_;
   NoteRunLength(program, /*is_long=*/false);
   shard_->SendReply(peer, reply);
