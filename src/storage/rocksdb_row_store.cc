@@ -251,8 +251,9 @@ Status PrepareDirectory(io::Disk& disk, const std::string& directory,
 
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count) {
   const size_t total_size = GetStoreMemorySize(memory_limit);
-  // Indexes and filters take about a fiftieth of the files' size.
-  const size_t block_cache_size = total_size / 5;
+  // Indexes and filters take about a fiftieth of the files' size. Under a large limit they get
+  // the share that the write buffers no longer need.
+  const size_t block_cache_size = total_size / (total_size < 2048 * kMebibyte ? 5 : 3);
   block_cache_ = CreateBlockCache(block_cache_size);
   const size_t shard_size = (total_size - block_cache_size) / shard_count;
   write_buffer_size_ = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
