@@ -64,8 +64,12 @@ were not timed apart. Every answer had MySQL's checksum.
 | `NOT IN` a large table | 777 | 2 | 70 |
 | Statements over their limit, of 83 | 42 | 0 or 1 | |
 
-The one is a list of `(order_id, status)` pairs. It became slower, from 94 ms to between 126 and
-160 ms against a limit of 131 ms. The cause was not found.
+The one is a list of `(order_id, status)` pairs. It reads the `status` index as before, and its time is near its
+limit of 131 ms in both versions. Single runs suggested a regression; alternating runs did not.
+
+Aggregating before a hash join inside each partition lowered a report over 200,000 items and 200
+categories from 53, 47 and 56 ms to 32, 30 and 33 ms (alternating medians of 20 runs). Counting rows
+had no visible cost in a scan of 600,000 rows: 65, 70 and 68 ms before, and 66, 54 and 65 ms after.
 
 Generated statements fare much worse. Of 943 from `tests/differential/access_paths.py`, over 1,500
 rows in 4 partitions, 156 read more than ten times MySQL's handler reads plus one row for each

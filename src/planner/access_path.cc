@@ -281,8 +281,8 @@ void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
 // Returns the path that a scan with a limit should start with, given the cheapest of `paths`. One
 // with the requested order ends at the limit if many rows match, and changes over to `cheapest` if
 // few do.
-const AccessPath& PreferOrderedPath(const Source& source, const std::vector<AccessPath>& paths,
-                                    const AccessPath& cheapest) {
+AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>& paths,
+                             const AccessPath& cheapest) {
   if (source.table->indexes[cheapest.index].is_global || IsPointLookup(source, cheapest))
     return cheapest;
   // The rows of a shard key value are a small part of their partition.

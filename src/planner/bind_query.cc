@@ -7,6 +7,7 @@
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/grouping_check.h"
+#include "planner/subquery_rewriter.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -200,41 +201,10 @@ Status Binder::BindWhere(const sql::ExpressionPointer& condition, Scope& scope) 
   TL_ASSIGN_OR_RETURN(const Expression bound, BindCondition(*condition, scope));
   JoinGroup& group = scope.query->from;
   for (Expression& conjunct : expression::SplitConjunction(bound)) {
-    if (!ConvertToJoin(conjunct, group)) group.conditions.push_back(std::move(conjunct));
+    if (!SubqueryRewriter(state_).TryConvertToJoin(conjunct, group))
+      group.conditions.push_back(std::move(conjunct));
   }
   return OkStatus();
-}
-
-// Turns `columns IN (uncorrelated query)` into a join with the query's distinct rows, so that
-// either side can drive index lookups in the other.
-bool Binder::ConvertToJoin(const Expression& conjunct, JoinGroup& group) {
-  constexpr size_t kMaxSourceCount = 32;
-  if (conjunct->kind() != ExpressionKind::kSubquery || group.sources.size() >= kMaxSourceCount) {
-    return false;
-  }
-  const BoundSubquery& subquery = state_.subqueries[conjunct->index()];
-  if (subquery.in_operands.empty() || !subquery.outer_slots.empty()) return false;
-  const std::vector<Output>& outputs = subquery.query->outputs;
-  for (size_t i = 0; i < outputs.size(); ++i) {
-    const Expression& operand = subquery.in_operands[i];
-    if (!IsColumn(operand) || !HaveSameKeyEncoding(operand->type(), outputs[i].column.type)) {
-      return false;
-    }
-  }
-  BoundQueryPointer rows = subquery.query;
-  if (rows->limit) {
-    rows = std::make_shared<BoundQuery>();
-    rows->from.sources.push_back(MakeDerivedSource(subquery.query));
-    for (const Output& output : outputs) {
-      rows->outputs.push_back(
-          {state_.slots.MakeReference(output.slot), output.slot, output.column});
-    }
-  }
-  rows->is_distinct = true;
-  group.Append(
-      {{MakeDerivedSource(std::move(rows))}, expression::SplitConjunction(subquery.value)});
-  group.sources.back()->is_subquery = true;
-  return true;
 }
 
 Status Binder::BindGroupBy(const sql::Select& select, Scope& scope) {

@@ -125,7 +125,6 @@ class Binder {
   StatusOr<Expression> BindSortKey(const sql::Expression& node, Scope& scope, bool prefers_alias);
   void SelectAll(BoundFrom from, Scope& scope);
   Status ApplyLocking(const sql::LockingClause& locking, BoundQuery& query);
-  bool ConvertToJoin(const Expression& conjunct, JoinGroup& group);
 
   // bind_set_operation.cc
   StatusOr<BoundFrom> BindSetOperation(const sql::SetOperation& operation, Scope* outer);

@@ -47,6 +47,37 @@ bool IsSubquery(const Expression& value) { return value->kind() == ExpressionKin
 
 }  // namespace
 
+bool SubqueryRewriter::TryConvertToJoin(const Expression& conjunct, JoinGroup& group) {
+  constexpr size_t kMaxJoinedSourceCount = 32;
+  if (conjunct->kind() != ExpressionKind::kSubquery ||
+      group.sources.size() >= kMaxJoinedSourceCount) {
+    return false;
+  }
+  const BoundSubquery& subquery = state_.subqueries[conjunct->index()];
+  if (subquery.in_operands.empty() || !subquery.outer_slots.empty()) return false;
+  const std::vector<Output>& outputs = subquery.query->outputs;
+  for (size_t i = 0; i < outputs.size(); ++i) {
+    const Expression& operand = subquery.in_operands[i];
+    if (!IsColumn(operand) || !HaveSameKeyEncoding(operand->type(), outputs[i].column.type)) {
+      return false;
+    }
+  }
+  BoundQueryPointer rows = subquery.query;
+  if (rows->limit) {
+    rows = std::make_shared<BoundQuery>();
+    rows->from.sources.push_back(MakeDerivedSource(subquery.query));
+    for (const Output& output : outputs) {
+      rows->outputs.push_back(
+          {state_.slots.MakeReference(output.slot), output.slot, output.column});
+    }
+  }
+  rows->is_distinct = true;
+  group.Append(
+      {{MakeDerivedSource(std::move(rows))}, expression::SplitConjunction(subquery.value)});
+  group.sources.back()->is_subquery = true;
+  return true;
+}
+
 void SubqueryRewriter::RewriteConditions(JoinGroup& group, bool has_limit) {
   if (state_.volatile_call_count != 0 || group.sources.size() > kMaxSourceCount ||
       std::ranges::none_of(group.conditions, [](const Expression& condition) {

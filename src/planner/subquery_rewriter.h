@@ -8,14 +8,19 @@
 namespace twinleaf::planner {
 
 // Converts between the correlated and the uncorrelated form of semi-joins and anti-joins, so that
-// the side with fewer rows drives lookups in the other. It changes no query that it is given, and
-// what it creates lives as long as it does.
+// the side with fewer rows drives lookups in the other.
 class SubqueryRewriter {
  public:
   explicit SubqueryRewriter(PlanningState& state) : state_(state) {}
 
+  // Turns `columns IN (uncorrelated query)` into a join with the query's distinct rows, so that
+  // either side can drive index lookups in the other. It takes over that query. Returns false for
+  // any other `conjunct`.
+  bool TryConvertToJoin(const Expression& conjunct, JoinGroup& group);
+
   // Rewrites the EXISTS and NOT IN among the conditions of `group`. With `has_limit`, only the
-  // first rows of `group` are needed.
+  // first rows of `group` are needed. It changes no query, and new sources live as long as this
+  // object.
   void RewriteConditions(JoinGroup& group, bool has_limit);
 
   // Returns the query of `source`, which is_subquery, without DISTINCT. Returns null unless that
