@@ -47,3 +47,15 @@ The refill ends, but the p99 limits do not hold. The guess that its workers disp
 confirmed, so the commit "Read and write snapshot rows at a low priority" is reverted. That build also
 had other changes and a lower closed-loop rate (87k against 116k/s), so the comparison is rough. The
 second leaf has no cores of its own here; the test needs separate machines.
+
+Pacing the sender does help, and limits the receiver too. The same set-up at 40,000 statements/s, three
+runs of each in turn:
+
+| One 256 KiB chunk per shard | Refill | Read p99 of the worst second |
+|---|---|---|
+| Unpaced | 4.8 s (3.4-5.1) | 1,410 ms (313-1,467) |
+| Every 3 ms | 5.4 s (5.2-5.6) | 1,090 ms (1,027-1,112) |
+| **Every 6 ms** | 6.7 s (6.6-6.7) | 278 ms (153-382) |
+
+That is still far above 10 ms. A slower pace would lengthen the time with one copy further: by
+calculation, 150 GB now take 29 minutes on two busy shards, and 7 on eight.

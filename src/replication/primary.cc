@@ -42,6 +42,7 @@ Lsn Primary::Append(std::string_view batch, Urgency urgency) {
   const storage::LogRecord record{log_.id(), {epoch_, log_.last().lsn + 1}, 0, batch};
   log_.Append(record.position, batch, *context_->log_writer, urgency);
   for (const auto& stream : streams_) stream->QueueNewRecord(record, urgency);
+  context_->snapshot_pacer.CountRecord();
   return record.position.lsn;
 }
 

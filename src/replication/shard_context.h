@@ -13,6 +13,7 @@
 #include "replication/partition_log.h"
 #include "replication/peer.h"
 #include "replication/replicated_log.h"
+#include "replication/snapshot_pacer.h"
 #include "replication/witness_client.h"
 #include "storage/log_writer.h"
 #include "topology/control_client.h"
@@ -84,6 +85,7 @@ struct ShardContext {
   bool is_lease_awaited = false;
   size_t max_cached_size_per_copy = 0;
   int outgoing_snapshot_count = 0;
+  SnapshotPacer snapshot_pacer;
 };
 
 // The state of a copy that outlasts its roles as primary and replica.

@@ -248,6 +248,7 @@ void ShardReplicator::HandleTick() {
   durable_frame_at_tick_ = durable_frame;
   last_frame_at_tick_ = log_writer_->GetLastFrame();
 
+  context_.snapshot_pacer.HandleTick();
   peers_.HandleTick();
   witnesses_.HandleTick();
   for (auto& [id, copy] : copies_) {

@@ -19,21 +19,27 @@ SnapshotSender::SnapshotSender(ShardContext* context, const PartitionLog& log, P
       position_(log.committed()),
       failure_handler_(std::move(failure_handler)),
       scan_(std::make_shared<PartitionScan>(*context->store, log.id())),
-      credit_count_(kInitialCreditCount) {
+      credit_count_(kInitialCreditCount),
+      pacing_timer_(context->environment.loop) {
   ++context_->outgoing_snapshot_count;
-  ReadRows();
+  ScheduleRead();
 }
 
 SnapshotSender::~SnapshotSender() { --context_->outgoing_snapshot_count; }
 
 void SnapshotSender::HandleCredit() {
   ++credit_count_;
-  ReadRows();
+  ScheduleRead();
+}
+
+void SnapshotSender::ScheduleRead() {
+  if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
+  is_reading_ = true;
+  const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
+  delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReadRows(); }) : ReadRows();
 }
 
 void SnapshotSender::ReadRows() {
-  if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
-  is_reading_ = true;
   const auto remaining_size = std::make_shared<uint64_t>(remaining_size_);
   context_->blocking_tasks->Run(
       [scan = scan_, remaining_size, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
@@ -60,7 +66,7 @@ void SnapshotSender::HandleRowsRead(const Status& status) {
         {Section::Kind::kSnapshotEnd, partition_, session_, position_, 0, scan_->metadata()});
     scan_ = nullptr;
   }
-  ReadRows();
+  ScheduleRead();
 }
 
 }  // namespace twinleaf::replication

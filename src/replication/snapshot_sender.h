@@ -26,6 +26,7 @@ class SnapshotSender {
   uint64_t remaining_size() const { return remaining_size_; }
 
  private:
+  void ScheduleRead();
   void ReadRows();
   void HandleRowsRead(const Status& status);
 
@@ -40,6 +41,7 @@ class SnapshotSender {
   uint64_t chunk_count_ = 0;
   uint64_t remaining_size_ = 0;
   bool is_reading_ = false;
+  io::Timer pacing_timer_;
   WeakPointerFactory<SnapshotSender> weak_factory_{this};
 };
 
