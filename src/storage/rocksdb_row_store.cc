@@ -29,12 +29,16 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMebibyte = size_t{1} << 20;
 // The program, its threads and its buffers, which do not shrink with the memory limit.
 constexpr size_t kFixedMemorySize = 64 * kMebibyte;
+// For memory limits under 128 MiB, which the fixed memory and the statements can exceed anyway.
+constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
 constexpr size_t kMaxStagedSize = 8 << 10;
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
 
 // Returns what the stores of a leaf may take together. The rest is for statements and messages.
 size_t GetStoreMemorySize(size_t memory_limit) {
-  return memory_limit / 32 * 21 - std::min(kFixedMemorySize, memory_limit / 16 * 3);
+  const size_t share = memory_limit / 32 * 21;
+  return std::max(share - std::min(share, kFixedMemorySize),
+                  std::min(kMinStoreMemorySize, memory_limit / 32 * 15));
 }
 
 class RocksDbRowStore final : public CheckpointingRowStore {
