@@ -27,53 +27,91 @@ size_t ClientChannel::HandleInput(std::string_view input) {
       break;
     }
     const std::string_view remainder = input.substr(consumed_size);
-    if (!oversize_error_.ok()) [[unlikely]] {
-      consumed_size += DiscardMessage(remainder);
-      break;
-    }
-    const auto frame = mysql::FindFrame(remainder, sequence_, max_message_size_);
-    if (!frame.ok()) [[unlikely]] {
-      if (HasErrorCode(frame.status(), mysql::kPacketTooLarge) &&
-          max_message_size_ != kMaxLoginMessageSize) {
-        oversize_error_ = frame.status();
-        continue;
-      }
-      ++sequence_;
-      CloseWithError(frame.status());
-      break;
-    }
-    const size_t received_size = frame->has_value() ? (*frame)->input_size : remainder.size();
-    oversize_error_ = memory_.Resize((is_in_exchange_ ? message_.size() : 0) + received_size);
-    if (!oversize_error_.ok()) continue;
-    if (memory_.is_counted()) ++progress_count_;
-    if (!frame->has_value()) break;
-    (*frame)->CopyPayload(remainder, is_in_exchange_ ? awaited_message_ : &message_);
-    consumed_size += (*frame)->input_size;
-    sequence_ = (*frame)->next_sequence;
-    ++progress_count_;
-    if (std::exchange(awaited_message_, nullptr) != nullptr) {
-      event_.Notify();
-    } else {
-      is_in_exchange_ = true;
-      handler_->HandleExchange();
-    }
+    const size_t size = large_message_ ? ReceiveLargeMessage(remainder) : ReceiveMessage(remainder);
+    if (size == 0) break;
+    consumed_size += size;
   }
   return is_closed_ ? input.size() : consumed_size;
 }
 
-size_t ClientChannel::DiscardMessage(std::string_view input) {
-  memory_.Release();
-  ByteReader reader(input);
-  while (true) {
-    const size_t size = std::min<size_t>(undiscarded_size_, reader.remaining().size());
-    undiscarded_size_ -= reader.ReadRaw(size).size();
-    if (undiscarded_size_ == 0 && is_discarding_last_packet_) CloseWithError(oversize_error_);
-    if (is_closed_ || reader.remaining().size() < mysql::kPacketHeaderSize) break;
-    undiscarded_size_ = reader.ReadFixed<uint32_t>() & mysql::kMaxPayloadSize;
-    is_discarding_last_packet_ = undiscarded_size_ < mysql::kMaxPayloadSize;
+size_t ClientChannel::ReceiveMessage(std::string_view input) {
+  const auto frame = mysql::FindFrame(input, sequence_, max_message_size_);
+  if (!frame.ok()) [[unlikely]] {
+    if (HasErrorCode(frame.status(), mysql::kPacketTooLarge) &&
+        max_message_size_ != kMaxLoginMessageSize) {
+      return ReceiveLargeMessage(input);
+    }
     ++sequence_;
+    CloseWithError(frame.status());
+    return 0;
   }
-  return input.size() - reader.remaining().size();
+  const size_t received_size = frame->has_value() ? (*frame)->input_size : input.size();
+  if (received_size > kMaxBufferedInputSize || !ReserveInputMemory(received_size).ok())
+      [[unlikely]] {
+    return ReceiveLargeMessage(input);
+  }
+  if (!frame->has_value()) return 0;
+  (*frame)->CopyPayload(input, GetMessageDestination());
+  sequence_ = (*frame)->next_sequence;
+  DeliverMessage();
+  return received_size;
+}
+
+size_t ClientChannel::ReceiveLargeMessage(std::string_view input) {
+  if (!large_message_) large_message_ = std::make_unique<LargeMessage>(sequence_);
+  mysql::PayloadScanner& scanner = large_message_->scanner;
+  const StatusOr<size_t> size =
+      scanner.Scan(input, [this](std::string_view part) { AppendLargePayload(part); });
+  sequence_ = scanner.next_sequence();
+  if (!size.ok()) {
+    CloseWithError(size.status());
+    return 0;
+  }
+  if (!scanner.is_complete()) return *size;
+  const std::unique_ptr<LargeMessage> message = std::move(large_message_);
+  if (message->refusal.ok()) {
+    *GetMessageDestination() = std::move(message->payload);
+    DeliverMessage();
+  } else {
+    CloseWithError(message->refusal);
+  }
+  return *size;
+}
+
+void ClientChannel::AppendLargePayload(std::string_view part) {
+  auto& [scanner, payload, refusal] = *large_message_;
+  if (!refusal.ok()) return;
+  refusal = scanner.announced_size() > max_message_size_
+                ? mysql::MakeMessageSizeError(max_message_size_)
+                : ReserveInputMemory(payload.size() + part.size());
+  if (!refusal.ok()) {
+    std::string().swap(payload);
+    memory_.Release();
+    return;
+  }
+  // Growth would copy the payload. Unused capacity is never touched, so it is not resident.
+  if (payload.empty()) {
+    payload.reserve(scanner.is_in_last_packet()
+                        ? scanner.announced_size()
+                        : std::min(max_message_size_, MessageMemory::GetMaxSize()));
+  }
+  payload.append(part);
+}
+
+Status ClientChannel::ReserveInputMemory(size_t received_size) {
+  TL_RETURN_IF_ERROR(memory_.Resize((is_in_exchange_ ? message_.size() : 0) + received_size));
+  if (memory_.is_counted()) ++progress_count_;
+  return OkStatus();
+}
+
+void ClientChannel::DeliverMessage() {
+  ++progress_count_;
+  if (std::exchange(awaited_message_, nullptr) != nullptr) {
+    event_.Notify();
+  } else {
+    is_in_exchange_ = true;
+    handler_->HandleExchange();
+  }
 }
 
 void ClientChannel::HandleOutputDrained() {

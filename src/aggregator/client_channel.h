@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "aggregator/message_memory.h"
 #include "base/status.h"
@@ -34,6 +35,7 @@ class ClientChannel final : public io::StreamHandler {
 
   // The message that started the exchange.
   std::string_view message() const { return message_; }
+  std::string TakeMessage() { return std::exchange(message_, {}); }
 
   // Waits for the client's next message of this exchange, and stores it in `*message`.
   Status ReadMessage(std::string* message);
@@ -87,11 +89,27 @@ class ClientChannel final : public io::StreamHandler {
  private:
   static constexpr size_t kMaxLoginMessageSize = 65535;
   static constexpr size_t kUncountedInputSize = size_t{16} << 10;
+  static constexpr size_t kMaxBufferedInputSize = size_t{1} << 20;
   static constexpr size_t kMaxPendingOutputSize = size_t{256} << 10;
 
-  // A client reads an answer only once it has sent its whole message, so an oversized one is
-  // discarded to its end before the error is sent. Returns the consumed size.
-  size_t DiscardMessage(std::string_view input);
+  // A message whose payload is consumed as it arrives, so that no loop iteration copies all of it.
+  struct LargeMessage {
+    explicit LargeMessage(uint8_t sequence) : scanner(sequence) {}
+
+    mysql::PayloadScanner scanner;
+    std::string payload;
+    // A client reads an answer only once it has sent its whole message, so one that exceeds a limit
+    // is discarded to its end before this error is sent.
+    Status refusal;
+  };
+
+  // Both return the consumed size of `input`, which is zero if they need more.
+  size_t ReceiveMessage(std::string_view input);
+  size_t ReceiveLargeMessage(std::string_view input);
+  void AppendLargePayload(std::string_view part);
+  Status ReserveInputMemory(size_t received_size);
+  std::string* GetMessageDestination() { return is_in_exchange_ ? awaited_message_ : &message_; }
+  void DeliverMessage();
   void SetInputPaused(bool is_paused);
   Status CheckOpen() const;
 
@@ -101,9 +119,7 @@ class ClientChannel final : public io::StreamHandler {
   std::string* awaited_message_ = nullptr;
   size_t max_message_size_ = kMaxLoginMessageSize;
   MessageMemory memory_{kUncountedInputSize};
-  Status oversize_error_;
-  uint32_t undiscarded_size_ = 0;
-  bool is_discarding_last_packet_ = false;
+  std::unique_ptr<LargeMessage> large_message_;
   io::FiberEvent event_;
   uint32_t progress_count_ = 0;
   uint8_t sequence_ = 0;

@@ -23,6 +23,8 @@ constexpr ErrorCode kNoOpenCursor{1421, "HY000"};
 constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 // An idle connection keeps space for this many parameters.
 constexpr size_t kMaxIdleParameterCount = 32;
+// The time to free a message and its literals grows with their pages.
+constexpr size_t kMaxInlineFreedSize = size_t{4} << 20;
 constexpr size_t kMaxListedStatementSize = 4096;
 // The second of the two options of COM_SET_OPTION.
 constexpr uint16_t kMultiStatementsOff = 1;
@@ -120,6 +122,13 @@ void ClientConnection::RunExchange() {
     if (!CloseIfDrained()) RunCommand(channel_.message());
   } else {
     LogIn(ReadHandshakeResponse());
+  }
+  if (channel_.message().size() > kMaxInlineFreedSize) [[unlikely]] {
+    std::string message = channel_.TakeMessage();
+    io::RunOnWorker(*thread_->environment().compute_workers, [&] {
+      std::string().swap(message);
+      parameters_.clear();
+    });
   }
   parameters_.clear();
   if (parameters_.capacity() > kMaxIdleParameterCount) parameters_.shrink_to_fit();
@@ -253,7 +262,10 @@ void ClientConnection::RunCommand(std::string_view message) {
 
 ResultWriter ClientConnection::CreateResultWriter(bool is_binary) {
   const SessionSettings& settings = session_->settings();
-  return {&channel_, capabilities_, {is_binary, settings.result_collation, settings.time_zone}};
+  return {&channel_,
+          &thread_->long_work(),
+          capabilities_,
+          {is_binary, settings.result_collation, settings.time_zone}};
 }
 
 template <typename Execute>
@@ -413,7 +425,7 @@ void ClientConnection::SendEndOfRows(uint16_t cursor_flag) {
 }
 
 void ClientConnection::SendStatus(const Status& status) {
-  ResultWriter(&channel_, capabilities_, {})
+  ResultWriter(&channel_, &thread_->long_work(), capabilities_, {})
       .Finish(status.ok() ? status : EncodeError(status), session_->GetStatusFlags(), 0);
 }
 

@@ -17,11 +17,13 @@ class MessageMemory {
 
   explicit MessageMemory(size_t uncounted_size = kMaxShortSize) : uncounted_size_(uncounted_size) {}
 
+  static size_t GetMaxSize() { return GetMemoryBudget() / 2; }
+
   // Fails with errors::kOutOfMemory if `size` bytes exceed a limit.
   Status Resize(size_t size) {
     if (size <= uncounted_size_) [[likely]] {
       Release();
-    } else if (size > GetMemoryBudget() / 2 ||
+    } else if (size > GetMaxSize() ||
                !reservation_.TryResize(
                    size, size <= kMaxShortSize ? MemoryPriority::kShort : MemoryPriority::kLong)) {
       return MakeMemoryError("The connection, which gets at most half of the memory,", size);

@@ -5,6 +5,14 @@
 #include <utility>
 
 namespace twinleaf::aggregator {
+namespace {
+
+// About 2 ms of copying into new pages.
+constexpr size_t kMaxInlineRowSize = size_t{2} << 20;
+constexpr size_t kRowPartSize = size_t{256} << 10;
+constexpr std::string_view kRowSubject = "A row of the result";
+
+}  // namespace
 
 ResultColumns::ResultColumns(std::vector<planner::ResultColumn> columns)
     : columns_(std::move(columns)) {
@@ -55,18 +63,20 @@ void ResultWriter::BeginRows(const ResultColumns* columns, uint16_t status_flags
 
 Status ResultWriter::AddRow(const execution::ResultRow& row) {
   if (row_count_ == max_row_count_) return OkStatus();
-  if (const size_t size = row.GetHeapSize(); size > execution::kMaxUnreservedRowSize) [[unlikely]] {
-    // The channel takes over the reservation when it waits for the client.
-    MemoryReservation memory;
-    TL_RETURN_IF_ERROR(io::WaitForMemory("A row of the result", 2 * size, memory));
-    io::YieldFiber();
-  }
-  ++row_count_;
-  if (!has_sent_columns_) SendColumns();
   const auto write_row = [&](mysql::MessageWriter& message) {
     mysql::RowWriter writer(format_, row.size(), &message);
     for (size_t i = 0; i < row.size(); ++i) writer.WriteValue(row[i], columns_->types()[i]);
   };
+  const size_t size = row.GetHeapSize();
+  if (size > execution::kMaxUnreservedRowSize) [[unlikely]] {
+    // The channel takes over the reservation when it waits for the client.
+    MemoryReservation memory;
+    TL_RETURN_IF_ERROR(io::WaitForMemory(kRowSubject, 2 * size, memory));
+    long_work_->Yield();
+    if (size > kMaxInlineRowSize && !cursor_) return SendLargeRow(write_row, memory);
+  }
+  ++row_count_;
+  if (!has_sent_columns_) SendColumns();
   if (cursor_) [[unlikely]] {
     if (cursor_->AddRow(write_row)) return OkStatus();
     SendColumnsEnd();
@@ -74,6 +84,25 @@ Status ResultWriter::AddRow(const execution::ResultRow& row) {
   }
   channel_->Send(write_row);
   return channel_->IsOutputFull() ? channel_->WaitForOutputSpace() : OkStatus();
+}
+
+Status ResultWriter::SendLargeRow(absl::FunctionRef<void(mysql::MessageWriter&)> write_row,
+                                  MemoryReservation& memory) {
+  ++row_count_;
+  if (!has_sent_columns_) SendColumns();
+  std::string packets;
+  uint8_t sequence = channel_->sequence();
+  TL_RETURN_IF_ERROR(long_work_->RunStep(kRowSubject, 0, [&] {
+    packets.reserve(memory.size());
+    mysql::MessageWriter message(&packets, &sequence);
+    write_row(message);
+  }));
+  memory.ForceResize(packets.size());
+  for (size_t offset = 0; offset < packets.size(); offset += kRowPartSize) {
+    channel_->SendPackets(std::string_view(packets).substr(offset, kRowPartSize), sequence);
+    TL_RETURN_IF_ERROR(channel_->WaitForOutputSpace());
+  }
+  return long_work_->RunStep(kRowSubject, 0, [&] { std::string().swap(packets); });
 }
 
 void ResultWriter::EndRows() {

@@ -9,9 +9,11 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "aggregator/client_channel.h"
 #include "aggregator/result_cursor.h"
 #include "execution/statement.h"
+#include "io/long_work.h"
 #include "mysql/response.h"
 #include "mysql/row_format.h"
 #include "planner/planner.h"
@@ -46,8 +48,9 @@ mysql::ColumnDefinition DescribeResultColumn(const planner::ResultColumn& column
 // Sends the result of one statement straight into the channel's output: rows, OK or an error.
 class ResultWriter final : public execution::ResultSink {
  public:
-  ResultWriter(ClientChannel* channel, uint32_t capabilities, const mysql::RowFormat& format)
-      : channel_(channel), capabilities_(capabilities), format_(format) {}
+  ResultWriter(ClientChannel* channel, io::LongWorkScheduler* long_work, uint32_t capabilities,
+               const mysql::RowFormat& format)
+      : channel_(channel), long_work_(long_work), capabilities_(capabilities), format_(format) {}
 
   // Makes the rows go to `cursor`. If they exceed its limit, they are all sent at once instead, as
   // the protocol allows.
@@ -86,10 +89,14 @@ class ResultWriter final : public execution::ResultSink {
   fmt::basic_memory_buffer<char, 96> information;
 
  private:
+  // Encodes the row on a compute worker, into a buffer that `memory` covers, and sends it in parts.
+  Status SendLargeRow(absl::FunctionRef<void(mysql::MessageWriter&)> write_row,
+                      MemoryReservation& memory);
   void SendColumns();
   void SendColumnsEnd();
 
   ClientChannel* channel_;
+  io::LongWorkScheduler* long_work_;
   uint32_t capabilities_;
   mysql::RowFormat format_;
   const ResultColumns* columns_ = nullptr;

@@ -5,6 +5,20 @@
 #include "mysql/constants.h"
 
 namespace twinleaf::mysql {
+namespace {
+
+Status MakeSequenceError(uint8_t sequence, uint8_t expected_sequence) {
+  return MakeError(kPacketsOutOfOrder,
+                   "Got packets out of order: sequence number is {}, expected {}", sequence,
+                   expected_sequence);
+}
+
+}  // namespace
+
+Status MakeMessageSizeError(size_t max_message_size) {
+  return MakeError(kPacketTooLarge, "Got a packet bigger than 'max_allowed_packet' bytes ({})",
+                   max_message_size);
+}
 
 void Frame::CopyPayload(std::string_view input, std::string* payload) const {
   payload->clear();
@@ -24,20 +38,38 @@ StatusOr<std::optional<Frame>> FindFrame(std::string_view input, uint8_t sequenc
     std::memcpy(&header, input.data() + offset, sizeof(header));
     const size_t size = header & kMaxPayloadSize;
     if (header >> 24 != sequence) [[unlikely]] {
-      return MakeError(kPacketsOutOfOrder,
-                       "Got packets out of order: sequence number is {}, expected {}", header >> 24,
-                       sequence);
+      return MakeSequenceError(header >> 24, sequence);
     }
     message_size += size;
     if (message_size > max_message_size) [[unlikely]] {
-      return MakeError(kPacketTooLarge, "Got a packet bigger than 'max_allowed_packet' bytes ({})",
-                       max_message_size);
+      return MakeMessageSizeError(max_message_size);
     }
     ++sequence;
     offset += kPacketHeaderSize + size;
     if (size < kMaxPayloadSize && offset <= input.size()) return Frame{offset, sequence};
   }
   return std::nullopt;
+}
+
+StatusOr<size_t> PayloadScanner::Scan(std::string_view input,
+                                      absl::FunctionRef<void(std::string_view)> consume) {
+  ByteReader reader(input);
+  while (!reader.empty() && !is_complete()) {
+    if (remaining_packet_size_ == 0) {
+      if (reader.remaining().size() < kPacketHeaderSize) break;
+      const auto header = reader.ReadFixed<uint32_t>();
+      const uint8_t expected_sequence = next_sequence_++;
+      if (header >> 24 != expected_sequence)
+        return MakeSequenceError(header >> 24, expected_sequence);
+      remaining_packet_size_ = header & kMaxPayloadSize;
+      announced_size_ += remaining_packet_size_;
+      is_in_last_packet_ = remaining_packet_size_ < kMaxPayloadSize;
+    }
+    const size_t size = std::min(remaining_packet_size_, reader.remaining().size());
+    remaining_packet_size_ -= size;
+    consume(reader.ReadRaw(size));
+  }
+  return input.size() - reader.remaining().size();
 }
 
 void MessageWriter::WriteMultiByteInteger(uint64_t value) {

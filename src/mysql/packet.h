@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "absl/functional/function_ref.h"
 #include "base/bytes.h"
 #include "base/status.h"
 
@@ -30,6 +31,32 @@ struct Frame {
 // over `max_message_size` is refused before it has arrived. The first packet must have `sequence`.
 StatusOr<std::optional<Frame>> FindFrame(std::string_view input, uint8_t sequence,
                                          size_t max_message_size);
+
+// Extracts the payload of one message as its bytes arrive, so that the caller need not buffer them.
+class PayloadScanner {
+ public:
+  // The first packet must have `sequence`.
+  explicit PayloadScanner(uint8_t sequence) : next_sequence_(sequence) {}
+
+  // Passes the payload in `input` to `consume` in parts, and returns the number of input bytes that
+  // it has read. Stops before an incomplete header and at the end of the message.
+  StatusOr<size_t> Scan(std::string_view input, absl::FunctionRef<void(std::string_view)> consume);
+
+  bool is_complete() const { return is_in_last_packet_ && remaining_packet_size_ == 0; }
+  bool is_in_last_packet() const { return is_in_last_packet_; }
+  // The sum of the sizes in the headers that have been read.
+  size_t announced_size() const { return announced_size_; }
+  uint8_t next_sequence() const { return next_sequence_; }
+
+ private:
+  size_t announced_size_ = 0;
+  size_t remaining_packet_size_ = 0;
+  uint8_t next_sequence_;
+  bool is_in_last_packet_ = false;
+};
+
+// Returns kPacketTooLarge, which names `max_message_size`.
+Status MakeMessageSizeError(size_t max_message_size);
 
 // Appends one message to `output`, and frames it when it is destroyed. `*sequence` is the number of
 // the next packet. Nothing else may append to `output` meanwhile.

@@ -1,6 +1,7 @@
 #include "transaction/client/call_upload.h"
 
 #include <string>
+#include <utility>
 
 #include "base/node_memory.h"
 #include "io/fiber.h"
@@ -24,10 +25,14 @@ void UploadCall(const access::Program& program, const Call& call, Request& reque
     while (request.is_in_flight() && request.call_part_credit == 0 && waiter.interruption.ok()) {
       waiter.event.Wait();
     }
-    if (!request.is_in_flight() || request.call_part_credit == 0) return;
+    if (!request.is_in_flight() || request.call_part_credit == 0) break;
     --request.call_part_credit;
     request.link->channel.Send(CallPart{request.id, offset, bytes.size(), program.code.size(),
                                         std::string_view(bytes).substr(offset, kMessagePartSize)});
+  }
+  // The worker frees both.
+  if (memory.size() > kMaxInlineCopySize) {
+    compute_workers.Submit([memory = std::move(memory), bytes = std::move(bytes)] {});
   }
 }
 

@@ -16,6 +16,8 @@ using access::IncrementResult;
 
 constexpr uint32_t kStepsPerTurn = 512;
 constexpr size_t kBytesPerStep = 1024;
+// Larger arguments and rows are copied at most once in a turn.
+constexpr size_t kMaxUnyieldingCopySize = size_t{2} << 20;
 constexpr size_t kComputedRowsPerStep = 8;
 constexpr size_t kOutputReservationStep = 256 << 10;
 // All workers together, with a few copies each, could exceed the memory budget with larger values.
@@ -183,6 +185,12 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
 // A lock that is handed over lets the program run before the outcome of the row's previous writer
 // is known. Its result is revealed only if that outcome makes no difference to it.
 Status WriteRun::Run(const CachedProgramPointer& cached_program) {
+  if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
+    // Yields before the arguments are decoded, and at the first step after that.
+    shard_.long_work.Yield();
+    TL_RETURN_IF_ERROR(branch_->interruption);
+    step_count_ = kStepsPerTurn;
+  }
   TL_RETURN_IF_ERROR(WaitForPreviousWriter());
   if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
   const access::LoadedProgram& program = **cached_program->code;
@@ -429,6 +437,8 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
   if (key.empty() || storage::IsMetadataKey(key)) {
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
+  const size_t size = key.size() + value.value_or("").size();
+  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&
       branch_->writes->size() >= shard_.options.max_branch_key_count &&
@@ -437,7 +447,6 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
                      "the transaction writes more than {} rows and index entries in partition {}",
                      shard_.options.max_branch_key_count, partition_.id());
   }
-  const size_t size = key.size() + value.value_or("").size();
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(*branch_, size + kEntryOverhead));
   step_count_ += size / kBytesPerStep;
   if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {

@@ -62,6 +62,16 @@ TEST_F(ConnectionTest, CarriesMessagesOfSeveralPacketsUpToTheLimit) {
   EXPECT_EQ(client_->ReadAnswer(), "CLOSED");
 }
 
+TEST_F(ConnectionTest, KeepsTheOrderOfLargeAndSmallMessages) {
+  const std::string text = std::string(5 << 20, 'x') + "y";
+  client_->SendQuery("SELECT '" + text + "' AS a");
+  client_->SendQuery("SELECT 2");
+  client_->SendQuery("SELECT RIGHT('" + text + "', 2) AS a");
+  EXPECT_TRUE(client_->ReadAnswer() == text);
+  EXPECT_EQ(client_->ReadAnswer(), "2");
+  EXPECT_EQ(client_->ReadAnswer(), "xy");
+}
+
 TEST_F(ConnectionTest, LimitsTheMessagesOfAllConnectionsTogether) {
   const auto restore_limit = OverrideMemoryLimit(8 << 20);
   const std::string padding(3 << 20, ' ');

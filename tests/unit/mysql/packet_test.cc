@@ -43,6 +43,27 @@ TEST(PacketTest, MessagesAroundThePacketLimitRoundTrip) {
   }
 }
 
+TEST(PacketTest, ScannerReadsOneMessageFromInputThatIsSplitInsideAHeader) {
+  for (const size_t size : {kMaxPayloadSize, kMaxPayloadSize + 9}) {
+    const std::string payload = std::string(size - 12, 'x') + "abcdefghijkl";
+    uint8_t sequence = 255;
+    const std::string input = EncodeMessage(payload, &sequence) + "next message";
+    std::string_view remainder = input;
+    std::string decoded;
+    PayloadScanner scanner(255);
+    for (const size_t part_size : {size_t{3}, size_t{4}, kMaxPayloadSize + 2, input.size()}) {
+      EXPECT_FALSE(scanner.is_complete());
+      remainder.remove_prefix(*scanner.Scan(remainder.substr(0, part_size),
+                                            [&](std::string_view part) { decoded += part; }));
+    }
+    EXPECT_TRUE(scanner.is_complete());
+    EXPECT_TRUE(decoded == payload) << size;
+    EXPECT_EQ(remainder, "next message");
+    EXPECT_EQ(scanner.announced_size(), size);
+    EXPECT_EQ(scanner.next_sequence(), sequence);
+  }
+}
+
 TEST(PacketTest, RefusesAnOversizedMessageByItsHeader) {
   EXPECT_TRUE(HasErrorCode(FindFrame({"\x65\0\0\0", 4}, 0, 100).status(), kPacketTooLarge));
   EXPECT_TRUE(FindFrame({"\x64\0\0\0", 4}, 0, 100).ok());
@@ -50,6 +71,8 @@ TEST(PacketTest, RefusesAnOversizedMessageByItsHeader) {
 
 TEST(PacketTest, RefusesAWrongSequenceNumber) {
   EXPECT_TRUE(HasErrorCode(FindFrame({"\0\0\0\x02", 4}, 0, 100).status(), kPacketsOutOfOrder));
+  const auto size = PayloadScanner(0).Scan({"\0\0\0\x02", 4}, [](std::string_view) {});
+  EXPECT_TRUE(HasErrorCode(size.status(), kPacketsOutOfOrder));
 }
 
 TEST(PacketTest, LengthEncodedIntegersRoundTrip) {
