@@ -24,13 +24,14 @@ Twinleaf takes range locks at every isolation level, so all its levels are held 
 ## Checking the checker
 
 It also runs with MySQL as the server under test. That corrected two wrong guesses, which the generator
-now avoids:
+now avoids and `tests/cluster/test_repeatable_read.py` covers:
 
 - A rollback to a savepoint that precedes the transaction's first statement drops MySQL's snapshot and
-  locks (3 of 300 histories). Twinleaf keeps both.
+  locks (3 of 300 histories). Twinleaf kept both, so a retry loop on such a savepoint read the same stale
+  rows forever. It now releases them too.
 - An `UPDATE` that assigns a row's present value can make that row visible in MySQL's snapshot, although
-  it reports no change (1 of 3,000). The reference runs without a binary log, which we suspect but did
-  not confirm as the cause. In Twinleaf the row stays as the snapshot has it.
+  it reports no change (1 of 3,000). The cause is that the reference runs with `--skip-log-bin`. With
+  MySQL's default, the row stays as the snapshot has it, and so it does in Twinleaf.
 
 | Server | Histories | Violations |
 |---|---|---|

@@ -46,3 +46,13 @@ writes, and after a conflict one more round trip for each index of that table th
 
 As in InnoDB, the transaction can see two rows with one unique value: its own and the snapshot's. For
 an equality MySQL returns one or both, depending on its plan. Twinleaf returns both.
+
+## Two faults that a review found
+
+- A `REPLACE` by a row equal to the latest one skipped the write, so the transaction went on seeing the
+  snapshot's version. MySQL reports one affected row too, but shows the new row. It is now written. The
+  random tester had missed it, because each of its writes has a new value.
+- A paginated scan resumed after the last key of a page, and so lost the second of two rows with one
+  unique value. The position in a patched index now includes the entry's value, which has the primary
+  key. Turning pagination off for a patch would have read the whole index for a `LIMIT`. Reading the code
+  found this; 10,900 random queries after own and concurrent writes did not.

@@ -31,6 +31,7 @@ bool TransactionControl::LocksAllReads() const {
 
 Status TransactionControl::PrepareStatement(bool is_write) {
   if (!settings_->autocommit && !IsOpen()) Begin();
+  has_accessed_data_ = true;
   const bool is_refused = is_write && IsReadOnly();
   // A statement that commits by itself is the next transaction too.
   next_isolation_.reset();
@@ -48,6 +49,7 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
       next_isolation_ = access::Isolation::kRepeatableRead;
     }
     Begin();
+    has_accessed_data_ = statement.with_consistent_snapshot;
     return statement.with_consistent_snapshot ? data_->AcquireTransactionSnapshot() : OkStatus();
   }
   if (statement.kind != Kind::kCommit && statement.kind != Kind::kRollback) {
@@ -102,6 +104,7 @@ Status TransactionControl::ReleaseTableLocks() {
 void TransactionControl::Begin() {
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
+  has_accessed_data_ = false;
   holds_read_snapshot_ = false;
   savepoints_.clear();
   data_->BeginTransaction(isolation_);
@@ -119,7 +122,9 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
                        kMaxSavepointCount);
     }
     if (!settings_->autocommit && !IsOpen()) Begin();
-    if (IsOpen()) savepoints_.push_back({statement.savepoint, data_->CreateSavepoint()});
+    if (!IsOpen()) return OkStatus();
+    savepoints_.push_back({.name = statement.savepoint});
+    if (has_accessed_data_) savepoints_.back().id = data_->CreateSavepoint();
     return OkStatus();
   }
   if (found == savepoints_.end()) {
@@ -130,7 +135,12 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
     return OkStatus();
   }
   savepoints_.erase(found + 1, savepoints_.end());
-  return data_->RollbackToSavepoint(savepoints_.back().id);
+  if (const std::optional<uint64_t> id = found->id) return data_->RollbackToSavepoint(*id);
+  // As in MySQL, this also releases the locks and the snapshot.
+  data_->RollbackAndWait();
+  data_->BeginTransaction(isolation_);
+  has_accessed_data_ = false;
+  return OkStatus();
 }
 
 }  // namespace twinleaf::aggregator

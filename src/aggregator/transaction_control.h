@@ -54,7 +54,7 @@ class TransactionControl {
  private:
   struct Savepoint {
     std::string name;
-    uint64_t id = 0;
+    std::optional<uint64_t> id;  // None if the transaction had not accessed data yet.
   };
 
   void Begin();
@@ -67,6 +67,7 @@ class TransactionControl {
   std::optional<bool> next_is_read_only_;
   access::Isolation isolation_ = access::Isolation::kReadCommitted;
   bool is_read_only_ = false;
+  bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
   bool holds_read_snapshot_ = false;
 };
 

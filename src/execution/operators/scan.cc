@@ -130,8 +130,15 @@ class ScanOperator : public Operator {
         if (bound != nullptr) TL_RETURN_IF_ERROR(frame_.Evaluate(bound, &key));
         if (key.kind() != ValueKind::kString) continue;
         std::string& boundary = is_last == IsForward() ? bounds.end : bounds.begin;
-        boundary = key.GetString();
-        if (IsForward()) boundary.push_back('\0');
+        if (patch_ != nullptr && !is_last) {
+          // Further entries can have the previous key, so the bounds include it.
+          previous_position_ = key.GetString();
+          boundary = GetPositionKey(previous_position_);
+          if (!IsForward()) boundary.push_back('\0');
+        } else {
+          boundary = key.GetString();
+          if (IsForward()) boundary.push_back('\0');
+        }
       }
       return OkStatus();
     }
@@ -309,8 +316,21 @@ class ScanOperator : public Operator {
       return OkStatus();
     }
 
+    // Sets plan::Scan::key_slot. Returns false for an entry of an earlier page.
+    bool StorePosition(std::string_view key, std::string_view value) {
+      Value& position = frame_[*node_.key_slot];
+      if (patch_ == nullptr) {
+        position.SetString(key);
+        return true;
+      }
+      position.SetString(EncodeEntryPosition(key, value));
+      return previous_position_.empty() ||
+             (IsForward() ? position.GetString() > previous_position_
+                          : position.GetString() < previous_position_);
+    }
+
     Status VisitEntry(std::string_view key, std::string_view value) {
-      if (node_.key_slot) frame_[*node_.key_slot].SetString(key);
+      if (node_.key_slot && !StorePosition(key, value)) return OkStatus();
       if (scan_.fetches_rows_) {
         TL_RETURN_IF_ERROR(FindRowKey(value));
         if (scan_.locks_ranges_) TL_RETURN_IF_ERROR(LockKey(row_key_));
@@ -378,6 +398,7 @@ class ScanOperator : public Operator {
     std::string row_key_;
     Row entry_row_;
     std::optional<KeyRange> bounds_;  // From plan::Scan::previous_key and last_key.
+    std::string previous_position_;   // plan::Scan::previous_key, if the index has a patch.
     size_t rejected_count_ = 0;
     size_t max_rejected_count_ = 0;  // At which the next probe is due.
     size_t probe_size_ = 0;          // Zero if no probe is scheduled.

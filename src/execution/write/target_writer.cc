@@ -181,6 +181,8 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
       return UpdateRow(existing_row, row.number);
     }
     if (std::ranges::equal(existing_row, row.values) && IsReplacedInPlace()) {
+      // The transaction's snapshot may have another version of the row, or none.
+      TL_RETURN_IF_ERROR(rows_.WriteRow(table_, existing_row, row.values));
       ++counts_.inserted;
       RecordLastRow(row.values, row.number);
       return OkStatus();
