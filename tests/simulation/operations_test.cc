@@ -3,6 +3,7 @@
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
+#include "tests/support/key_value_program.h"
 #include "topology/placement.h"
 
 namespace twinleaf::simulation {
@@ -217,6 +218,30 @@ TEST_F(OperationsTest, SpareReplacesDeadLeafWhichReturnsAsSpare) {
   cluster_->GetLeaf(3).LosePower();
   ExpectHealthy();
   EXPECT_EQ(cluster_->FindPartner(cluster_->GetLeaf(2)), &cluster_->GetLeaf(0));
+}
+
+TEST_F(OperationsTest, AggregatorThatWasIdleSinceAFailoverWaitsForTheFailback) {
+  StartCluster();
+  SimulatedNode& leaf = cluster_->GetPrimary(0);
+  leaf.Kill();
+  cluster_->RunFor(seconds(2));
+  // The failback waits for this transaction.
+  const auto is_moving = [this] {
+    return cluster_->GetMap().GetPartition(0).move_target_node_id() != 0;
+  };
+  cluster_->GetAggregator(2).StartClient(0, [is_moving](access::DataClient& client) {
+    const std::unique_ptr<access::DataSession> session = client.CreateSession();
+    session->BeginTransaction(access::Isolation::kReadCommitted);
+    EXPECT_TRUE(
+        test_support::RunScript(*session, {{test_support::Step::Kind::kPut, 0, "key"}}).ok());
+    while (!is_moving()) io::SleepFiber(milliseconds(10));
+    io::SleepFiber(milliseconds(500));
+  });
+  cluster_->StartNode(leaf);
+  ASSERT_TRUE(cluster_->WaitUntil(is_moving));
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  ExpectHealthy();
+  EXPECT_EQ(probe.GetErrorCount(), 0);
 }
 
 TEST_F(OperationsTest, LeafWithEmptyDiskReplacesItsFormerSelf) {

@@ -40,6 +40,12 @@ constexpr size_t kMaxCachedProgramSize = 16 << 10;
 // Shorter than the first interval between two probes of one waiter.
 constexpr Duration kProbeWindow = 3ms;
 
+// Returns whether the primary is about to hand over, or has just done so and stays in sync.
+bool IsPlannedMove(const topology::Partition& partition, bool has_new_primary) {
+  return (partition.move_target_node_id() != 0 || has_new_primary) &&
+         std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) > 1;
+}
+
 }  // namespace
 
 Router::Router(const io::Environment& environment, rpc::Transport* transport,
@@ -331,6 +337,9 @@ void Router::HandleMapChanged() {
       route.failure_time = now;
       // The partner may have failed too. A write to it would then wait for one of them to return.
       if (link != nullptr) link->has_answered = false;
+    } else if (IsPlannedMove(map.GetPartition(id), /*has_new_primary=*/route.link != link)) {
+      // An earlier failover has ended, also if no statement of this thread has seen that.
+      route.failure_time = kNever;
     }
     if (route.link != link) route.previous_link = std::exchange(route.link, link);
     route.epoch = map.GetPartition(id).epoch();
