@@ -71,8 +71,14 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
   };
   TL_ASSIGN_OR_RETURN(const Expression prefix,
                       MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
-  TL_ASSIGN_OR_RETURN(const Expression upper, MakeCall("concat", {prefix, make_string("\xff")}));
   const CollationInfo& collation = GetCollationInfo(column.collation);
+  // In ICU's weights, a run of U+FFFF sorts after a single 0xff.
+  const uint32_t suffix_length = collation.weighting == Weighting::kIcuRoot
+                                     ? std::clamp<uint32_t>(column.length, 1, kMaxPaddedLength)
+                                     : 1;
+  TL_ASSIGN_OR_RETURN(
+      const Expression upper,
+      MakeCall("concat", {prefix, make_string(std::string(suffix_length, '\xff'))}));
   if (!collation.pads_with_spaces) return Constraint{.lower = {{prefix}}, .upper = {{upper}}};
   if (column.length > kMaxPaddedLength || collation.weighting == Weighting::kIcuRoot)
     return Constraint{.upper = {{upper}}};

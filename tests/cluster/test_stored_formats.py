@@ -141,6 +141,19 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
         assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
 
 
+def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        texts = [("x" + "\uffff" * count,) for count in range(10)]
+        for (text,) in texts:
+            query(connection, f"INSERT INTO tags (name, label) VALUES ('{text}', '{text}')")
+        for column in ("name", "label"):
+            rows = query(connection, f"SELECT {column} FROM tags WHERE {column} LIKE 'x%'")
+            assert sorted(rows) == texts
+
+
 def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
     with (
         open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
