@@ -30,6 +30,12 @@ RocksDB 7.8 can end a file between two versions of one key, if a snapshot keeps 
 and a restart, deleting that file brought the row back: a test that deleted 1,000 rows found row 832 again. A file that
 shares its last key with the next one is now left to the compaction.
 
+It also assumed that `DeleteFile` is safe beside compactions, because it skips a file that one has picked. But
+it does not reserve the file while it writes the manifest, and the flush before it starts a compaction just
+then. That compaction fails with "Cannot delete table file", and the leaf stops with a damaged store: 3 of 16
+runs that truncated a table of 10 MB under a memory limit of 128 MiB. Files are now deleted while background
+work is paused, for 250 ms at a time, and under a lock that excludes manual compactions.
+
 ## A queue table fell from 2,900 to 136 polls/s after a restart
 
 Each poll passed three million deletion markers, on the shard's loop, and the few rows behind them were

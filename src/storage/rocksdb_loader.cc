@@ -9,7 +9,6 @@
 #include "storage/checkpointing_row_store.h"
 #include "storage/rocksdb_options.h"
 #include "storage/rocksdb_reader.h"
-#include "storage/space_reclaimer.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -18,8 +17,12 @@ constexpr size_t kLoadFileSize = size_t{64} << 20;
 
 class RocksDbLoader final : public PartitionLoader {
  public:
-  RocksDbLoader(rocksdb::DB* database, PartitionId partition, std::string path_prefix)
-      : database_(database), partition_(partition), path_prefix_(std::move(path_prefix)) {}
+  RocksDbLoader(rocksdb::DB* database, SpaceReclaimer* reclaimer, PartitionId partition,
+                std::string path_prefix)
+      : database_(database),
+        reclaimer_(reclaimer),
+        partition_(partition),
+        path_prefix_(std::move(path_prefix)) {}
 
   ~RocksDbLoader() override {
     writer_.reset();
@@ -46,7 +49,7 @@ class RocksDbLoader final : public PartitionLoader {
     TL_RETURN_IF_ERROR(FlushMemtables(*database_));
     // The files would stay above the deletion of an earlier copy, and need compactions.
     if (paths_.size() > 2)
-      TL_RETURN_IF_ERROR(CompactKeyRange(*database_, GetPartitionKeyRange(partition_)));
+      TL_RETURN_IF_ERROR(reclaimer_->CompactKeyRange(GetPartitionKeyRange(partition_)));
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
@@ -69,6 +72,7 @@ class RocksDbLoader final : public PartitionLoader {
   }
 
   rocksdb::DB* database_;
+  SpaceReclaimer* reclaimer_;
   const PartitionId partition_;
   const std::string path_prefix_;
   std::unique_ptr<rocksdb::SstFileWriter> writer_;
@@ -77,9 +81,11 @@ class RocksDbLoader final : public PartitionLoader {
 
 }  // namespace
 
-std::unique_ptr<PartitionLoader> CreateRocksDbLoader(rocksdb::DB* database, PartitionId partition,
+std::unique_ptr<PartitionLoader> CreateRocksDbLoader(rocksdb::DB* database,
+                                                     SpaceReclaimer* reclaimer,
+                                                     PartitionId partition,
                                                      std::string path_prefix) {
-  return std::make_unique<RocksDbLoader>(database, partition, std::move(path_prefix));
+  return std::make_unique<RocksDbLoader>(database, reclaimer, partition, std::move(path_prefix));
 }
 
 }  // namespace twinleaf::storage

@@ -7,12 +7,15 @@
 #include <string>
 
 #include "storage/row_store.h"
+#include "storage/space_reclaimer.h"
 
 namespace twinleaf::storage {
 
 // Returns a loader that writes SST files into `path_prefix` + number and ingests them in one atomic
 // step. `database` has no rows of `partition`.
-std::unique_ptr<PartitionLoader> CreateRocksDbLoader(rocksdb::DB* database, PartitionId partition,
+std::unique_ptr<PartitionLoader> CreateRocksDbLoader(rocksdb::DB* database,
+                                                     SpaceReclaimer* reclaimer,
+                                                     PartitionId partition,
                                                      std::string path_prefix);
 
 }  // namespace twinleaf::storage

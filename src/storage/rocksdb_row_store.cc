@@ -117,7 +117,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
       CheckpointingRowStore::InstallPartition(partition, {}, {});
     }
     TL_RETURN_IF_ERROR(DropPartition(partition));
-    return CreateRocksDbLoader(database_.get(), partition,
+    return CreateRocksDbLoader(database_.get(), &reclaimer_, partition,
                                fmt::format("{}/{}-", load_directory_, ++loader_count_));
   }
 

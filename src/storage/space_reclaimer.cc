@@ -13,6 +13,8 @@ namespace {
 // Less is not worth a flush and the rewriting of the files that it shares with other rows.
 constexpr uint64_t kMinReclaimedSize = 1 << 20;
 constexpr auto kSnapshotPollPeriod = std::chrono::milliseconds(200);
+// Flushes wait while files are deleted, and writes stall once too many memtables are full.
+constexpr auto kMaxPauseDuration = std::chrono::milliseconds(250);
 
 struct DeadFile {
   std::string name;
@@ -54,14 +56,15 @@ void LogFailure(const Status& status) {
 
 }  // namespace
 
-Status CompactKeyRange(rocksdb::DB& database, const KeyRange& range) {
+Status SpaceReclaimer::CompactKeyRange(const KeyRange& range) {
+  const std::shared_lock lock(file_deletion_mutex_);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   const rocksdb::Slice begin(range.begin);
   const rocksdb::Slice end(range.end);
-  const rocksdb::Status status = database.CompactRange(options, &begin, &end);
+  const rocksdb::Status status = database_.CompactRange(options, &begin, &end);
   return status.IsManualCompactionPaused() ? OkStatus() : ConvertStatus(status);
 }
 
@@ -115,10 +118,27 @@ Status SpaceReclaimer::FreeFiles(const std::vector<KeyRange>& ranges) {
   TL_RETURN_IF_ERROR(FlushMemtables(database_));
   // This frees the last level without reading it. RocksDB refuses the files of other levels, whose
   // deletion markers may still hide rows, and those that a compaction has replaced.
+  std::vector<std::string> file_names;
   for (const DeadFile& file : dead_files) {
-    if (!file.shares_last_key) database_.DeleteFile(file.name).PermitUncheckedError();
+    if (!file.shares_last_key) file_names.push_back(file.name);
   }
-  for (const KeyRange& range : ranges) TL_RETURN_IF_ERROR(CompactKeyRange(database_, range));
+  if (!file_names.empty()) TL_RETURN_IF_ERROR(DeleteFiles(file_names));
+  for (const KeyRange& range : ranges) TL_RETURN_IF_ERROR(CompactKeyRange(range));
+  return OkStatus();
+}
+
+// DB::DeleteFile() does not reserve the file while it writes the manifest. A compaction that picks
+// the file meanwhile fails with a corruption error (RocksDB issue 8491).
+Status SpaceReclaimer::DeleteFiles(const std::vector<std::string>& file_names) {
+  const std::lock_guard lock(file_deletion_mutex_);
+  for (auto name = file_names.begin(); name != file_names.end();) {
+    TL_RETURN_IF_ERROR(ConvertStatus(database_.PauseBackgroundWork()));
+    const auto deadline = std::chrono::steady_clock::now() + kMaxPauseDuration;
+    do {
+      database_.DeleteFile(*name).PermitUncheckedError();
+    } while (++name != file_names.end() && std::chrono::steady_clock::now() < deadline);
+    TL_RETURN_IF_ERROR(ConvertStatus(database_.ContinueBackgroundWork()));
+  }
   return OkStatus();
 }
 

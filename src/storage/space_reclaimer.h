@@ -5,6 +5,8 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <shared_mutex>
+#include <string>
 #include <vector>
 
 #include "base/key_range.h"
@@ -12,10 +14,6 @@
 #include "io/linux/thread_pool.h"
 
 namespace twinleaf::storage {
-
-// Rewrites the files that overlap `range`, a bounded range of RocksDB keys, without the rows and
-// the deletion markers that no snapshot needs. Blocks, but does not block writers.
-Status CompactKeyRange(rocksdb::DB& database, const KeyRange& range);
 
 // Returns the disk space of deleted key ranges, on a thread of its own. RocksDB by itself does so
 // only when later writes cause a compaction of the same keys. Thread-safe.
@@ -30,14 +28,23 @@ class SpaceReclaimer {
   // new rows at any time, and snapshots keep the old ones.
   void ReclaimRange(KeyRange range);
 
+  // Rewrites the files that overlap `range`, a bounded range of RocksDB keys, without the rows and
+  // the deletion markers that no snapshot needs. Blocks, but does not block writers. Every manual
+  // compaction of the database must use this function.
+  Status CompactKeyRange(const KeyRange& range);
+
  private:
   Status ReclaimPendingRanges();
   // Frees the files that overlap `ranges`.
   Status FreeFiles(const std::vector<KeyRange>& ranges);
+  // Deletes those of the files that RocksDB permits, while no compaction runs.
+  Status DeleteFiles(const std::vector<std::string>& file_names);
   // Waits until no snapshot is older than `sequence`. Returns false if this object is destroyed.
   bool WaitForSnapshots(rocksdb::SequenceNumber sequence);
 
   rocksdb::DB& database_;
+  // Manual compactions share it. RocksDB does not pause them with its background work.
+  std::shared_mutex file_deletion_mutex_;
   std::mutex mutex_;
   std::condition_variable stop_condition_;
   bool is_stopped_ = false;

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "storage/block_load_monitor.h"
@@ -39,9 +40,9 @@ class SpaceReclaimerTest : public testing::Test {
   static std::string MakeKey(size_t index) { return fmt::format("{:06}", index); }
 
   // Returns false after a timeout.
-  bool WaitForFileSize(uint64_t max_total_size) const {
-    const auto deadline = std::chrono::steady_clock::now() + 60s;
-    for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(10ms)) {
+  bool WaitForFileSize(uint64_t max_total_size, std::chrono::seconds timeout = 60s) const {
+    const auto deadline = std::chrono::steady_clock::now() + timeout;
+    for (; std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(1ms)) {
       uint64_t size = 0;
       database->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
       if (size <= max_total_size) return true;
@@ -67,7 +68,9 @@ TEST_F(SpaceReclaimerTest, KeepsADeletionWhoseRowIsInTheNextFile) {
     }
     ASSERT_TRUE(FlushMemtables(*database).ok());
     // The first compaction only moves the file.
-    for (int i = 0; i < 2; ++i) ASSERT_TRUE(CompactKeyRange(*database, all_keys).ok());
+    rocksdb::CompactRangeOptions options;
+    options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
+    for (int i = 0; i < 2; ++i) ASSERT_TRUE(database->CompactRange(options, nullptr, nullptr).ok());
   }
 
   const SpaceReclaimer reclaimer(database.get());
@@ -77,6 +80,39 @@ TEST_F(SpaceReclaimerTest, KeepsADeletionWhoseRowIsInTheNextFile) {
   const auto rows = reader.ScanEncodedRange(all_keys, ScanDirection::kForward, ReadMode::kBlocking);
   ASSERT_TRUE(rows->Next());
   EXPECT_EQ(rows->key(), MakeKey(kDeletedRowCount));
+}
+
+TEST_F(SpaceReclaimerTest, DeletesNoFileWhileACompactionIsScheduled) {
+  constexpr size_t kRowCount = 1200;
+  const std::string value(5000, 'v');
+  const KeyRange all_keys{MakeKey(0), MakeKey(kRowCount)};
+  ASSERT_TRUE(database->SetOptions({{"target_file_size_base", "32768"}}).ok());
+  for (size_t i = 0; i < kRowCount; ++i) ASSERT_TRUE(database->Put({}, MakeKey(i), value).ok());
+  ASSERT_TRUE(FlushMemtables(*database).ok());
+  SpaceReclaimer reclaimer(database.get());
+  for (int i = 0; i < 2; ++i) ASSERT_TRUE(reclaimer.CompactKeyRange(all_keys).ok());
+  ASSERT_TRUE(database
+                  ->SetOptions({{"disable_auto_compactions", "false"},
+                                {"level0_file_num_compaction_trigger", "1"}})
+                  .ok());
+
+  // Occupies the only compaction thread for 1 s, so the reclaimer's flush leaves one scheduled.
+  database->GetEnv()->SetBackgroundThreads(1);
+  using Observer = std::packaged_task<bool()>;
+  auto observer = std::make_unique<Observer>(
+      [&] { return WaitForFileSize(kRowCount * value.size() * 9 / 10, 1s); });
+  std::future<bool> has_deleted_files = observer->get_future();
+  database->GetEnv()->Schedule(
+      [](void* task) { (*std::unique_ptr<Observer>(static_cast<Observer*>(task)))(); },
+      observer.release());
+  ASSERT_TRUE(
+      database->DeleteRange({}, database->DefaultColumnFamily(), all_keys.begin, all_keys.end)
+          .ok());
+  reclaimer.ReclaimRange(all_keys);
+
+  EXPECT_FALSE(has_deleted_files.get());
+  EXPECT_TRUE(WaitForFileSize(0));
+  EXPECT_EQ(database->Put({}, MakeKey(0), value).ToString(), "OK");
 }
 
 }  // namespace
