@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "base/node_memory.h"
 #include "io/fiber.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/file_prefetcher.h"
@@ -190,6 +191,9 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     TL_RETURN_IF_ERROR(staged_status_);
     if (staged_batch_.Count() == 0) return OkStatus();
     staged_status_ = ConvertStatus(database_->Write(write_options_, &staged_batch_));
+    // Releases make the node purge its allocator, and a replica has no statements that cause any.
+    MemoryReservation batch_memory;
+    batch_memory.ForceResize(staged_batch_.GetDataSize());
     // Clear() keeps the buffer.
     if (staged_batch_.GetDataSize() > kMebibyte) staged_batch_ = rocksdb::WriteBatch();
     staged_batch_.Clear();

@@ -19,3 +19,16 @@ def test_nodes_keep_to_the_memory_limit(start_cluster, name):
         HEAVY_LOADS[name](clients)
     assert max(peaks.values()) <= 1, peaks
     assert clients.outcomes[0] >= 4, clients.outcomes
+
+
+def test_leaves_keep_to_the_lowest_enforced_memory_limit(start_cluster):
+    cluster = start_cluster(
+        aggregators=1, leaves=2, threads=1, partitions=16, memory_limit="128MiB"
+    )
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE heavy")
+    clients = HeavyClients(cluster, "heavy")
+    with measure_peak_memory(cluster) as peaks:
+        clients.lock_many_rows()
+        clients.leave_transactions_open()
+    assert max(peaks.values()) <= 1, peaks

@@ -20,8 +20,8 @@ from tests.faults.heavy_clients import (
 from tests.faults.injection import inject_random_faults, retry_sql
 
 MAX_GAP_SECONDS = 0.25
-# Under a lower --memory-limit, the minimum budgets of docs/resource-limits.md exceed the limit.
-MIN_ENFORCED_MEMORY_LIMIT = 512 << 20
+# Under a lower --memory-limit, the program and the minimum budgets exceed the limit.
+MIN_ENFORCED_MEMORY_LIMIT = 128 << 20
 WIDE_ROW_COUNT = 3000
 
 

@@ -271,6 +271,8 @@ Status WriteRun::FlushOutputIfFull() {
       !output_memory_.TryResize(output_->size())) {
     return MakeMemoryError("The result of a locking read", output_->size());
   }
+  // Doubling would hold two copies. Unused capacity is never touched, so it is not resident.
+  if (output_->size() > kMaxUnyieldingCopySize) output_->reserve(kMaxOutputSize);
   return CountStep();
 }
 
