@@ -62,3 +62,11 @@ The first thresholds, 30 ms for 1 s, missed the 5 s in the simulator for a node 
 ## Not covered
 
 A slow network link, a CPU that is slow without scheduling delays, and a disk whose reads alone are slow.
+
+## A busy master on an oversubscribed host
+
+With 240 nodes on 8 cores, three fault scenarios demoted a healthy master, up to three in a row. Its
+delay was 112 to 136 ms against 4 to 11 ms elsewhere, and it could not reach the 25% of a core that
+counts as overload. Where all nodes queue for cores, a node with more work waits longer. So the baseline
+delay is now scaled by the node's CPU use relative to the baseline's. A really starved master had 274 ms
+at 3% CPU against 0.2 ms at 1%, and is still found.

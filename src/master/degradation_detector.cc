@@ -47,10 +47,15 @@ bool IsOutlier(uint64_t latency, uint64_t minimum, uint64_t baseline) {
 }
 
 bool IsStarved(const Node& node, const NodeHealth& health, const NodeHealth& baseline) {
+  // On an oversubscribed host, a node with more work, such as the master, waits that much longer.
+  const uint64_t baseline_cpu_percent = std::max<uint64_t>(baseline.cpu_percent(), 1);
+  const uint64_t expected_delay = baseline.scheduling_delay_microseconds() *
+                                  std::max(health.cpu_percent(), baseline_cpu_percent) /
+                                  baseline_cpu_percent;
   return IsOutlier(health.scheduling_delay_microseconds(),
                    node.role() == Node::LEAF ? kMinLeafDelayMicroseconds
                                              : kMinAggregatorDelayMicroseconds,
-                   baseline.scheduling_delay_microseconds()) &&
+                   expected_delay) &&
          health.cpu_percent() < std::max(kMinOverloadCpuPercent, baseline.cpu_percent());
 }
 
@@ -180,9 +185,10 @@ std::string DegradationDetector::DiagnoseNode(const ClusterState& state, const N
   if (record.timers.starvation.Update(IsStarved(node, record.health, baseline.health), now_) >=
       kStarvationTimeout) {
     reason = fmt::format(
-        "has a starved CPU: its scheduling delay is {:.1f} ms, against {:.1f} ms elsewhere",
-        record.health.scheduling_delay_microseconds() / 1e3,
-        baseline.health.scheduling_delay_microseconds() / 1e3);
+        "has a starved CPU: its scheduling delay is {:.1f} ms at {}% CPU, against {:.1f} ms at {}% "
+        "elsewhere",
+        record.health.scheduling_delay_microseconds() / 1e3, record.health.cpu_percent(),
+        baseline.health.scheduling_delay_microseconds() / 1e3, baseline.health.cpu_percent());
   }
   const bool are_reports_recent = HasRecentReport(record) && (baseline.partner == nullptr ||
                                                               HasRecentReport(*baseline.partner));

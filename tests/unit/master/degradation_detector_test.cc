@@ -69,6 +69,18 @@ TEST_F(DegradationDetectorTest, LeafThatExhaustsItsCpuQuotaIsOverloaded) {
   EXPECT_LT(RunUntilChange(), 5s);
 }
 
+TEST_F(DegradationDetectorTest, BusierNodeOfAnOversubscribedHostWaitsLonger) {
+  for (auto& [id, health] : reports) {
+    health.set_scheduling_delay_microseconds(7000);
+    health.set_cpu_percent(2);
+  }
+  reports[1].set_scheduling_delay_microseconds(120'000);
+  reports[1].set_cpu_percent(16);
+  EXPECT_EQ(RunUntilChange(), kTimeout);
+  reports[1].set_cpu_percent(4);
+  EXPECT_LT(RunUntilChange(), 5s);
+}
+
 TEST_F(DegradationDetectorTest, LeafThatSaturatesItsDiskIsOverloaded) {
   SetSyncLatency(1, 20'000);
   reports[1].set_disk_bytes_per_second(200'000'000);
