@@ -6,6 +6,7 @@
 #include "expression/float_comparison.h"
 #include "expression/function.h"
 #include "expression/operand.h"
+#include "expression/parameter_checks.h"
 #include "expression/parameter_derivation.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
@@ -152,9 +153,12 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
   RoundTimeConstant(operand, other);
   TL_RETURN_IF_ERROR(RoundTimeTexts(operand, {&other, 1}));
   if (IsPlainText(other) && name != "nullif") CoerceNumberForText(operand);
+  if (IsColumn(operand) && IsTime(operand) && IsJson(other) && DependsOnlyOnLiterals(other)) {
+    return MakeUnsupportedError("comparison of a TIME column with a JSON constant");
+  }
   // MySQL converts a constant to the type of a BIGINT column.
   if (IsColumn(operand) && operand->type().id == TypeId::kBigInt && IsJson(other) &&
-      IsConstant(other)) {
+      DependsOnlyOnLiterals(other)) {
     other = MakeCast(other, DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale));
   }
   if (operand->type().id == TypeId::kYear && !IsConstant(operand) && IsTemporal(other) &&
@@ -309,6 +313,25 @@ void CoerceTimestamps(std::string_view name, Operands arguments) {
   }
 }
 
+// Some functions read a parameter without the cast to its derived type.
+void CoerceParameters(std::string_view name, Operands arguments) {
+  if (IsOneOf(name, {"addtime", "subtime", "timediff"})) {
+    std::ranges::transform(arguments, arguments.begin(), RemoveParameterCast);
+  }
+  if (arguments.empty() || !IsOneOf(name, {"nullif", "unix_timestamp"})) return;
+  ExpressionPtr& first = arguments.front();
+  const ExpressionPtr value = RemoveParameterCast(first);
+  if (IsTemporal(first) && (IsText(value) || (IsNumber(value) && name != "nullif"))) first = value;
+  // NULLIF returns its parameter with the collation that it derived.
+  const ExpressionPtr& peer = arguments.back();
+  if (first->kind() == ExpressionKind::kParameter && !DependsOnlyOnLiterals(first) &&
+      IsText(first) && IsText(peer) && !IsConstant(peer) &&
+      GetCollationInfo(first->type().collation).character_set ==
+          GetCollationInfo(peer->type().collation).character_set) {
+    first = MakeCast(first, DataType::Varchar(kLongTextLength, peer->type().collation));
+  }
+}
+
 Status CoerceArguments(std::string_view name, Operands arguments) {
   if (arguments.empty()) return OkStatus();
   TL_RETURN_IF_ERROR(CheckArguments(name, arguments));
@@ -351,9 +374,8 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   const std::string lower_name = ToLowerAscii(name);
   const bool is_time_sum =
       IsOneOf(lower_name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
-  if (IsOneOf(lower_name, {"addtime", "subtime", "timediff"})) {
-    std::ranges::transform(arguments, arguments.begin(), RemoveParameterCast);
-  }
+  TL_RETURN_IF_ERROR(CheckParameterArguments(lower_name, arguments));
+  CoerceParameters(lower_name, arguments);
   // Such a parameter is not NULL, even if its cast is.
   if (lower_name == "<=>" && std::ranges::any_of(arguments, [](const auto& item) {
         return RemoveParameterCast(item) != item;
@@ -368,8 +390,10 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
   if (lower_name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear))
     CastToText(call);
-  if (is_time_sum && !IsTime(call))
-    return MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
+  if (is_time_sum && !IsTime(call)) {
+    return MakeCall("parameter_time_sum",
+                    {MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits))});
+  }
   return call;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "expression/branch_search.h"
+#include "expression/call_coercion.h"
 #include "expression/comparand.h"
 #include "expression/function.h"
 #include "types/comparison.h"
@@ -260,8 +261,10 @@ class ExtremeNode final : public Expression {
       if (!source.IsTemporal() && !date.is_null() && !context.Allows(date.GetDateTime()))
         date = Value::FromDate({});
       UpdateExtreme(date, date_type_, &extreme_date);
-      // A parameter stands for a literal, which has the digits of its text.
-      const bool is_parameter = operands_[i]->kind() == ExpressionKind::kParameter;
+      // A parameter has the digits of its text, unless it is a prepared date or time.
+      const bool is_parameter =
+          operands_[i]->kind() == ExpressionKind::kParameter &&
+          (!source.IsTemporal() || operands_[i]->label() == kLiteralParameterLabel);
       fractional_digits =
           std::max(fractional_digits,
                    GetFractionalDigits(is_parameter ? *MakeConstant(value) : *operands_[i]));

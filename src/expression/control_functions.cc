@@ -282,6 +282,7 @@ constexpr Function kFunctions[] = {
     {"nullif", "vv", BindNullIf},
     {"any_value", "v", BindIdentity},
     {"parameter_cast", "v", BindIdentity},
+    {"parameter_time_sum", "v", BindIdentity},
     {"assign_to_column", "vvxi", BindAssignment, Function::kAcceptsNull},
 };
 

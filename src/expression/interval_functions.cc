@@ -191,7 +191,8 @@ Value ReadDateOrTime(const Invocation& call, size_t index) {
   bool has_date = type.HasDate();
   if (!type.IsTemporal()) {
     const std::optional<ParsedDateTime> parsed = ConvertToDateTime(value, call.context);
-    has_date = parsed && parsed->has_time && (!type.IsString() || value.GetString().size() >= 12);
+    has_date = parsed && parsed->has_time && (!type.IsString() || value.GetString().size() >= 12) &&
+               (!type.IsNumeric() || ConvertToDouble(value) >= 1);
   }
   ApplyConversion(type, has_date ? Conversion::kDateTime : Conversion::kTime, call.context, &value);
   return value;

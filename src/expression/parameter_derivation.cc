@@ -96,13 +96,19 @@ std::string_view GetMarkerSignature(std::string_view name, const ExpressionList&
 }
 
 // The call distinguishes the cast from one that the statement has.
-ExpressionPtr MakeParameterCast(ExpressionPtr parameter, const DataType& target) {
-  // A TIME gets the zero date, not the current one.
-  if (parameter->type().id == TypeId::kTime && target.HasDate()) {
-    parameter = *MakeCall("time_format",
-                          {std::move(parameter), MakeConstant(Value::String("0000-00-00 %T.%f"))});
+StatusOr<ExpressionPtr> MakeParameterCast(ExpressionPtr parameter, const DataType& target) {
+  return MakeCall("parameter_cast", {MakeCast(std::move(parameter), target)});
+}
+
+// Returns the function that makes a text parameter differ from a literal, or "" if there is none.
+std::string_view GetTextFunctionName(const ParameterType& derived) {
+  const DataType& type = derived.type;
+  if (derived.usage != Usage::kInput) {
+    return type.IsBinaryString() && type.length == 0 ? "null_peer" : "";
   }
-  return *MakeCall("parameter_cast", {MakeCast(std::move(parameter), target)});
+  if (type.id == TypeId::kBit) return "bit_input";
+  if (type.id == TypeId::kTime) return "time_input";
+  return type.id == TypeId::kBigInt && type.is_unsigned ? "unsigned_input" : "";
 }
 
 bool IsArithmetic(std::string_view name) {
@@ -177,6 +183,15 @@ Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionLis
     TL_RETURN_IF_ERROR(DeriveFromType(DataType::BigInt(), arguments[0]));
     return DeriveFromTypedPeer(SelectOperands(arguments, 1));
   }
+  if (IsOneOf(name, {"min", "max"})) {
+    const std::string_view choice = arguments[0]->GetFunctionName();
+    if (IsOneOf(choice, {"if", "case", "simple_case"})) {
+      return DeriveFromType(DataType::BigInt(), arguments[0]);
+    }
+    if (IsOneOf(choice, {"coalesce", "ifnull"})) {
+      return DeriveFromType(DataType::Double(), arguments[0]);
+    }
+  }
   if (IsOneOf(name, {"lag", "lead"})) {
     TL_RETURN_IF_ERROR(DeriveFromPeers(SelectOperands(arguments, 0, 2)));
   }
@@ -213,7 +228,7 @@ Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionLi
 Status ParameterDerivation::DeriveCase(bool has_operand, ExpressionList& arguments) {
   const size_t first_test = has_operand ? 1 : 0;
   Operands tests = SelectOperands(arguments, first_test, 2, arguments.size() - 1);
-  if (has_operand) tests.insert(tests.begin(), arguments.data());
+  if (has_operand) tests.push_back(arguments.data());
   TL_RETURN_IF_ERROR(DeriveFromPeers(tests));
   Operands results = SelectOperands(arguments, first_test + 1, 2);
   // The parser adds the NULL of an omitted ELSE, which is no context.
@@ -224,8 +239,9 @@ Status ParameterDerivation::DeriveCase(bool has_operand, ExpressionList& argumen
   return DeriveFromTypedPeer(results);
 }
 
-ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const ParameterType& derived,
-                                   bool fits, Collation collation) {
+StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
+                                             const ParameterType& derived, bool fits,
+                                             Collation collation) {
   const DataType& target = derived.type;
   DataType type = value.is_null() ? target : GetParameterType(value);
   if (type.IsString()) {
@@ -238,6 +254,10 @@ ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const Par
   }
   if (fits && target.id == TypeId::kYear && value.kind() == ValueKind::kUint) type = target;
   ExpressionPtr parameter = MakeParameter(index, type);
+  if (fits && type.IsString()) {
+    const std::string_view name = GetTextFunctionName(derived);
+    if (!name.empty()) return MakeCall(name, {std::move(parameter)});
+  }
   if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;
 

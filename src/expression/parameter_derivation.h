@@ -48,8 +48,9 @@ class ParameterDerivation {
 
 // Returns the node that reads parameter `index`, which has the converted `value`. `fits` is the
 // result of FitDerivedTypes(), and `collation` is that of the connection.
-ExpressionPtr MakeDerivedParameter(uint32_t index, const Value& value, const ParameterType& derived,
-                                   bool fits, Collation collation);
+StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
+                                             const ParameterType& derived, bool fits,
+                                             Collation collation);
 
 // A value of another type than the derived one, such as text that is no number, decides no type but
 // is itself unchanged. If `operand` casts such a value, returns the value, and else `operand`.

@@ -128,6 +128,10 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
   if (name == "quotient" && conversion == kDouble) return MakeOperand(arguments[0], kDouble);
   if (name == "elt" && conversion != kComparableDecimal)
     return ConvertElements(arguments, conversion);
+  if (name == "unix_timestamp" && !operand->type().IsInteger() &&
+      (conversion == kInteger || conversion == kBits)) {
+    return MakeOperand(*MakeCall("floor", {operand}), conversion);
+  }
   if (name == "dayname") return MakeOperand(*MakeCall("weekday", arguments), conversion);
   if (name == "nullif" && arguments[0]->type().HasMembers()) {
     return std::make_shared<TransformNode>(operand, [type = arguments[0]->type(), conversion](
@@ -156,6 +160,11 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
     if (ExpressionPtr converted = ConvertUncastParameter(value, type, conversion)) return converted;
   }
   if (conversion == kText) {
+    // ADDTIME of a parameter is a TIME, but its text keeps the parameter's date.
+    if (operand->IsCall("parameter_time_sum") &&
+        operand->arguments()[0]->kind() == ExpressionKind::kCast) {
+      return MakeOperand(operand->arguments()[0]->arguments()[0], kText);
+    }
     if (PrintsOwnDigits(*operand)) {
       return std::make_shared<TransformNode>(operand, [](EvaluationContext&, Value* value) {
         value->SetString(ConvertToDecimal(*value).ToString());

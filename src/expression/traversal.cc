@@ -97,7 +97,9 @@ StatusOr<ExpressionPtr> ReplaceArguments(const ExpressionPtr& node, ExpressionLi
 ExpressionPtr FoldNode(const ExpressionPtr& node, EvaluationContext& context) {
   if (node->kind() == ExpressionKind::kConstant) return node;
   // A constant would have another text.
-  if (PrintsOwnDigits(*node) || RemoveParameterCast(node) != node) return node;
+  if (PrintsOwnDigits(*node) || RemoveParameterCast(node) != node ||
+      node->IsCall("parameter_time_sum"))
+    return node;
   const bool is_invariant = !node->HasAny(~(kUsesParameters | kUsesStatementTime));
   if (is_invariant) {
     context.warnings.Clear();

@@ -6,6 +6,7 @@
 #include "expression/call_coercion.h"
 #include "expression/float_comparison.h"
 #include "expression/function.h"
+#include "expression/parameter_checks.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/type_name.h"
@@ -434,6 +435,7 @@ StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope)
   TL_ASSIGN_OR_RETURN(
       Expression value,
       BindInContext(*node.arguments[0], {type, ParameterType::Usage::kPinned}, scope));
+  TL_RETURN_IF_ERROR(expression::CheckParameterCast(value, type));
   if (!type.IsString()) {
     TL_RETURN_IF_ERROR(ValidateColumnType(type, "CAST"));
   } else if (!name.length || !type.IsBinaryString()) {

@@ -261,10 +261,18 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
   }
   if (limit.count == nullptr) return OkStatus();
   plan::RowLimit& bound = query.limit.emplace();
-  const ParameterType count_type{DataType::BigInt(), ParameterType::Usage::kPinned};
+  const ParameterType count_type{DataType::BigInt(/*is_unsigned=*/true),
+                                 ParameterType::Usage::kPinned};
   TL_ASSIGN_OR_RETURN(bound.count, BindInContext(*limit.count, count_type, scope));
   if (limit.offset != nullptr) {
     TL_ASSIGN_OR_RETURN(bound.offset, BindInContext(*limit.offset, count_type, scope));
+  }
+  for (const Expression& value : {bound.count, bound.offset}) {
+    if (value != nullptr && !value->type().IsInteger() && !value->type().IsString()) {
+      return MakeError(errors::kInvalidArgument,
+                       "Incorrect arguments to LIMIT: a {}, expected an integer",
+                       GetTypeName(value->type()));
+    }
   }
   return OkStatus();
 }

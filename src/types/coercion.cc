@@ -58,6 +58,9 @@ std::optional<ParsedDateTime> ConvertNumberToDateTime(const Decimal& number) {
                                                : 14;
   const Decimal shown = padded_count > 8 ? number : number.Rescale(0, Rounding::kTruncate);
   const bool is_zero = digit_count == 0;
+  if (is_zero && number != Decimal(0, 0)) {
+    return ParseDateTime("0000-00-00 00:00:0" + number.ToString());
+  }
   if (!is_zero && shown < Decimal(101, 0)) return std::nullopt;
   return ParseDateTime(std::string(padded_count - std::max(digit_count, 1), '0') +
                        shown.ToString());

@@ -1,6 +1,7 @@
 #include "types/parameter_type.h"
 
 #include <algorithm>
+#include <cmath>
 #include <cstdlib>
 
 #include "types/coercion.h"
@@ -23,8 +24,10 @@ bool FitsType(ValueKind kind, const DataType& type) {
     case TypeId::kDecimal:
       return kind <= ValueKind::kUint;
     case TypeId::kDouble:
-    case TypeId::kDate:
       return IsNumber(kind);
+    case TypeId::kDate:
+      // A TIME keeps the derived type, so that CheckParameterArguments() refuses it.
+      return IsNumber(kind) || kind == ValueKind::kTime;
     case TypeId::kTime:
       return kind != ValueKind::kDate;
     default:
@@ -59,14 +62,18 @@ void ParseValue(const ParameterType& derived, const ConversionContext& context, 
   if (!is_text && !IsNumber(value->kind())) return;
   // MySQL would read '10:11:12' in HOUR(?) as midnight of a day in 2010.
   const bool has_date = is_text && value->GetString().find('-', 1) != std::string_view::npos;
-  if (type.IsTemporal() && derived.usage == Usage::kPinned && !has_date) return;
+  const bool keeps_time = derived.usage == Usage::kPinned && !has_date;
+  if (type.id == TypeId::kTime && keeps_time) return;
   if (type.HasDate() ||
-      (type.id == TypeId::kTime && has_date && value->GetString().size() > kDateLength)) {
+      (type.id == TypeId::kTime && has_date &&
+       (derived.usage == Usage::kPinned || value->GetString().size() > kDateLength))) {
     const std::optional<ParsedDateTime> date = ConvertToDateTime(*value, context);
     if (!date || date->has_trailing_text) return;
+    const bool is_zero_number = !is_text && std::abs(ConvertToDouble(*value)) < 1;
+    if (keeps_time && !is_zero_number && date->value != DateTime()) return;
     // A TIMESTAMP column needs the offset, because the local time can be ambiguous.
     if (date->utc_offset_seconds && derived.usage == Usage::kInput) return;
-    const bool has_time = date->has_time || (!is_text && date->value == DateTime());
+    const bool has_time = date->has_time || is_zero_number;
     *value = has_time ? Value::FromDateTime(date->value) : Value::FromDate(date->value);
   } else if (type.id == TypeId::kTime) {
     const std::optional<ParsedTime> time = ConvertToTime(*value, context);
@@ -91,6 +98,7 @@ ParameterType ParameterType::Derive(const DataType& context, Usage usage) {
   if (context.id == TypeId::kYear || context.id == TypeId::kJson) {
     return {context.WithNullable(true), usage};
   }
+  if (context.id == TypeId::kNull) return {DataType::Varchar(0, Collation::kBinary), usage};
   if (context.id == TypeId::kBit) return {DataType::Bit(64), usage};
   if (context.IsInteger()) return {DataType::BigInt(context.is_unsigned), usage};
   if (context.IsFloatingPoint()) return {DataType::Double(), usage};

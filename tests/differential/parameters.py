@@ -12,13 +12,11 @@ DATA_STATEMENT_PREFIXES = ("SELECT", "WITH", "INSERT", "REPLACE", "UPDATE", "DEL
 STRING_TYPES = ("VARCHAR", "VAR_STRING", "STRING")
 INTEGER_BIT_COUNTS = {"TINY": 8, "SHORT": 16, "LONG": 32, "LONGLONG": 64}
 
-# The first alternative matches the numbers and strings that are no values, and the first
-# argument of ADDTIME, which loses its date as a parameter.
+# The first alternative matches the numbers and strings that are no values.
 TOKEN_PATTERN = re.compile(
     r"""(?P<verbatim>/\*.*?\*/ | x'\w*' | (?:DECIMAL|CHAR|DATETIME|NTILE|NOW)\([\d,]+\)
         | \d+\ (?:PRECEDING|FOLLOWING) | LEAD\([\w.]+,\ \d+
-        | BY\ (?:(?:COUNT\(\*\)|\d+)(?:\ DESC)?(?:,\ )?)+ | IS\ +(?:NOT\ )?NULL
-        | ADDTIME\(TIMESTAMP'.*?')
+        | BY\ (?:(?:COUNT\(\*\)|\d+)(?:\ DESC)?(?:,\ )?)+ | IS\ +(?:NOT\ )?NULL)
       | (?P<prefix>\b(?:DATE|TIME|TIMESTAMP|_binary))?'(?P<string>[^']*)'
       | (?P<number>(?<![\w.])-?\d+(?:\.\d+)?(?:e-?\d+)?)
       | \bNULL\b""",
@@ -56,23 +54,25 @@ def extract_parameters(statement: Statement, generator: random.Random) -> Statem
         return statement
     # PHP sends only strings, Go and Node send some, and JDBC sends none.
     string_probability = generator.choice([0, 0.5, 1])
+    has_extreme_of_choice = re.search(r"(MIN|MAX)\((CASE|IF\()", statement.sql) is not None
     parameters = []
 
     def replace_literal(match: re.Match[str]) -> str:
-        # Beside a NULL literal, MySQL would describe a text parameter as binary.
+        # After ELSE NULL, unlike an omitted ELSE, MySQL describes a text parameter as binary.
+        is_else_null = statement.sql.endswith("ELSE NULL", 0, match.end())
+        if match["verbatim"] or (generator.random() > REPLACEMENT_PROBABILITY and not is_else_null):
+            return match[0]
         if match[0] == "NULL":
             parameters.append(Parameter("NULL"))
             return "?"
-        if match["verbatim"] or generator.random() > REPLACEMENT_PROBABILITY:
-            return match[0]
         candidates = (
             list_number_parameters(match["number"])
             if match["number"]
             else list_string_parameters(match["prefix"], match["string"])
         )
-        if statement.sql.endswith(("LIMIT ", "OFFSET ", "LIMIT 5, "), 0, match.start()):
-            del candidates[-2:]  # Only Twinleaf accepts a DECIMAL or DOUBLE there.
-        if generator.random() < string_probability:
+        # In MAX(IF(..., ?, ?)), MySQL truncates the text of a DECIMAL to an integer.
+        loses_digits = has_extreme_of_choice and not (match["number"] or "0").isdigit()
+        if generator.random() < string_probability and not loses_digits:
             text = candidates[0].text.removesuffix("e0")
             parameters.append(Parameter(generator.choice(STRING_TYPES), text))
         else:
