@@ -47,6 +47,30 @@ Differences from MySQL 8.4.2 in the five seeds of the test suite:
 | `floats` | 79 | 70 | 0 |
 | `time_zones`; a wrong row repeats in later reads | 724 | 724 | 0 |
 
+## Values that do not suit their context
+
+The workload `coercions` gives 30% of the operands an unrelated type. With `--prepared` and seeds 200 to 259
+(18,000 statements), 53 had another value or type than in MySQL. Now 21 do, and refusals rose from 167 to 246.
+The first fixes came from seeds 0 to 111, but the last ones from these seeds, so the figure is optimistic.
+
+MySQL reinterprets the fields of a parameter instead of converting it: a `TIME` as a date is
+`'0000-00-00 100:00:01'`, and `'2024-02-29 00:00:00'` as a `TIME` is 696 hours. The first version imitated
+that with a zero date, which cannot hold such hours and gave NULL. These cases are now error 1235, decided when
+the plan is built. Only zero dates, and text for an unsigned, `BIT` or `TIME` column, need a check in each
+execution. Its cost was not measured.
+
+Once the generator wrote `NULL` literals and any `LIMIT` type again, its new random sequence found two faults in
+well-typed statements: `MAX(IF(c, ?, ?))` of `'10'` and `'9'` was 9, and `NULLIF(?, name)` lacked the column's
+collation.
+
+Wrong guesses:
+
+- That collation is not coercible, as a parameter's usually is, but implicit. The first fix gave error 1267.
+- `CASE x WHEN ?` takes its type from another `WHEN` before it takes that of `x`.
+- Reading 0.5 as the zero date with half a second made `ADDTIME(0.5, ...)` NULL, since it then had a date.
+- An offset in the text of `IN` or `BETWEEN` looked like a fixed rule on one row. On 500 rows, MySQL found ids 24
+  to 26 with a scan and 25 and 26 with an index. The instants are 25 to 27, which is the answer here.
+
 ## What was not copied
 
 - MySQL keeps the changed types, so an answer depends on earlier executions of the statement. Here each execution
