@@ -257,9 +257,7 @@ void ShardReplicator::HandleTick() {
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();
-  if (!checkpoint_ && log_writer_->GetReplaySize() >= context_.options.checkpoint_log_size) {
-    StartCheckpoint();
-  }
+  if (!checkpoint_ && IsCheckpointDue()) StartCheckpoint();
 }
 
 void ShardReplicator::ScheduleAdvance() {
@@ -365,6 +363,23 @@ void ShardReplicator::ForgetRepairedLoss() {
     if (id < map.partition_count() && context_.HasLostRecords(id)) return;
   }
   log_writer_->ForgetLoss();
+}
+
+// A checkpoint copies all metadata several times, and that includes the parts of large commits. So
+// it waits for their end. They log their size twice, and the limit leaves room for other writes.
+bool ShardReplicator::IsCheckpointDue() const {
+  constexpr size_t kMinLargeValueSize = size_t{64} << 10;
+  constexpr uint64_t kLogBytesPerLargeValueByte = 3;
+  const uint64_t replay_size = log_writer_->GetReplaySize();
+  uint64_t max_replay_size = context_.options.checkpoint_log_size;
+  if (replay_size < max_replay_size) return false;
+  for (const auto& [id, copy] : copies_) {
+    for (const auto& [key, value] : context_.store->GetMetadata(id)) {
+      if (value.size() >= kMinLargeValueSize)
+        max_replay_size += kLogBytesPerLargeValueByte * value.size();
+    }
+  }
+  return replay_size >= max_replay_size;
 }
 
 // Every record before the checkpoint is then in the row store or rewritten after it. A partition

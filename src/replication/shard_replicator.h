@@ -80,6 +80,7 @@ class ShardReplicator final : public ReplicatedLog {
   void SubmitChanges(topology::PartitionChanges request);
   void ForgetRepairedLoss();
 
+  bool IsCheckpointDue() const;
   void StartCheckpoint();
   void FinishCheckpoint();
   uint64_t GetRetainedLogSize() const;

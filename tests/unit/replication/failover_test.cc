@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "storage/write_batch.h"
+#include "tests/simulated_storage/memory_row_store.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace twinleaf::replication {
@@ -56,6 +58,29 @@ TEST_F(FailoverTest, HealthyPairChangesNoEpochAndBoundsItsLog) {
   EXPECT_EQ(cluster.GetLeaf(1)->GetCopyStatus(0).state(), CopyStatus::SERVING);
   EXPECT_EQ(cluster.GetLeaf(1)->GetCopyStatus(1).state(), CopyStatus::REPLICATING);
   EXPECT_LE(cluster.ListSegments(1).size(), 12);
+}
+
+TEST_F(FailoverTest, LargeMetadataPostponesACheckpointByABoundedLogSize) {
+  cluster.is_writing = false;
+  TestLeaf& leaf = *cluster.GetLeaf(1);
+  const std::string key("\0part", 5);
+  const std::string part(1 << 20, 'p');
+  const auto is_checkpointed_after = [&](const storage::Mutation& mutation) {
+    std::string batch;
+    storage::AppendMutation(mutation, &batch);
+    const Lsn lsn = leaf.log->Append(0, batch);
+    cluster.RunFor(seconds(1));
+    const auto store = simulated_storage::OpenMemoryRowStore("/data/rows", leaf.environment);
+    return (*store)->GetAppliedPositions()[0].lsn >= lsn;
+  };
+  using Kind = storage::Mutation::Kind;
+  int part_count = 1;
+  while (!is_checkpointed_after({Kind::kPut, key, part}) && part_count < 10) ++part_count;
+  EXPECT_GE(part_count, 4);
+  EXPECT_LE(part_count, 5);
+  for (int i = 0; i < 2; ++i) EXPECT_FALSE(is_checkpointed_after({Kind::kPut, key, part}));
+  EXPECT_TRUE(is_checkpointed_after({Kind::kDelete, key, ""}));
+  cluster.is_writing = true;
 }
 
 TEST_F(FailoverTest, KilledLeafIsReplacedWithinOneSecond) {
