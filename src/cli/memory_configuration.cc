@@ -1,6 +1,10 @@
 #include "cli/memory_configuration.h"
 
+#include <fmt/format.h>
+#include <sys/types.h>
+
 #include <algorithm>
+#include <string>
 
 #include "base/node_memory.h"
 
@@ -15,6 +19,8 @@ namespace {
 constexpr size_t kMinBudgetPerShard = size_t{32} << 20;
 // The program, its threads and their caches.
 constexpr size_t kFixedAggregatorMemory = size_t{96} << 20;
+// Between two purges, a node was measured to keep up to 45 MiB of freed pages.
+constexpr size_t kMinMemoryLimitForPageReuse = size_t{256} << 20;
 
 // jemalloc keeps freed pages for ten seconds, in the arena of each thread. 4096 means all arenas.
 void PurgeAllocator() { mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0); }
@@ -28,6 +34,21 @@ size_t GetLeafMemoryBudget(size_t memory_limit, size_t shard_count) {
 size_t GetAggregatorMemoryBudget(size_t memory_limit) {
   const size_t available_size = memory_limit - std::min(kFixedAggregatorMemory, memory_limit / 2);
   return std::min(memory_limit / 8 * 5, available_size);
+}
+
+void ConfigureAllocator(size_t memory_limit) {
+  if (mallctl == nullptr || memory_limit >= kMinMemoryLimitForPageReuse) return;
+  const auto clear_decay_time = [](const std::string& prefix) {
+    ssize_t milliseconds = 0;
+    mallctl((prefix + ".dirty_decay_ms").c_str(), nullptr, nullptr, &milliseconds,
+            sizeof(milliseconds));
+  };
+  // This sets the default of new arenas. The loop fails for those that do not exist yet.
+  clear_decay_time("arenas");
+  unsigned arena_count = 0;
+  size_t size = sizeof(arena_count);
+  mallctl("arenas.narenas", &arena_count, &size, nullptr, 0);
+  for (unsigned i = 0; i < arena_count; ++i) clear_decay_time(fmt::format("arena.{}", i));
 }
 
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers) {

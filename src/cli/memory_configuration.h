@@ -12,6 +12,9 @@ namespace twinleaf::cli {
 size_t GetLeafMemoryBudget(size_t memory_limit, size_t shard_count);
 size_t GetAggregatorMemoryBudget(size_t memory_limit);
 
+// Makes the allocator return freed pages at once if `memory_limit` has no room for keeping them.
+void ConfigureAllocator(size_t memory_limit);
+
 // Sets the budget, and lets `workers` return what statements have released to the system.
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers);
 

@@ -197,6 +197,7 @@ class Process {
     prctl(PR_SET_THP_DISABLE, 0, 0, 0, 0);
     io::MapProgramWithHugePages();
     prctl(PR_SET_THP_DISABLE, options_.memory_limit < kMinHugePageMemoryLimit ? 1 : 0, 0, 0, 0);
+    ConfigureAllocator(options_.memory_limit);
     const bool has_shards =
         std::filesystem::exists(node::GetShardDirectory(control.data_directory, 0));
     if (control.shard_count == 0 && !has_shards) {
