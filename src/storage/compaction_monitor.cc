@@ -31,10 +31,17 @@ void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
                                               const rocksdb::CompactionJobInfo& compaction) {
   MeasureLevel0Depth(*database);
-  const bool has_failed = compaction.status.IsIOError() || compaction.status.IsCorruption();
-  if (has_failed || (compaction.status.ok() && compaction.stats.num_input_records > 0)) {
-    const std::lock_guard lock(error_mutex_);
+  uint64_t is_compaction_pending = 0;
+  database->GetIntProperty(rocksdb::DB::Properties::kCompactionPending, &is_compaction_pending);
+  const uint64_t input_size = compaction.stats.total_input_bytes;
+  const std::lock_guard lock(error_mutex_);
+  if (compaction.status.IsIOError() || compaction.status.IsCorruption()) {
     compaction_error_ = ConvertStatus(compaction.status);
+    failed_input_size_ = std::max(failed_input_size_, input_size);
+  } else if (compaction.status.ok() && compaction.stats.num_input_records > 0 &&
+             (2 * input_size >= failed_input_size_ || is_compaction_pending == 0)) {
+    compaction_error_ = OkStatus();
+    failed_input_size_ = 0;
   }
 }
 

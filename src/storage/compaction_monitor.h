@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <mutex>
 
 #include "base/status.h"
@@ -20,7 +21,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
   // side by side, so they count once however many they are.
   size_t GetLevel0Depth() const { return level0_depth_.load(std::memory_order_relaxed); }
 
-  // Returns the error of the latest compaction that read or wrote a file.
+  // Returns the error of the latest failed compaction, until one of a similar size has succeeded or
+  // none is needed. Small ones still succeed on a disk that is nearly full.
   Status GetCompactionError() const;
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override;
@@ -37,6 +39,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   std::atomic<size_t> level0_depth_ = 0;
   mutable std::mutex error_mutex_;
   Status compaction_error_;
+  uint64_t failed_input_size_ = 0;
 };
 
 }  // namespace twinleaf::storage
