@@ -185,6 +185,11 @@ Status Partition::MakeUnavailableError(ErrorCode code) const {
 }
 
 Status Partition::ReportReadError(Status status) {
+  // A read can meet the error of a failed flush just before that ends the node.
+  if (HasErrorCode(status, errors::kIo)) {
+    return MakeError(errors::kRetryable, "partition {} is unavailable: {}", id_,
+                     GetMessage(status));
+  }
   if (!HasErrorCode(status, errors::kCorruption)) return status;
   if (!is_stopped_) log_->ReportCorruption(id_);
   return MakeError(errors::kRetryable, "a copy of partition {} is damaged: {}", id_,

@@ -138,7 +138,8 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(Partition& partition, T
       const Status status = exists.ok() ? MakeError(errors::kCorruption,
                                                     "part {} of a staged transaction is missing", i)
                                         : exists.status();
-      if (!HasErrorCode(partition.ReportReadError(status), errors::kRetryable)) {
+      partition.ReportReadError(status).IgnoreError();
+      if (!HasErrorCode(status, errors::kCorruption)) {
         shard_.environment.runtime->Terminate(status);
       }
       partition.Stop();
