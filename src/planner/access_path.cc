@@ -283,8 +283,9 @@ void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
 // few do.
 AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>& paths,
                              const AccessPath& cheapest) {
+  const AccessPath* best = &cheapest;
   if (source.table->indexes[cheapest.index].is_global || IsPointLookup(source, cheapest))
-    return cheapest;
+    return *best;
   // The rows of a shard key value are a small part of their partition.
   const bool is_routed = !cheapest.route.keys.empty();
   const auto has_equality = [](const AccessPath& path) {
@@ -293,7 +294,6 @@ AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>
   const auto get_rank = [&](const AccessPath& path) {
     return std::tuple(is_routed && !has_equality(path), !path.is_ordered, path.cost);
   };
-  const AccessPath* best = &cheapest;
   for (const AccessPath& path : paths) {
     if (!source.table->indexes[path.index].is_global &&
         std::ranges::count(source.usable_indexes, path.index) != 0 &&
