@@ -44,6 +44,18 @@ Otherwise the `OR`, `CASE` or `IN` node sorts its branches after 16 linear searc
 only selects candidates, which are evaluated as before. Building it during constant folding, as short `IN`
 lists do, was rejected: that copies the tree, and covers only filters.
 
+**Large messages.** Beside rows of 12 and 60 MiB, stack samples showed the aggregator's loop copying a
+complete message (60 ms), doubling its input buffer (43 ms) and freeing the copies (36 ms), at about 1 ms
+per MiB of new pages. The payload is now appended as it arrives, to a buffer with the largest possible
+capacity, and a worker frees it. A leaf yields between its four copies of a row. The longest iteration fell
+below 20 ms on the aggregator, and from 38 to 26 ms on leaves. In alternating runs the gap fell from 0.24,
+0.13 and 0.18 s to 0.16, 0.12 and 0.12 s; the monitoring clients' own pauses are up to 0.06 s.
+
+With 2 GiB, leaves accept the rows of 60 MiB, and the gap was 0.52 s. A checkpoint that copied the staged
+parts took 300 ms, so checkpoints now wait for large commits. That iteration is gone, but the gap is not
+(0.45 and 0.61 s): one copy of the row takes 60 to 230 ms. That needs one shared buffer from the request
+to the write set, and a write to the memtable outside the loop. Not built.
+
 ## Memory
 | Option | Verdict |
 |---|---|
@@ -69,6 +81,21 @@ of a key range. A list as one array parameter would need a tenth, and is the nex
 
 jemalloc keeps freed pages for ten seconds, per thread, so the budget alone does not bound resident
 memory. Each release of an eighth of the budget now purges the arenas.
+
+**Small limits.** At 128 MiB, leaves exceeded the limit beside locking reads and idle transactions. The
+program takes 41 MiB, of which 32 are its files. Peaks after each change, as a share of the limit:
+
+| Change | Four leaves, all scenarios, one run | Two leaves, those two loads |
+|---|---|---|
+| None | 114% | 107 to 111% |
+| A store of 20 MiB instead of 60 | 101% | |
+| A locking read's result does not double (from here, with background load) | 100% | 95 to 105% |
+| No checkpoint during a large commit. A wrong guess | | 97 to 108% |
+| The store's batches count as releases. A replica had none, and kept 45 MiB of freed pages | 101% | 79 to 89% |
+| No freed pages are kept under limits below 256 MiB | 89% | |
+
+The last change may cost a little: the marketplace ran 33,200 to 40,400 statements/s at 255 MiB, and 35,500
+to 39,900 at 256 MiB, in three alternating runs of 5 s.
 
 Unread results get half of the budget, and the smallest window once they hold an eighth. Dropping stalled
 clients early would free more, but `net_write_timeout` promises them 60 s. The reserve for short
