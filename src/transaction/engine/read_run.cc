@@ -42,7 +42,7 @@ Status ReadRun::ReadOnlyAccess::Delete(std::string_view) { return MakeReadOnlyEr
 
 std::optional<size_t> ReadRun::FindDamagedTarget() const {
   for (size_t i = 0; i < partitions_.size(); ++i) {
-    if (partitions_[i].view.has_corruption()) return i;
+    if (partitions_[i].view.has_store_error()) return i;
   }
   return std::nullopt;
 }

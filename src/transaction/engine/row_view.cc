@@ -238,7 +238,8 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
 }
 
 void RowView::NoteStoreError(const Status& status) {
-  has_corruption_ |= HasErrorCode(status, errors::kCorruption);
+  has_store_error_ |=
+      HasErrorCode(status, errors::kCorruption) || HasErrorCode(status, errors::kIo);
 }
 
 }  // namespace twinleaf::transaction

@@ -74,7 +74,7 @@ class RowView {
   // The highest pending record that a result has depended on, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }
   // The row store has returned errors::kCorruption.
-  bool has_corruption() const { return has_corruption_; }
+  bool has_store_error() const { return has_store_error_; }
 
  private:
   class MergingCursor;
@@ -94,7 +94,7 @@ class RowView {
   Visibility visibility_;
   ReadController* controller_;
   Lsn dependency_lsn_ = 0;
-  bool has_corruption_ = false;
+  bool has_store_error_ = false;
 };
 
 }  // namespace twinleaf::transaction
