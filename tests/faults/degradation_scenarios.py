@@ -11,7 +11,7 @@ from tests.faults.injection import hold_fault, repeat_steps, retry_sql
 
 DEMOTION_TARGET_SECONDS = 5
 DEMOTION_TIMEOUT_SECONDS = 30
-LARGE_ROW_COUNT = 800
+LARGE_ROW_COUNT = 1200
 LARGE_ROW_BYTES = 100_000
 # Enough for the log and for flushes, but not for a compaction of the large rows.
 FREE_DISK_BYTES = 60 << 20
@@ -93,9 +93,13 @@ def deny_compaction_space(run: Experiment) -> None:
             f"CREATE TABLE {table} (account INT, id INT, payload MEDIUMBLOB,"
             " PRIMARY KEY (account, id), SHARD KEY (account))"
         )
-        for row_id in range(LARGE_ROW_COUNT):
+
+        def write_large_row(row_id: int) -> None:
             payload = run.random.randbytes(LARGE_ROW_BYTES).hex()
-            retry_sql(run, f"INSERT INTO {table} VALUES ({key}, {row_id}, x'{payload}')")
+            retry_sql(run, f"REPLACE INTO {table} VALUES ({key}, {row_id}, x'{payload}')")
+
+        for row_id in range(LARGE_ROW_COUNT):
+            write_large_row(row_id)
 
         def write_compressible_rows() -> None:
             """Their small files overlap all large rows."""
@@ -103,13 +107,17 @@ def deny_compaction_space(run: Experiment) -> None:
             rows = ", ".join(f"({key}, {row_id}, {payload})" for row_id in (-1, LARGE_ROW_COUNT))
             retry_sql(run, f"REPLACE INTO {table} VALUES {rows}")
 
-        with disk.fill(FREE_DISK_BYTES):
+        steps = [lambda: disk.limit_free_space(FREE_DISK_BYTES)]
+        with disk.fill(FREE_DISK_BYTES), repeat_steps(steps, 0.05):
             log_path = cluster.directory / f"{leaf}.log"
             log_size, deadline = log_path.stat().st_size, time.monotonic() + 60
             while (
                 b"No space" not in log_path.read_bytes()[log_size:] and time.monotonic() < deadline
             ):
                 write_compressible_rows()
+                # These fill the upper levels, until a compaction must rewrite the last one.
+                for row_id in run.random.sample(range(LARGE_ROW_COUNT), 2):
+                    write_large_row(row_id)
                 time.sleep(0.05)
             start_time = time.time()
             hold_fault(run, 1)

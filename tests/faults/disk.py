@@ -49,6 +49,14 @@ class Disk:
         finally:
             self._send_request(FITHAW)
 
+    def limit_free_space(self, free_bytes: int) -> None:
+        """Inside fill(), also takes the space above `free_bytes` that deletions have returned."""
+        statistics = os.statvfs(self.directory)
+        surplus_bytes = statistics.f_frsize * statistics.f_bavail - free_bytes
+        if surplus_bytes > 0:
+            with (self.directory / "filler").open("ab") as file:
+                os.posix_fallocate(file.fileno(), file.tell(), surplus_bytes)
+
     @contextlib.contextmanager
     def fill(self, free_bytes: int = 0) -> Iterator[None]:
         """Takes all free space but `free_bytes`."""
