@@ -4,6 +4,7 @@
 #include <liburing.h>
 
 #include <array>
+#include <cerrno>
 #include <utility>
 
 #include "base/check.h"
@@ -39,10 +40,10 @@ class IoUringPrefetcher final : public FilePrefetcher, private EpollLoop::Watche
 
  private:
   void SubmitReads() {
-    while (io_uring_sq_ready(&ring_) > 0) {
-      const int result = io_uring_submit(&ring_);
-      TL_CHECK(result > 0, "io_uring_submit returned {}", result);
-    }
+    const int result = io_uring_submit(&ring_);
+    TL_CHECK(result >= 0 || result == -EAGAIN, "io_uring_submit returned {}", result);
+    // The kernel lacked memory for the rest.
+    if (io_uring_sq_ready(&ring_) > 0) loop_.Post([this] { SubmitReads(); });
   }
 
   void HandleEvents(uint32_t /*events*/) override {
