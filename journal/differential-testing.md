@@ -141,6 +141,15 @@ A last round of half that size found two faults that are not fixed, both with nu
 two were MySQL's `INTERSECT ALL` and `EXCEPT ALL`, which disagreed with its own `EXISTS` form. The other two
 have the `NOT IN` and `id = -0.07` shapes above, and were not reduced.
 
+Three later differences were reduced, and each is a fault of MySQL. `tests/sql/answers/mysql_plan_faults.test`
+holds the minimal statements.
+
+| Seed | MySQL's fault | MySQL agrees with Twinleaf after |
+|---|---|---|
+| `queries` 5 | In an outer join, a primary key lookup matches 0 with `'-0.125e0'`. | `USE INDEX ()` |
+| `queries` 129 | In a filtered derived table, `EXCEPT` lets `(3, NULL)` remove `(3, 'Zoë')`, whose text column is `NOT NULL`. | A rewrite with `NOT EXISTS`. `derived_condition_pushdown=off` corrects the seed's statement, but not the minimal one. |
+| `writes` 111 | For `= ANY` over a derived table with `LIMIT`, the plan with `<auto_key0>` lacks the correlated `WHERE` clause. | Selecting `c0 + 0` in the subquery |
+
 **Oracle's drivers.** Neither Debian 12 nor conda-forge has Connector/J. Connector/Python 9.6, pure and with
 its C extension, ran text and prepared statements, transactions and session resets in `utf8mb4` and `latin1`.
 
