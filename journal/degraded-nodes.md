@@ -70,3 +70,21 @@ delay was 112 to 136 ms against 4 to 11 ms elsewhere, and it could not reach the
 counts as overload. Where all nodes queue for cores, a node with more work waits longer. So the baseline
 delay is now scaled by the node's CPU use relative to the baseline's. A really starved master had 274 ms
 at 3% CPU against 0.2 ms at 1%, and is still found.
+
+That was not enough. During 25 simultaneous failovers, healthy nodes reached 221 ms at 15% CPU against
+6.7 ms at 2%, and 30 ms against 5.7 ms at equal CPU use. No threshold separates the latter from a flapping
+leaf. So a node now also reports, from `schedstat`, for how much of the delay its control thread was
+runnable. If that is most of it and lightly loaded nodes wait too, the node is not starved. Stopped
+processes were runnable for 1 to 25% of their delay. The cost: on oversubscribed hosts, a node that only
+competes with another process for cores is no longer demoted.
+
+| `auto-increment`, 240 nodes on 8 cores, 4 runs on each of 4 machines | False demotions | Outage, median and range |
+|---|---|---|
+| Before | 7 | 5.7 s, 3.7 to 6.9 s |
+| After | 0 | 6.0 s, 2.9 to 8.1 s |
+
+Twelve runs on three other machines had no false demotion either. The guess that demotions caused the
+long outages was wrong. On the slowest machine the outages were 8.5, 9.1, 12.3 and 12.6 s, so two missed
+the 10 s, and the overloaded master lost its role three times without being degraded. That is open.
+An earlier build had 8.3 to 9.3 s and five false demotions in three runs there. These are too few runs to
+exclude that the false handovers prevented some elections during a failover.

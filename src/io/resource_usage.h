@@ -12,6 +12,8 @@ namespace twinleaf::io {
 struct ResourceUsage {
   Duration cpu_time{};
   uint64_t disk_bytes = 0;  // Read and written.
+  // For how long the calling thread alone has been running or in a run queue. Zero if unknown.
+  Duration thread_runnable_time{};
 };
 
 using ResourceUsageReader = std::function<ResourceUsage()>;

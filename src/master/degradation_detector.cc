@@ -27,6 +27,8 @@ constexpr uint64_t kMinSyncMicroseconds = 4000;
 // A node that uses this much, and at least as much as its baseline, is overloaded and not degraded.
 constexpr uint64_t kMinOverloadCpuPercent = 25;
 constexpr uint64_t kMinOverloadDiskBytesPerSecond = 8'000'000;
+// A host with an idle core wakes a thread sooner than this.
+constexpr uint64_t kMinOversubscribedDelayMicroseconds = 500;
 
 // For how long each symptom must last. The scheduling delay is a mean over several seconds itself.
 constexpr Duration kStarvationTimeout = milliseconds(500);
@@ -46,7 +48,16 @@ bool IsOutlier(uint64_t latency, uint64_t minimum, uint64_t baseline) {
   return latency >= std::max(minimum, kOutlierFactor * baseline);
 }
 
+// Where even nodes with little work wait for cores, a burst of work causes run queue delays of any
+// length. Only the time in which a node was not runnable is then evidence against it.
+bool IsDelayedByOversubscription(const NodeHealth& health, const NodeHealth& baseline) {
+  return baseline.scheduling_delay_microseconds() >= kMinOversubscribedDelayMicroseconds &&
+         baseline.cpu_percent() < kMinOverloadCpuPercent &&
+         2 * health.runnable_delay_microseconds() > health.scheduling_delay_microseconds();
+}
+
 bool IsStarved(const Node& node, const NodeHealth& health, const NodeHealth& baseline) {
+  if (IsDelayedByOversubscription(health, baseline)) return false;
   // On an oversubscribed host, a node with more work, such as the master, waits that much longer.
   const uint64_t baseline_cpu_percent = std::max<uint64_t>(baseline.cpu_percent(), 1);
   const uint64_t expected_delay = baseline.scheduling_delay_microseconds() *
@@ -186,9 +197,10 @@ std::string DegradationDetector::DiagnoseNode(const ClusterState& state, const N
       kStarvationTimeout) {
     reason = fmt::format(
         "has a starved CPU: its scheduling delay is {:.1f} ms at {}% CPU, against {:.1f} ms at {}% "
-        "elsewhere",
+        "elsewhere, and it was runnable for {:.1f} ms of that delay",
         record.health.scheduling_delay_microseconds() / 1e3, record.health.cpu_percent(),
-        baseline.health.scheduling_delay_microseconds() / 1e3, baseline.health.cpu_percent());
+        baseline.health.scheduling_delay_microseconds() / 1e3, baseline.health.cpu_percent(),
+        record.health.runnable_delay_microseconds() / 1e3);
   }
   const bool are_reports_recent = HasRecentReport(record) && (baseline.partner == nullptr ||
                                                               HasRecentReport(*baseline.partner));

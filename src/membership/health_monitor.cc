@@ -62,7 +62,7 @@ topology::NodeHealth HealthMonitor::GetHealth() const {
     health.set_storage_error(std::string(GetMessage(error)));
   }
   if (samples_.size() < 2) return health;
-  health.set_scheduling_delay_microseconds(ToMicroseconds(GetSchedulingDelay()));
+  FillSchedulingDelay(health);
   health.set_log_sync_microseconds(ToMicroseconds(GetLogSyncDuration()));
   FillResourceUsage(health);
   return health;
@@ -73,19 +73,25 @@ void HealthMonitor::TakeSample(MonotonicTime due_time) {
   next_sample_.time = now;
   next_sample_.scheduling_delay = std::max(now - due_time, Duration::zero());
   next_sample_.usage = read_usage_();
+  if (!samples_.empty()) {
+    next_sample_.runnable_delay = std::clamp(
+        next_sample_.usage.thread_runnable_time - samples_.front().usage.thread_runnable_time,
+        Duration::zero(), next_sample_.scheduling_delay);
+  }
   samples_.push_front(std::exchange(next_sample_, {}));
   while (now - samples_.back().time > kSampleLifetime) samples_.pop_back();
 }
 
 // A single pause predicts no further ones, so the longest delay does not count.
-Duration HealthMonitor::GetSchedulingDelay() const {
-  Duration total{};
-  Duration longest{};
-  for (const Sample& sample : samples_) {
-    total += sample.scheduling_delay;
-    longest = std::max(longest, sample.scheduling_delay);
-  }
-  return (total - longest) / (std::ssize(samples_) - 1);
+void HealthMonitor::FillSchedulingDelay(topology::NodeHealth& health) const {
+  const Sample& longest = *std::ranges::max_element(samples_, {}, &Sample::scheduling_delay);
+  const auto compute_mean = [&](Duration Sample::*field) {
+    Duration total{};
+    for (const Sample& sample : samples_) total += sample.*field;
+    return ToMicroseconds((total - longest.*field) / (std::ssize(samples_) - 1));
+  };
+  health.set_scheduling_delay_microseconds(compute_mean(&Sample::scheduling_delay));
+  health.set_runnable_delay_microseconds(compute_mean(&Sample::runnable_delay));
 }
 
 Duration HealthMonitor::GetLogSyncDuration() const {

@@ -31,6 +31,7 @@ class HealthMonitor {
   struct Sample {
     MonotonicTime time;
     Duration scheduling_delay{};
+    Duration runnable_delay{};  // Part of `scheduling_delay`.
     io::ResourceUsage usage;
     // The log writes since the previous sample.
     int sync_count = 0;
@@ -38,7 +39,7 @@ class HealthMonitor {
   };
 
   void TakeSample(MonotonicTime due_time);
-  Duration GetSchedulingDelay() const;
+  void FillSchedulingDelay(topology::NodeHealth& health) const;
   Duration GetLogSyncDuration() const;
   void FillResourceUsage(topology::NodeHealth& health) const;
 

@@ -52,9 +52,13 @@ ResourceUsage ReadResourceUsage() {
   constexpr uint64_t kSectorSize = 512;
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
+  int64_t running_nanoseconds = 0;
+  int64_t run_queue_nanoseconds = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_nanoseconds >> run_queue_nanoseconds;
   return {std::chrono::seconds(usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) +
               std::chrono::microseconds(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec),
-          (usage.ru_inblock + usage.ru_oublock) * kSectorSize};
+          (usage.ru_inblock + usage.ru_oublock) * kSectorSize,
+          std::chrono::nanoseconds(running_nanoseconds + run_queue_nanoseconds)};
 }
 
 size_t GetDescriptorLimit() { return sysconf(_SC_OPEN_MAX); }

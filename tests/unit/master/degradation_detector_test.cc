@@ -81,6 +81,33 @@ TEST_F(DegradationDetectorTest, BusierNodeOfAnOversubscribedHostWaitsLonger) {
   EXPECT_LT(RunUntilChange(), 5s);
 }
 
+TEST_F(DegradationDetectorTest, OnlyPausesCountOnAnOversubscribedHost) {
+  for (auto& [id, health] : reports) {
+    health.set_scheduling_delay_microseconds(7000);
+    health.set_cpu_percent(3);
+  }
+  reports[1].set_scheduling_delay_microseconds(70'000);
+  reports[1].set_runnable_delay_microseconds(65'000);
+  EXPECT_EQ(RunUntilChange(), kTimeout);
+  reports[1].set_runnable_delay_microseconds(7000);
+  EXPECT_LT(RunUntilChange(), 5s);
+}
+
+TEST_F(DegradationDetectorTest, RunQueueDelayCountsIfOtherNodesHaveIdleCores) {
+  for (auto& [id, health] : reports) health.set_cpu_percent(3);
+  reports[1].set_scheduling_delay_microseconds(70'000);
+  reports[1].set_runnable_delay_microseconds(70'000);
+  EXPECT_LT(RunUntilChange(), 5s);
+}
+
+TEST_F(DegradationDetectorTest, RunQueueDelayCountsIfOtherNodesWaitForTheirOwnWork) {
+  for (auto& [id, health] : reports) health.set_scheduling_delay_microseconds(2000);
+  reports[1].set_cpu_percent(20);
+  reports[1].set_scheduling_delay_microseconds(70'000);
+  reports[1].set_runnable_delay_microseconds(70'000);
+  EXPECT_LT(RunUntilChange(), 5s);
+}
+
 TEST_F(DegradationDetectorTest, LeafThatSaturatesItsDiskIsOverloaded) {
   SetSyncLatency(1, 20'000);
   reports[1].set_disk_bytes_per_second(200'000'000);
