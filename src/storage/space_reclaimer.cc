@@ -134,10 +134,15 @@ Status SpaceReclaimer::DeleteFiles(const std::vector<std::string>& file_names) {
   for (auto name = file_names.begin(); name != file_names.end();) {
     TL_RETURN_IF_ERROR(ConvertStatus(database_.PauseBackgroundWork()));
     const auto deadline = std::chrono::steady_clock::now() + kMaxPauseDuration;
+    // RocksDB does not record a failed write of the manifest here, so no second one may follow.
+    Status status;
     do {
-      database_.DeleteFile(*name).PermitUncheckedError();
-    } while (++name != file_names.end() && std::chrono::steady_clock::now() < deadline);
+      const rocksdb::Status result = database_.DeleteFile(*name);
+      if (!result.IsInvalidArgument()) status = ConvertStatus(result);
+    } while (status.ok() && ++name != file_names.end() &&
+             std::chrono::steady_clock::now() < deadline);
     TL_RETURN_IF_ERROR(ConvertStatus(database_.ContinueBackgroundWork()));
+    TL_RETURN_IF_ERROR(status);
   }
   return OkStatus();
 }
