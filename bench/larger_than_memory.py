@@ -39,6 +39,7 @@ def parse_options() -> argparse.Namespace:
     add("--rates", type=int, nargs="*", default=[100_000], help="0 is a closed loop")
     add("--disk-rates", type=int, nargs="*", default=[60_000], help="with the files evicted")
     add("--duration", type=int, default=300, help="seconds at each rate")
+    add("--warmup", type=int, default=20, help="seconds before those")
     add("--server-cores", type=int, default=8, help="the clients get the other cores")
     add("--aggregator-threads", type=int, default=3)
     add("--leaf-threads", type=int, default=4)
@@ -77,7 +78,8 @@ class Benchmark:
         )
 
     def _get_arguments(self, rate: int, seconds: int) -> list[str]:
-        options = {"rate": rate, "duration": seconds, "warmup": 3, "seed": random.randrange(2**31)}
+        options = {"rate": rate, "duration": seconds, "seed": random.randrange(2**31)}
+        options["warmup"] = self._options.warmup
         options["connections"] = self._options.connections
         return [f"--{name}={value}" for name, value in options.items()]
 
