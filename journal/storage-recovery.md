@@ -51,3 +51,11 @@ rounds of removing and adding a pair, two runs of 222 and 177 rounds had none.
 
 A bulk load of 10 million rows ran at 1.91M rows/s (1.53-1.99) with the option and at 1.93M (1.76-2.08)
 without, in five alternating runs on an idle 8-core machine.
+
+## `DB::DeleteFile` needed three corrections
+
+Its header advises against it, and reading only that function was not enough. Beside the deletion marker above, it does not
+reserve its file against a compaction, which destroyed a store in 3 of 16 runs with a `TRUNCATE`, and it does not record a
+failed write of the manifest. Files are now deleted while background work is paused, and never after an error. The pause
+first waits for running compactions, so under heavy writes it can deepen level 0. Compacting the whole range instead would
+need none of this, but reads every dropped row; that was not measured.

@@ -71,3 +71,41 @@ cores to seven busy threads.
   again once the refill had ended.
 - Just after a load of 44 million rows, a closed loop gave 24,000 statements/s at 368 µs. Compaction was behind,
   but we did not separate its CPU from the larger upper levels. The benchmark now waits until the leaves are idle.
+
+## Runs of five minutes
+
+Runs of 9 s met the latency limits at 85,000 statements/s cached and almost at 60,000 from the disk. No run of five minutes
+did; `docs/performance.md` lists them all. At 75,000/s the first seven seconds after a restart decided the p99, so the
+default warm-up became 20 s. The one run with it overloaded the servers throughout. Its machine had built and loaded about
+1.6 times slower and waited ten times as long for its host, so it says little about the warm-up.
+
+## The earlier benchmark
+
+Until the marketplace replaced it, `bench.larger_than_memory` ran sysbench. These are its figures for 0.2.0.
+
+`/usr/bin/python3 -m bench.larger_than_memory`, three runs on 8-core virtual machines: one pair with
+one thread and a limit of 256 MiB per leaf, and 13.4 million sysbench rows (2.6 GiB). The script evicts
+the row store from the operating system's cache every second. In the second and third run the host took
+up to 1.4 cores from the machine; that was not recorded in the first.
+
+| Measurement | First run | Second | Third |
+|---|---|---|---|
+| Peak resident memory of a leaf | 211 MiB | 211 MiB | 211 MiB |
+| p99 of cached point reads, alone and beside uncached ones | 0.37, **0.99 ms** | 2.71, **4.18 ms** | 0.41, **1.73 ms** |
+| Uniform updates/s at 64 connections, first and last 5 of 30 minutes | 16,200, 10,600 | 9,500, 11,900 | 6,700, 9,500 |
+| The slowest second, and the worst p99 of a second; no update was refused | 4,200, 32 ms | 4,000, 73 ms | 2,500, 63 ms |
+| Restart of all nodes after SIGKILL | 0.4 s | 0.4 s | 0.5 s |
+
+No run stalled. The rate fell by a third in one run and rose in the other two, so these machines
+cannot show a small decay. **Misses do delay cached reads**: those do not wait for the disk, but they
+share the threads of the leaf and the aggregator with the uncached ones.
+
+Extrapolated to 150 GB per leaf, which was not run:
+
+| Quantity | Arithmetic | Result |
+|---|---|---|
+| Rows | 150 GB / 200 bytes | 750 million |
+| Filters and block indexes, which should stay in the block cache (up to a third of the limit) | 750M x 10 bits + 150 GB / 4 KiB x about 30 bytes | 2 GB |
+| Memory limit at the measured ratio | 150 GB / 10 | 15 GB, with a 5 GB block cache |
+| Restart | At most 128 MiB of log per thread, plus opening 150 GB / 64 MiB files | 2,300 files: seconds |
+| Compaction | Two more levels than here, at up to 10 rewrites each | Up to twice the disk writes per update |
