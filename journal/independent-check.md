@@ -207,3 +207,56 @@ over in 0.45 s; the scenario ended there, so its history was not checked. The sc
 in the two earlier runs or on a small cluster. The suspects, both untested, are the ingestion of a
 snapshot beside a compaction of the deleted copies' range tombstones, and this release's SST
 partitioner. A RocksDB without assertions would run the overlapping compactions instead.
+
+## The figures of release 0.2.0
+
+One run of all 69 scenarios at commit 9f4f7be: 3.2 million operations. The histories of 68 had no
+violation. **In `rebalance-with-faults` a leaf crashed**, so that history was not checked: RocksDB
+failed an assertion about overlapping compactions while the leaf dropped and received partitions. The
+partitions failed over in 0.45 s. See [the fix](storage-recovery.md).
+
+The cluster had 40 aggregators, 200 leaves and 3,200 partitions, with 5,000 statements/s of background
+load. Two such clusters took half of the scenarios each, on one 32-core AMD EPYC virtual machine, at
+a load average of 70 to 340. Ranges are over a row's scenarios.
+
+An outage is the longest time for which a client of one affected row completes no read, or no write.
+A refusal is a statement that starts just after its aggregator has refused one on the same row.
+
+| Fault | Outage, s | Target, s | Refusal p99, ms |
+|---|---|---|---|
+| None; this is the measurement's floor | 0.17 |  |  |
+| A leaf is killed, and returns with its own, an old, a damaged or an empty disk | 0.24-0.34 | 2 | 25-54 |
+| A leaf with 537 MB of new rows is killed and refilled | 3.20 | 2 | 33 |
+| A leaf freezes for 4 s, also with stale routing | 0.71 | 2 | 14-29 |
+| A leaf is cut off in one or both directions, or its links are reset | 0.68-1.10 | 2 | 12-139 |
+| A leaf is cut from its partner | 1.14 | 2 | 84 |
+| A leaf is cut from all aggregators | 0.91 | 2 | 25 |
+| A disk stalls | 1.01 | 2 |  |
+| A disk is full or fails | 0.29-0.31 | 2 | 9-18 |
+| 10 to 25 leaves die or freeze together | 0.47-0.77 | 2 | 47-94 |
+| The master is killed during a promotion | 0.65-0.75 | 5 | 67-115 |
+| The master freezes during a promotion | 2.09-2.14 | 5 | 28-53 |
+| Leaves and the master fail during schema changes, backups, loads, or counter and insert transactions | 1.61-2.66 | 5 | 49-789 |
+| A graceful restart or a rebalance | 0.48-0.57 |  |  |
+| A pair dies, freezes, is cut off or loses power; from its return | 0.30-2.43 |  | 16-159 |
+| All processes are killed; from the last launch | 0.38 |  | 104 |
+
+| | Measured | Target |
+|---|---|---|
+| Longest wait for the locks of a killed aggregator | 0.24-0.26 s | 2 s |
+| The same for a frozen or cut-off one | 1.53-1.56 s | 2 s |
+| Slowest refusal of a schema change or rebalance without a master | 12-50 ms | At once |
+| Filling an empty leaf with 537 MB, from its launch | 138 MB/s; 75 and 105 in two earlier runs | 100 MB/s |
+
+Refusals miss their target of 50 ms in many scenarios on this overloaded machine. While both leaves of
+a pair are down or restarting, single statements have waited for up to 5.4 s before their answer. The
+leaf with 537 MB of new rows misses the 2 s; earlier runs had 1.1 and 3.6 s. In one earlier run of
+`bulk-load`, a leaf without an injected fault stalled for 0.7 s and was failed over.
+
+| Other evidence | Result |
+|---|---|
+| Simulator, seeds 400,001 to 424,000, and 48,000 seeds of `RandomFaultTest`, at commit 95bf824 | No failure |
+| 40 aggregators and 200 leaves on separate machines at 300,000 statements/s, at commit 95bf824: power loss of one leaf machine, then of all 40 | No violation in 450,000 ledger entries, no unknown outcome, all copies equal |
+| 4 aggregators and 20 leaves on nine machines at 30,000 statements/s, at the earlier commit bd94531: power loss of one leaf machine, of all leaf machines and of everything; a two-way and a one-way partition | No violation in 170,250 ledger entries, no unknown outcome, all copies equal |
+| 30 minutes of a closed loop with 2,000 connections on 40 aggregators and 200 leaves that share 8 cores, 34 million statements, at commit ee4645e | No promotion and no error |
+| The survivor of a pair, offered 160% of one leaf's capacity by clients that retry at once (`python3 -m bench.cascade`, three runs) | In one run it served 100% of that capacity, with a p99 of 49 ms for admitted reads, 25 MiB more memory and no false failover. The other two gave no figures: their `verify`, just after the load, was refused as overload (1213) |
