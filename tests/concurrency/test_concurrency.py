@@ -6,9 +6,9 @@ from tests.concurrency.runner import run_seed
 from tests.concurrency.scenario import MYSQL, READ_TEMPLATES, TWINLEAF, Dialect
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(8))
 def test_histories_are_possible_in_mysql(seed, cluster, mysql_port):
-    reports = list(run_seed(seed, 50, TWINLEAF, cluster.mysql_ports, mysql_port))
+    reports = list(run_seed(seed, 60, TWINLEAF, cluster.mysql_ports, mysql_port))
     assert not reports, "\n\n".join(reports)
 
 

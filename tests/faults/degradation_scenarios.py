@@ -124,6 +124,8 @@ def deny_compaction_space(run: Experiment) -> None:
             # The failing compaction fills the disk for a moment, so a flush can end the process.
             if cluster.find_running([leaf]):
                 expect_fast_demotion(run, leaf, "No space", start_time)
+            elif b"No space" not in log_path.read_bytes()[log_size:].partition(b"node stops")[2]:
+                run.report("unexpected exit", f"{leaf} did not stop for lack of space")
         if not cluster.find_running([leaf]):
             cluster.start_node(leaf)
     run.run_sql(f"DROP TABLE {table}")

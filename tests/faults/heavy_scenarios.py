@@ -12,7 +12,6 @@ from tests.cluster.harness import RETRYABLE_ERROR
 from tests.faults.experiment import Experiment
 from tests.faults.heavy_clients import (
     HEAVY_LOADS,
-    LIMIT_ERRORS,
     HeavyClients,
     measure_peak_memory,
     read_memory_limit,
@@ -64,7 +63,7 @@ def update_many_rows(run: Experiment, seconds: float) -> None:
                     f"UPDATE {table} SET n = n + 1 WHERE tenant IN ({','.join(map(str, chosen))})"
                 )
             except pymysql.MySQLError as error:
-                if error.args[0] not in (RETRYABLE_ERROR, *LIMIT_ERRORS):
+                if error.args[0] != RETRYABLE_ERROR:
                     raise
             else:
                 update_counts.update({tenant: update_counts[tenant] + 1 for tenant in chosen})
