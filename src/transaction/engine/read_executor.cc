@@ -138,7 +138,10 @@ class ReadExecutor::Read final : public Operation {
   }
 
   void HandleChunkAcknowledged() override {
-    if (signals_ != nullptr && signals_->chunk_credit++ == 0) signals_->WakeRun();
+    if (signals_ == nullptr) return;
+    // A run waits for one credit, or for all of them before the first part of a split chunk.
+    const uint32_t credit = ++signals_->chunk_credit;
+    if (credit == 1 || credit == signals_->GetFullCredit()) signals_->WakeRun();
   }
 
  private:
