@@ -15,19 +15,23 @@ constexpr int kMaxRetryCount = std::chrono::seconds(15) / kRetryDelay;
 constexpr uint32_t kPartitionsPerWriter = 4;
 constexpr uint32_t kMaxFiberCount = 512;
 
+Status RetryTransientErrors(absl::FunctionRef<Status()> run) {
+  for (int retry_count = 0;; ++retry_count) {
+    const Status status = run();
+    if (!IsTransient(status) || retry_count == kMaxRetryCount ||
+        HasErrorCode(status, errors::kStaleSchema)) {
+      return ConvertBatchError(status);
+    }
+    io::SleepFiber(kRetryDelay);
+  }
+}
+
 // Calls `run` for each partition, and repeats it after a transient error.
 Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
                           absl::FunctionRef<Status(PartitionId)> run) {
   return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
                        std::clamp(fiber_count, 1U, kMaxFiberCount), [&](size_t partition) {
-                         for (int retry_count = 0;; ++retry_count) {
-                           Status status = run(partition);
-                           if (!IsTransient(status) || retry_count == kMaxRetryCount ||
-                               HasErrorCode(status, errors::kStaleSchema)) {
-                             return ConvertBatchError(status);
-                           }
-                           io::SleepFiber(kRetryDelay);
-                         }
+                         return RetryTransientErrors([&] { return run(partition); });
                        });
 }
 
@@ -69,13 +73,16 @@ access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_tabl
   return load_id;
 }
 
-Status AdvanceLoad(const Resources& resources, const catalog::Table& table, PartitionId partition,
-                   access::LoadId load_id, access::LoadStage stage,
-                   absl::FunctionRef<Status()> check_interrupt) {
+StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table& table,
+                               PartitionId partition, access::LoadId load_id,
+                               access::LoadStage stage,
+                               absl::FunctionRef<Status()> check_interrupt) {
   TL_RETURN_IF_ERROR(
       execution::StoreLoadMarker(*resources.data_client, table, partition, load_id, stage));
-  return execution::ExplainDuplicateEntry(
-      resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt), table);
+  StatusOr<uint64_t> entry_count =
+      resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt);
+  TL_RETURN_IF_ERROR(execution::ExplainDuplicateEntry(entry_count.status(), table));
+  return entry_count;
 }
 
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job) {
@@ -104,9 +111,17 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
     return job.CheckRunning();
   });
   status = row_count.status();
-  if (status.ok()) status = BuildRuns(*current, load_id, job);
+  if (status.ok()) {
+    status = BuildRuns(*current, load_id,
+                       *row_count * CountEntriesPerRow(job.resources(), *current), job);
+  }
   TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
   return true;
+}
+
+uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table) {
+  return table.indexes.size() *
+         (table.is_reference ? resources.data_client->GetPartitionCount() : 1);
 }
 
 Status StoreRuns(const Resources& resources, const catalog::Table& table,
@@ -119,26 +134,51 @@ Status StoreRuns(const Resources& resources, const catalog::Table& table,
       });
 }
 
-Status CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy, OwnedJob& job) {
+StatusOr<uint64_t> CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy,
+                                   OwnedJob& job) {
   access::DataClient& client = *job.resources().data_client;
   std::vector<std::string> next_keys(client.GetPartitionCount(),
                                      execution::MakeKeyPrefix(copy.source_id));
-  return RunInEachPartition(job.resources(), next_keys.size() / kPartitionsPerWriter,
-                            [&](PartitionId partition) -> Status {
-                              for (std::string& key = next_keys[partition]; !key.empty();) {
-                                TL_RETURN_IF_ERROR(job.CheckRunning());
-                                TL_ASSIGN_OR_RETURN(key, execution::CopyEntriesToRun(
-                                                             client, table, partition, copy, key));
-                              }
-                              return OkStatus();
-                            });
+  uint64_t entry_count = 0;
+  const auto copy_partition = [&](PartitionId partition) -> Status {
+    for (std::string& key = next_keys[partition]; !key.empty();) {
+      TL_RETURN_IF_ERROR(job.CheckRunning());
+      TL_ASSIGN_OR_RETURN(execution::CopiedRun run,
+                          execution::CopyEntriesToRun(client, table, partition, copy, key));
+      entry_count += run.entry_count;
+      key = std::move(run.next_key);
+    }
+    return OkStatus();
+  };
+  TL_RETURN_IF_ERROR(
+      RunInEachPartition(job.resources(), next_keys.size() / kPartitionsPerWriter, copy_partition));
+  return entry_count;
 }
 
-Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job) {
-  return RunInEachPartition(job.resources(), kMaxFiberCount, [&](PartitionId partition) {
-    return AdvanceLoad(job.resources(), table, partition, load_id, access::LoadStage::kBuild,
-                       [&] { return job.CheckRunning(); });
-  });
+Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t expected_entry_count,
+                 OwnedJob& job) {
+  const Resources& resources = job.resources();
+  const auto check_running = [&] { return job.CheckRunning(); };
+  // The merge reads the row store, which a staged commit reaches only after its acknowledgement.
+  // Any fence waits for those commits, and that of version 0 refuses no statement.
+  TL_RETURN_IF_ERROR(RetryTransientErrors([&]() -> Status {
+    TL_RETURN_IF_ERROR(check_running());
+    return resources.data_client->FenceTable({table.id, 0}, {});
+  }));
+  uint64_t entry_count = 0;
+  const auto build_partition = [&](PartitionId partition) -> Status {
+    TL_ASSIGN_OR_RETURN(const uint64_t count,
+                        AdvanceLoad(resources, table, partition, load_id, access::LoadStage::kBuild,
+                                    check_running));
+    entry_count += count;
+    return OkStatus();
+  };
+  TL_RETURN_IF_ERROR(RunInEachPartition(resources, kMaxFiberCount, build_partition));
+  if (entry_count == expected_entry_count) return OkStatus();
+  return MakeError(
+      errors::kInternal,
+      "No row was loaded, because the leaves have {} rows and index entries, expected {}",
+      entry_count, expected_entry_count);
 }
 
 Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
@@ -152,7 +192,8 @@ Status RunLoadTask(const Resources& resources, const catalog::Table& table, cons
                                                              partition, task.storage_id());
                          }
                          return AdvanceLoad(resources, table, partition, task.storage_id(),
-                                            access::LoadStage::kIngest, OkStatus);
+                                            access::LoadStage::kIngest, OkStatus)
+                             .status();
                        });
 }
 

@@ -32,21 +32,30 @@ using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
 // unique keys, but no foreign key. Near the end, the table's writers wait and then its readers.
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job);
 
+// Returns how many entries one row of `table` has in all indexes and partitions.
+uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table);
+
 // Stores the runs of a finished `builder`. It outlasts a failover, but not the loss of a pair.
 Status StoreRuns(const Resources& resources, const catalog::Table& table,
                  const execution::RunBuilder& builder);
 
-// Stores the runs of `copy` in all partitions, for a load that `job` owns.
-Status CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy, OwnedJob& job);
+// Stores the runs of `copy` in all partitions, for a load that `job` owns. Returns the number
+// of their entries.
+StatusOr<uint64_t> CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy,
+                                   OwnedJob& job);
 
 // Makes the in-sync copies of all partitions merge the complete runs of a load that `job` owns.
-// The version of `table` is the one that fences the load.
-Status BuildRuns(const catalog::Table& table, access::LoadId load_id, OwnedJob& job);
+// The version of `table` is the one that fences the load. Fails unless each copy has all entries,
+// which are `expected_entry_count` in all partitions together.
+Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t expected_entry_count,
+                 OwnedJob& job);
 
 // Stores the marker of `stage`, and waits until the in-sync copies of `partition` have reached it.
-Status AdvanceLoad(const Resources& resources, const catalog::Table& table, PartitionId partition,
-                   access::LoadId load_id, access::LoadStage stage,
-                   absl::FunctionRef<Status()> check_interrupt);
+// Returns the lowest number of entries that one of them has merged.
+StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table& table,
+                               PartitionId partition, access::LoadId load_id,
+                               access::LoadStage stage,
+                               absl::FunctionRef<Status()> check_interrupt);
 
 // Carries out a task of a load's job in all partitions of `cursor`.
 Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,

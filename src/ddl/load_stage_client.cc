@@ -1,5 +1,6 @@
 #include "ddl/load_stage_client.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "base/errors.h"
@@ -18,6 +19,7 @@ LoadStageClient::LoadStageClient(const io::Environment& environment, rpc::Transp
     if (entry == requests_.end()) return;
     ByteReader reader(reply.status());
     entry->second.reply = ReadStatus(reader);
+    entry->second.entry_count = reply.entry_count();
     entry->second.event->Notify();
   });
   transport->AddLinkFailureHandler([this](rpc::Endpoint peer) {
@@ -29,9 +31,9 @@ LoadStageClient::LoadStageClient(const io::Environment& environment, rpc::Transp
   });
 }
 
-Status LoadStageClient::AdvanceLoad(PartitionId partition, access::LoadId load_id,
-                                    access::LoadStage stage,
-                                    absl::FunctionRef<Status()> check_interrupt) {
+StatusOr<uint64_t> LoadStageClient::AdvanceLoad(PartitionId partition, access::LoadId load_id,
+                                                access::LoadStage stage,
+                                                absl::FunctionRef<Status()> check_interrupt) {
   topology::LoadStageRequest message;
   message.set_partition_id(partition);
   message.set_load_id(load_id);
@@ -48,11 +50,14 @@ Status LoadStageClient::AdvanceLoad(PartitionId partition, access::LoadId load_i
   Status status = request_ids.empty()
                       ? MakeError(errors::kRetryable, "partition {} has no copy", partition)
                       : OkStatus();
+  uint64_t entry_count = UINT64_MAX;
   for (const uint64_t id : request_ids) {
     if (status.ok()) status = WaitForReply(requests_.at(id), check_interrupt);
+    entry_count = std::min(entry_count, requests_.at(id).entry_count);
     requests_.erase(id);
   }
-  return status;
+  TL_RETURN_IF_ERROR(status);
+  return entry_count;
 }
 
 Status LoadStageClient::WaitForReply(const Request& request,

@@ -23,15 +23,18 @@ class LoadStageClient {
 
   // Waits on a fiber until every in-sync copy of `partition` has reached `stage`, whose marker must
   // have been committed. Fails with errors::kRetryable if a copy is unavailable or lacks the
-  // marker, and with the error of `check_interrupt`, which it calls regularly.
-  Status AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                     absl::FunctionRef<Status()> check_interrupt);
+  // marker, and with the error of `check_interrupt`, which it calls regularly. Returns the lowest
+  // number of entries that a copy has merged.
+  StatusOr<uint64_t> AdvanceLoad(PartitionId partition, access::LoadId load_id,
+                                 access::LoadStage stage,
+                                 absl::FunctionRef<Status()> check_interrupt);
 
  private:
   struct Request {
     rpc::Endpoint receiver;
     io::FiberEvent* event = nullptr;
     std::optional<Status> reply;
+    uint64_t entry_count = 0;
   };
 
   Status WaitForReply(const Request& request, absl::FunctionRef<Status()> check_interrupt) const;

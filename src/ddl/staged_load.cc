@@ -83,11 +83,14 @@ StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader lo
     return job.CheckRunning();
   });
   status = row_count.status();
+  uint64_t entry_count = 0;
   for (size_t i = 0; status.ok() && i < table->indexes.size(); ++i) {
-    status = CopyIndexToRuns(
+    const StatusOr<uint64_t> copied_count = CopyIndexToRuns(
         *table, {plan.load_id, plan.staged_table.indexes[i].id, table->indexes[i].id}, job);
+    status = copied_count.status();
+    entry_count += copied_count.value_or(0);
   }
-  if (status.ok()) status = BuildRuns(*table, plan.load_id, job);
+  if (status.ok()) status = BuildRuns(*table, plan.load_id, entry_count, job);
   TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
   return true;
 }

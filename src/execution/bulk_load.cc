@@ -91,7 +91,7 @@ class KeyCheckProgram : public access::LoadedProgram {
 };
 
 // The arguments are the id of a load, the prefixes of the source and of the target index, and the
-// first key to copy. The output is the first key of the next run, unless this one is the last.
+// first key to copy. The output has the members of CopiedRun.
 class RunCopyProgram : public access::LoadedProgram {
  public:
   Status Run(access::ProgramContext& context) const override {
@@ -107,15 +107,20 @@ class RunCopyProgram : public access::LoadedProgram {
     }
     access::RunWriter run;
     std::string key;
+    CopiedRun result;
     const std::unique_ptr<Cursor> entries = partition.Scan(range, ScanDirection::kForward);
     for (size_t size = 0; entries->Next(); size += key.size() + entries->value().size()) {
       if (size >= kMaxCopiedRunSize) {
-        context.GetOutput() = entries->key();
+        result.next_key = entries->key();
         break;
       }
       key.assign(target_prefix).append(entries->key().substr(source_prefix.size()));
       run.AddEntry(key, entries->value());
+      ++result.entry_count;
     }
+    ByteWriter output(&context.GetOutput());
+    output.WriteVarint(result.entry_count);
+    output.WriteString(result.next_key);
     Status status = entries->status();
     run.Finish(load_id, 0, kMaxBlockSize, [&](std::string_view block_key, std::string_view block) {
       if (!status.ok()) return;
@@ -186,9 +191,9 @@ Status StoreRun(access::DataClient& client, const catalog::Table& table, Partiti
   return channel.Finish(status.ok() ? entries.Finish() : status);
 }
 
-StatusOr<std::string> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
-                                       PartitionId partition, const RunCopy& copy,
-                                       std::string_view first_key) {
+StatusOr<CopiedRun> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
+                                     PartitionId partition, const RunCopy& copy,
+                                     std::string_view first_key) {
   std::string arguments;
   ByteWriter writer(&arguments);
   writer.WriteFixed(copy.load_id);
@@ -201,14 +206,17 @@ StatusOr<std::string> CopyEntriesToRun(access::DataClient& client, const catalog
   const std::unique_ptr<access::DataSession> session = client.CreateSession();
   CallChannel channel(session.get(), client.GetPartitionCount(), {.needs_outcome = false});
   const access::Target target{partition};
-  std::string next_key;
+  std::string output;
   TL_RETURN_IF_ERROR(channel.Finish([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result,
                         channel.Call(program, arguments, {&target, 1}, /*is_last=*/true));
-    TL_ASSIGN_OR_RETURN(next_key, result->ReadChunk(0));
+    TL_ASSIGN_OR_RETURN(output, result->ReadChunk(0));
     return OkStatus();
   }()));
-  return next_key;
+  ByteReader reader(output);
+  CopiedRun run{reader.ReadVarint(), std::string(reader.ReadString())};
+  if (!reader.ok()) return MakeMalformedError("result of copying a run");
+  return run;
 }
 
 Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,

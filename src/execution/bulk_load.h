@@ -59,11 +59,16 @@ struct RunCopy {
   catalog::StorageId target_id = 0;
 };
 
-// Stores one run with the entries from `first_key` on. Returns the first key of the next run, or an
-// empty string after the last. The source must not change between two calls.
-StatusOr<std::string> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
-                                       PartitionId partition, const RunCopy& copy,
-                                       std::string_view first_key);
+struct CopiedRun {
+  uint64_t entry_count = 0;
+  std::string next_key;  // The first key of the next run, or empty after the last.
+};
+
+// Stores one run with the entries from `first_key` on. The source must not change between two
+// calls.
+StatusOr<CopiedRun> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
+                                     PartitionId partition, const RunCopy& copy,
+                                     std::string_view first_key);
 
 Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,
                        PartitionId partition, access::LoadId load_id, access::LoadStage stage);

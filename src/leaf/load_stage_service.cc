@@ -25,11 +25,12 @@ void ServeLoadStages(rpc::Transport* transport, topology::ControlClient* control
     topology::LoadStageRequest request;
     if (!rpc::ParseProtobuf(message, request)) return;
     const auto send_reply = [transport, sender = message.sender,
-                             id = request.id()](const Status& status) {
+                             id = request.id()](const StatusOr<uint64_t>& entry_count) {
       topology::LoadStageReply reply;
       reply.set_request_id(id);
       ByteWriter writer(reply.mutable_status());
-      WriteStatus(status, writer);
+      WriteStatus(entry_count.status(), writer);
+      reply.set_entry_count(entry_count.value_or(0));
       transport->SendProtobuf(sender, rpc::Service::kLoadStage, reply);
     };
     if (!IsVerifiedCopy(*control->GetMap(), request.partition_id(), *transport)) {

@@ -109,8 +109,8 @@ Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Muta
   if (state.ingestion_status == nullptr) {
     state.ingestion_status = std::make_shared<Status>(MakeErrorFromText(kIngestionPending, ""));
     RunLoadStage(partition, *load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
-                 [this, result = state.ingestion_status](const Status& status) {
-                   if (!status.ok()) *result = status;
+                 [this, result = state.ingestion_status](const StatusOr<uint64_t>& entry_count) {
+                   if (!entry_count.ok()) *result = entry_count.status();
                    if (ingestion_listener_) ingestion_listener_();
                  });
   }
@@ -122,7 +122,7 @@ void CheckpointingRowStore::SetIngestionListener(std::function<void()> listener)
 }
 
 void CheckpointingRowStore::AdvanceLoad(PartitionId partition, access::LoadId load_id,
-                                        access::LoadStage stage, StatusCallback callback) {
+                                        access::LoadStage stage, LoadCallback callback) {
   RunLoadStage(partition, load_id, stage, /*needs_marker=*/true, std::move(callback));
 }
 

@@ -26,7 +26,7 @@ class CheckpointingRowStore : public RowStore {
   Status Apply(PartitionId partition, LogPosition position, std::string_view batch) final;
   void SetIngestionListener(std::function<void()> listener) final;
   void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                   StatusCallback callback) final;
+                   LoadCallback callback) final;
   const Metadata& GetMetadata(PartitionId partition) const final;
   void Checkpoint(StatusCallback callback) final;
   Status DropPartition(PartitionId partition) final;
@@ -50,7 +50,7 @@ class CheckpointingRowStore : public RowStore {
 
   // As AdvanceLoad(), which sets `needs_marker`. The callback never runs inside this call.
   virtual void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                            bool needs_marker, StatusCallback callback) = 0;
+                            bool needs_marker, LoadCallback callback) = 0;
   // Returns whether the load has reached LoadStage::kIngest since its range was last deleted.
   virtual bool IsIngested(PartitionId partition, access::LoadId load_id) const = 0;
 

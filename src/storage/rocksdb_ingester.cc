@@ -73,8 +73,8 @@ class RocksDbIngester::Load {
     is_cancelled_ = true;
   }
 
-  Status Advance(access::LoadStage stage, bool needs_marker, RocksDbReader& rows,
-                 rocksdb::SequenceNumber sequence) {
+  StatusOr<uint64_t> Advance(access::LoadStage stage, bool needs_marker, RocksDbReader& rows,
+                             rocksdb::SequenceNumber sequence) {
     const std::lock_guard lock(stage_mutex_);
     if (needs_marker) {
       std::string value;
@@ -83,14 +83,15 @@ class RocksDbIngester::Load {
           rows.Get(partition_, access::MakeMarkerKey(id_, stage), ReadMode::kBlocking, &value));
       if (!has_marker) return MakeError(errors::kRetryable, "the copy lacks the load's marker");
     }
-    if (is_ingested_) return OkStatus();
+    if (is_ingested_) return entry_count_;
     Status status = is_built_ ? OkStatus() : BuildFiles(rows);
     // An ingestion is durable at once, so the partition's state must reach the disk before it.
     if (status.ok() && !is_built_) status = owner_.FlushWrites(sequence);
     if (status.ok() && stage == access::LoadStage::kIngest) status = IngestFiles(sequence);
     is_built_ = status.ok();
     if (!is_built_ || is_ingested_) DeleteFiles();
-    return status;
+    TL_RETURN_IF_ERROR(status);
+    return entry_count_;
   }
 
  private:
@@ -99,6 +100,7 @@ class RocksDbIngester::Load {
     access::RunMerger entries(rows.ScanEncodedRange(
         {EncodeRocksDbKey(partition_, blocks.begin), EncodeRocksDbKey(partition_, blocks.end)},
         ScanDirection::kForward, ReadMode::kBlocking));
+    entry_count_ = 0;
     bool has_entry = entries.Next();
     while (has_entry) {
       TL_ASSIGN_OR_RETURN(has_entry, BuildFile(entries));
@@ -122,6 +124,7 @@ class RocksDbIngester::Load {
       if (const rocksdb::Status status = writer->Put(key, entries.value()); !status.ok()) {
         return ConvertStatus(status);
       }
+      ++entry_count_;
       has_entry = entries.Next();
     } while (has_entry && entries.key().starts_with(index_prefix) &&
              writer->FileSize() < kMaxFileSize);
@@ -161,8 +164,9 @@ class RocksDbIngester::Load {
   const PartitionId partition_;
   const access::LoadId id_;
   const std::string path_prefix_;
-  std::mutex stage_mutex_;  // Guards `paths_` and `is_built_`.
+  std::mutex stage_mutex_;  // Guards the next three members.
   std::vector<std::string> paths_;
+  uint64_t entry_count_ = 0;
   bool is_built_ = false;
   std::mutex ingestion_mutex_;  // Orders a cancellation and an ingestion.
   std::atomic<bool> is_cancelled_ = false;
@@ -185,7 +189,7 @@ RocksDbIngester::~RocksDbIngester() {
 
 void RocksDbIngester::AdvanceLoad(PartitionId partition, access::LoadId load_id,
                                   access::LoadStage stage, bool needs_marker,
-                                  StatusCallback callback) {
+                                  LoadCallback callback) {
   std::shared_ptr<Load>& load = loads_[{partition, load_id}];
   if (load == nullptr) {
     load = std::make_shared<Load>(*this, partition, load_id,
@@ -198,9 +202,9 @@ void RocksDbIngester::AdvanceLoad(PartitionId partition, access::LoadId load_id,
                sequence = database_->GetLatestSequenceNumber(),
                callback = std::move(callback)]() mutable {
         if (is_build) setpriority(PRIO_PROCESS, gettid(), kBuildNiceness);
-        Status status = load->Advance(stage, needs_marker, *snapshot, sequence);
-        loop_->Post([status = std::move(status), callback = std::move(callback)]() mutable {
-          callback(status);
+        StatusOr<uint64_t> result = load->Advance(stage, needs_marker, *snapshot, sequence);
+        loop_->Post([result = std::move(result), callback = std::move(callback)]() mutable {
+          callback(result);
         });
       });
 }

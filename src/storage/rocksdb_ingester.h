@@ -32,7 +32,7 @@ class RocksDbIngester {
   // Fails with errors::kRetryable if the load is cancelled, or if `needs_marker` is set and
   // the database lacks the marker of `stage`.
   void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                   bool needs_marker, StatusCallback callback);
+                   bool needs_marker, LoadCallback callback);
 
   bool IsIngested(PartitionId partition, access::LoadId load_id) const;
 

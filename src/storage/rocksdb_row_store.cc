@@ -177,7 +177,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                    bool needs_marker, StatusCallback callback) override {
+                    bool needs_marker, LoadCallback callback) override {
     // The next write returns an error of this one.
     WriteStagedMutations().IgnoreError();
     ingester_.AdvanceLoad(partition, load_id, stage, needs_marker, std::move(callback));
@@ -255,6 +255,15 @@ Status PrepareDirectory(io::Disk& disk, const std::string& directory,
   return io::WriteCheckedFile(disk, path, kFormatVersion, "");
 }
 
+// While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops all keys with
+// that number, which ingested files get. So no snapshot may precede the first write.
+Status RaiseSequenceNumberAboveZero(rocksdb::DB& database) {
+  if (database.GetLatestSequenceNumber() > 0) return OkStatus();
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return ConvertStatus(database.Delete(options, EncodeRocksDbKey(0, /*key=*/"")));
+}
+
 }  // namespace
 
 RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count) {
@@ -281,6 +290,7 @@ StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
   auto store = std::make_unique<RocksDbRowStore>(std::unique_ptr<rocksdb::DB>(database),
                                                  compaction_monitor.get(), load_directory,
                                                  environment, row_cache_size_);
+  TL_RETURN_IF_ERROR(RaiseSequenceNumberAboveZero(*database));
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
 }

@@ -42,6 +42,9 @@ struct MissingBlock {
 // A read that has waited for this many blocks, each time to start again, should block instead.
 inline constexpr int kMaxBlockWaitCount = 6;
 
+// Receives the number of entries that the runs of a load have in one partition.
+using LoadCallback = absl::AnyInvocable<void(StatusOr<uint64_t>)>;
+
 // Reads committed rows. A damaged block gives errors::kCorruption.
 class RowReader {
  public:
@@ -91,7 +94,7 @@ class RowStore : public RowReader {
   // errors::kRetryable if the partition lacks the marker of `stage`, and with an
   // access::DuplicateEntry if two entries of the runs have one key.
   virtual void AdvanceLoad(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                           StatusCallback callback) = 0;
+                           LoadCallback callback) = 0;
 
   // The reference is valid until the next call that changes the store.
   virtual const Metadata& GetMetadata(PartitionId partition) const = 0;

@@ -198,9 +198,10 @@ class MemoryRowStore final : public CheckpointingRowStore {
   }
 
   void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                    bool needs_marker, StatusCallback callback) override {
+                    bool needs_marker, LoadCallback callback) override {
     const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
     std::string marker;
+    uint64_t entry_count = 0;
     Status status;
     if (needs_marker && !*snapshot->Get(partition, access::MakeMarkerKey(load_id, stage),
                                         ReadMode::kBlocking, &marker)) {
@@ -209,15 +210,16 @@ class MemoryRowStore final : public CheckpointingRowStore {
       const bool ingests = stage == access::LoadStage::kIngest;
       access::RunMerger entries(snapshot->Scan(partition, access::GetBlockRange(load_id),
                                                ScanDirection::kForward, ReadMode::kBlocking));
-      while (entries.Next()) {
+      for (; entries.Next(); ++entry_count) {
         if (ingests)
           StageMutation(partition, {Mutation::Kind::kPut, entries.key(), entries.value()});
       }
       status = entries.status();
       if (ingests && status.ok()) ingested_loads_.emplace(partition, load_id);
     }
-    environment_.loop->Post(
-        [status, callback = std::move(callback)]() mutable { callback(status); });
+    environment_.loop->Post([status, entry_count, callback = std::move(callback)]() mutable {
+      status.ok() ? callback(entry_count) : callback(status);
+    });
   }
 
   bool IsIngested(PartitionId partition, access::LoadId load_id) const override {

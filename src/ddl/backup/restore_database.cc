@@ -64,7 +64,7 @@ class Restorer {
   Status MergeRuns() {
     return RetryUntilCancelled(
         [this] { return job_.CheckRunning(); },
-        [this] { return BuildRuns(*first_table_, context_.load_id(), job_); });
+        [this] { return BuildRuns(*first_table_, context_.load_id(), entry_count_, job_); });
   }
 
   // Adds the steps that turn the runs into rows.
@@ -88,7 +88,10 @@ class Restorer {
 
   Status RunTasks(BackupTask::Kind kind, TaskService::ProgressHandler on_progress) {
     for (BackupTask& task : tasks_) task.set_kind(kind);
-    return task_service_.RunTasks(context_, tasks_, kTasksPerLeaf, on_progress).status();
+    TL_ASSIGN_OR_RETURN(const std::vector<TaskReport> reports,
+                        task_service_.RunTasks(context_, tasks_, kTasksPerLeaf, on_progress));
+    for (const TaskReport& report : reports) entry_count_ += report.entry_count();
+    return OkStatus();
   }
 
   Status Plan(ChangeBuilder& builder) {
@@ -153,6 +156,7 @@ class Restorer {
   TaskContext context_;
   std::optional<Table> first_table_;  // The hidden one.
   std::vector<BackupTask> tasks_;
+  uint64_t entry_count_ = 0;  // Of the stored runs.
 };
 
 }  // namespace

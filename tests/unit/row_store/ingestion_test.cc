@@ -91,8 +91,10 @@ class IngestionTest : public testing::Test {
   Status Advance(LoadStage stage, bool writes_marker = true) {
     if (writes_marker) Append(MakeBatch(Mutation::Kind::kPut, MakeMarkerKey(kLoadId, stage)));
     std::promise<Status> result;
-    store->AdvanceLoad(kPartition, kLoadId, stage,
-                       [&](const Status& status) { result.set_value(status); });
+    store->AdvanceLoad(kPartition, kLoadId, stage, [&](const StatusOr<uint64_t>& count) {
+      entry_count = count.value_or(0);
+      result.set_value(count.status());
+    });
     return result.get_future().get();
   }
 
@@ -115,7 +117,16 @@ class IngestionTest : public testing::Test {
   const std::string directory = "ingestion_test_" + std::to_string(getpid());
   std::unique_ptr<RowStore> store;
   std::vector<std::string> log;
+  uint64_t entry_count = 0;  // Reported by the latest Advance().
 };
+
+TEST_F(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
+  AppendRun({{"idx1a", "1"}, {"idx2a", "1"}});
+  ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
+  AppendRun({{"idx1b", "2"}});
+  ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
+  EXPECT_EQ(entry_count, 2);
+}
 
 TEST_F(IngestionTest, MergesRunsWithLongCommonPrefixes) {
   std::mt19937_64 random(1);

@@ -115,6 +115,16 @@ class RocksDbRowStoreTest : public testing::Test {
     return batch;
   }
 
+  // Returns them from the oldest to the newest.
+  std::vector<std::filesystem::path> ListTableFiles() const {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& file : std::filesystem::directory_iterator(directory)) {
+      if (file.path().extension() == ".sst") paths.push_back(file.path());
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
   // Removes the files from the operating system's cache.
   void EvictFiles() {
     for (const auto& file : std::filesystem::directory_iterator(directory)) {
@@ -221,6 +231,26 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
   Reopen();
   EXPECT_EQ(store->GetAppliedPositions().at(1), (LogPosition{4, 40}));
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"b", "2"}}));
+}
+
+TEST_F(RocksDbRowStoreTest, CompactionKeepsLoadedRowsUnderASnapshotFromBeforeTheFirstWrite) {
+  auto loader = store->CreateLoader(1).value();
+  ASSERT_EQ(loader->AddRows(MakePut("a", "1") + MakePut("z", "2")), OkStatus());
+  ASSERT_EQ(loader->Finish({}, {1, 0}), OkStatus());
+  loader.reset();
+  Reopen();
+  {
+    const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
+    // The last two have the rows and the state.
+    const auto files = ListTableFiles();
+    const auto is_present = [](const auto& path) { return std::filesystem::exists(path); };
+    while (std::any_of(files.end() - 2, files.end(), is_present)) {
+      Apply(1, MakePut("m", "3"));
+      Checkpoint();
+    }
+  }
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"m", "3"}, {"z", "2"}}));
 }
 
 TEST_F(RocksDbRowStoreTest, LoaderReplacesTheRowsOfAnAbandonedLoader) {

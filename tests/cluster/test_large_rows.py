@@ -1,0 +1,46 @@
+"""Scans, loads and restores of rows above the sizes of a chunk and of a staged commit."""
+
+import random
+
+from tests.cluster.harness import query
+
+MEBIBYTE = 1 << 20
+CREATE_TABLE = "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)"
+SUMMARY = "SELECT COUNT(*), SUM(LENGTH(body)) FROM {}.t"
+
+
+def make_incompressible_text(size):
+    return random.Random(size).randbytes(size // 2).hex()
+
+
+def test_scan_returns_large_rows_that_follow_small_ones(cluster, database):
+    with cluster.connect(database=database, read_timeout=60) as connection:
+        query(
+            connection,
+            "CREATE TABLE t (a INT, id INT, body LONGBLOB, PRIMARY KEY (a, id), SHARD KEY (a))",
+        )
+        sizes = [600_000 if index % 500 == 0 else 1000 for index in range(10_000)]
+        for first in range(0, len(sizes), 1000):
+            rows = (f"(0, {i}, REPEAT('x', {sizes[i]}))" for i in range(first, first + 1000))
+            query(connection, f"INSERT INTO t VALUES {','.join(rows)}")
+        rows = query(connection, "SELECT body FROM t WHERE a = 0 ORDER BY id")
+        assert [len(body) for (body,) in rows] == sizes
+
+
+def test_load_keeps_a_large_last_row(cluster, database, tmp_path):
+    sizes = [MEBIBYTE] * 30 + [14 * MEBIBYTE]
+    path = tmp_path / "rows.tsv"
+    path.write_text("".join(f"{i}\t{make_incompressible_text(n)}\n" for i, n in enumerate(sizes)))
+    with cluster.connect(database=database, local_infile=True) as connection:
+        query(connection, CREATE_TABLE)
+        query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE t")
+        assert query(connection, SUMMARY.format(database)) == [(len(sizes), sum(sizes))]
+
+
+def test_restore_keeps_a_large_row(database, connection):
+    size = 12 * MEBIBYTE
+    query(connection, CREATE_TABLE)
+    query(connection, f"INSERT INTO t VALUES (1, '{make_incompressible_text(size)}')")
+    query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+    query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
+    assert query(connection, SUMMARY.format(f"{database}_copy")) == [(1, size)]
