@@ -1,6 +1,7 @@
 #include "aggregator/session.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/errors.h"
@@ -48,14 +49,16 @@ uint16_t Session::GetStatusFlags() const {
 }
 
 WallTime Session::GetStatementTime() const {
-  return settings().timestamp != WallTime() ? settings().timestamp
-                                            : thread_->environment().clock->GetWallTime();
+  if (settings().timestamp != WallTime()) return settings().timestamp;
+  if (!statement_time_) statement_time_ = thread_->environment().clock->GetWallTime();
+  return *statement_time_;
 }
 
 void Session::BeginStatement() {
   PinMetadata();
   set_shape(nullptr, StatementClass::kOther);
   start_time_ = thread_->GetTime();
+  statement_time_.reset();
   time_slice_ = {};
   deadline_ = MonotonicTime::max();
   is_interrupted_ = false;
@@ -80,6 +83,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
     if (HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
     last_error_ = status;
   }
+  KeepSideEffects();
   statement_text_ = {};
   compiler_.EndStatement();
   metadata_.reset();
@@ -97,6 +101,21 @@ bool Session::SynchronizeMetadata() {
   const bool has_changed = thread_->SynchronizeMetadata(metadata_->version()).value_or(false);
   PinMetadata();
   return has_changed;
+}
+
+void Session::KeepSideEffects() {
+  saved_variables_.clear();
+  saved_insert_id_ = {last_insert_id_, has_assigned_insert_id_};
+  user_lock_undo_log_.Clear();
+}
+
+Status Session::UndoSideEffects() {
+  std::tie(last_insert_id_, has_assigned_insert_id_) = saved_insert_id_;
+  Status status = user_lock_undo_log_.Undo();
+  for (auto& [name, variable] : std::exchange(saved_variables_, {})) {
+    status.Update(StoreUserVariable(name, std::move(variable)));
+  }
+  return status;
 }
 
 Status Session::UseDatabase(std::string_view name) {
@@ -150,19 +169,26 @@ Collation Session::GetUserVariableCollation(std::string_view name) const {
 }
 
 Status Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
+  if (!saved_variables_.contains(name)) {
+    saved_variables_.emplace(name,
+                             UserVariable{GetUserVariable(name), GetUserVariableCollation(name)});
+  }
+  // A date or time has become text of the character set that yields to all others.
+  const Collation other_collation =
+      type.id == TypeId::kJson ? Collation::kUtf8mb4Bin : Collation::kLatin1SwedishCi;
+  return StoreUserVariable(name, {value, type.IsString() ? type.collation : other_collation});
+}
+
+Status Session::StoreUserVariable(std::string_view name, UserVariable variable) {
   const auto get_size = [&](const Value& stored) {
     return stored.is_null() ? 0 : kVariableOverhead + name.size() + stored.GetHeapSize();
   };
-  TL_RETURN_IF_ERROR(variable_memory_.Resize(variable_memory_.size() -
-                                             get_size(GetUserVariable(name)) + get_size(value)));
-  if (value.is_null()) {
+  TL_RETURN_IF_ERROR(variable_memory_.Resize(
+      variable_memory_.size() - get_size(GetUserVariable(name)) + get_size(variable.value)));
+  if (variable.value.is_null()) {
     user_variables_.erase(std::string(name));
   } else {
-    // A date or time has become text of the character set that yields to all others.
-    const Collation other_collation =
-        type.id == TypeId::kJson ? Collation::kUtf8mb4Bin : Collation::kLatin1SwedishCi;
-    user_variables_[std::string(name)] = {value,
-                                          type.IsString() ? type.collation : other_collation};
+    user_variables_[std::string(name)] = std::move(variable);
   }
   return OkStatus();
 }
@@ -231,6 +257,10 @@ bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
     if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
     const StatusOr<bool> has_changed = thread_->SynchronizeMetadata(metadata_->version());
     PinMetadata();
+    if (Status status = transaction_.CheckWrittenTables(*metadata_->catalog); !status.ok()) {
+      *error = std::move(status);
+      return false;
+    }
     if (has_changed.ok()) return *has_changed;
     // A master may have acknowledged a change just before it failed.
     *error = MakeError(errors::kRetryable,

@@ -11,6 +11,7 @@
 #include "aggregator/sql_thread.h"
 #include "aggregator/statement_compiler.h"
 #include "aggregator/transaction_control.h"
+#include "aggregator/user_lock_undo_log.h"
 #include "expression/evaluation_context.h"
 #include "io/fiber.h"
 #include "planner/planner.h"
@@ -57,7 +58,7 @@ class Session final : public expression::SessionAccess,
   // The error of the last statement that cleared the diagnostics.
   const Status& last_error() const { return last_error_; }
   uint16_t GetStatusFlags() const;
-  // Returns the value of NOW() for a statement that starts.
+  // Returns the value of NOW() for the running statement.
   WallTime GetStatementTime() const;
 
   void BeginStatement();
@@ -104,6 +105,11 @@ class Session final : public expression::SessionAccess,
     return status;
   }
 
+  // UndoSideEffects() restores the user variables, LAST_INSERT_ID() and the user-level locks as of
+  // the last KeepSideEffects(), before a plan runs again. It fails as UserLockUndoLog::Undo() does.
+  void KeepSideEffects();
+  Status UndoSideEffects();
+
   Status UseDatabase(std::string_view name);
   void set_database(std::string_view name) { database_ = name; }
   // Returns `name`, or the current database if it is empty.
@@ -127,7 +133,7 @@ class Session final : public expression::SessionAccess,
   Collation GetUserVariableCollation(std::string_view name) const override;
   Status SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
   Status Sleep(Duration duration) override;
-  expression::UserLockAccess& GetUserLocks() override { return user_locks_; }
+  expression::UserLockAccess& GetUserLocks() override { return user_lock_undo_log_; }
   StatusOr<Value> GetSystemVariable(sql::VariableScope scope, std::string_view name) const override;
   Status CheckVisible(const sql::TableName& name) const override;
 
@@ -149,6 +155,7 @@ class Session final : public expression::SessionAccess,
     int for_metadata = 0;
   };
 
+  Status StoreUserVariable(std::string_view name, UserVariable variable);
   void PinMetadata();
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(RetryCounts& counts, Status* error);
@@ -167,6 +174,10 @@ class Session final : public expression::SessionAccess,
   std::map<std::string, UserVariable, std::less<>> user_variables_;
   MessageMemory variable_memory_;
   UserLocks user_locks_{this};
+  UserLockUndoLog user_lock_undo_log_{&user_locks_};
+  // As of KeepSideEffects(): the variables that were assigned since, and the two insert id members.
+  std::map<std::string, UserVariable, std::less<>> saved_variables_;
+  std::pair<uint64_t, bool> saved_insert_id_;
   NamedStatements named_statements_;
   StatementCompiler compiler_{thread_};
   expression::EvaluationContext evaluation_;
@@ -184,6 +195,7 @@ class Session final : public expression::SessionAccess,
   StatementShape* shape_ = nullptr;
   StatementClass statement_class_ = StatementClass::kOther;
   MonotonicTime start_time_;
+  mutable std::optional<WallTime> statement_time_;  // Read from the clock at its first use.
   io::TimeSlice time_slice_;
   MonotonicTime deadline_;
   io::FiberEvent* sleep_event_ = nullptr;

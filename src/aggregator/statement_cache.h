@@ -24,6 +24,7 @@ struct ExecutablePlan {
   execution::CompiledStatementPointer executable;
   ResultColumns columns;
   std::vector<planner::TableUse> table_uses;
+  std::vector<catalog::TablePointer> tables;  // Distinct.
   std::vector<std::string> into_variables;
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;
@@ -38,6 +39,7 @@ struct ExecutablePlan {
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool obeys_select_limit = false;  // sql_select_limit
   bool has_locking_read = false;
+  bool has_view_without_tables = false;
 };
 
 using PlanPointer = std::shared_ptr<const ExecutablePlan>;

@@ -39,6 +39,28 @@ Status TransactionControl::PrepareStatement(bool is_write) {
   return is_refused ? MakeReadOnlyError() : OkStatus();
 }
 
+void TransactionControl::AddTables(std::span<const catalog::TablePointer> tables, bool is_write) {
+  if (IsOpen() && (is_write || isolation_ != access::Isolation::kReadCommitted)) {
+    tables_.Add(tables, is_write);
+  }
+}
+
+Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
+  if (IsOpen()) {
+    const uint64_t savepoint = data_->CreateSavepoint();
+    Status status = write();
+    if (!status.ok() && IsOpen()) TL_RETURN_IF_ERROR(data_->RollbackToSavepoint(savepoint));
+    return status;
+  }
+  next_isolation_ = access::Isolation::kReadCommitted;
+  next_is_read_only_ = false;
+  Begin();
+  Status status = write();
+  if (status.ok()) return Commit();
+  Rollback();
+  return status;
+}
+
 Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind == Kind::kBegin) {
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
@@ -107,6 +129,7 @@ void TransactionControl::Begin() {
   has_accessed_data_ = false;
   holds_read_snapshot_ = false;
   savepoints_.clear();
+  tables_.Clear();
   data_->BeginTransaction(isolation_);
 }
 
@@ -140,6 +163,7 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
   data_->RollbackAndWait();
   data_->BeginTransaction(isolation_);
   has_accessed_data_ = false;
+  tables_.Clear();
   return OkStatus();
 }
 

@@ -1,14 +1,18 @@
 #ifndef TWINLEAF_AGGREGATOR_TRANSACTION_CONTROL_H_
 #define TWINLEAF_AGGREGATOR_TRANSACTION_CONTROL_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "access/data_session.h"
 #include "aggregator/system_variables.h"
+#include "aggregator/transaction_tables.h"
 #include "base/status.h"
 #include "sql/ast.h"
 
@@ -33,6 +37,19 @@ class TransactionControl {
   // Call it before a statement that uses tables. Starts a transaction if autocommit is off, and
   // refuses a write in a read-only one.
   Status PrepareStatement(bool is_write);
+
+  // As in TransactionTables, for the open transaction if there is one. Under READ COMMITTED, plain
+  // reads are not recorded.
+  void AddTables(std::span<const catalog::TablePointer> tables, bool is_write);
+  Status CheckTables(std::span<const catalog::TablePointer> tables, bool is_write) const {
+    return IsOpen() ? tables_.Check(tables, is_write) : OkStatus();
+  }
+  Status CheckWrittenTables(const catalog::Catalog& catalog) const {
+    return IsOpen() ? tables_.CheckWrittenTables(catalog) : OkStatus();
+  }
+
+  // Makes the plans that `write` runs one atomic statement. Call PrepareStatement() first.
+  Status RunAtomically(absl::FunctionRef<Status()> write);
 
   Status Execute(const sql::TransactionStatement& statement);
 
@@ -63,6 +80,7 @@ class TransactionControl {
   std::unique_ptr<access::DataSession> data_;
   const SessionSettings* settings_;
   std::vector<Savepoint> savepoints_;  // Oldest first.
+  TransactionTables tables_;
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;
   access::Isolation isolation_ = access::Isolation::kReadCommitted;

@@ -140,7 +140,10 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
     builder.AddParentVersions(*table, step);
   }
   catalog::CatalogEditor entries(builder.catalog());
-  for (const auto& [name, view] : database->views) entries.DeleteView(view.database, name);
+  for (const auto& [name, view] : database->views) {
+    entries.DeleteView(view.database, name);
+    FenceView({view.database, name}, builder, step);
+  }
   entries.DeleteDatabase(statement.name);
   AddEntries(entries, step);
   builder.result().affected_rows = database->tables.size() + database->views.size();
@@ -162,10 +165,13 @@ void FenceView(const sql::TableName& name, const ChangeBuilder& builder, Step& s
   if (view == nullptr) return;
   const auto plan = PlanView(*view, builder.catalog(), builder.session().find_virtual_table);
   if (!plan.ok()) return;
+  bool has_table = false;
   for (const planner::TableUse& use : ListAllUses(*plan)) {
     const catalog::TablePointer table = builder.catalog().FindTable(use.database, use.name);
     if (table != nullptr) AddVersionChange(table->id, step);
+    has_table |= table != nullptr;
   }
+  if (!has_table) step.set_fences_views(true);
 }
 
 Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {

@@ -135,7 +135,7 @@ Status JobEditor::PublishFirstStep(Job job) {
     step.clear_puts();
     step.clear_deletes();
     has_work = job.steps_size() > 1 || !step.tasks().empty() || job.owner_node_id() != 0 ||
-               step.ended_change_log_id() != 0;
+               step.ended_change_log_id() != 0 || step.fences_views();
     for (TableChange& change : *step.mutable_tables()) {
       catalog::TablePointer table = snapshot_.catalog->FindTable(change.table_id());
       has_work |= table != nullptr;

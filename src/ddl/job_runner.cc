@@ -8,6 +8,7 @@
 #include "ddl/parallel.h"
 #include "ddl/row_task.h"
 #include "execution/backup_scan.h"
+#include "execution/fence_probe.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -103,6 +104,10 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     failure =
         MakeError(errors::kInterrupted, "The aggregator that ran {} stopped", job.operation());
   } else {
+    if (step.fences_views()) {
+      TL_RETURN_IF_ERROR(
+          resources_.data_client->FenceTable({execution::kViewFenceId, job.id()}, {}));
+    }
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(FenceTables(job.steps(0)));
     if (!job.steps(0).tasks().empty()) failure = RunTaskSlice(next_job);

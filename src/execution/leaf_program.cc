@@ -39,6 +39,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadGuardedProgram(reader);
     case ProgramKind::kOwnWrites:
       return LoadOwnWritesProgram();
+    case ProgramKind::kFenceProbe:
+      return LoadFenceProbeProgram();
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

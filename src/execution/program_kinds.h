@@ -23,6 +23,7 @@ enum class ProgramKind : uint8_t {
   kTableLock,
   kLoadGuard,
   kOwnWrites,
+  kFenceProbe,
 };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
@@ -38,6 +39,7 @@ LoadedProgramPointer LoadBackupScanProgram();
 LoadedProgramPointer LoadKeyCheckProgram();
 LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
+LoadedProgramPointer LoadFenceProbeProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);

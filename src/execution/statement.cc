@@ -103,6 +103,8 @@ class StatementRunner : public CompiledStatement {
         return status;
       }
       warnings = earlier_warnings;
+      context.evaluation->skipped_row_count = 0;
+      if (context.undo_side_effects) TL_RETURN_IF_ERROR(context.undo_side_effects());
     }
   }
 

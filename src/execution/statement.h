@@ -85,6 +85,9 @@ struct StatementContext {
   // Optional. Called regularly during long computations that do not use `session`; it may yield
   // the fiber, and returns an error if the statement was killed or has timed out.
   absl::AnyInvocable<Status()> check_interrupt;
+  // Optional. Called before the statement runs again, to undo what its functions have changed in
+  // the session. An error ends the statement.
+  absl::AnyInvocable<Status()> undo_side_effects;
   io::LongWorkScheduler* long_work = nullptr;  // Optional. Runs the steps that cannot yield.
   BulkWriter* bulk_writer = nullptr;           // Optional.
   // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.

@@ -9,6 +9,8 @@
 #include "aggregator/statements/record_batch.h"
 #include "aggregator/statements/run_loader.h"
 #include "aggregator/statements/staged_loader.h"
+#include "base/errors.h"
+#include "execution/fence_probe.h"
 #include "mysql/row_format.h"
 
 namespace twinleaf::aggregator {
@@ -91,14 +93,31 @@ std::vector<DateField> FindDateFields(const sql::LoadDataStatement& statement,
   return fields;
 }
 
-Status WriteBatches(const sql::Statement& statement, RecordBatchReader& batches,
-                    const Request& request, execution::StatementResult& total) {
+// Returns `statement` with a column list, so that later versions of `table` map the fields alike.
+sql::LoadDataStatement AddColumnList(sql::LoadDataStatement statement,
+                                     const catalog::Table& table) {
+  if (!statement.fields.empty()) return statement;
+  for (std::string& name : GetFieldNames(statement, table)) {
+    statement.fields.push_back(std::make_shared<const sql::Expression>(
+        sql::Expression{.kind = sql::Expression::Kind::kColumn, .name = std::move(name)}));
+  }
+  return statement;
+}
+
+Status WriteBatches(const sql::Statement& statement, const catalog::Table& table,
+                    RecordBatchReader& batches, const Request& request,
+                    execution::StatementResult& total) {
   Session& session = request.session;
   RecordBatch batch;
   while (true) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
     const Status status = session.RunWithCurrentMetadata([&]() -> Status {
+      const catalog::TablePointer current = session.metadata().catalog->FindTable(table.id);
+      if (current != nullptr && HasReassignedColumnName(table, *current)) {
+        return MakeError(errors::kRetryable, "Columns of table '{}' were renamed during LOAD DATA",
+                         table.name);
+      }
       TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                           BuildPlan(statement, MakePlanContext(session, request.parameters)));
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
@@ -108,23 +127,6 @@ Status WriteBatches(const sql::Statement& statement, RecordBatchReader& batches,
     });
     if (!status.ok()) return batch.AddLineNumber(status);
   }
-}
-
-// Makes the batches that `load` writes one atomic statement.
-Status RunAtomically(access::DataSession& data, absl::FunctionRef<Status()> load) {
-  if (data.IsInTransaction()) {
-    const uint64_t savepoint = data.CreateSavepoint();
-    Status status = load();
-    if (!status.ok() && data.IsInTransaction()) {
-      TL_RETURN_IF_ERROR(data.RollbackToSavepoint(savepoint));
-    }
-    return status;
-  }
-  data.BeginTransaction(access::Isolation::kReadCommitted);
-  Status status = load();
-  if (status.ok()) return data.Commit();
-  if (data.IsInTransaction()) data.Rollback();
-  return status;
 }
 
 Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer& table,
@@ -141,9 +143,8 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
     }
   }
   if (!total) {
-    TL_RETURN_IF_ERROR(RunAtomically(session.transaction().data(), [&] {
-      return WriteBatches(statement, batches, request, total.emplace());
-    }));
+    TL_RETURN_IF_ERROR(session.transaction().RunAtomically(
+        [&] { return WriteBatches(statement, *table, batches, request, total.emplace()); }));
   }
   const bool is_replace = load.is_replace;
   if (total->generated_id != 0) session.SetLastInsertId(total->generated_id);
@@ -162,8 +163,11 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   Session& session = request.session;
   session.set_shape(nullptr, StatementClass::kWrite);
   TL_RETURN_IF_ERROR(ValidateStatement(statement, request.result.capabilities()));
-  TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
-                      OpenTable(statement.table, privilege::kInsert, session));
+  catalog::TablePointer table;
+  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
+    TL_ASSIGN_OR_RETURN(table, OpenTable(statement.table, privilege::kInsert, session));
+    return execution::ProbeFences(session.thread().data_client(), {{table->id, table->version}});
+  }));
   TL_RETURN_IF_ERROR(session.transaction().PrepareStatement(/*is_write=*/true));
   ClientChannel& channel = request.result.channel();
   channel.Send(mysql::WriteLocalFileRequest, statement.file_name);
@@ -174,7 +178,7 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   RecordBatchReader batches(
       &reader, FindDateFields(statement, *table),
       ChooseBatchSize(*table, session.thread().data_client().GetPartitionCount()), &session);
-  Status status = LoadRecords({statement}, table, batches, request);
+  Status status = LoadRecords({AddColumnList(statement, *table)}, table, batches, request);
   file.DiscardRest();
   return status;
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "aggregator/statements/generated_tables.h"
+#include "execution/fence_probe.h"
 #include "planner/errors.h"
 #include "sql/parser.h"
 #include "types/format.h"
@@ -122,6 +123,42 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   evaluation.group_concat_max_length = settings.group_concat_max_length;
 }
 
+// Returns whether `outcome` may rest on a definition that no leaf has compared with its fences.
+bool NeedsFenceProbe(const ExecutablePlan& plan,
+                     const StatusOr<execution::StatementResult>& outcome) {
+  if (plan.tables.empty()) return false;
+  if (outcome.ok()) {
+    return outcome->affected_rows == 0 &&
+           (outcome->call_count == 0 || (plan.is_insert && plan.tables.size() > 1));
+  }
+  // An INSERT converts and tests its rows before it calls a leaf.
+  constexpr ErrorCode kUnrelatedErrors[] = {errors::kRetryable,       errors::kOutcomeUnknown,
+                                            errors::kLockWaitTimeout, errors::kDuplicateEntry,
+                                            errors::kInterrupted,     errors::kStaleSchema,
+                                            catalog::kTableIsLoading};
+  return plan.is_insert &&
+         std::ranges::count(kUnrelatedErrors, GetErrorCode(outcome.status())) == 0;
+}
+
+StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& plan,
+                                                        const Session& session,
+                                                        execution::StatementContext& context,
+                                                        execution::ResultSink* sink) {
+  if (plan.has_view_without_tables) {
+    TL_RETURN_IF_ERROR(execution::ProbeFences(
+        *context.client, {{execution::kViewFenceId, session.metadata().catalog->version()}}));
+  }
+  StatusOr<execution::StatementResult> outcome = plan.executable->Execute(context, sink);
+  if (!NeedsFenceProbe(plan, outcome)) return outcome;
+  std::vector<access::TableVersion> versions;
+  versions.reserve(plan.tables.size());
+  for (const catalog::TablePointer& table : plan.tables) {
+    versions.push_back({table->id, table->version});
+  }
+  TL_RETURN_IF_ERROR(execution::ProbeFences(*context.client, std::move(versions)));
+  return outcome;
+}
+
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
@@ -145,13 +182,21 @@ planner::PlanContext MakePlanContext(const Request& request) {
 StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statement,
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
+  auto plan = std::make_shared<ExecutablePlan>();
+  bool has_view = false;
+  bool has_table_under_view = false;
   for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
     for (const planner::TableUse& use : *uses) {
       const catalog::TablePointer table = context.catalog->FindTable(use.database, use.name);
-      if (table != nullptr) TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
+      has_view |= table == nullptr;
+      if (table == nullptr) continue;
+      has_table_under_view |= uses == &planned.indirect_table_uses;
+      TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
+      if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
     }
   }
-  auto plan = std::make_shared<ExecutablePlan>();
+  plan->has_view_without_tables = has_view && !has_table_under_view;
+  if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));
   plan->columns = ResultColumns(std::move(planned.columns));
@@ -203,6 +248,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.evaluation = &session.evaluation();
   context.row_instances = request.row_instances;
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
+  context.undo_side_effects = [&session] { return session.UndoSideEffects(); };
   context.long_work = &session.thread().long_work();
   context.lock_wait_timeout = std::chrono::seconds(settings.lock_wait_timeout_seconds);
   context.foreign_key_checks = settings.checks_foreign_keys;
@@ -231,7 +277,19 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);
   context.virtual_tables = input == nullptr ? &generated_tables : input;
-  return plan.executable->Execute(context, sink);
+  const bool is_write = !plan.is_query || plan.has_locking_read;
+  TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan.tables, is_write));
+  session.KeepSideEffects();
+  const WarningList earlier_warnings = session.evaluation().warnings;
+  StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
+  if (outcome.ok()) {
+    session.transaction().AddTables(plan.tables, is_write);
+  } else if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
+             HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
+    session.evaluation().warnings = earlier_warnings;
+    TL_RETURN_IF_ERROR(session.UndoSideEffects());
+  }
+  return outcome;
 }
 
 Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) {

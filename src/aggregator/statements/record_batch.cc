@@ -26,11 +26,7 @@ Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t li
 }  // namespace
 
 Status RecordBatch::Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) {
-  const size_t field_count = field_sizes_.size() / line_numbers_.size();
-  if (table.columns.size() != field_count) {
-    return MakeError(kTooFewFields, "The table's columns have changed during LOAD DATA");
-  }
-  Row row(field_count);
+  Row row(table.columns.size());
   const char* text = text_.data();
   for (auto size = field_sizes_.begin(); size != field_sizes_.end();) {
     for (Value& value : row) {

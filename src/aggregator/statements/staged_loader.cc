@@ -26,6 +26,7 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
     if (batch.empty()) return total;
     context.virtual_tables = &batch;
     const WarningList earlier_warnings = context.evaluation->warnings;
+    request.session.KeepSideEffects();
     for (int retry_count = 0;; ++retry_count) {
       TL_RETURN_IF_ERROR(report(total.matched_rows));
       const StatusOr<execution::StatementResult> outcome =
@@ -38,6 +39,7 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
         return batch.AddLineNumber(ddl::ConvertBatchError(outcome.status()));
       }
       context.evaluation->warnings = earlier_warnings;
+      TL_RETURN_IF_ERROR(request.session.UndoSideEffects());
       io::SleepFiber(ddl::kRetryDelay);
     }
   }

@@ -142,5 +142,31 @@ TEST_F(SessionTest, KeepsOneAdministrator) {
   EXPECT_THAT(Query("REVOKE SUPER ON *.* FROM root"), IsError(1396));
 }
 
+TEST_F(SessionTest, AnInsertThatRestartsForAUsedIdAssignsVariablesOnce) {
+  ASSERT_EQ(Query("CREATE TABLE events (id INT AUTO_INCREMENT PRIMARY KEY, position INT)"), "OK");
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(Query("INSERT INTO events VALUES ()"), "OK 1");
+  ASSERT_EQ(ConnectAs(1, "root")->Query("INSERT INTO events (id) VALUES (21)"), "OK 1");
+  ASSERT_EQ(Query("SET @n = 0"), "OK");
+  ASSERT_EQ(Query("INSERT INTO events (position) VALUES (@n := @n + 1)"), "OK 1");
+  EXPECT_EQ(Query("SELECT MAX(position), @n FROM events"), "1,1");
+}
+
+TEST_F(SessionTest, LoadsAFileAfterAReadOnlyTransaction) {
+  ASSERT_EQ(Query("START TRANSACTION READ ONLY"), "OK");
+  ASSERT_EQ(Query("COMMIT"), "OK");
+  client_->SetLocalFile("1\ta\n");
+  EXPECT_EQ(Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE items"), "OK 1");
+}
+
+TEST_F(SessionTest, AllBatchesOfALoadHaveOneStatementTime) {
+  ASSERT_EQ(Query("CREATE TABLE files (content MEDIUMTEXT, loaded_at DATETIME(6))"), "OK");
+  const std::string line = std::string(1 << 20, 'x') + "\n";
+  client_->SetLocalFile(line + line);
+  ASSERT_EQ(
+      Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE files (content) SET loaded_at = NOW(6)"),
+      "OK 2");
+  EXPECT_EQ(Query("SELECT COUNT(DISTINCT loaded_at) FROM files"), "1");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -1,0 +1,41 @@
+#ifndef TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
+#define TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
+
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "catalog/catalog.h"
+
+namespace twinleaf::aggregator {
+
+// The tables that one transaction has used. A schema change publishes its definition before it
+// waits for open transactions, so their later statements could otherwise reach other rows or
+// columns under the same names.
+class TransactionTables {
+ public:
+  void Add(std::span<const catalog::TablePointer> tables, bool is_write);
+  void Clear() { entries_.clear(); }
+
+  // Fails if one of `tables` has replaced a recorded table, or is one whose name, rows or column
+  // order has been replaced. The error is 1412 if both uses are plain reads, else
+  // errors::kRetryable.
+  Status Check(std::span<const catalog::TablePointer> tables, bool is_write) const;
+  // The same for all written tables, which also fails if `catalog` lacks one.
+  Status CheckWrittenTables(const catalog::Catalog& catalog) const;
+
+ private:
+  struct Entry {
+    catalog::TablePointer table;
+    bool is_written = false;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+// Returns whether a name has passed from one column to another between two versions of a table.
+bool HasReassignedColumnName(const catalog::Table& earlier, const catalog::Table& later);
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_

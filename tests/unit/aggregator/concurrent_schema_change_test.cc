@@ -1,0 +1,166 @@
+// What the statements and transactions of a session see of another session's schema change.
+
+#include "tests/unit/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kReplacingChanges[] = {
+    "TRUNCATE ledger", "RENAME TABLE ledger TO archive, next TO ledger",
+    "ALTER TABLE ledger MODIFY credit INT AFTER id",
+    "ALTER TABLE ledger RENAME COLUMN debit TO credit, RENAME COLUMN credit TO debit"};
+
+class ConcurrentSchemaChangeTest : public ServerFixture {
+ protected:
+  void SetUp() override {
+    ServerFixture::SetUp();
+    other_ = ConnectAs(1, "root");
+    CreateLedger();
+  }
+
+  void CreateLedger() {
+    for (const char* text : {"DROP TABLE IF EXISTS ledger, next, archive",
+                             "CREATE TABLE ledger (id INT PRIMARY KEY, debit INT, credit INT)",
+                             "CREATE TABLE next LIKE ledger"}) {
+      ASSERT_EQ(Query(text), "OK");
+    }
+    simulator_.RunFor(100ms);
+  }
+
+  // Runs `change` on the master while the aggregator of `other_` cannot learn of it.
+  void ChangeSchemaUnnoticed(std::string_view change) {
+    simulation::SimulatedCluster& cluster = aggregators_.cluster();
+    cluster.fabric().Heal();
+    ASSERT_EQ(cluster.WaitUntilHealthy(), OkStatus());
+    cluster.fabric().SetBlocked(cluster.GetAggregator(0).name(), cluster.GetAggregator(1).name(),
+                                true);
+    ASSERT_EQ(Query(change), "OK");
+  }
+
+  std::unique_ptr<TestClient> other_;
+};
+
+TEST_F(ConcurrentSchemaChangeTest, ATransactionFailsWholeIfItsTableIsReplaced) {
+  std::vector<std::string> changes(std::begin(kReplacingChanges), std::end(kReplacingChanges));
+  changes.insert(changes.end(), {"DROP TABLE ledger", "RENAME TABLE ledger TO archive"});
+  for (const std::string& change : changes) {
+    SCOPED_TRACE(change);
+    CreateLedger();
+    ASSERT_EQ(other_->Query("BEGIN"), "OK");
+    ASSERT_EQ(other_->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+    ASSERT_EQ(other_->Query("INSERT INTO ledger VALUES (1, 5, 0)"), "OK 1");
+    client_->SendQuery(change);
+    simulator_.RunFor(100ms);
+    EXPECT_THAT(other_->Query("INSERT INTO ledger VALUES (2, 0, 5)"), IsError(1213));
+    ASSERT_EQ(other_->Query("COMMIT"), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+    ASSERT_EQ(Query("SELECT COUNT(*) FROM items"), "0");
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ATransactionContinuesAcrossOtherChanges) {
+  for (const char* clause : {"ADD note INT FIRST", "DROP credit", "MODIFY debit BIGINT",
+                             "MODIFY id CHAR(3)", "RENAME COLUMN credit TO gain", "COMMENT 'x'"}) {
+    SCOPED_TRACE(clause);
+    CreateLedger();
+    ASSERT_EQ(other_->Query("BEGIN"), "OK");
+    ASSERT_EQ(other_->Query("INSERT INTO ledger (id, debit) VALUES (1, 5)"), "OK 1");
+    client_->SendQuery(fmt::format("ALTER TABLE ledger {}", clause));
+    simulator_.RunFor(100ms);
+    EXPECT_EQ(other_->Query("INSERT INTO ledger (id, debit) VALUES (2, 6)"), "OK 1");
+    ASSERT_EQ(other_->Query("COMMIT"), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+    EXPECT_EQ(Query("SELECT SUM(debit) FROM ledger"), "11");
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AReadCommittedReaderContinuesAcrossTruncate) {
+  ASSERT_EQ(Query("INSERT INTO ledger VALUES (1, 5, 0)"), "OK 1");
+  ASSERT_EQ(other_->Query("BEGIN"), "OK");
+  ASSERT_EQ(other_->Query("SELECT COUNT(*) FROM ledger"), "1");
+  ASSERT_EQ(Query("TRUNCATE ledger"), "OK");
+  EXPECT_EQ(other_->Query("SELECT COUNT(*) FROM ledger"), "0");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ASmallLoadStoresEqualRowsOrNone) {
+  constexpr int kRowCount = 4;
+  std::string file;
+  // Each line is a batch.
+  for (int id = 1; id <= kRowCount; ++id) file += fmt::format("{}\t1\t{: >{}}\n", id, 2, 1 << 20);
+  other_->SetLocalFile(file);
+  const auto blocker = ConnectAs(0, "root");
+  for (const char* change : kReplacingChanges) {
+    SCOPED_TRACE(change);
+    CreateLedger();
+    ASSERT_EQ(blocker->Query("BEGIN"), "OK");
+    ASSERT_EQ(blocker->Query("INSERT INTO ledger VALUES (2, 0, 0)"), "OK 1");
+    io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+    fibers.Start([&] {
+      EXPECT_THAT(other_->Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE ledger"), IsError(1213));
+    });
+    simulator_.RunFor(1s);
+    client_->SendQuery(change);
+    simulator_.RunFor(100ms);
+    ASSERT_EQ(blocker->Query("ROLLBACK"), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+    ASSERT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM ledger"), "0");
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AReplannedStatementAssignsVariablesOnce) {
+  ASSERT_EQ(other_->Query("SET @n = LAST_INSERT_ID(10)"), "OK");
+  ChangeSchemaUnnoticed("ALTER TABLE ledger COMMENT 'x'");
+  EXPECT_EQ(other_->Query("INSERT INTO ledger VALUES (1, @n := @n + 1, "
+                          "LAST_INSERT_ID(LAST_INSERT_ID() + 1))"),
+            "OK 1");
+  EXPECT_EQ(other_->Query("SELECT debit, credit, @n, LAST_INSERT_ID() FROM ledger"), "11,11,11,11");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AReplannedStatementWarnsOnce) {
+  ChangeSchemaUnnoticed("ALTER TABLE ledger COMMENT 'x'");
+  EXPECT_EQ(other_->Query("INSERT IGNORE INTO ledger VALUES (1, 3000000000, 0)"), "OK 1");
+  EXPECT_EQ(other_->Query("SELECT @@warning_count"), "1");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AReplannedStatementAcquiresAUserLockOnce) {
+  other_->SendQuery("INSERT INTO ledger VALUES (1, GET_LOCK('a', 0), SLEEP(1))");
+  ASSERT_EQ(Query("ALTER TABLE ledger COMMENT 'x'"), "OK");
+  ASSERT_EQ(other_->ReadAnswer(), "OK 1");
+  EXPECT_EQ(other_->Query("SELECT RELEASE_ALL_LOCKS()"), "1");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AStatementThatHasReleasedAUserLockIsNotRepeated) {
+  ASSERT_EQ(other_->Query("SELECT GET_LOCK('a', 0) + GET_LOCK('a', 0)"), "2");
+  other_->SendQuery("INSERT INTO ledger VALUES (1, RELEASE_LOCK('a'), SLEEP(1))");
+  ASSERT_EQ(Query("ALTER TABLE ledger COMMENT 'x'"), "OK");
+  EXPECT_THAT(other_->ReadAnswer(), IsError(1213));
+  EXPECT_EQ(other_->Query("SELECT RELEASE_ALL_LOCKS()"), "1");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorAppliesNoReplacedDefinition) {
+  struct Case {
+    std::string change, statement, expected;
+  };
+  for (const Case& test : std::vector<Case>{
+           {"ALTER TABLE t DROP CHECK c", "INSERT IGNORE INTO t VALUES (-5)", "-5"},
+           {"ALTER TABLE t DROP CHECK c", "INSERT INTO t VALUES (-5)", "-5"},
+           {"ALTER TABLE t DROP CHECK c", "INSERT IGNORE INTO t SELECT COUNT(*) FROM items", "0"},
+           {"ALTER TABLE t MODIFY a INT", "INSERT INTO t VALUES (500)", "500"},
+           {"ALTER VIEW rate AS SELECT 20 AS a", "INSERT INTO t SELECT a FROM rate", "20"}}) {
+    SCOPED_TRACE(test.statement);
+    for (const char* text :
+         {"DROP TABLE IF EXISTS t", "CREATE OR REPLACE VIEW rate AS SELECT 19 AS a",
+          "CREATE TABLE t (a TINYINT PRIMARY KEY, CONSTRAINT c CHECK (a > 0))"}) {
+      ASSERT_EQ(Query(text), "OK");
+    }
+    ChangeSchemaUnnoticed(test.change);
+    EXPECT_EQ(other_->Query(test.statement), "OK 1");
+    EXPECT_EQ(Query("SELECT a FROM t"), test.expected);
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
