@@ -185,7 +185,12 @@ class Process {
     http_server_->FailReadinessCheck();
     if (is_leaf() || !http_server_->HasReportedReadiness()) return true;
     const timespec delay{.tv_sec = options_.drain_delay_seconds};
-    return sigtimedwait(&stop_signals, nullptr, &delay) < 0;
+    // SIGCONT interrupts the wait. The node answered no check while it was stopped, so it starts
+    // again.
+    while (sigtimedwait(&stop_signals, nullptr, &delay) < 0) {
+      if (errno != EINTR) return true;
+    }
+    return false;
   }
 
   bool is_leaf() const { return options_.control.role == topology::Node::LEAF; }

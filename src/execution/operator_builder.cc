@@ -28,6 +28,26 @@ bool ScansShardedTable(const plan::NodePointer& node) {
       node->operation);
 }
 
+// Fails before the operators below it, or the consumers above it, can overflow the stack.
+class StackGuard final : public Operator {
+ public:
+  // The operators between two guards need far less stack than CheckStackSpace() requires.
+  static constexpr int kInterval = 16;
+
+  explicit StackGuard(OperatorPointer input) : input_(std::move(input)) {}
+
+  Status Run(Frame& frame, RowConsumer consume) const override {
+    TL_RETURN_IF_ERROR(CheckStackSpace());
+    return input_->Run(frame, [&]() -> Status {
+      TL_RETURN_IF_ERROR(CheckStackSpace());
+      return consume();
+    });
+  }
+
+ private:
+  OperatorPointer input_;
+};
+
 }  // namespace
 
 OperatorBuilder::OperatorBuilder(std::vector<DataType> slot_types,
@@ -49,8 +69,11 @@ OperatorBuilder::OperatorBuilder(std::vector<DataType> slot_types,
 }
 
 OperatorPointer OperatorBuilder::Build(const plan::NodePointer& node) {
-  return std::visit([this](const auto& operation) { return MakeOperator(operation, *this); },
-                    node->operation);
+  const bool needs_guard = ++depth_ % StackGuard::kInterval == 0;
+  OperatorPointer result = std::visit(
+      [this](const auto& operation) { return MakeOperator(operation, *this); }, node->operation);
+  --depth_;
+  return needs_guard ? std::make_unique<StackGuard>(std::move(result)) : std::move(result);
 }
 
 OperatorPointer OperatorBuilder::BuildRepeated(const plan::NodePointer& node) {

@@ -56,6 +56,7 @@ class OperatorBuilder {
   std::span<const plan::Subquery> subqueries_;
   bool spans_partitions_;
   uint32_t repetition_depth_ = 0;
+  int depth_ = 0;
   uint32_t call_count_ = 0;
   bool has_sharded_subquery_ = false;
   bool has_side_effects_ = false;

@@ -25,6 +25,9 @@ constexpr size_t kMaxConnectionCount = 16;
 constexpr Duration kLoopTimeout = std::chrono::seconds(3);
 // However many pages are open, the other nodes are asked no more often than this.
 constexpr Duration kStatusLifetime = std::chrono::milliseconds(500);
+constexpr size_t kMaxRequestSize = size_t{16} << 10;
+constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+constexpr int kMethodNotAllowed = 405;
 constexpr int kServiceUnavailable = 503;
 
 void Refuse(httplib::Response& response, const std::string& reason) {
@@ -55,6 +58,63 @@ class BoundedThreadPool final : public httplib::ThreadPool {
   size_t task_count_ = 0;
 };
 
+// Fails once a request has exceeded kMaxRequestSize or kRequestTimeout.
+class BoundedStream final : public httplib::Stream {
+ public:
+  explicit BoundedStream(httplib::Stream* stream) : stream_(stream) {}
+
+  ssize_t read(char* buffer, size_t size) override {
+    if (remaining_size_ == 0 || std::chrono::steady_clock::now() > deadline_) return -1;
+    const ssize_t read_size = stream_->read(buffer, std::min(size, remaining_size_));
+    remaining_size_ -= std::max<ssize_t>(read_size, 0);
+    return read_size;
+  }
+  ssize_t write(const char* data, size_t size) override { return stream_->write(data, size); }
+  bool is_readable() const override { return stream_->is_readable(); }
+  bool is_writable() const override { return stream_->is_writable(); }
+  void get_remote_ip_and_port(std::string& ip, int& port) const override {
+    stream_->get_remote_ip_and_port(ip, port);
+  }
+  void get_local_ip_and_port(std::string& ip, int& port) const override {
+    stream_->get_local_ip_and_port(ip, port);
+  }
+  socket_t socket() const override { return stream_->socket(); }
+
+ private:
+  httplib::Stream* stream_;
+  size_t remaining_size_ = kMaxRequestSize;
+  std::chrono::steady_clock::time_point deadline_ =
+      std::chrono::steady_clock::now() + kRequestTimeout;
+};
+
+// Serves one small request on each connection. The library bounds neither the headers, nor a body
+// after its decompression, nor the copies of a response that a Range header asks for.
+class BoundedServer final : public httplib::Server {
+ public:
+  BoundedServer() {
+    // This runs before the body is read.
+    set_pre_routing_handler([](const httplib::Request& request, httplib::Response& response) {
+      if (request.method == "GET" || request.method == "HEAD") return HandlerResponse::Unhandled;
+      response.status = kMethodNotAllowed;
+      return HandlerResponse::Handled;
+    });
+  }
+
+ private:
+  bool process_and_close_socket(socket_t socket) override {
+    const bool is_served = httplib::detail::process_client_socket(
+        socket, read_timeout_sec_, 0, write_timeout_sec_, 0, [this](httplib::Stream& stream) {
+          BoundedStream bounded_stream(&stream);
+          bool is_closed = false;
+          return process_request(bounded_stream, /*close_connection=*/true, is_closed,
+                                 [](httplib::Request& request) { request.ranges.clear(); });
+        });
+    shutdown(socket, SHUT_RDWR);
+    httplib::detail::close_socket(socket);
+    return is_served;
+  }
+};
+
 class ThreadedHttpServer final : public HttpServer {
  public:
   explicit ThreadedHttpServer(const NodeSources& sources)
@@ -66,8 +126,7 @@ class ThreadedHttpServer final : public HttpServer {
       const int is_enabled = 1;
       setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
-    server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1);
-    server_.set_payload_max_length(0);
+    server_.set_read_timeout(1);
     server_.set_default_headers({{"Cache-Control", "no-store"},
                                  {"Content-Security-Policy", "default-src 'self'; img-src data:"},
                                  {"X-Content-Type-Options", "nosniff"}});
@@ -203,7 +262,7 @@ class ThreadedHttpServer final : public HttpServer {
   std::optional<topology::ClusterStatus> status_;
   MonotonicTime status_time_;
   MonotonicTime status_expiry_time_;
-  httplib::Server server_;
+  BoundedServer server_;
   int socket_ = -1;  // Owned by `server_`.
   std::thread listener_;
 };

@@ -58,6 +58,11 @@ std::string SocketAddress::Format() const {
   char port[NI_MAXSERV] = "";
   getnameinfo(data(), size, host, sizeof(host), port, sizeof(port),
               NI_NUMERICHOST | NI_NUMERICSERV);
+  // An IPv6 socket reports an IPv4 peer as ::ffff:a.b.c.d.
+  if (storage.ss_family == AF_INET6 &&
+      IN6_IS_ADDR_V4MAPPED(&reinterpret_cast<const sockaddr_in6*>(&storage)->sin6_addr)) {
+    return fmt::format("{}:{}", std::strrchr(host, ':') + 1, port);
+  }
   return storage.ss_family == AF_INET6 ? fmt::format("[{}]:{}", host, port)
                                        : fmt::format("{}:{}", host, port);
 }

@@ -8,6 +8,9 @@ namespace {
 
 // The code of most programs consists of their tables' definitions.
 constexpr size_t kMaxUncountedCodeSize = size_t{2} << 10;
+// This many small programs, of at most 8 MiB together, stay loaded however full the budget is.
+constexpr int64_t kMaxUncountedProgramCount = 128;
+constexpr size_t kProgramOverhead = 384;
 
 // Trades time for memory, which the slots of all coordinators would otherwise keep without a bound.
 class ReloadingProgram final : public access::LoadedProgram {
@@ -46,10 +49,16 @@ CachedProgramPointer ProgramCache::LoadProgram(const DefineProgram& definition) 
   std::weak_ptr<const CachedProgram>& entry = programs_[source.id];
   CachedProgramPointer program = entry.lock();
   if (program == nullptr) {
-    const bool keeps_only_code = definition.slot != 0 &&
-                                 definition.code.size() > kMaxUncountedCodeSize &&
-                                 GetReservedMemory() > GetMemoryBudget() / 4;
-    program = std::make_shared<CachedProgram>(BuildProgram(definition, keeps_only_code));
+    const bool is_counted = definition.code.size() > kMaxUncountedCodeSize ||
+                            exemption_.use_count() > kMaxUncountedProgramCount;
+    const bool keeps_only_code =
+        definition.slot != 0 && is_counted && GetReservedMemory() > GetMemoryBudget() / 4;
+    CachedProgram built = BuildProgram(definition, keeps_only_code);
+    if (!is_counted) {
+      built.memory.ForceResize(0);
+      built.exemption = exemption_;
+    }
+    program = std::make_shared<CachedProgram>(std::move(built));
     entry = program;
   }
   return program;
@@ -71,9 +80,9 @@ CachedProgram ProgramCache::BuildProgram(const DefineProgram& definition,
   } else {
     program.code = loader_(definition.code);
   }
-  if (const size_t size = definition.code.size(); size > kMaxUncountedCodeSize) {
-    program.memory.ForceResize(keeps_only_code ? size : EstimateLoadedSize(size));
-  }
+  const size_t size = definition.code.size();
+  program.memory.ForceResize(kProgramOverhead +
+                             (keeps_only_code ? size : EstimateLoadedSize(size)));
   return program;
 }
 

@@ -23,6 +23,7 @@ struct CachedProgram {
   // The latest reads in a row that were too long for the shard's loop. Only that loop uses it.
   mutable uint32_t long_run_count = 0;
   MemoryReservation memory;
+  std::shared_ptr<void> exemption;  // Set if the program is one of the few that `memory` omits.
 };
 
 using CachedProgramPointer = std::shared_ptr<const CachedProgram>;
@@ -53,6 +54,7 @@ class ProgramCache {
   io::WorkerPool* compute_workers_;
   absl::flat_hash_map<access::Program::Id, std::weak_ptr<const CachedProgram>> programs_;
   size_t next_purge_size_ = kProgramSlotCount;
+  std::shared_ptr<void> exemption_ = std::make_shared<char>();  // Its use count is what matters.
 };
 
 }  // namespace twinleaf::transaction

@@ -195,8 +195,10 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     return MakeErrorFromText(kNotServing, "");
   }
   if (partition->IsStalled()) return partition->MakeUnavailableError(errors::kRetryable);
-  if (branch == nullptr && (fibers_.size() >= shard_->options.max_fiber_count / 2 ||
-                            !partition->AdmitWriter(shard_->options.stalled_write_reserve))) {
+  // Transactions that hold locks here can use another eighth of the fibers.
+  const size_t max_fiber_count = shard_->options.max_fiber_count * (branch == nullptr ? 4 : 5) / 8;
+  if (fibers_.size() >= max_fiber_count ||
+      (branch == nullptr && !partition->AdmitWriter(shard_->options.stalled_write_reserve))) {
     shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
                                                                  : RefusalCause::kWaitingWrites);
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
