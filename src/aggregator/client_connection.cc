@@ -370,7 +370,10 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);
     session_->set_has_converted_text(statement->has_converted_text || has_converted_parameters);
     return ExecutePrepared(*statement->prepared, statement->database,
-                           {*session_, result, parameters_});
+                           {.session = *session_,
+                            .result = result,
+                            .parameters = parameters_,
+                            .blob_indexes = statement->parameters.blob_indexes});
   }).IgnoreError();
   if (statement != nullptr) statement->cursor = result.TakeCursor();
 }

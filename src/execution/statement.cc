@@ -70,6 +70,7 @@ class StatementRunner : public CompiledStatement {
     TL_ASSIGN_OR_RETURN(
         body_, std::visit([&](const auto& node) { return MakeBody(node, catalog, builder); },
                           statement.body));
+    literal_checks_ = statement.literal_checks;
     table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
     has_side_effects_ = builder.has_side_effects();
@@ -79,6 +80,11 @@ class StatementRunner : public CompiledStatement {
   StatusOr<StatementResult> Execute(StatementContext& context, ResultSink* sink) const override {
     WarningList& warnings = context.evaluation->warnings;
     const WarningList earlier_warnings = warnings;
+    for (const plan::Expression& check : literal_checks_) {
+      Value unused;
+      TL_RETURN_IF_ERROR(check->Evaluate({}, *context.evaluation, &unused));
+      warnings = earlier_warnings;
+    }
     for (int attempt = 1;; ++attempt) {
       CallChannel channel(
           context.session, context.client->GetPartitionCount(),
@@ -120,6 +126,7 @@ class StatementRunner : public CompiledStatement {
 
   FrameLayout layout_;
   StatementBodyPointer body_;
+  std::vector<plan::Expression> literal_checks_;
   std::vector<catalog::TableLock> table_locks_;
   bool is_single_call_ = false;
   bool has_side_effects_ = false;

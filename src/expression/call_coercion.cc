@@ -199,6 +199,7 @@ Status CoerceBetween(Operands operands) {
   ExpressionPtr& value = operands[0];
   const Operands bounds = operands.subspan(1);
   TL_RETURN_IF_ERROR(ExpandYears(value, bounds));
+  if (std::ranges::all_of(bounds, IsConstant)) TL_RETURN_IF_ERROR(ConvertDoubles(value, bounds));
   if (std::ranges::all_of(bounds, IsText)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, bounds));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, bounds));
   const bool has_number = std::ranges::any_of(operands, IsNumber);
@@ -258,9 +259,7 @@ Status CoerceOwnNumber(ExpressionPtr& value, std::span<const ExpressionPtr> item
 // Each item has its own comparison type, except that a date makes all texts dates.
 Status CoerceIn(ExpressionPtr& value, Operands items) {
   TL_RETURN_IF_ERROR(CoerceOwnNumber(value, items));
-  if (std::ranges::all_of(items, DependsOnlyOnLiterals)) {
-    TL_RETURN_IF_ERROR(ConvertDoubles(value, items));
-  }
+  if (std::ranges::all_of(items, IsConstant)) TL_RETURN_IF_ERROR(ConvertDoubles(value, items));
   if (std::ranges::none_of(items, HasDate)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, items));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, items));
   if (IsText(value) && std::ranges::any_of(items, HasDate)) {
@@ -330,8 +329,8 @@ void CoerceParameters(std::string_view name, Operands arguments) {
       argument = MakeCast(value, DataType::BigInt(/*is_unsigned=*/true));
     }
     // Text that stays text beside a BIT column is a signed number.
-    if (std::ranges::any_of(arguments, IsColumn) && argument->type().IsInteger() && IsText(value) &&
-        (IsRelationName(name) || name == "between")) {
+    if ((IsRelationName(name) || name == "between") && std::ranges::any_of(arguments, IsColumn) &&
+        argument->type().IsInteger() && IsText(value)) {
       argument = MakeCast(value, DataType::BigInt());
     }
   }
@@ -437,7 +436,8 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
 
 }  // namespace
 
-StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments) {
+StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments,
+                                        bool is_stored) {
   const Function* const function = FindFunction(name);
   if (function == nullptr || !Signature(function->signature).Accepts(arguments.size())) {
     return MakeCall(name, std::move(arguments));
@@ -445,7 +445,7 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   name = function->GetName();
   const bool is_time_sum =
       IsOneOf(name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
-  TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
+  if (!is_stored) TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
   TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
   CoerceParameters(name, arguments);
   if (name == "neg" && IsPreparedParameter(RemoveParameterCast(arguments[0])) &&
@@ -472,6 +472,11 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
                     {MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits))});
   }
   return call;
+}
+
+StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column) {
+  if (column.id != TypeId::kTimestamp || !value->IsCall("now")) return value;
+  return MakeCall("statement_timestamp", value->arguments());
 }
 
 Status AddDateLiteralCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool is_list_item,

@@ -11,7 +11,15 @@ namespace twinleaf::expression {
 // BETWEEN, IN, CASE and NULLIF by rules that depend on all operands, or on whether one is a column.
 // ROUND and its relatives read a date or time as a DOUBLE. This adds those conversions as
 // arguments, so key lookups see them and rewrites keep them.
-StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments);
+//
+// `is_stored` marks a part of a view or table definition. That is exempt from CheckOperandTypes(),
+// because it must stay usable if an earlier release has accepted it.
+StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments,
+                                        bool is_stored = false);
+
+// Returns `value` as the default or ON UPDATE value of a column. There, CURRENT_TIMESTAMP gives a
+// TIMESTAMP the instant itself, where NOW() gives a local time that the time zone can repeat.
+StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column);
 
 // If `date` has a date and `text` is a literal text, adds an expression to `checks` that reads no
 // row and fails as a comparison of the two would. `is_list_item` selects the rules of BETWEEN and

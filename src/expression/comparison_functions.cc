@@ -276,6 +276,17 @@ Value CheckUtf8Operand(const Invocation& call) {
                              FormatHex(bytes.substr(0, 32))));
 }
 
+// convertible_text(text, sample) returns `text` if the character set of `sample` can hold it.
+Value CheckConvertibleText(const Invocation& call) {
+  const std::string_view text = call.GetString(0);
+  const Collation target = call.GetType(1).collation;
+  if (GetRepresentablePrefixSize(text, target) == text.size()) return call.arguments[0];
+  return call.Fail(
+      MakeError(errors::kIllegalCollationMix,
+                "Illegal mix of collations: '{:.64}' cannot be converted from {} to {}", text,
+                GetCollationInfo(call.GetType(0).collation).name, GetCollationInfo(target).name));
+}
+
 // GREATEST if `Sign` is 1, and LEAST if it is -1.
 template <int Sign>
 class ExtremeNode final : public Expression {
@@ -384,6 +395,7 @@ constexpr Function kFunctions[] = {
     {"exact_operand", "f", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
     {"date_text", "d", InferVarchar<26>, FormatDateOperand},
     {"utf8_operand", "s", InferFirstType, CheckUtf8Operand, Function::kNeverNull},
+    {"convertible_text", "xv", InferFirstType, CheckConvertibleText, Function::kNeverNull},
     {"time_item", "v", InferFirstType, CheckTimeItem},
     {"temporal_number", "vvi", InferFirstType, CheckTemporalNumber, Function::kAcceptsNull},
     {"time_operand", "xi", [](const TypeInput&) { return DataType::Text(); }, RoundTimeText},

@@ -77,8 +77,8 @@ class SessionAccess {
 struct EvaluationContext : ConversionContext {
   // The wire format of the settings that a leaf needs: statement_time, time_zone, strict,
   // the allow_* flags, random_state and group_concat_max_length. With default settings it takes
-  // about 20 bytes. Parameters travel separately (WriteValues).
-  void WriteSettings(ByteWriter& writer) const;
+  // about 20 bytes. Parameters travel separately (WriteValues). Each call writes another seed.
+  void WriteSettings(ByteWriter& writer);
   void ReadSettings(ByteReader& reader);
 
   // The wire format of what a leaf reports beside its rows: warnings and skipped_row_count.

@@ -207,9 +207,10 @@ ExpressionPtr MakeHexLiteral(std::string_view bytes) {
       DataType::HexLiteral(static_cast<uint32_t>(bytes.size())).WithNullable(false));
 }
 
-ExpressionPtr MakeColumn(uint32_t slot, DataType type, std::string label) {
-  return std::make_shared<ReferenceNode<ExpressionKind::kColumn>>(
-      slot, std::move(type), Coercibility::kImplicit, std::move(label));
+ExpressionPtr MakeColumn(uint32_t slot, DataType type, std::string label,
+                         Coercibility coercibility) {
+  return std::make_shared<ReferenceNode<ExpressionKind::kColumn>>(slot, std::move(type),
+                                                                  coercibility, std::move(label));
 }
 
 ExpressionPtr MakeOuterReference(uint32_t index, DataType type, std::string label) {
@@ -227,9 +228,11 @@ ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type) {
       index, std::move(type), Coercibility::kLiteral, std::string(kLiteralParameterLabel));
 }
 
-ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments) {
+ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments,
+                           Coercibility coercibility) {
   return std::make_shared<SubqueryNode>(Expression::Definition{.kind = ExpressionKind::kSubquery,
                                                                .type = std::move(type),
+                                                               .coercibility = coercibility,
                                                                .index = subquery_index,
                                                                .arguments = std::move(arguments)});
 }

@@ -123,10 +123,13 @@ ExpressionPtr MakeConstant(Value value);  // Of type GetLiteralType(value).
 ExpressionPtr MakeConstant(Value value, DataType type,
                            Coercibility coercibility = Coercibility::kLiteral);
 ExpressionPtr MakeHexLiteral(std::string_view bytes);  // Of type DataType::HexLiteral().
-ExpressionPtr MakeColumn(uint32_t slot, DataType type, std::string label = {});
+// The column of a subquery has the `coercibility` of the expression that computes it.
+ExpressionPtr MakeColumn(uint32_t slot, DataType type, std::string label = {},
+                         Coercibility coercibility = Coercibility::kImplicit);
 ExpressionPtr MakeOuterReference(uint32_t index, DataType type, std::string label = {});
 ExpressionPtr MakeParameter(uint32_t index, DataType type);
-ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments);
+ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments,
+                           Coercibility coercibility = Coercibility::kImplicit);
 
 // The label of a parameter that the plan cache substituted for a literal. MySQL converts some
 // literals, but not the parameters of a prepared statement.

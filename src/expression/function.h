@@ -158,7 +158,6 @@ Value MakeClampedTime(const Invocation& call, int64_t microseconds);
 // Each is defined by the file that implements the functions.
 std::span<const Function> GetArithmeticFunctions();
 std::span<const Function> GetBitFunctions();
-std::span<const Function> GetColumnValueFunctions();
 std::span<const Function> GetComparisonFunctions();
 std::span<const Function> GetControlFunctions();
 std::span<const Function> GetDateFunctions();

@@ -280,9 +280,10 @@ DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right
   const CollationInfo& right_info = GetCollationInfo(right.collation);
   if (left_info.character_set != right_info.character_set)
     return left_info.character_set > right_info.character_set ? left : right;
-  if (left.coercibility != Coercibility::kExplicit) {
-    if (left_info.weighting == Weighting::kBytes) return left;
-    if (right_info.weighting == Weighting::kBytes) return right;
+  const bool is_left_binary = left_info.weighting == Weighting::kBytes;
+  if (left.coercibility != Coercibility::kExplicit &&
+      is_left_binary != (right_info.weighting == Weighting::kBytes)) {
+    return is_left_binary ? left : right;
   }
   return {GetBinaryCollation(left.collation), left.coercibility,
           MakeError(errors::kIllegalCollationMix,

@@ -362,12 +362,15 @@ Status CheckStringFunction(std::string_view name, Operands arguments) {
        (any_of(arguments, IsConstant) && any_of(arguments, ConvertsConstant)))) {
     return MakeMixError("STRCMP() of a date or time, or of a constant and a BIGINT column");
   }
-  if (name.starts_with("regexp_") && all_of(arguments.first(2), IsText) &&
-      IsBinary(arguments[0]) != IsBinary(arguments[1])) {
-    return MakeError(errors::kRegexCharacterSetMismatch,
-                     "Character set '{}' cannot be used in conjunction with '{}' in call to {}.",
-                     GetCollationInfo(arguments[0]->type().collation).name,
-                     GetCollationInfo(arguments[1]->type().collation).name, name);
+  if (!name.starts_with("regexp_")) return OkStatus();
+  const Operands texts = arguments.first(name == "regexp_replace" ? 3 : 2);
+  const auto text = std::ranges::find_if(
+      texts, [](const ExpressionPtr& item) { return IsText(item) && !IsBinary(item); });
+  if (text != texts.end() && any_of(texts, IsBinary)) {
+    return MakeError(
+        errors::kRegexCharacterSetMismatch,
+        "Character set 'binary' cannot be used in conjunction with '{}' in call to {}.",
+        GetCollationInfo((*text)->type().collation).name, name);
   }
   return OkStatus();
 }

@@ -8,6 +8,7 @@
 
 #include "expression/function.h"
 #include "types/errors.h"
+#include "types/latin1.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -16,14 +17,9 @@ namespace {
 constexpr int32_t kTimeLimit = 32;
 constexpr int32_t kStackLimitBytes = 8'000'000;
 
-icu::UnicodeString ToUnicode(std::string_view text) {
+icu::UnicodeString DecodeUtf8(std::string_view text) {
   return icu::UnicodeString::fromUTF8(
       icu::StringPiece(text.data(), static_cast<int32_t>(text.size())));
-}
-
-Value FromUnicode(const icu::UnicodeString& text) {
-  std::string bytes;
-  return Value::String(text.toUTF8String(bytes));
 }
 
 Status MakeRegexError(UErrorCode error) {
@@ -64,7 +60,8 @@ class Search {
  public:
   // The optional position and occurrence are the arguments `position_index` and the next.
   Search(const Invocation& call, size_t position_index, size_t flags_index)
-      : text_(ToUnicode(call.GetString(0))),
+      : is_binary_(call.collation == Collation::kBinary),
+        text_(ToUnicode(call.GetString(0))),
         position_(call.size() > position_index ? call.GetInt(position_index) : 1),
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
         status_(Prepare(call, flags_index)) {}
@@ -105,9 +102,22 @@ class Search {
  private:
   struct CompiledPattern {
     std::string source;
+    bool is_binary = false;
     uint32_t flags = 0;
     std::unique_ptr<icu::RegexPattern> pattern;
   };
+
+  // As in MySQL, each byte of a binary string is one latin1 character.
+  icu::UnicodeString ToUnicode(std::string_view text) const {
+    return is_binary_ ? DecodeUtf8(DecodeLatin1(text)) : DecodeUtf8(text);
+  }
+
+  Value FromUnicode(const icu::UnicodeString& text) const {
+    std::string bytes;
+    text.toUTF8String(bytes);
+    if (is_binary_) bytes = EncodeLatin1(bytes);
+    return Value::String(bytes);
+  }
 
   Status Prepare(const Invocation& call, size_t flags_index) {
     TL_ASSIGN_OR_RETURN(const uint32_t flags, ParseFlags(call, flags_index));
@@ -116,8 +126,9 @@ class Search {
     // No fiber is suspended during a search, so a thread can share its recent patterns.
     thread_local std::array<CompiledPattern, 16> cache;
     CompiledPattern& entry = cache[std::hash<std::string_view>()(source) % cache.size()];
-    if (entry.pattern == nullptr || entry.source != source || entry.flags != flags) {
-      entry = {std::string(source), flags,
+    if (entry.pattern == nullptr || entry.source != source || entry.is_binary != is_binary_ ||
+        entry.flags != flags) {
+      entry = {std::string(source), is_binary_, flags,
                std::unique_ptr<icu::RegexPattern>(
                    icu::RegexPattern::compile(ToUnicode(source), flags, error_))};
       if (U_FAILURE(error_)) return MakeRegexError(error_);
@@ -129,6 +140,7 @@ class Search {
     return OkStatus();
   }
 
+  bool is_binary_;
   icu::UnicodeString text_;
   int64_t position_;
   int64_t occurrence_;

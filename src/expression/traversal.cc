@@ -60,20 +60,21 @@ StatusOr<ExpressionPtr> ReadNode(ByteReader& reader, int depth) {
   }
   DataType type = ReadDataType(reader);
   const auto index = static_cast<uint32_t>(reader.ReadVarint());
+  const auto coercibility = reader.ReadFixed<Coercibility>();
   Value constant;
   if (kind == ExpressionKind::kConstant) ReadValue(reader, &constant);
-  if (!reader.ok()) return make_error();
+  if (!reader.ok() || coercibility > Coercibility::kNull) return make_error();
   switch (kind) {
     case ExpressionKind::kConstant:
-      return MakeConstant(std::move(constant), std::move(type));
+      return MakeConstant(std::move(constant), std::move(type), coercibility);
     case ExpressionKind::kColumn:
-      return MakeColumn(index, std::move(type));
+      return MakeColumn(index, std::move(type), {}, coercibility);
     case ExpressionKind::kOuterReference:
       return MakeOuterReference(index, std::move(type));
     case ExpressionKind::kParameter:
       return MakeParameter(index, std::move(type));
     case ExpressionKind::kSubquery:
-      return MakeSubquery(index, std::move(type), std::move(arguments));
+      return MakeSubquery(index, std::move(type), std::move(arguments), coercibility);
     case ExpressionKind::kCast:
       return arguments.size() == 1
                  ? StatusOr<ExpressionPtr>(MakeCast(arguments[0], std::move(type)))
@@ -88,7 +89,7 @@ StatusOr<ExpressionPtr> ReplaceArguments(const ExpressionPtr& node, ExpressionLi
   if (arguments == node->arguments()) return node;
   if (node->kind() == ExpressionKind::kCast) return MakeCast(arguments[0], node->type());
   if (node->kind() == ExpressionKind::kSubquery)
-    return MakeSubquery(node->index(), node->type(), std::move(arguments));
+    return MakeSubquery(node->index(), node->type(), std::move(arguments), node->coercibility());
   return MakeCall(node->GetFunctionName(), std::move(arguments));
 }
 
@@ -187,6 +188,7 @@ void WriteExpression(const Expression& expression, ByteWriter& writer) {
     return writer.WriteString(expression.GetFunctionName());
   WriteDataType(expression.type(), writer);
   writer.WriteVarint(expression.index());
+  writer.WriteFixed(expression.coercibility());
   if (expression.kind() == ExpressionKind::kConstant) WriteValue(expression.constant(), writer);
 }
 

@@ -24,6 +24,8 @@ struct ParameterState {
   uint16_t count = 0;
   // Clients send the types only when they change. Query attributes follow the parameters.
   std::vector<ParameterType> types;
+  // The parameters whose type is a BLOB, in ascending order. Their values are not text.
+  std::vector<uint32_t> blob_indexes;
   // From COM_STMT_SEND_LONG_DATA, by parameter index.
   std::map<uint16_t, std::string> long_data;
 };

@@ -6,7 +6,7 @@
 #include "expression/call_coercion.h"
 #include "expression/float_comparison.h"
 #include "expression/function.h"
-#include "expression/parameter_checks.h"
+#include "expression/operand_checks.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/type_name.h"
@@ -67,32 +67,47 @@ Status MakeOperandError(size_t expected_count) {
   return MakeError(kOperandColumnCount, "Operand should contain {} column(s)", expected_count);
 }
 
-StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms) {
+StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms, bool is_stored) {
   if (terms.size() == 1) return terms[0];
-  return MakeCoercedCall(name, std::move(terms));
+  return MakeCoercedCall(name, std::move(terms), is_stored);
 }
 
 // Expands a comparison of rows, which may have a single field, into comparisons of values.
 StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
-                                 const ExpressionList& right) {
+                                 const ExpressionList& right, bool is_stored) {
   if (left.size() != right.size()) return MakeOperandError(left.size());
+  const auto compare_fields = [&](std::string_view name, size_t index) {
+    return MakeCoercedCall(name, {left[index], right[index]}, is_stored);
+  };
   const std::string_view name = GetOperatorName(op);
   if (op == Operator::kEqual || op == Operator::kNullSafeEqual || op == Operator::kNotEqual) {
     ExpressionList terms(left.size());
     for (size_t i = 0; i < left.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(terms[i], MakeCoercedCall(name, {left[i], right[i]}));
+      TL_ASSIGN_OR_RETURN(terms[i], compare_fields(name, i));
     }
-    return CombineTerms(op == Operator::kNotEqual ? "or" : "and", std::move(terms));
+    return CombineTerms(op == Operator::kNotEqual ? "or" : "and", std::move(terms), is_stored);
   }
   const std::string_view strict_name = name.substr(0, 1);
-  TL_ASSIGN_OR_RETURN(Expression result, MakeCoercedCall(name, {left.back(), right.back()}));
+  TL_ASSIGN_OR_RETURN(Expression result, compare_fields(name, left.size() - 1));
   for (size_t i = left.size() - 1; i-- > 0;) {
-    TL_ASSIGN_OR_RETURN(Expression differs, MakeCoercedCall(strict_name, {left[i], right[i]}));
-    TL_ASSIGN_OR_RETURN(Expression equals, MakeCoercedCall("=", {left[i], right[i]}));
+    TL_ASSIGN_OR_RETURN(Expression differs, compare_fields(strict_name, i));
+    TL_ASSIGN_OR_RETURN(Expression equals, compare_fields("=", i));
     TL_ASSIGN_OR_RETURN(result, MakeCall("and", {equals, result}));
     TL_ASSIGN_OR_RETURN(result, MakeCall("or", {differs, result}));
   }
   return result;
+}
+
+// Adds the checks for the literals among `rows`, the first of which is compared with the others.
+Status AddLiteralChecks(std::span<const ExpressionList> rows, ExpressionList* checks) {
+  const bool is_list = rows.size() > 2;
+  for (const ExpressionList& row : rows.subspan(1)) {
+    for (size_t i = 0; i < row.size(); ++i) {
+      TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(rows[0][i], row[i], is_list, checks));
+      TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(row[i], rows[0][i], is_list, checks));
+    }
+  }
+  return OkStatus();
 }
 
 Expression MakeString(std::string_view text, Collation collation) {
@@ -129,10 +144,8 @@ bool HasQuotient(const expression::Expression& value) {
 
 ExpressionList GetOutputReferences(const BoundQuery& query) {
   ExpressionList references;
-  for (const Output& output : query.outputs) {
-    references.push_back(
-        expression::MakeColumn(output.slot, output.column.type, output.column.name));
-  }
+  references.reserve(query.outputs.size());
+  for (const Output& output : query.outputs) references.push_back(MakeOutputReference(output));
   return references;
 }
 
@@ -247,7 +260,9 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
 StatusOr<Expression> Binder::BindStoredExpression(std::string_view text, Scope& scope) {
   TL_ASSIGN_OR_RETURN(const sql::ExpressionPointer node, sql::ParseExpression(text));
   const Collation collation = std::exchange(collation_, kDefaultCollation);
+  ++stored_expression_depth_;
   StatusOr<Expression> value = BindExpression(*node, scope);
+  --stored_expression_depth_;
   collation_ = collation;
   return value;
 }
@@ -404,11 +419,13 @@ StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& sc
   if (node.op == Operator::kIn) return BindIn(node, scope);
   if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
-  return CompareRows(node.op, rows[0], rows[1]);
+  if (!IsStored()) TL_RETURN_IF_ERROR(AddLiteralChecks(rows, &result_.statement.literal_checks));
+  return CompareRows(node.op, rows[0], rows[1], IsStored());
 }
 
 StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
   TL_ASSIGN_OR_RETURN(auto rows, BindComparedRows(node.arguments, scope));
+  if (!IsStored()) TL_RETURN_IF_ERROR(AddLiteralChecks(rows, &result_.statement.literal_checks));
   ExpressionList& left = rows[0];
   const bool is_list = left.size() == 1 && node.arguments.size() > 2;
   for (Expression& field : left) {
@@ -423,10 +440,11 @@ StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
       terms.push_back(item[0]);
     } else {
       for (const Expression& field : left) TL_RETURN_IF_ERROR(state_.ChargeCopy(field));
-      TL_ASSIGN_OR_RETURN(terms.emplace_back(), CompareRows(Operator::kEqual, left, item));
+      TL_ASSIGN_OR_RETURN(terms.emplace_back(),
+                          CompareRows(Operator::kEqual, left, item, IsStored()));
     }
   }
-  return CombineTerms(is_list ? "in" : "or", std::move(terms));
+  return CombineTerms(is_list ? "in" : "or", std::move(terms), IsStored());
 }
 
 StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope) {
@@ -435,21 +453,30 @@ StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope)
   TL_ASSIGN_OR_RETURN(
       Expression value,
       BindInContext(*node.arguments[0], {type, ParameterType::Usage::kPinned}, scope));
-  TL_RETURN_IF_ERROR(expression::CheckParameterCast(value, type));
+  if (!IsStored()) TL_RETURN_IF_ERROR(expression::CheckCastOperand(value, type));
   if (!type.IsString()) {
     TL_RETURN_IF_ERROR(ValidateColumnType(type, "CAST"));
   } else if (!name.length || !type.IsBinaryString()) {
     // Only BINARY(n) pads its result.
     type = DataType::Varchar(name.length.value_or(kLongTextLength), type.collation);
   }
-  return expression::MakeCast(std::move(value), std::move(type));
+  value = expression::MakeCast(std::move(value), type);
+  // A stored definition does not record the collation of the connection that created it.
+  if (!type.IsString() || type.collation != kDefaultCollation || IsStored()) return value;
+  return MakeCall("explicit_cast", {std::move(value)});
 }
 
 StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expression& node,
                                       Scope& scope) {
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.arguments, scope));
-  TL_RETURN_IF_ERROR(derivation_.DeriveArguments(name, arguments));
-  return MakeCoercedCall(name, std::move(arguments));
+  TL_RETURN_IF_ERROR(node.kind == Kind::kCase
+                         ? derivation_.DeriveCase(node.has_operand, node.has_else, arguments)
+                         : derivation_.DeriveArguments(name, arguments));
+  for (size_t i = 1; i < arguments.size() && name == "between" && !IsStored(); ++i) {
+    TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(
+        arguments[0], arguments[i], /*is_list_item=*/true, &result_.statement.literal_checks));
+  }
+  return MakeCoercedCall(name, std::move(arguments), IsStored());
 }
 
 StatusOr<ExpressionList> Binder::BindList(const sql::ExpressionList& nodes, Scope& scope) {
@@ -550,7 +577,7 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   subquery.kind = plan::Subquery::Kind::kAny;
   const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;
   TL_ASSIGN_OR_RETURN(subquery.value, CompareRows(is_not_in ? Operator::kEqual : node.op, left,
-                                                  GetOutputReferences(query)));
+                                                  GetOutputReferences(query), IsStored()));
   if (is_not_in || (!node.is_all && node.op == Operator::kEqual)) {
     subquery.in_operands = std::move(left);
   } else if (node.is_all) {
@@ -563,11 +590,18 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
 
 Expression Binder::AddSubquery(BoundSubquery subquery, const DataType& type) {
   SlotSet arguments = GetSlots(subquery.value);
-  for (const Output& output : subquery.query->outputs) arguments.erase(output.slot);
+  for (Output& output : subquery.query->outputs) {
+    arguments.erase(output.slot);
+    // The reader of the subquery cannot choose between the text and the bytes of the parameter.
+    if (output.value->IsCall("blob_parameter"))
+      output.value = *MakeCall("ascii_blob", {output.value});
+  }
+  const Coercibility coercibility =
+      type.IsString() ? subquery.value->coercibility() : Coercibility::kImplicit;
   AddAll(subquery.outer_slots, &arguments);
   state_.subqueries.push_back(std::move(subquery));
   return expression::MakeSubquery(state_.subqueries.size() - 1, type,
-                                  state_.slots.MakeReferences(arguments));
+                                  state_.slots.MakeReferences(arguments), coercibility);
 }
 
 }  // namespace twinleaf::planner

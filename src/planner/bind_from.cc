@@ -311,7 +311,8 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
     if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
     Expression value = is_merged ? output.value
                                  : expression::MakeColumn(output.slot, std::move(type),
-                                                          state_.slots.GetName(output.slot));
+                                                          state_.slots.GetName(output.slot),
+                                                          output.value->coercibility());
     from.columns.Add(
         {"", alias, name, std::move(value), output.column.table, output.column.position});
   }

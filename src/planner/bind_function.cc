@@ -77,10 +77,11 @@ bool HaveSameKeys(const BoundWindow& left, const BoundWindow& right) {
 // Completes `result`, whose value is the amount of the INTERVAL in `bound`.
 StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool is_range,
                                              const BoundWindow& window, plan::FrameBound result) {
-  if (!is_range || window.order_keys.size() != 1 || !window.order_keys[0].value->type().HasDate()) {
+  if (!is_range || window.order_keys.size() != 1 ||
+      !window.order_keys[0].value->type().IsTemporal()) {
     return MakeError(
         kInvalidRangeFrame,
-        "A frame with an INTERVAL requires RANGE and one ORDER BY expression with a date");
+        "A frame with an INTERVAL requires RANGE and one ORDER BY expression with a date or time");
   }
   if (expression::GetConstantInteger(*result.value).value_or(-1) < 0) {
     return MakeError(kInvalidFrame, "The INTERVAL of a frame must be a non-negative constant");
@@ -90,6 +91,9 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
   TL_ASSIGN_OR_RETURN(result.value,
                       MakeCall(is_lower ? "date_sub" : "date_add",
                                {key.value, result.value, MakeConstant(Value::String(bound.unit))}));
+  if (result.value->type().HasDate() != key.value->type().HasDate()) {
+    return MakeUnsupportedError("a frame with an INTERVAL of days or more over a TIME");
+  }
   return result;
 }
 
@@ -148,7 +152,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
   }
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
   TL_ASSIGN_OR_RETURN(Expression call,
-                      expression::MakeCoercedCall(node.name, std::move(arguments)));
+                      expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));
   if (call->HasAny(expression::kVolatile)) ++state_.volatile_call_count;
   return call;
 }
@@ -220,7 +224,9 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   });
   if (found == aggregates.end()) {
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + aggregates.size() / 64));
-    const Slot slot = state_.slots.Add(function->type(), expression::FormatAggregate(*function));
+    const Slot slot = state_.slots.Add(
+        function->type(), expression::FormatAggregate(*function),
+        expression::DeriveCollation(function->call().arguments, node.name).coercibility);
     found = aggregates.insert(aggregates.end(), {slot, std::move(function)});
   }
   // The subqueries between read the aggregate's result, not its arguments.
@@ -272,7 +278,10 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
   }
   const size_t key_count = window.partition_keys.size() + window.order_keys.size();
   TL_RETURN_IF_ERROR(state_.ChargeWork(key_count * key_count / 64));
-  function.slot = state_.slots.Add(type, node.name + "() over");
+  const ExpressionList& arguments =
+      function.aggregate ? function.aggregate->call().arguments : function.arguments;
+  function.slot = state_.slots.Add(type, node.name + "() over",
+                                   expression::DeriveCollation(arguments, node.name).coercibility);
   std::vector<BoundWindow>& windows = scope.query->windows;
   TL_RETURN_IF_ERROR(state_.ChargeWork(1 + windows.size() * windows.size() / 4));
   auto found = std::ranges::find_if(
@@ -317,9 +326,12 @@ StatusOr<DataType> Binder::BindWindowCall(const sql::Expression& node, Scope& sc
     case WindowKind::kLead: {
       if (arguments.size() < 2) arguments.push_back(MakeConstant(Value::Int(1)));
       if (arguments.size() < 3) arguments.push_back(MakeConstant(Value::Null()));
-      const DataType type = MergeTypes(arguments[0]->type(), arguments[2]->type());
-      arguments[0] = ConvertTo(arguments[0], type);
-      arguments[2] = ConvertTo(arguments[2], type);
+      DataType type = MergeTypes(arguments[0]->type(), arguments[2]->type());
+      if (type.IsString() && !type.IsBinaryString()) {
+        type.collation = expression::DeriveCollation(arguments, node.name).collation;
+      }
+      TL_ASSIGN_OR_RETURN(arguments[0], ConvertToMergedType(arguments[0], type));
+      TL_ASSIGN_OR_RETURN(arguments[2], ConvertToMergedType(arguments[2], type));
       return type.WithNullable(true);
     }
     case WindowKind::kFirstValue:

@@ -99,9 +99,7 @@ Status Binder::BindBody(const sql::Query& query, Scope& scope) {
     TL_ASSIGN_OR_RETURN(BoundQueryPointer inner,
                         BindQuery(*std::get<sql::QueryPointer>(query.body), scope.parent));
     for (const Output& output : inner->outputs) {
-      from.columns.Add(
-          {.name = output.column.name,
-           .value = expression::MakeColumn(output.slot, output.column.type, output.column.name)});
+      from.columns.Add({.name = output.column.name, .value = MakeOutputReference(output)});
     }
     from.group.sources.push_back(MakeDerivedSource(std::move(inner)));
   }

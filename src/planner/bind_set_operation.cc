@@ -2,8 +2,10 @@
 
 #include <utility>
 
+#include "expression/operand.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
+#include "types/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -28,14 +30,17 @@ StatusOr<Branch> MakeBranch(BoundQueryPointer query, const SlotSet& slots, SlotT
       output.column.type = output.value->type();
       output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
     }
+    // It replaces `slot` in the conditions that move into the branch.
     const Expression value =
-        expression::MakeColumn(output.slot, output.column.type, slot_table.GetName(output.slot));
+        expression::MakeColumn(output.slot, output.column.type, slot_table.GetName(output.slot),
+                               slot_table.MakeReference(slot)->coercibility());
     DataType type = slot_table.GetType(slot);
     // A conversion to text, or to another character set, must not truncate the value.
     if (type.IsString() && type.WithNullable(true) != value->type().WithNullable(true)) {
       type = DataType::Varchar(kLongTextLength, type.collation);
     }
-    branch.computations.push_back({slot, ConvertTo(value, type)});
+    TL_ASSIGN_OR_RETURN(Expression converted, ConvertToMergedType(value, type));
+    branch.computations.push_back({slot, std::move(converted)});
   }
   return branch;
 }
@@ -83,23 +88,22 @@ StatusOr<BoundFrom> Binder::BindAppend(const std::vector<BoundQueryPointer>& ope
   for (size_t i = 0; i < operands[0]->outputs.size(); ++i) {
     const ResultColumn& first = operands[0]->outputs[i].column;
     DataType type = first.type;
-    Expression strongest = operands[0]->outputs[i].value;  // Its collation prevails.
+    ExpressionList values = {operands[0]->outputs[i].value};
     for (const BoundQueryPointer& operand : operands) {
       // The only anchor of a recursion keeps its type, even an ENUM.
       if (operands.size() == 1 || i >= operand->outputs.size()) continue;
       const Output& output = operand->outputs[i];
       type = MergeTypes(type, output.column.type)
                  .WithNullable(type.nullable || output.column.type.nullable);
-      if (output.value->type().IsString() &&
-          (!strongest->type().IsString() ||
-           output.value->coercibility() < strongest->coercibility())) {
-        strongest = output.value;
-      }
+      values.push_back(output.value);
     }
-    if (type.IsString() && !type.IsBinaryString() && strongest->type().IsString()) {
-      type.collation = strongest->type().collation;
+    const expression::DerivedCollation derived = expression::DeriveCollation(values, "UNION");
+    if (type.IsString() && !type.IsBinaryString()) {
+      if (!derived.conflict.ok())
+        return MakeErrorFromText(errors::kIllegalCollationList, GetMessage(derived.conflict));
+      type.collation = derived.collation;
     }
-    const Slot slot = state_.slots.Add(std::move(type), first.name);
+    const Slot slot = state_.slots.Add(std::move(type), first.name, derived.coercibility);
     source->slots.insert(slot);
     from.columns.Add({.name = first.name, .value = state_.slots.MakeReference(slot)});
   }

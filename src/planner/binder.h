@@ -67,6 +67,8 @@ class Binder {
   void RecordTableUse(const sql::TableName& name, TableOperation operation);
   // The tables that expression subqueries name outside derived tables, for error 1093.
   const std::vector<TableId>& subquery_tables() const { return subquery_tables_; }
+  // Those of them that have no alias.
+  const std::set<TableId>& unaliased_subquery_tables() const { return unaliased_subquery_tables_; }
 
   // bind_expression.cc
   StatusOr<Expression> BindExpression(const sql::Expression& node, Scope& scope);
@@ -114,6 +116,9 @@ class Binder {
     nesting_ -= level_count;
     return result;
   }
+
+  // Returns whether the text that is being bound comes from the catalog.
+  bool IsStored() const { return view_depth_ > 0 || stored_expression_depth_ > 0; }
 
   // bind_query.cc
   Status EnterLevels(int level_count);
@@ -191,12 +196,14 @@ class Binder {
   std::vector<ParameterType> null_parameter_types_;  // Derived again if other values do not fit.
   expression::ParameterDerivation derivation_{context_.parameter_stage == ParameterStage::kUntyped
                                                   ? &result_.parameter_types
-                                                  : &null_parameter_types_};
+                                                  : &null_parameter_types_,
+                                              collation_};
   bool parameters_fit_ = FitDerivedTypes(context_.parameter_types, context_.parameters);
   std::map<const sql::Expression*, DataType> target_columns_;  // By select item.
   CommonTables* common_tables_ = nullptr;
   std::vector<RecursiveTable*> recursive_tables_;
   std::vector<TableId> subquery_tables_;
+  std::set<TableId> unaliased_subquery_tables_;
   std::map<std::string, DataType> assigned_variables_;
   std::map<std::string, Expression> substituted_variables_;
   bool allows_implicit_defaults_ = !context_.settings.is_strict;
@@ -205,6 +212,7 @@ class Binder {
   int depth_ = 0;  // Of query blocks.
   int derived_depth_ = 0;
   int view_depth_ = 0;
+  int stored_expression_depth_ = 0;
   int expansion_depth_ = 0;  // Of views and common tables, which are bound again for each use.
   int nesting_ = 0;
 };

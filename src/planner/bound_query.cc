@@ -27,6 +27,25 @@ SlotSet GetComputedSlots(const BoundQuery& query) {
   return slots;
 }
 
+Expression MakeOutputReference(const Output& output) {
+  return expression::MakeColumn(output.slot, output.column.type, output.column.name,
+                                output.value->coercibility());
+}
+
+StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType& type) {
+  const DataType& source = value->type();
+  if (!type.IsString() || type.IsBinaryString() || !source.IsString() ||
+      GetCollationInfo(source.collation).character_set <=
+          GetCollationInfo(type.collation).character_set) {
+    return ConvertTo(value, type);
+  }
+  TL_ASSIGN_OR_RETURN(
+      const Expression checked,
+      expression::MakeCall("convertible_text",
+                           {value, expression::MakeConstant(Value::String(""), type)}));
+  return ConvertTo(checked, type);
+}
+
 SourcePointer MakeDerivedSource(BoundQueryPointer query) {
   auto source = std::make_shared<Source>();
   source->kind = Source::Kind::kDerived;

@@ -91,7 +91,7 @@ struct BoundQuery {
   JoinGroup from;
   bool is_grouped = false;
   ExpressionList group_keys;
-  bool has_grand_total = false;  // Of ROLLUP: there is a group even without input rows.
+  bool has_grand_total = false;  // Of ROLLUP: one group has all input rows.
   std::vector<plan::AggregateOutput> aggregates;
   Expression having;
   std::vector<BoundWindow> windows;
@@ -106,19 +106,27 @@ struct BoundQuery {
 // Returns the slots of the aggregates and window functions of `query`.
 SlotSet GetComputedSlots(const BoundQuery& query);
 
+// Returns the column by which an enclosing query reads `output`.
+Expression MakeOutputReference(const Output& output);
+
 // Returns a source whose rows are those of `query`.
 SourcePointer MakeDerivedSource(BoundQueryPointer query);
 
 // Returns `value`, with a cast unless it has `type` already.
 Expression ConvertTo(const Expression& value, const DataType& type);
 
+// Like ConvertTo(), for a `type` that was merged from those of several values. A character that its
+// character set lacks is error 1267.
+StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType& type);
+
 // The index of a subquery expression refers to one of these until the optimizer replaces it.
 struct BoundSubquery {
   plan::Subquery::Kind kind = plan::Subquery::Kind::kScalar;
   BoundQueryPointer query;
   Expression value;
-  SlotSet outer_slots;         // Those that `query` reads.
-  ExpressionList in_operands;  // The left side of IN, one for each output.
+  SlotSet outer_slots;          // Those that `query` reads.
+  ExpressionList outer_values;  // See Scope::outer_values.
+  ExpressionList in_operands;   // The left side of IN, one for each output.
   bool is_deterministic = true;
 };
 

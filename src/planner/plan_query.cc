@@ -26,7 +26,9 @@ StatusOr<Expression> ReuseVolatileValues(const Expression& value,
   if (!value->HasAny(expression::kVolatile)) return value;
   return expression::Rewrite(value, [&](const Expression& node) {
     const auto found = std::ranges::find(computed, node, &Computation::value);
-    return found == computed.end() ? nullptr : expression::MakeColumn(found->slot, node->type());
+    return found == computed.end()
+               ? nullptr
+               : expression::MakeColumn(found->slot, node->type(), {}, node->coercibility());
   });
 }
 
@@ -71,7 +73,7 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
   if (query.is_grouped) {
     plan::Aggregate aggregate{.keys = ComputeSlots(query.group_keys, computed, stream),
                               .aggregates = query.aggregates,
-                              .has_default_row = query.group_keys.empty() || query.has_grand_total};
+                              .has_default_row = query.group_keys.empty()};
     ApplyAggregate(std::move(aggregate), stream);
   }
   if (query.having != nullptr) {

@@ -63,7 +63,8 @@ Expression Optimizer::TryLower(const Expression& value, Stream& stream) {
   if (!value->HasAny(properties)) return value;
   bool has_failed = false;
   const auto bind_on_aggregator = [&](const Expression& node) {
-    const Slot slot = state_.slots.Add(node->type(), fmt::format("bound{}", state_.slots.size()));
+    const Slot slot = state_.slots.Add(node->type(), fmt::format("bound{}", state_.slots.size()),
+                                       node->coercibility());
     stream.bindings.push_back({slot, LowerForAggregator(node)});
     return state_.slots.MakeReference(slot);
   };
@@ -159,7 +160,8 @@ Expression Optimizer::AddSubquery(plan::Subquery subquery, const Expression& nod
   subquery.is_deterministic = state_.subqueries[node->index()].is_deterministic &&
                               !(subquery.value && subquery.value->HasAny(expression::kVolatile));
   subqueries_.push_back(std::move(subquery));
-  return expression::MakeSubquery(subqueries_.size() - 1, node->type(), node->arguments());
+  return expression::MakeSubquery(subqueries_.size() - 1, node->type(), node->arguments(),
+                                  node->coercibility());
 }
 
 Expression Optimizer::BuildSubquery(const Expression& node, const plan::NodePointer& root,
@@ -182,7 +184,7 @@ Expression Optimizer::BuildSubquery(const Expression& node, const plan::NodePoin
   ExpressionList outputs;
   for (const Output& output : subquery.query->outputs) {
     output_slots.insert(output.slot);
-    outputs.push_back(expression::MakeColumn(output.slot, output.column.type, output.column.name));
+    outputs.push_back(MakeOutputReference(output));
   }
   std::vector<plan::HashKey> keys;
   if (!subquery.in_operands.empty()) {

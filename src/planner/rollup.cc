@@ -20,9 +20,10 @@ Expression MakeInteger(size_t number) {
 class RollupExpander {
  public:
   RollupExpander(PlanningState& state, BoundQuery& query)
-      : state_(state), query_(query), keys_(query.group_keys) {}
+      : state_(state), query_(query), keys_(query.group_keys), key_values_(keys_) {}
 
   Status Expand(const GroupingCalls& calls) {
+    if (state_.volatile_call_count != 0) TL_RETURN_IF_ERROR(IsolateInput());
     TL_RETURN_IF_ERROR(AddLevels());
     for (const auto& [slot, arguments] : calls) {
       TL_ASSIGN_OR_RETURN(grouping_values_[slot], MakeGroupingValue(arguments));
@@ -40,12 +41,36 @@ class RollupExpander {
     // As in MySQL, each total follows the rows that it sums up.
     for (size_t i = 0; i < keys_.size(); ++i) {
       query_.order.push_back({is_rolled_up_[i]});
-      query_.order.push_back({query_.group_keys[i]});
+      // The group key has the text of an ENUM or SET, which has another order.
+      query_.order.push_back(
+          {keys_[i]->type().HasMembers() ? key_values_[i] : query_.group_keys[i]});
     }
     return OkStatus();
   }
 
  private:
+  // Moves the input into a derived table, so that all levels share one evaluation of its volatile
+  // conditions, keys and arguments.
+  Status IsolateInput() {
+    auto input = std::make_shared<BoundQuery>(BoundQuery{.from = query_.from, .is_volatile = true});
+    for (const Slot slot : input->from.GetSlots()) {
+      input->outputs.push_back({state_.slots.MakeReference(slot), slot, {}});
+    }
+    const auto move_to_input = [&](Expression& value) {
+      if (!value->HasAny(expression::kVolatile | expression::kUsesSubqueries)) return;
+      const Slot slot = state_.slots.Add(value->type(), "rollup input", value->coercibility());
+      input->outputs.push_back({std::exchange(value, state_.slots.MakeReference(slot)), slot, {}});
+    };
+    std::ranges::for_each(key_values_, move_to_input);
+    for (plan::AggregateOutput& aggregate : query_.aggregates) {
+      expression::AggregateCall call = aggregate.function->call();
+      std::ranges::for_each(call.arguments, move_to_input);
+      TL_ASSIGN_OR_RETURN(aggregate.function, expression::MakeAggregate(std::move(call)));
+    }
+    query_.from = {.sources = {MakeDerivedSource(std::move(input))}};
+    return OkStatus();
+  }
+
   Status AddLevels() {
     auto levels = std::make_shared<Source>();
     levels->kind = Source::Kind::kValues;
@@ -54,14 +79,11 @@ class RollupExpander {
     for (size_t i = 0; i <= keys_.size(); ++i) levels->rows.push_back({MakeInteger(i)});
     query_.from.sources.push_back(std::move(levels));
     const Expression level = state_.slots.MakeReference(slot);
-    // The level is NULL in the grand total of an empty input.
-    TL_ASSIGN_OR_RETURN(const Expression key_count, MakeCall("ifnull", {level, MakeInteger(0)}));
     for (size_t i = 0; i < keys_.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(),
-                          MakeCall("<=", {key_count, MakeInteger(i)}));
+      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(), MakeCall("<=", {level, MakeInteger(i)}));
       TL_ASSIGN_OR_RETURN(
           query_.group_keys[i],
-          MakeCall("if", {is_rolled_up_[i], MakeConstant(Value::Null()), keys_[i]}));
+          MakeCall("if", {is_rolled_up_[i], MakeConstant(Value::Null()), key_values_[i]}));
     }
     query_.group_keys.push_back(level);
     query_.has_grand_total = true;
@@ -119,6 +141,7 @@ class RollupExpander {
   PlanningState& state_;
   BoundQuery& query_;
   const ExpressionList keys_;  // As they were written.
+  ExpressionList key_values_;  // As the input provides them.
   ExpressionList is_rolled_up_;
   std::map<Slot, Expression> grouping_values_;
 };

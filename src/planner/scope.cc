@@ -91,8 +91,8 @@ void Namespace::MakeNullable() {
   for (auto* list : {&unqualified, &qualified}) {
     for (ScopeColumn& column : *list) {
       const Expression& value = column.value;
-      column.value =
-          expression::MakeColumn(value->index(), value->type().WithNullable(true), value->label());
+      column.value = expression::MakeColumn(value->index(), value->type().WithNullable(true),
+                                            value->label(), value->coercibility());
     }
   }
 }

@@ -62,7 +62,7 @@ Expression SlotResolver::ResolveSubquery(const Expression& node) {
   const Usage usage = ResolveInput(subquery.root, {}, read_slots);
   subqueries_.push_back(std::move(subquery));
   reference = expression::MakeSubquery(subqueries_.size() - 1, node->type(),
-                                       slots_.MakeReferences(usage.outer));
+                                       slots_.MakeReferences(usage.outer), node->coercibility());
   return reference;
 }
 

@@ -4,14 +4,15 @@
 
 namespace twinleaf::planner {
 
-Slot SlotTable::Add(DataType type, std::string name) {
+Slot SlotTable::Add(DataType type, std::string name, Coercibility coercibility) {
+  coercibilities_.push_back(coercibility);
   types_.push_back(std::move(type));
   names_.push_back(std::move(name));
   return types_.size() - 1;
 }
 
 Expression SlotTable::MakeReference(Slot slot) const {
-  return expression::MakeColumn(slot, types_[slot], names_[slot]);
+  return expression::MakeColumn(slot, types_[slot], names_[slot], coercibilities_[slot]);
 }
 
 ExpressionList SlotTable::MakeReferences(const SlotSet& slots) const {

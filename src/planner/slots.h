@@ -9,6 +9,7 @@
 
 namespace twinleaf::planner {
 
+using expression::Coercibility;
 using expression::ExpressionKind;
 using expression::ExpressionList;
 using plan::Expression;
@@ -19,7 +20,7 @@ using SlotSet = boost::container::flat_set<Slot>;
 class SlotTable {
  public:
   // `name` is for EXPLAIN and error messages.
-  Slot Add(DataType type, std::string name);
+  Slot Add(DataType type, std::string name, Coercibility coercibility = Coercibility::kImplicit);
   Expression MakeReference(Slot slot) const;
   ExpressionList MakeReferences(const SlotSet& slots) const;
 
@@ -33,6 +34,7 @@ class SlotTable {
  private:
   std::vector<DataType> types_;
   std::vector<std::string> names_;
+  std::vector<Coercibility> coercibilities_;
 };
 
 inline bool IsColumn(const Expression& value) { return value->kind() == ExpressionKind::kColumn; }

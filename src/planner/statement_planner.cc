@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "expression/call_coercion.h"
+#include "expression/operand.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {

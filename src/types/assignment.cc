@@ -10,6 +10,7 @@
 #include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
+#include "types/latin1.h"
 #include "types/utf8.h"
 
 namespace twinleaf {
@@ -225,23 +226,49 @@ class Assignment {
   size_t GetFittingSize(std::string_view text) const {
     if (text.size() <= column_.length) return text.size();
     if (column_.collation == Collation::kBinary) return column_.length;
-    if (column_.id != TypeId::kText) return GetPrefixSize(text, column_.length);
+    if (column_.id != TypeId::kText || IsLatin1(column_.collation))
+      return GetPrefixSize(text, column_.length);
     return GetRepresentablePrefixSize(text.substr(0, column_.length), column_.collation);
+  }
+
+  // `text` starts with the first character that the column lacks.
+  Status ReportIncorrectString(std::string_view text) {
+    std::string shown;
+    for (const char byte : text.substr(0, 6)) shown += "\\x" + FormatHex({&byte, 1});
+    return context_.Report(MakeColumnError(errors::kIncorrectColumnValue,
+                                           fmt::format("Incorrect string value: '{}'", shown)));
+  }
+
+  // From `offset` on, replaces the valid characters that the column lacks by '?'. Stops at a
+  // malformed byte.
+  void ReplaceMissingCharacters(size_t offset) {
+    const std::string_view text = value_.GetString();
+    std::string replaced(text.substr(0, offset));
+    while (offset < text.size()) {
+      const size_t start = offset;
+      if (DecodeCharacter(text, &offset) >= kInvalidCharacterBase) break;
+      const std::string_view character = text.substr(start, offset - start);
+      replaced += GetRepresentablePrefixSize(character, column_.collation) == 0 ? "?" : character;
+    }
+    value_.SetString(replaced);
   }
 
   Status AssignString() {
     ConvertToText();
     if (source_.collation != column_.collation)
       ConvertLatin1Bytes(source_, column_.collation, &value_);
-    const std::string_view text = value_.GetString();
+    std::string_view text = value_.GetString();
     const bool is_binary = column_.collation == Collation::kBinary;
     const size_t valid_size = GetRepresentablePrefixSize(text, column_.collation);
     std::string_view kept = text.substr(0, GetFittingSize(text.substr(0, valid_size)));
     if (kept.size() == valid_size && valid_size < text.size()) {
-      std::string shown;
-      for (const char byte : text.substr(valid_size, 6)) shown += "\\x" + FormatHex({&byte, 1});
-      TL_RETURN_IF_ERROR(context_.Report(MakeColumnError(
-          errors::kIncorrectColumnValue, fmt::format("Incorrect string value: '{}'", shown))));
+      TL_RETURN_IF_ERROR(ReportIncorrectString(text.substr(valid_size)));
+      // Bytes are not converted, so there the rest is malformed.
+      if (!source_.IsBinaryString()) {
+        ReplaceMissingCharacters(valid_size);
+        text = value_.GetString();
+        kept = text.substr(0, GetFittingSize(text));
+      }
     } else if (kept.size() < text.size()) {
       // MySQL rounds the number to the digits that fit, unless it has only one: 1e40.
       const bool has_one_digit = text.find('e') == (text.starts_with('-') ? 2 : 1);

@@ -15,6 +15,7 @@ inline constexpr ErrorCode kGroupConcatTruncated{1260, "HY000"};
 inline constexpr ErrorCode kOutOfRange{1264, "22003"};
 inline constexpr ErrorCode kDataTruncated{1265, "01000"};
 inline constexpr ErrorCode kIllegalCollationMix{1267, "HY000"};
+inline constexpr ErrorCode kIllegalCollationList{1271, "HY000"};
 inline constexpr ErrorCode kUnknownCollation{1273, "HY000"};
 inline constexpr ErrorCode kDuplicateMember{1291, "HY000"};
 inline constexpr ErrorCode kIncorrectValue{1292, "22007"};
@@ -38,6 +39,7 @@ inline constexpr ErrorCode kArgumentCount{1582, "42000"};
 inline constexpr ErrorCode kIncorrectParameters{1583, "42000"};
 inline constexpr ErrorCode kResultOutOfRange{1690, "22003"};
 inline constexpr ErrorCode kInvalidLogarithm{3020, "2201E"};
+inline constexpr ErrorCode kIncorrectArgumentType{3064, "HY000"};
 inline constexpr ErrorCode kInvalidJsonColumnValue{3140, "22032"};
 inline constexpr ErrorCode kInvalidJsonArgument{3141, "22032"};
 inline constexpr ErrorCode kInvalidJsonPath{3143, "42000"};
@@ -50,6 +52,8 @@ inline constexpr ErrorCode kJsonTooDeep{3157, "22032"};
 inline constexpr ErrorCode kJsonNullKey{3158, "22032"};
 inline constexpr ErrorCode kJsonPathNotCell{3165, "42000"};
 inline constexpr ErrorCode kMatchTimeout{3699, "HY000"};
+inline constexpr ErrorCode kImpossibleConversion{3854, "HY000"};
+inline constexpr ErrorCode kRegexCharacterSetMismatch{3995, "HY000"};
 
 }  // namespace twinleaf::errors
 

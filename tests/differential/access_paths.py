@@ -41,11 +41,6 @@ def create_indexed_table(generator: random.Random, name: str) -> Iterator[Statem
     yield Statement(f"INSERT INTO {name} VALUES {rows}", is_setup=True)
 
 
-def analyze_tables(*names: str) -> Iterator[Statement]:
-    """Until then, plans are likely to rest on guesses."""
-    yield Statement(f"ANALYZE TABLE {', '.join(names)}", is_setup=True)
-
-
 def generate_predicate(generator: random.Random, table: str) -> str:
     name = generator.choice([*VALUES, *VALUES, "id", "g"])
     first, second = generator.choices(VALUES.get(name, VALUES["c"]), k=2)
@@ -121,9 +116,7 @@ def generate_access_paths(generator: random.Random) -> Iterator[Statement]:
         yield from create_indexed_table(generator, name)
     yield Statement(f"CREATE {mark_extension('REFERENCE')} TABLE r (b INT, s VARCHAR(8))")
     yield Statement("INSERT INTO r SELECT b, s FROM u WHERE id < 50", is_setup=True)
-    for index in range(25):
-        if index == 5:
-            yield from analyze_tables(*ROW_COUNTS, "r")
+    for _ in range(25):
         isolation = generator.choice(["READ COMMITTED", "REPEATABLE READ"])
         yield Statement(f"SET SESSION TRANSACTION ISOLATION LEVEL {isolation}")
         if generator.random() < 0.5:

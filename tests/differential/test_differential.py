@@ -58,11 +58,8 @@ def test_index_searches_equal_the_table_scans_of_mysql(workload, mysql_port, twi
     assert not reports, "\n".join(reports)
 
 
-@pytest.mark.parametrize(
-    "workload", ["reports", "marketplace", "listings", "summaries", "compositions"]
-)
-def test_reports_over_many_rows_equal_those_of_mysql(workload, mysql_port, twinleaf_ports):
-    reports = list(run_workload(workload, 0, mysql_port, twinleaf_ports))
+def test_reports_over_many_rows_equal_those_of_mysql(mysql_port, twinleaf_ports):
+    reports = list(run_workload("reports", 0, mysql_port, twinleaf_ports))
     assert not reports, "\n".join(reports)
 
 

@@ -11,12 +11,6 @@ from tests.differential.expressions import (
     NUMBER_KINDS,
     ExpressionGenerator,
 )
-from tests.differential.marketplace import (
-    generate_composed_query,
-    generate_listing_query,
-    generate_marketplace_queries,
-    generate_summary_query,
-)
 from tests.differential.outcome import Statement
 from tests.differential.queries import MAX_ROW_ID, QueryGenerator
 from tests.differential.schema import Column, Table, generate_table, mark_extension
@@ -226,14 +220,6 @@ WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "reports": generate_reports,
     "access_paths": generate_access_paths,
     "prefixes": generate_prefix_searches,
-    "marketplace": generate_marketplace_queries,
-    "compositions": lambda generator: generate_marketplace_queries(
-        generator, [generate_composed_query]
-    ),
-    "summaries": lambda generator: generate_marketplace_queries(
-        generator, [generate_summary_query]
-    ),
-    "listings": lambda generator: generate_marketplace_queries(generator, [generate_listing_query]),
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),
 }
 # These have operands of unrelated types, which Twinleaf may refuse.

@@ -83,10 +83,19 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
     return MakeError(errors::kInvalidArgument, "Incorrect arguments to EXECUTE");
   }
   Row parameters;
+  std::vector<uint32_t> blob_indexes;
   for (const sql::ExpressionPointer& variable : statement.arguments) {
     parameters.push_back(session.GetUserVariable(variable->name));
+    if (parameters.back().kind() == ValueKind::kString &&
+        session.GetUserVariableCollation(variable->name) == Collation::kBinary) {
+      blob_indexes.push_back(parameters.size() - 1);
+    }
   }
-  return ExecutePrepared(prepared, found->second.database, {session, request.result, parameters});
+  return ExecutePrepared(prepared, found->second.database,
+                         {.session = session,
+                          .result = request.result,
+                          .parameters = parameters,
+                          .blob_indexes = blob_indexes});
 }
 
 }  // namespace twinleaf::aggregator

@@ -73,7 +73,7 @@ TEST(AssignmentTest, StrictModeRefusesWhatIgnoreAdjusts) {
       {DataType::Numeric(4, 2), "-99.995", 1264, "-99.99"},
       {DataType::Varchar(2), "äöü", 1406, "äö"},
       {DataType::Varchar(5), "a\xff", 1366, "a"},
-      {DataType::Varchar(5, Collation::kUtf8mb3GeneralCi), "a😀", 1366, "a"},
+      {DataType::Varchar(5, Collation::kUtf8mb3GeneralCi), "a😀", 1366, "a?"},
       {DataType::Temporal(TypeId::kDate), "2023-02-29", 1292, "0000-00-00"},
       {DataType::Temporal(TypeId::kTimestamp), "2039-01-01", 1292, "0000-00-00 00:00:00"},
       {DataType::Temporal(TypeId::kTime), "839:00:00", 1292, "838:59:59"},
