@@ -122,6 +122,15 @@ std::span<const ForeignKeyReference> Catalog::GetReferencingKeys(const Table& pa
   return found->second;
 }
 
+void SkipIds(uint32_t count, topology::CatalogState& state) {
+  std::string& entry = (*state.mutable_entries())[kNextIdKey];
+  stored::IdAllocator allocator;
+  // Catalog::Decode() reports a malformed entry.
+  if (!allocator.ParseFromString(entry)) return;
+  allocator.set_next_id(allocator.next_id() + count);
+  entry = SerializeEntry(allocator);
+}
+
 CatalogEditor::CatalogEditor(const Catalog& base) : next_id_(base.next_id()) {
   change_.set_expected_version(base.version());
 }

@@ -83,6 +83,9 @@ class Catalog {
 
 using CatalogPointer = std::shared_ptr<const Catalog>;
 
+// Makes `state` never allocate its next `count` ids, which lost versions may have used.
+void SkipIds(uint32_t count, topology::CatalogState& state);
+
 // Builds one atomic change of a catalog version.
 class CatalogEditor {
  public:

@@ -1,1 +1,1 @@
-twinleaf_add_library(master twinleaf_consensus twinleaf_topology)
+twinleaf_add_library(master twinleaf_catalog twinleaf_consensus twinleaf_topology)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -37,6 +38,18 @@ Status ApplyCatalogChange(const topology::CatalogChange& change, topology::Catal
   for (const auto& [key, value] : change.puts()) (*catalog.mutable_entries())[key] = value;
   catalog.set_version(catalog.version() + 1);
   return OkStatus();
+}
+
+// A request from before its aggregator's failure may depend on a user-level lock that has ended.
+Status CheckRequester(const ClusterState& state, Requester requester, uint64_t map_version) {
+  const Node* node = FindNode(state, requester.node_id);
+  if (node == nullptr) {
+    return MakeError(errors::kNoMaster, "this aggregator is not a member of the cluster");
+  }
+  if (node->failure_map_version() <= map_version) return OkStatus();
+  return MakeError(errors::kVersionConflict,
+                   "the request has map version {}, but its node failed or restarted in version {}",
+                   map_version, node->failure_map_version());
 }
 
 bool HasNameOrAddress(const Node& node, const std::string& text) {
@@ -137,8 +150,20 @@ Status ChangeNode(MapEditor& editor, const NodeChange& change, const std::string
     if (change.action() == NodeChange::ADD) return RestoreRemovedLeaf(editor, text);
     return MakeError(errors::kInvalidArgument, "no node has the name or address '{}'", text);
   }
-  if (change.accepts_data_loss()) {
-    TL_RETURN_IF_ERROR(abandons_leaf ? AbandonCopies(editor, *node) : ForceCopies(editor, *node));
+  if (change.has_role() && node->role() != change.role()) {
+    return MakeError(errors::kInvalidArgument, "'{}' is not {}", text,
+                     change.role() == Node::LEAF ? "a leaf" : "an aggregator");
+  }
+  if (abandons_leaf) {
+    std::set<NodeId> abandoned_ids;
+    for (const std::string& name : change.nodes()) {
+      if (const Node* named = FindNamedNode(editor.state(), name, /*prefers_replaced=*/true)) {
+        abandoned_ids.insert(named->id());
+      }
+    }
+    TL_RETURN_IF_ERROR(AbandonCopies(editor, *node, abandoned_ids));
+  } else if (change.accepts_data_loss()) {
+    TL_RETURN_IF_ERROR(ForceCopies(editor, *node));
   }
   if (change.action() == NodeChange::REMOVE) return RemoveNode(editor, *node);
   if (node->role() != Node::LEAF) {
@@ -190,6 +215,7 @@ Status RestoreRedundancy(MapEditor& editor) {
   for (Node& leaf : *editor.state().mutable_nodes()) {
     const Node* partner = editor.FindNode(leaf.partner_id());
     if (partner == nullptr || !leaf.is_down() || partner->is_down()) continue;
+    if (leaf.assignment() == Node::DETACHED) continue;
     if (ReplaceWithSpare(editor, leaf)) {
       is_changed = true;
     } else if (HasOtherCompletePair(editor.state(), leaf)) {
@@ -246,6 +272,7 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
   ClusterState& state = editor.state();
   switch (change.change_case()) {
     case topology::MapChange::kCatalog:
+      TL_RETURN_IF_ERROR(CheckRequester(state, requester, change.requester_map_version()));
       return ApplyCatalogChange(change.catalog(), *state.mutable_catalog());
     case topology::MapChange::kNode:
       return ApplyNodeChange(editor, requester, change.node());
@@ -262,6 +289,8 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
     case topology::MapChange::kPartitions:
       ApplyLeafRequest(editor, change.partitions());
       return OkStatus();
+    case topology::MapChange::kRepairedLossEpochSum:
+      return CompleteRepair(editor, change.repaired_loss_epoch_sum());
     case topology::MapChange::CHANGE_NOT_SET:
       break;
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <tuple>
 #include <utility>
 
 #include "base/errors.h"
@@ -14,16 +15,28 @@ using topology::Copy;
 using topology::Node;
 using topology::Partition;
 
-// Returns the copy that has most likely lost the fewest writes, or null.
-const Copy* FindSurvivingCopy(const ClusterState& state, const Partition& partition) {
-  const Copy* survivor = nullptr;
+// A copy without a boot id has never been in sync, so it is empty or partial.
+bool WasComplete(const Copy& copy) { return copy.boot_id() != 0; }
+
+// A higher rank has lost fewer writes.
+std::tuple<bool, bool, Epoch> RankCopy(const Copy& copy) {
+  return {copy.in_sync(), WasComplete(copy), copy.in_sync() ? 0 : copy.drop_epoch()};
+}
+
+// Returns the leaf, running or able to return, whose copy has lost the fewest writes, or null.
+const Node* FindSurvivingLeaf(const ClusterState& state, const Partition& partition,
+                              const std::set<NodeId>& abandoned_ids) {
+  const auto rank = [&](const Node& leaf) {
+    return std::pair(RankCopy(*FindCopy(partition, leaf.id())), !leaf.is_down());
+  };
+  const Node* survivor = nullptr;
   for (const Copy& copy : partition.copies()) {
-    if (MakeLeafLookup(state)(copy.node_id()).is_down) continue;
-    // A copy without a boot id has never been in sync.
-    const auto rank = [](const Copy& ranked) {
-      return std::pair(ranked.in_sync(), ranked.boot_id() != 0);
-    };
-    if (survivor == nullptr || rank(copy) > rank(*survivor)) survivor = &copy;
+    const Node* leaf = FindNode(state, copy.node_id());
+    if (leaf == nullptr || abandoned_ids.contains(leaf->id()) ||
+        (leaf->is_down() && leaf->assignment() == Node::REMOVING)) {
+      continue;
+    }
+    if (survivor == nullptr || rank(*leaf) > rank(*survivor)) survivor = leaf;
   }
   return survivor;
 }
@@ -43,7 +56,7 @@ Status CheckAggregatorsAreUp(const ClusterState& state, const Node& leaf) {
 
 }  // namespace
 
-Status AbandonCopies(MapEditor& editor, const Node& leaf) {
+Status AbandonCopies(MapEditor& editor, const Node& leaf, const std::set<NodeId>& abandoned_ids) {
   ClusterState& state = editor.state();
   if (!leaf.is_down()) {
     return MakeError(errors::kInvalidArgument, "'{}' is running, so FORCE does not apply",
@@ -57,12 +70,19 @@ Status AbandonCopies(MapEditor& editor, const Node& leaf) {
     const bool is_awaited =
         copy != nullptr && copy->in_sync() && partition.refusal() != Partition::NO_REFUSAL;
     if (!is_primary && !is_awaited) continue;
-    const Copy* survivor = FindSurvivingCopy(state, partition);
+    const Node* survivor = FindSurvivingLeaf(state, partition, abandoned_ids);
     if (survivor == nullptr) {
       return MakeError(errors::kInvalidArgument, "no running leaf has a copy of partition {}", id);
     }
+    if (survivor->is_down()) {
+      return MakeError(
+          errors::kInvalidArgument,
+          "no running leaf has the most recent remaining copy of partition {}; start or "
+          "attach leaf '{}', or name it too if its disk is lost",
+          id, survivor->name());
+    }
     if (is_primary) TL_RETURN_IF_ERROR(CheckAggregatorsAreUp(state, leaf));
-    AcceptDataLoss(survivor->node_id(), MakeLeafLookup(state), &partition);
+    AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition);
     ++partition_count;
   }
   if (partition_count == 0) return OkStatus();
@@ -76,19 +96,38 @@ Status ForceCopies(MapEditor& editor, const Node& leaf) {
   ClusterState& state = editor.state();
   int partition_count = 0;
   for (Partition& partition : *state.mutable_partitions()) {
-    if (partition.refusal() != Partition::NO_REFUSAL &&
-        AcceptDataLoss(leaf.id(), MakeLeafLookup(state), &partition)) {
-      ++partition_count;
+    const Copy* copy = FindCopy(partition, leaf.id());
+    if (copy == nullptr || leaf.is_down() || partition.refusal() == Partition::NO_REFUSAL) continue;
+    // A map from old disks does not know what a diverged copy holds.
+    if (!WasComplete(*copy) && partition.refusal() != Partition::DIVERGED_COPY &&
+        WasComplete(*FindCopy(partition, FindSurvivingLeaf(state, partition, {})->id()))) {
+      continue;
     }
+    AcceptDataLoss(leaf.id(), MakeLeafLookup(state), &partition);
+    ++partition_count;
   }
   if (partition_count == 0) {
-    return MakeError(errors::kInvalidArgument,
-                     "'{}' is down or has no copy of a partition that refuses service, so FORCE "
-                     "does not apply",
-                     leaf.name());
+    return MakeError(
+        errors::kInvalidArgument,
+        "'{}' is down or has no complete copy of a partition that refuses service, so FORCE "
+        "does not apply",
+        leaf.name());
   }
   editor.AddEvent("data_loss_accepted", leaf.name(),
                   fmt::format("{} partitions continue from its copies", partition_count));
+  return OkStatus();
+}
+
+Status CompleteRepair(MapEditor& editor, uint64_t loss_epoch_sum) {
+  if (SumLossEpochs(editor.state()) != loss_epoch_sum) {
+    return MakeError(errors::kVersionConflict, "another FORCE command has run during the repair");
+  }
+  int partition_count = 0;
+  for (Partition& partition : *editor.state().mutable_partitions()) {
+    if (EndRepair(&partition)) ++partition_count;
+  }
+  if (partition_count == 0) return OkStatus();
+  editor.AddEvent("tables_repaired", "", fmt::format("{} partitions serve again", partition_count));
   return OkStatus();
 }
 

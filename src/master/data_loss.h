@@ -1,6 +1,9 @@
 #ifndef TWINLEAF_MASTER_DATA_LOSS_H_
 #define TWINLEAF_MASTER_DATA_LOSS_H_
 
+#include <cstdint>
+#include <set>
+
 #include "base/status.h"
 #include "master/map_editor.h"
 
@@ -8,12 +11,18 @@
 namespace twinleaf::master {
 
 // Makes each partition that waits for its in-sync copy on `leaf`, which must be down, continue from
-// another copy.
-Status AbandonCopies(MapEditor& editor, const topology::Node& leaf);
+// its most recent other copy. Fails if that copy is on a leaf that is down, unless the leaf is
+// being removed or is among the `abandoned_ids` of the same command.
+Status AbandonCopies(MapEditor& editor, const topology::Node& leaf,
+                     const std::set<NodeId>& abandoned_ids);
 
 // Makes each partition whose primary refuses service continue from its copy on `leaf`, which must
-// be up.
+// be up. Skips a copy that has never been complete, if a complete one runs or can return.
 Status ForceCopies(MapEditor& editor, const topology::Node& leaf);
+
+// Opens the partitions that these commands have closed to clients, unless another one has run since
+// topology::SumLossEpochs() gave `loss_epoch_sum`.
+Status CompleteRepair(MapEditor& editor, uint64_t loss_epoch_sum);
 
 }  // namespace twinleaf::master
 

@@ -9,11 +9,13 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "catalog/catalog.h"
 #include "master/messages.h"
 #include "master/node_lifecycle.h"
 #include "master/pairing.h"
 #include "master/reconciler.h"
 #include "master/voter_selection.h"
+#include "topology/map_lineage.h"
 
 namespace twinleaf::master {
 namespace {
@@ -51,6 +53,7 @@ bool IsUrgent(const topology::MapChange& change, const topology::ClusterState& s
 void SkipLostVersions(uint64_t gap, topology::ClusterState& state) {
   state.set_version(state.version() + gap);
   state.mutable_catalog()->set_version(state.catalog().version() + gap);
+  catalog::SkipIds(gap, *state.mutable_catalog());
   for (topology::Partition& partition : *state.mutable_partitions()) {
     if (partition.epoch() != 0) partition.set_epoch(partition.epoch() + gap);
   }
@@ -82,8 +85,9 @@ Master::Master(const io::Environment& environment, rpc::Transport* transport,
   const consensus::Value& value = leader_->value();
   MapEditor editor(&state_, environment_.clock->GetWallTime());
   const bool is_forced = state_.version() != value.index();
-  is_state_confirmed_ = is_forced;
+  is_forced_ = is_forced;
   if (is_forced) SkipLostVersions(value.index() - state_.version(), state_);
+  RecordTermStart(value.term(), is_forced, state_);
   state_.set_master_id(description.id());
   state_.set_term(consensus::GetTermNumber(value.term()));
   RegisterNode(editor, description);
@@ -113,8 +117,7 @@ void Master::HandleHeartbeat(Requester sender, const Heartbeat& heartbeat, Heart
   degradation_detector_.RecordHealth(node->id(), sender.boot_id, heartbeat.health(),
                                      detector_.now());
   reply.set_needs_disk_probe(degradation_detector_.NeedsDiskProbe(node->id()));
-  is_state_confirmed_ |=
-      node->id() != state_.master_id() && heartbeat.map_version() <= committed_version_;
+  if (heartbeat.map_version() <= committed_version_) confirming_node_ids_.insert(node->id());
   // Returns and refusals are acted on at once, not at the next tick.
   bool is_urgent = node->is_down() && !detector_.IsResponsive(node->id());
   detector_.RecordHeartbeat(*node, sender.boot_id, heartbeat);
@@ -135,11 +138,12 @@ void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
     return;
   }
   // No other voter can tell a sole voter that its disk is from before the cluster grew.
-  if (request.change().has_catalog() && state_.voter_ids_size() == 1 && !is_state_confirmed_) {
-    SendChangeReply(*transport_, requester.node_id, request.id(),
-                    MakeError(errors::kNoMaster,
-                              "the master is the only voter, and no other node has reached it yet"),
-                    0);
+  if (request.change().has_catalog() && state_.voter_ids_size() == 1 && !IsStateConfirmed()) {
+    SendChangeReply(
+        *transport_, requester.node_id, request.id(),
+        MakeError(errors::kNoMaster,
+                  "the master is the only voter, and no leaf with partitions has reached it yet"),
+        0);
     return;
   }
   const uint64_t number = next_request_number_++;
@@ -181,6 +185,13 @@ void Master::FailPendingRequests() {
 
 bool Master::HasQuorum() const {
   return committed_version_ != 0 && leader_->GetQuorumAge() < consensus::kLeaderTimeout;
+}
+
+// A new node would also confirm the initial disk of a cluster that has long been in use.
+bool Master::IsStateConfirmed() const {
+  return is_forced_ || std::ranges::any_of(state_.home_leaf_ids(), [this](NodeId leaf_id) {
+           return confirming_node_ids_.contains(leaf_id);
+         });
 }
 
 void Master::HandleTick() {
@@ -235,7 +246,7 @@ void Master::RunStep() {
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
-  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster());
+  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster(), lost_ids);
   ReportCompletedFailovers(editor);
   DeleteRemovedNodes(editor);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);

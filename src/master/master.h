@@ -65,6 +65,7 @@ class Master {
     std::vector<int> partition_ids;
   };
 
+  bool IsStateConfirmed() const;
   void HandleTick();
   void DetectFailures();
   void ScheduleStep(bool is_urgent);
@@ -87,8 +88,10 @@ class Master {
   // Tells whether a step has changed `state_`.
   std::string proposed_bytes_;
   uint64_t committed_version_ = 0;
-  // An operator has forced this election, or another node has known of no later version.
-  bool is_state_confirmed_ = false;
+  // An operator has forced this election.
+  bool is_forced_ = false;
+  // The nodes that have known of no later version.
+  std::set<NodeId> confirming_node_ids_;
   bool is_proposing_ = false;
   bool is_step_urgent_ = false;
   MonotonicTime step_time_;

@@ -92,6 +92,7 @@ void RegisterNode(MapEditor& editor, const Node& description) {
   if (node.boot_id() != description.boot_id()) {
     editor.RecordEndOfBoot(node);
     node.clear_is_stopping();
+    node.set_failure_map_version(state.version() + 1);
   }
   node.set_boot_id(description.boot_id());
 
@@ -146,7 +147,11 @@ void DeleteRemovedNodes(MapEditor& editor) {
     editor.RecordEndOfBoot(node);
     *state.add_removed_nodes() = node;
     if (state.removed_nodes_size() > kMaxRemovedNodeCount) {
-      state.mutable_removed_nodes()->DeleteSubrange(0, 1);
+      // The list must go on showing whether a removed aggregator can exist.
+      const bool keeps_oldest =
+          state.removed_nodes(0).role() == Node::AGGREGATOR &&
+          std::ranges::count(state.removed_nodes(), Node::AGGREGATOR, &Node::role) == 1;
+      state.mutable_removed_nodes()->DeleteSubrange(keeps_oldest ? 1 : 0, 1);
     }
     state.mutable_nodes()->DeleteSubrange(index, 1);
   }

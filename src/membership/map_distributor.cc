@@ -6,8 +6,10 @@
 #include <optional>
 #include <utility>
 
+#include "base/errors.h"
 #include "membership/messages.h"
 #include "topology/map_delta.h"
+#include "topology/map_lineage.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -38,7 +40,7 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
                   [this] { return map_->state().SerializeAsString(); }) {}
 
 void MapDistributor::Publish(ClusterState state) {
-  if (state.version() <= map_->version()) return;
+  if (state.version() <= map_->version() || !RequireSameHistory(state)) return;
   MembershipMessage message;
   const std::string delta = ComputeDelta(map_->state(), state).SerializeAsString();
   message.mutable_map_update()->add_deltas(delta);
@@ -89,6 +91,13 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
     if (!delta.ParseFromString(bytes)) break;
     newest_version = delta.changes().version();
     if (!state && delta.base_version() == map_->version()) state = map_->state();
+    if (state && delta.base_version() == state->version() &&
+        delta.base_term_id() != GetTermId(*state)) {
+      // The sender has another history, so only its whole map is of use.
+      MembershipMessage message;
+      message.set_fetch_after_version(0);
+      return SendMessage(*transport_, node_id, message);
+    }
     if (state && ApplyDelta(delta, *state).ok()) {
       AddToHistory(delta.base_version(), std::move(bytes));
     }
@@ -110,11 +119,24 @@ void MapDistributor::HandleSnapshot(ClusterState state) {
       is_saving_identity_ = false;
       HandleSnapshot(std::move(state));
     });
-  } else if (state.cluster_id() == identity_.cluster_id()) {
+  } else if (state.cluster_id() == identity_.cluster_id() && RequireSameHistory(state)) {
     history_.clear();
     history_size_ = 0;
     Adopt(std::move(state));
   }
+}
+
+bool MapDistributor::RequireSameHistory(const ClusterState& state) const {
+  if (!LacksCatalogChanges(state, map_->state())) return true;
+  const topology::Node* master = FindNode(state, state.master_id());
+  environment_.runtime->Terminate(MakeError(
+      errors::kVersionConflict,
+      "version {} of the cluster map, from the master '{}', lacks schema or account changes of "
+      "this "
+      "node's version {}, because voters were started with old disks; stop the nodes of the "
+      "unwanted history, and start them with their current or with empty data directories",
+      state.version(), master != nullptr ? master->name() : "", map_->version()));
+  return false;
 }
 
 void MapDistributor::AddToHistory(uint64_t base_version, std::string delta) {

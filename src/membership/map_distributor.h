@@ -43,6 +43,8 @@ class MapDistributor {
   };
 
   void HandleSnapshot(topology::ClusterState state);
+  // Terminates the node, and returns false, if adopting `state` would lose catalog changes.
+  bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);
   void Adopt(topology::ClusterState state);
 

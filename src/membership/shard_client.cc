@@ -53,6 +53,7 @@ void ShardClient::QueryEpochs(EpochCallback callback) {
 }
 
 void ShardClient::SubmitChange(topology::MapChange change, StatusCallback callback) {
+  change.set_requester_map_version(map_->version());
   services_.loop->Post(
       [this, change = std::move(change), callback = BindToShard(std::move(callback))]() mutable {
         services_.link->SendRequest(std::move(change), std::move(callback));

@@ -51,8 +51,14 @@ bool AggregatorPoller::PollRouting(MonotonicTime since, uint64_t map_version) {
   const auto is_down_aggregator = [](const topology::Node& node) {
     return node.role() == topology::Node::AGGREGATOR && node.is_down();
   };
+  const topology::ClusterState& state = control_->GetMap()->state();
+  // A removed aggregator that is cut off still routes by a map that lists it.
+  if (std::ranges::count(state.removed_nodes(), topology::Node::AGGREGATOR,
+                         &topology::Node::role) != 0) {
+    return false;
+  }
   // A boot that the map does not name can have more shards than the map says.
-  return std::ranges::none_of(control_->GetMap()->state().nodes(), is_down_aggregator) &&
+  return std::ranges::none_of(state.nodes(), is_down_aggregator) &&
          PollAggregators({since}, [&](const topology::Node& node, const Aggregator& aggregator) {
            return aggregator.boot_id == node.boot_id() && aggregator.map_version >= map_version;
          });

@@ -33,8 +33,9 @@ class AggregatorPoller {
   // to `fenced_endpoints` and then answered, at `since` or later. Asks those that have not.
   bool PollEveryBoot(MonotonicTime since, std::span<const rpc::Endpoint> fenced_endpoints);
 
-  // Returns whether every aggregator, also one that is down, routes by `map_version` or a later map
-  // according to its answer to a query sent at `since` or later. Asks those that have not said so.
+  // Returns whether every aggregator, also one that is down or removed, routes by `map_version` or
+  // a later map according to its answer to a query sent at `since` or later. Asks those that have
+  // not said so.
   bool PollRouting(MonotonicTime since, uint64_t map_version);
 
   // Returns the highest position that any answer has held for the partition `id`.

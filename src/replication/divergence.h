@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_REPLICATION_DIVERGENCE_H_
 #define TWINLEAF_REPLICATION_DIVERGENCE_H_
 
+#include <optional>
 #include <span>
 
 #include "replication/partition_log.h"
@@ -23,9 +24,10 @@ bool CanTruncateLog(const topology::Partition& partition, LogPosition committed,
                     Lsn common_lsn);
 
 // Compares the log of a verified primary with that of `node_id`, whose `epoch_ends` are not empty.
+// `fork_lsn` is the result of FindForkLsn().
 Divergence ClassifyDivergence(const topology::Partition& partition, const PartitionLog& primary_log,
                               NodeId node_id, LogPosition committed,
-                              std::span<const LogPosition> epoch_ends);
+                              std::span<const LogPosition> epoch_ends, std::optional<Lsn> fork_lsn);
 
 }  // namespace twinleaf::replication
 

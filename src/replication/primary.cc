@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/epoch_continuation.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
 
@@ -297,6 +298,9 @@ void Primary::AdvanceStart() {
       return lease_timer_.Start(expiry - now, [this] { context_->schedule_advance(); });
     }
     phase_ = Phase::kCommittingTail;
+    if (!is_boot_confirmed_) {
+      Append(EncodeContinuation(*context_->store, log_, context_->boot_id), Urgency::kImmediate);
+    }
     if (log_.last().epoch < epoch_) Append({}, Urgency::kImmediate);
     AdvanceCommit();
   }

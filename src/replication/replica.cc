@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/epoch_continuation.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -83,6 +84,7 @@ void Replica::SendProbeReply(bool includes_tail) {
     entry->set_epoch(record.position.epoch);
     entry->set_batch(std::string(record.batch));
   }
+  reply.set_continuations(ReadContinuations(*context_->store, log_));
   reply.set_needs_snapshot(has_requested_snapshot_);
   reply.set_has_lost_records(context_->log_writer->HasLostRecordsOf(GetOwnCopy().boot_id()));
   peer_->Send({Section::Kind::kProbeReply, log_.id(), session_, {}, 0, reply.SerializeAsString()});

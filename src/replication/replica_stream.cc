@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/errors.h"
 #include "replication/divergence.h"
+#include "replication/epoch_continuation.h"
 #include "replication/timing.h"
 
 namespace twinleaf::replication {
@@ -101,9 +102,11 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
 
 bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
   const std::vector<LogPosition> epoch_ends = DecodeEpochEnds(reply);
+  const std::optional<Lsn> fork_lsn =
+      FindForkLsn(*context_->store, log_, reply.continuations(), log_.FindCommonLsn(epoch_ends));
   const Divergence divergence =
       ClassifyDivergence(context_->GetPartition(log_.id()), log_, node_id(),
-                         DecodePosition(reply.committed()), epoch_ends);
+                         DecodePosition(reply.committed()), epoch_ends, fork_lsn);
   if (divergence == Divergence::kUnexplained) return false;
   needs_archive_ = divergence == Divergence::kAccepted;
   acknowledged_lsn_ = 0;

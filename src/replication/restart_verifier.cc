@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "replication/divergence.h"
+#include "replication/epoch_continuation.h"
 #include "replication/replica_stream.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
@@ -14,6 +15,14 @@ namespace twinleaf::replication {
 
 using topology::Copy;
 using topology::Partition;
+
+namespace {
+
+bool HasSeveralLeaves(const topology::ClusterState& state) {
+  return std::ranges::count(state.nodes(), topology::Node::LEAF, &topology::Node::role) > 1;
+}
+
+}  // namespace
 
 RestartVerifier::RestartVerifier(ShardContext* context, PartitionLog* log)
     : context_(context), log_(log), start_time_(context->GetTime()) {
@@ -35,7 +44,16 @@ void RestartVerifier::CompareLogs(NodeId node_id, const wire::ProbeReply& reply)
   const bool is_reference = IsReferenceCopy(*copy);
   answers_[node_id] = {DecodeEpochEnds(reply).back(), is_reference, !reply.has_lost_records()};
   reported_position_ = std::max(reported_position_, DecodePosition(reply.committed()));
-  if (is_reference && !AdoptTail(reply)) is_stale_ = true;
+  const std::vector<LogPosition> epoch_ends = DecodeEpochEnds(reply);
+  if (FindForkLsn(*context_->store, *log_, reply.continuations(),
+                  log_->FindCommonLsn(epoch_ends))) {
+    // Only a later epoch shows which of the two logs the pair has continued.
+    answers_[node_id].is_forked = true;
+    is_stale_ |= is_reference && epoch_ends.back().epoch > log_->last().epoch;
+    is_diverged_ |= is_reference && epoch_ends.back().epoch == log_->last().epoch;
+  } else if (is_reference && !AdoptTail(reply)) {
+    is_stale_ = true;
+  }
 }
 
 bool RestartVerifier::ForgetUnusedReply(const Copy& copy) {
@@ -65,6 +83,7 @@ bool RestartVerifier::AdoptTail(const wire::ProbeReply& reply) {
 
 RestartVerifier::Verdict RestartVerifier::GetVerdict(MonotonicTime grant_expiry) {
   if (!context_->options.safeguards.verifies_restart) return Verdict::kComplete;
+  if (is_diverged_) return RefuseService(Partition::DIVERGED_COPY);
   if (is_stale_ && context_->HasOtherInSyncCopy(GetPartition())) return Verdict::kStale;
   // Even if they are not needed as evidence, witnesses and aggregators get the time for a veto.
   const std::optional<WitnessState> witnessed = QueryWitnesses();
@@ -87,6 +106,11 @@ RestartVerifier::Verdict RestartVerifier::WeighEvidence(
     const std::optional<WitnessState>& witnessed, MonotonicTime grant_expiry) {
   const Partition& partition = GetPartition();
   const bool is_only_copy = !context_->HasOtherInSyncCopy(partition);
+  // A primary of a later release has witnesses or a dropped replica before it serves alone.
+  if (is_only_copy && partition.witness_version() == 0 && partition.drop_epoch() == 0 &&
+      partition.is_primary_started() && HasSeveralLeaves(context_->control->GetMap()->state())) {
+    return RefuseService(Partition::UNWITNESSED_COPY);
+  }
   if (is_only_copy && !witnessed) return AwaitEvidence(Partition::NO_WITNESS_QUORUM);
   if (is_only_copy && log_->last().epoch >= partition.drop_epoch()) return Verdict::kComplete;
 
@@ -125,7 +149,8 @@ bool RestartVerifier::CanContinueEpoch() const {
   const auto is_covered = [this](const Copy& copy) {
     const auto answer = answers_.find(copy.node_id());
     return copy.node_id() == context_->local.node_id ||
-           (answer != answers_.end() && answer->second.last <= log_->last());
+           (answer != answers_.end() && !answer->second.is_forked &&
+            answer->second.last <= log_->last());
   };
   return context_->HasOtherInSyncCopy(GetPartition()) &&
          std::ranges::all_of(GetPartition().copies(), is_covered);

@@ -47,6 +47,7 @@ class RestartVerifier {
     LogPosition last;
     bool is_compared = false;
     bool is_intact = false;  // Its log was not cut at a damaged frame.
+    bool is_forked = false;  // See FindForkLsn().
   };
 
   const topology::Partition& GetPartition() const { return context_->GetPartition(log_->id()); }
@@ -67,6 +68,7 @@ class RestartVerifier {
   // The latest position that a witness has stored, or that a copy has committed.
   LogPosition reported_position_;
   bool is_stale_ = false;
+  bool is_diverged_ = false;
   topology::Partition::Refusal refusal_ = topology::Partition::NO_REFUSAL;
 };
 

@@ -316,13 +316,20 @@ void ShardReplicator::DeleteIfRemoved(LocalCopy& copy) {
   const PartitionId id = copy.state.log.id();
   // A removal begins an epoch. A map without that epoch can be older than the copy.
   if (FindAssignedCopy(id) != nullptr || id >= context_.control->GetMap()->partition_count() ||
-      context_.GetPartition(id).epoch() <= copy.state.log.last().epoch ||
-      std::exchange(copy.is_being_deleted, true)) {
+      context_.GetPartition(id).epoch() <= copy.state.log.last().epoch || copy.is_being_deleted) {
     return;
   }
   const PartitionLog& log = copy.state.log;
-  if (log.last().lsn == 0 || log.committed().epoch >= context_.GetPartition(id).loss_epoch())
-    return DeleteCopy(copy);
+  const topology::Partition& partition = context_.GetPartition(id);
+  if (log.last().lsn == 0 || log.committed().epoch >= partition.loss_epoch()) {
+    // The copy of a leaf that was removed while it was down may have no replacement yet.
+    copy.is_being_deleted =
+        log.last().lsn == 0 ||
+        std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) >= 2;
+    if (copy.is_being_deleted) DeleteCopy(copy);
+    return;
+  }
+  copy.is_being_deleted = true;
   // It may hold the writes whose loss an operator has accepted.
   ArchiveCopy(&context_, log, [this, &copy](const Status& status) {
     if (context_.RequireSuccess(status)) DeleteCopy(copy);

@@ -26,4 +26,10 @@ void PutNode(ClusterState& state, Node node) {
   }
 }
 
+uint64_t SumLossEpochs(const ClusterState& state) {
+  uint64_t sum = 0;
+  for (const Partition& partition : state.partitions()) sum += partition.loss_epoch();
+  return sum;
+}
+
 }  // namespace twinleaf::topology

@@ -19,6 +19,9 @@ Node* FindMutableNode(ClusterState& state, NodeId node_id);
 // Adds `node` to `state`, or replaces the node with its id.
 void PutNode(ClusterState& state, Node node);
 
+// Returns a number that rises whenever an operator accepts a loss of data.
+uint64_t SumLossEpochs(const ClusterState& state);
+
 // Returns a callable for the LeafLookup of partition_rules.h. It refers to `state`.
 inline auto MakeLeafLookup(const ClusterState& state) {
   return [&state](NodeId node_id) {

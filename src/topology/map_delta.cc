@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "topology/cluster_map.h"
+#include "topology/map_lineage.h"
 
 namespace twinleaf::topology {
 namespace {
@@ -26,6 +27,7 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   *target.mutable_settings() = source.settings();
   *target.mutable_voter_ids() = source.voter_ids();
   *target.mutable_removed_nodes() = source.removed_nodes();
+  *target.mutable_term_starts() = source.term_starts();
 }
 
 void AddCatalogChanges(const CatalogState& base, const CatalogState& target, MapDelta& delta) {
@@ -45,6 +47,7 @@ void AddCatalogChanges(const CatalogState& base, const CatalogState& target, Map
 MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
   MapDelta delta;
   delta.set_base_version(base.version());
+  delta.set_base_term_id(GetTermId(base));
   ClusterState& changes = *delta.mutable_changes();
   CopySmallFields(target, changes);
   for (const Node& node : target.nodes()) {
@@ -76,9 +79,9 @@ Status ApplyDelta(const MapDelta& delta, ClusterState& state) {
   const bool are_ids_valid = std::ranges::all_of(delta.partitions(), [&](const auto& changed) {
     return changed.id() < static_cast<uint32_t>(state.partitions_size());
   });
-  if (delta.base_version() != state.version() || changes.cluster_id() != state.cluster_id() ||
-      changes.version() <= state.version() || !are_ids_valid ||
-      delta.deleted_event_count() > static_cast<uint32_t>(state.events_size())) {
+  if (delta.base_version() != state.version() || delta.base_term_id() != GetTermId(state) ||
+      changes.cluster_id() != state.cluster_id() || changes.version() <= state.version() ||
+      !are_ids_valid || delta.deleted_event_count() > static_cast<uint32_t>(state.events_size())) {
     return MakeError(errors::kVersionConflict, "a delta from version {} does not fit version {}",
                      delta.base_version(), state.version());
   }

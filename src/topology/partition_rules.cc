@@ -213,6 +213,9 @@ std::string_view DescribeRefusal(Partition::Refusal refusal) {
     case Partition::DIVERGED_COPY:
       return "another copy has committed records that the primary lacks; choose one copy with "
              "ATTACH LEAF ... FORCE";
+    case Partition::UNWITNESSED_COPY:
+      return "the leaf had the only copy under release 0.2.0, so no node can tell whether its disk "
+             "is current; if it is, run ATTACH LEAF ... FORCE";
     default:
       return {};
   }
@@ -296,6 +299,12 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   partition->set_loss_epoch(partition->epoch());
   partition->clear_drop_epoch();
   partition->clear_refusal();
+  return true;
+}
+
+bool EndRepair(Partition* partition) {
+  if (partition->unrepaired_epoch() == 0) return false;
+  partition->clear_unrepaired_epoch();
   return true;
 }
 

@@ -71,6 +71,9 @@ bool RequestMove(NodeId node_id, LeafLookup get_leaf, Partition* partition);
 // aggregator: writes that the copy lacks are lost.
 bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition);
 
+// Lets clients use the partition again after AcceptDataLoss().
+bool EndRepair(Partition* partition);
+
 }  // namespace twinleaf::topology
 
 #endif  // TWINLEAF_TOPOLOGY_PARTITION_RULES_H_

@@ -6,17 +6,19 @@ directories and a backup. Archives of earlier releases never change.
 
 import contextlib
 import json
+import re
 import shutil
 import signal
 import sys
 import tarfile
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymysql
 import pytest
 
-from tests.cluster.harness import BUILD_DIRECTORY, Cluster, query
+from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
 from tests.conftest import FIRST_PORT
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("releases")
@@ -72,6 +74,7 @@ QUERIES = [
 # Enough for LOAD DATA to ingest sorted runs.
 LOADED_ROW_COUNT = 80_000
 PAYMENT_COUNT = 50
+ARCHIVE_PORT = FIRST_PORT + 100
 
 
 def read_answers(cluster, queries):
@@ -93,9 +96,8 @@ def open_archive(archive_path):
         with tarfile.open(archive_path) as archive:
             archive.extractall(directory)
         layout = json.loads((directory / "cluster.json").read_text())
-        port = FIRST_PORT + 100
-        (directory / "cluster.json").write_text(json.dumps({**layout, "base_port": port}))
-        with Cluster(directory, port, aggregators=1) as cluster:
+        (directory / "cluster.json").write_text(json.dumps({**layout, "base_port": ARCHIVE_PORT}))
+        with Cluster(directory, ARCHIVE_PORT, aggregators=1) as cluster:
             yield cluster, directory
 
 
@@ -110,7 +112,7 @@ def test_release_data_opens(archive_path):
         # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
         # what a later release has stored.
         versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
-        assert versions == {(3).to_bytes(4, "little")}
+        assert versions == {(4).to_bytes(4, "little")}
 
 
 def test_legacy_collations_keep_their_weights_until_they_are_converted():
@@ -154,13 +156,34 @@ def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
             assert sorted(rows) == texts
 
 
-def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
+def confirm_refused_disk():
+    """Returns whether the leaf refused service, and the operator has now confirmed its disk."""
     with (
-        open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
-        cluster.connect() as connection,
+        contextlib.suppress(pymysql.OperationalError),
+        pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
     ):
-        assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
-        assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+        list_events = "SELECT detail FROM information_schema.cluster_events"
+        refused_ids = {
+            int(partition_id)
+            for (detail,) in query(connection, list_events + " WHERE detail LIKE '%0.2.0%'")
+            for partition_id in re.findall(r"\d+", detail.partition(":")[0])
+        }
+        if refused_ids == set(range(4)):
+            query(connection, "ATTACH LEAF 'leaf-0' FORCE")
+            return True
+    return False
+
+
+def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves_once_it_is_confirmed():
+    with ThreadPoolExecutor() as executor:
+        confirmation = executor.submit(wait_until, confirm_refused_disk, "the leaf's refusal")
+        with (
+            open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+            cluster.connect() as connection,
+        ):
+            assert confirmation.result()
+            assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
+            assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
 
 
 def archive_cluster(directory, archive_path):

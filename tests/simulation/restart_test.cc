@@ -389,10 +389,22 @@ TEST_F(RestartTest, OldDiskDoesNotForgetACommitWhoseOutcomesAreDeleted) {
   EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
 }
 
-TEST_F(RestartTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
-  for (const bool is_scan : {false, true}) {
-    StartPair();
-    const Image image = leaf_->disk().CaptureImage();
+TEST_F(RestartTest, PartnerThatFailsDuringItsRemovalStaysEvidenceUntilItsDropIsLogged) {
+  StartPair({.aggregator_count = 5, .leaf_count = 4});
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::REMOVE, *partner_), OkStatus());
+  partner_->Kill();
+  while (cluster_->GetMap().GetPartition(0).drop_epoch() == 0) cluster_->RunFor(10us);
+  leaf_->LosePower();
+  cluster_->GetAggregator(4).Kill();
+  cluster_->RunFor(5s);
+  StartAllExcept(nullptr);
+  ExpectServiceWithin(10s);
+}
+
+// The reply to a committed write is lost, so only a reader can learn its position.
+class LostReplyTest : public RestartTest {
+ protected:
+  void CommitWithoutReply() {
     SimulatedNode& coordinator = cluster_->GetAggregator(1);
     coordinator.StartClient(0, [&](access::DataClient& client) {
       const auto session = client.CreateSession();
@@ -402,17 +414,30 @@ TEST_F(RestartTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
       session->Commit().IgnoreError();
     });
     cluster_->RunFor(50ms);
-    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "key"}, 0, {.is_scan = is_scan}).value_or("error"),
-              "value");
+  }
+
+  // The pair loses power, and `first` returns alone with `image`.
+  void ExpectVetoOfOldDisk(SimulatedNode& first, const Image& image, SimulatedNode& second) {
     for (SimulatedNode* node : {leaf_, partner_}) node->LosePower();
-    cluster_->fabric().BreakConnections(leaf_->name(), coordinator.name());
+    cluster_->fabric().BreakConnections(leaf_->name(), cluster_->GetAggregator(1).name());
     cluster_->fabric().Heal();
-    RestartWithDisk(*leaf_, image);
+    RestartWithDisk(first, image);
     cluster_->RunFor(10s);
     EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
-    cluster_->StartNode(*partner_);
+    cluster_->StartNode(second);
     ExpectServiceWithin(3s);
     EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
+  }
+};
+
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
+  for (const bool is_scan : {false, true}) {
+    StartPair();
+    const Image image = leaf_->disk().CaptureImage();
+    CommitWithoutReply();
+    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "key"}, 0, {.is_scan = is_scan}).value_or("error"),
+              "value");
+    ExpectVetoOfOldDisk(*leaf_, image, *partner_);
   }
 }
 
@@ -426,6 +451,169 @@ TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileIt
   RestartWithDisk(first, image);
   cluster_->RunFor(5s);
   EXPECT_EQ(GetErrorCode(AddCatalogEntry(first, "lost")), errors::kNoMaster);
+}
+
+// The first aggregator returns with the disk that `twinleaf init` left, while all others are down.
+class InitialDiskTest : public RestartTest {
+ protected:
+  void SetUp() override {
+    cluster_ = std::make_unique<SimulatedCluster>(ClusterOptions{.leaf_count = 2});
+    first_ = &cluster_->GetAggregator(0);
+    const Image image = first_->disk().CaptureImage();
+    ExpectHealthy();
+    ASSERT_EQ(AddCatalogEntry(*first_, "original"), OkStatus());
+    cluster_->RunFor(3s);
+    CutAllPower();
+    cluster_->StopCheckingMaps();
+    RestartWithDisk(*first_, image);
+  }
+
+  static bool HasOriginalEntry(const SimulatedNode& node) {
+    return node.GetMap()->state().catalog().entries().contains("original");
+  }
+
+  SimulatedNode* first_ = nullptr;
+};
+
+TEST_F(InitialDiskTest, NewLeafDoesNotConfirmIt) {
+  cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/true));
+  cluster_->RunFor(5s);
+  EXPECT_EQ(GetErrorCode(AddCatalogEntry(*first_, "lost")), errors::kNoMaster);
+  StartAllExcept(nullptr);
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return AddCatalogEntry(*first_, "later").ok(); }));
+  for (const SimulatedNode& node : cluster_->nodes()) {
+    EXPECT_TRUE(cluster_->WaitUntil([&] { return HasOriginalEntry(node); })) << node.name();
+  }
+}
+
+TEST_F(InitialDiskTest, NodeStopsInsteadOfAdoptingASecondHistory) {
+  for (int i = 0; i < 2; ++i) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/false));
+  cluster_->RunFor(5s);
+  for (int i = 0; i < 50; ++i) ASSERT_EQ(AddCatalogEntry(*first_, std::to_string(i)), OkStatus());
+  cluster_->SetTerminationAllowed(true);
+  for (SimulatedNode* node : {&cluster_->GetAggregator(1), &cluster_->GetLeaf(0)}) {
+    for (int start = 0; start < 2; ++start) {
+      cluster_->StartNode(*node);
+      EXPECT_TRUE(HasOriginalEntry(*node));
+      cluster_->RunFor(5s);
+      EXPECT_FALSE(node->is_running());
+    }
+  }
+}
+
+TEST_F(RestartTest, SoleVoterWithAnOldDiskReturnsToTheHistoryOfItsLeaf) {
+  cluster_ =
+      std::make_unique<SimulatedCluster>(ClusterOptions{.aggregator_count = 1, .leaf_count = 1});
+  SimulatedNode& aggregator = cluster_->GetAggregator(0);
+  cluster_->RunFor(5s);
+  const Image image = aggregator.disk().CaptureImage();
+  for (int i = 0; i < 5; ++i) ASSERT_EQ(AddCatalogEntry(aggregator, std::to_string(i)), OkStatus());
+  cluster_->RunFor(1s);
+  cluster_->StopCheckingMaps();
+  cluster_->GetLeaf(0).SetPaused(true);
+  RestartWithDisk(aggregator, image);
+  cluster_->RunFor(1s);
+  cluster_->GetLeaf(0).SetPaused(false);
+  cluster_->RunFor(5s);
+  EXPECT_TRUE(aggregator.is_running());
+  EXPECT_TRUE(aggregator.GetMap()->state().catalog().entries().contains("0"));
+}
+
+// The original disk of a leaf has a record that was in flight. With an older disk and no master,
+// the pair has acknowledged another record at that position.
+class PositionReuseTest : public RestartTest {
+ protected:
+  void SetUp() override {
+    StartPair();
+    SetElectionManual(true);
+    cluster_->RunFor(2s);
+    const Image old_image = leaf_->disk().CaptureImage();
+    partner_->SetPaused(true);
+    for (int i = 0; i < 5; ++i) {
+      cluster_->GetAggregator(1).StartClient(0, [i](access::DataClient& client) {
+        test_support::RunScript(*client.CreateSession(),
+                                {{Step::Kind::kPut, 0, "pending" + std::to_string(i), "in flight"}})
+            .IgnoreError();
+      });
+    }
+    cluster_->RunFor(50ms);
+    CutAllPower();
+    original_image_ = RestartWithDisk(*leaf_, old_image);
+    StartAllExcept(&cluster_->GetMaster());
+    cluster_->RunFor(2s);
+    for (int i = 0; i < 5; ++i) WriteEveryPartition(/*aggregator_index=*/1);
+  }
+
+  Image original_image_;
+};
+
+TEST_F(PositionReuseTest, OriginalDiskIsSavedAndRebuiltAfterALaterEpoch) {
+  StartAllExcept(nullptr);
+  ExpectHealthy();
+  leaf_->Kill();
+  cluster_->RunFor(2s);
+  RestartWithDisk(*leaf_, original_image_);
+  ExpectHealthy();
+  ExpectServiceWithin(1s);
+  EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "pending0"}).value_or("error"), "");
+  EXPECT_THAT(ReadArchives(*leaf_), Contains(HasSubstr("in flight")));
+}
+
+TEST_F(PositionReuseTest, OriginalDiskStopsThePartitionWithinTheSameEpoch) {
+  CutAllPower();
+  RestartWithDisk(*leaf_, original_image_);
+  StartAllExcept(nullptr);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(GetState().partitions(0).refusal(), Partition::DIVERGED_COPY);
+  EXPECT_EQ(ForceChange(NodeChange::ATTACH, *partner_), OkStatus());
+  ExpectServiceWithin(3s);
+}
+
+TEST_F(RestartTest, TailThatARestartedPrimaryLacksIsSaved) {
+  StartPair({.aggregator_count = 1, .leaf_count = 2});
+  SimulatedNode& aggregator = cluster_->GetAggregator(0);
+  DropPartner();
+  const Image leaf_image = leaf_->disk().CaptureImage();
+  const Image aggregator_image = aggregator.disk().CaptureImage();
+  cluster_->StartNode(*partner_);
+  ExpectHealthy();
+  ASSERT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "acknowledged value"}).ok());
+  CutAllPower();
+  cluster_->ForgetMaps();
+  EXPECT_EQ(partner_->disk().RemoveFile("/data/control/map"), OkStatus());
+  EXPECT_EQ(partner_->disk().RemoveFile("/data/control/register"), OkStatus());
+  RestartWithDisk(*leaf_, leaf_image);
+  RestartWithDisk(aggregator, aggregator_image);
+  cluster_->RunFor(5s);
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(5s);
+  EXPECT_THAT(ReadArchives(*partner_), Contains(HasSubstr("acknowledged value")));
+}
+
+TEST_F(RestartTest, ForceWaitsForTheStalePartnerInsteadOfPromotingAnEmptySpare) {
+  StartPair({.aggregator_count = 5, .leaf_count = 2, .spare_count = 1});
+  const SimulatedNode& spare = cluster_->GetLeaf(2);
+  partner_->Kill();
+  while (FindCopy(GetState().partitions(0), spare.id()) == nullptr) cluster_->RunFor(100us);
+  leaf_->LosePower();
+  cluster_->RunFor(3s);
+  EXPECT_THAT(GetMessage(ForceChange(NodeChange::REMOVE, *leaf_)), HasSubstr(partner_->name()));
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(ForceChange(NodeChange::REMOVE, *leaf_), OkStatus());
+  ExpectServiceWithin(1s);
+}
+
+TEST_F(RestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
+  StartPair({.aggregator_count = 5, .leaf_count = 2, .spare_count = 1});
+  const SimulatedNode& spare = cluster_->GetLeaf(2);
+  DropPartner();
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition();
+  while (FindCopy(GetState().partitions(0), spare.id()) == nullptr) cluster_->RunFor(100us);
+  RestartWithDisk(*leaf_, image);
+  ExpectRefusal(Partition::OLD_DISK);
+  EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, spare)), errors::kInvalidArgument);
 }
 
 // Every disk but the partner's is old, which no evidence can detect.
@@ -453,6 +641,51 @@ TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
   EXPECT_EQ(ForceChange(NodeChange::ATTACH, *partner_), OkStatus());
   ExpectServiceWithin(1s);
   ExpectHealthy();
+}
+
+TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {
+  StartPair({.aggregator_count = 3, .leaf_count = 4});
+  SimulatedNode& removed = cluster_->GetAggregator(2);
+  removed.SetMapWithheld(true);
+  removed.SetPaused(true);
+  cluster_->RunFor(5s);
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::REMOVE, removed), OkStatus());
+  removed.SetPaused(false);
+  cluster_->RunFor(2s);
+  const Step read{Step::Kind::kGet, 0, "counter"};
+  ASSERT_EQ(RunStep(read, 2).value_or("error"), "1");
+
+  // The leaf keeps its lease up to the promotion.
+  leaf_->SetMapWithheld(true);
+  const AvailabilityProbe first(cluster_.get(), cluster_->GetAggregator(0));
+  const AvailabilityProbe second(cluster_.get(), cluster_->GetAggregator(1));
+  for (const char* name : {"aggregator-0", "aggregator-1"}) {
+    cluster_->fabric().SetBlocked(leaf_->name(), name, true);
+  }
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return IsDown(*leaf_); }));
+  ASSERT_TRUE(cluster_->WaitUntil([&] {
+    return RunStep({Step::Kind::kAdd, 0, "counter", "1"}).ok();
+  }));
+  EXPECT_EQ(RunStep(read, 2).value_or("error"), "error");
+}
+
+TEST_F(RestartTest, RemovedLeafKeepsItsStaleCopiesWhileThereIsOnlyOneOther) {
+  StartPair();
+  ASSERT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "old value"}).ok());
+  DropPartner();
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::REMOVE, *partner_), OkStatus());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("node_removed") == 1; }));
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(5s);
+
+  // After a FORCE, a leaf saves the removed copies that it still has.
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition();
+  RestartWithDisk(*leaf_, image);
+  ExpectRefusal(Partition::OLD_DISK);
+  ASSERT_EQ(ForceChange(NodeChange::ATTACH, *leaf_), OkStatus());
+  cluster_->RunFor(2s);
+  EXPECT_THAT(ReadArchives(*partner_), Contains(HasSubstr("old value")));
 }
 
 using WitnessTest = RestartTest;

@@ -90,6 +90,9 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
                    SqlThread& thread) {
   topology::MapChange change;
   change.mutable_node()->set_action(action);
+  change.mutable_node()->set_role(statement.kind == Kind::kRemoveAggregator
+                                      ? topology::Node::AGGREGATOR
+                                      : topology::Node::LEAF);
   change.mutable_node()->mutable_nodes()->Add(statement.nodes.begin(), statement.nodes.end());
   change.mutable_node()->set_accepts_data_loss(statement.is_forced);
   return thread.SubmitChange(std::move(change));

@@ -127,7 +127,7 @@ void SimulatedCluster::HandleNodeStart(SimulatedNode& node) {
 void SimulatedCluster::CheckMap(const topology::ClusterMapPointer& map) {
   if (map->version() == 0) return;
   const topology::ClusterMapPointer previous = map_checker_.newest_map();
-  if (const Status status = map_checker_.Check(map); !status.ok()) {
+  if (const Status status = map_checker_.Check(map); !status.ok() && checks_maps_) {
     ReportViolation(std::string(GetMessage(status)));
   }
   if (map_checker_.newest_map() == previous) return;

@@ -110,6 +110,8 @@ class SimulatedCluster {
 
   // Lets versions of the map repeat, for a test that gives all voters old disks.
   void ForgetMaps() { map_checker_ = {}; }
+  // For a test in which two histories of the map exist at once.
+  void StopCheckingMaps() { checks_maps_ = false; }
 
   // Checkers report broken promises here.
   void ReportViolation(const std::string& description);
@@ -137,6 +139,7 @@ class SimulatedCluster {
   MapChecker map_checker_;
   std::vector<std::string> violations_;
   bool is_termination_allowed_ = false;
+  bool checks_maps_ = true;
   std::deque<absl::AnyInvocable<void(SimulatedNode&)>> start_listeners_;
   std::deque<absl::AnyInvocable<void(const topology::ClusterMap&)>> map_listeners_;
   std::deque<SimulatedNode> nodes_;
