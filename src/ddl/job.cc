@@ -154,6 +154,7 @@ Status JobEditor::PublishFirstStep(Job job) {
       if (table == nullptr) continue;
       catalog::Table next_table = *table;
       next_table.version = change.version();
+      if (!change.new_database().empty()) next_table.database = change.new_database();
       editor_.PutTable(next_table);
     }
   }
