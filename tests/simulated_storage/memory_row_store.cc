@@ -198,7 +198,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
   }
 
   void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
-                    bool needs_marker, LoadCallback callback) override {
+                    bool needs_marker, storage::LoadCallback callback) override {
     const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
     std::string marker;
     uint64_t entry_count = 0;
