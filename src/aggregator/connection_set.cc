@@ -13,6 +13,13 @@ constexpr ErrorCode kTooManyConnections{1040, "08004"};
 // How long interrupted statements may take to end. A commit that is in doubt takes up to 20 s.
 constexpr Duration kInterruptionTimeout = std::chrono::seconds(25);
 
+// Returns whether an aggregator that its map does not list may have to be made the master.
+bool NeedsOperatorToJoin(const topology::ControlClient& control) {
+  const topology::ClusterState& state = control.GetMap()->state();
+  return state.version() != 0 && !control.HasMaster() &&
+         std::ranges::count(state.removed_nodes(), control.GetNodeId(), &topology::Node::id) == 0;
+}
+
 }  // namespace
 
 ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadResources& resources)
@@ -26,14 +33,16 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
     for (const auto& [id, connection] : connections_) connection->HandleTick();
   });
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
-    if (connections) connections->CloseHoldersOfLostLocks();
+    if (!connections) return;
+    connections->CloseHoldersOfLostLocks();
+    connections->CloseProvisionalConnections();
   });
 }
 
 void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limit) {
   std::unique_ptr<io::Stream> stream = thread_.environment().network->Attach(std::move(socket));
   const topology::Node* node = thread_.FindLocalNode();
-  if (exceeds_limit || node == nullptr) {
+  if (exceeds_limit || (node == nullptr && !NeedsOperatorToJoin(thread_.control()))) {
     uint8_t sequence = 0;
     mysql::MessageWriter writer(&stream->GetOutputBuffer(), &sequence);
     mysql::WriteError(
@@ -46,7 +55,9 @@ void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limi
     --thread_.server().threads[index_].assigned_connection_count;
     return;
   }
-  const uint32_t id = AllocateId(node->ordinal());
+  const uint32_t id =
+      AllocateId(node != nullptr ? node->ordinal() : GetAggregatorOrdinal(UINT32_MAX));
+  has_provisional_ids_ |= node == nullptr;
   connections_[id] = std::make_unique<ClientConnection>(&thread_, &fibers_, std::move(stream), id,
                                                         [this, id] { Remove(id); });
   thread_.statistics().accepted_connection_count.Add();
@@ -91,6 +102,12 @@ void ConnectionSet::CloseHoldersOfLostLocks() {
     const Status status = CheckUserLockGrant(thread_.FindLocalNode(), claim.map_version());
     if (!status.ok()) connections_.at(claim.connection_id())->Abort(status);
   }
+}
+
+void ConnectionSet::CloseProvisionalConnections() {
+  if (!has_provisional_ids_ || thread_.FindLocalNode() == nullptr) return;
+  has_provisional_ids_ = false;
+  for (const auto& [id, connection] : connections_) connection->CloseAfterTransaction();
 }
 
 PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {

@@ -29,6 +29,7 @@ class ConnectionSet {
   void Remove(uint32_t id);
   void FinishDrain();
   void CloseHoldersOfLostLocks();
+  void CloseProvisionalConnections();
   PeerReply HandlePeerRequest(const PeerRequest& request);
 
   size_t index_;
@@ -37,6 +38,8 @@ class ConnectionSet {
   std::map<uint32_t, std::unique_ptr<ClientConnection>> connections_;
   io::Timer tick_timer_;
   io::Timer drain_timer_;
+  // The connections are from before the aggregator had an ordinal, so their ids are not unique.
+  bool has_provisional_ids_ = false;
   Task drain_callback_;
   io::FiberGroup fibers_;
   WeakPointerFactory<ConnectionSet> weak_factory_{this};

@@ -109,11 +109,28 @@ std::set<NodeId> FailureDetector::FindNodesCutFromMaster() const {
   return node_ids;
 }
 
+bool FailureDetector::IsLeafCutFromAggregator(const ClusterState& state, const Node& node,
+                                              const NodeRecord& record) const {
+  return node.role() == Node::LEAF && (IsResponsive(node.id()) || IsReachedByObserver(record)) &&
+         std::ranges::any_of(record.reports, [&](const auto& entry) {
+           const Node* observer = FindNode(state, entry.first);
+           return observer != nullptr && IsUpAggregator(*observer) &&
+                  entry.second.silence >= kObserverTimeout;
+         });
+}
+
 FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& state) const {
   ProbeRequests requests;
   for (const Node& node : state.nodes()) {
     const auto record = records_.find(node.id());
-    if (node.is_down() || record == records_.end() || IsResponsive(node.id())) continue;
+    if (node.is_down() || record == records_.end()) continue;
+    if (IsLeafCutFromAggregator(state, node, record->second)) {
+      // An idle aggregator would not notice that it is cut off too.
+      for (const Node& aggregator : state.nodes()) {
+        if (IsUpAggregator(aggregator)) requests[aggregator.id()].push_back(node.id());
+      }
+    }
+    if (IsResponsive(node.id())) continue;
     std::vector<NodeId> observer_ids = {state.master_id()};
     if (IsResponsive(node.partner_id())) observer_ids.push_back(node.partner_id());
     // Starting behind the node itself spreads the probes of many nodes over many observers.

@@ -66,6 +66,9 @@ class FailureDetector {
     std::map<NodeId, ObserverReport> reports;
   };
 
+  // Returns whether `node` is a running leaf that an aggregator does not reach.
+  bool IsLeafCutFromAggregator(const topology::ClusterState& state, const topology::Node& node,
+                               const NodeRecord& record) const;
   static bool IsReachedByObserver(const NodeRecord& record);
   NodeRecord& GetRecord(NodeId node_id);
   std::string_view DiagnoseSilentNode(const topology::ClusterState& state,

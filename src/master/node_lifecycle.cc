@@ -66,6 +66,15 @@ Status CheckRegistration(const ClusterState& state, const Node& description) {
   return OkStatus();
 }
 
+const Node* FindPredecessor(const ClusterState& state, const Node& description) {
+  if (FindNode(state, description.id()) != nullptr ||
+      std::ranges::count(state.removed_nodes(), description.id(), &Node::id) != 0) {
+    return nullptr;
+  }
+  const Node* namesake = FindNamesake(state, description);
+  return namesake != nullptr && namesake->role() == description.role() ? namesake : nullptr;
+}
+
 void RegisterNode(MapEditor& editor, const Node& description) {
   ClusterState& state = editor.state();
   if (!CheckRegistration(state, description).ok()) return;

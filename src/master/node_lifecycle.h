@@ -14,6 +14,11 @@ namespace twinleaf::master {
 // Returns why a node that describes itself as `description` cannot be in the map now.
 Status CheckRegistration(const topology::ClusterState& state, const topology::Node& description);
 
+// Returns the node whose name and role the new node `description` has, or null. A node that is or
+// was in the map has no predecessor.
+const topology::Node* FindPredecessor(const topology::ClusterState& state,
+                                      const topology::Node& description);
+
 // Adds the node, or updates its addresses and boot id. It takes over from a node of the same name
 // that is down, which is the same machine with another disk. Does nothing if the check fails.
 void RegisterNode(MapEditor& editor, const topology::Node& description);

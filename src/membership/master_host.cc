@@ -22,6 +22,8 @@ constexpr int kMaxCandidateRank = 5;
 // the nodes that it knows this long to show it a newer map.
 constexpr int kSoleVoterTickCount = 3;
 constexpr int kOfferPeriod = 5;
+// Any running aggregator of the map stands for election first, also the one that would be replaced.
+constexpr int kReplacementTickCount = 30;
 
 }  // namespace
 
@@ -101,9 +103,11 @@ void MasterHost::BecomeMaster(bool force, StatusCallback callback) {
   if (IsMaster()) {
     callback(OkStatus());
   } else if (description_->role() != Node::AGGREGATOR || has_resigned_ ||
-             distributor_->map()->FindNode(description_->id()) == nullptr) {
+             (distributor_->map()->FindNode(description_->id()) == nullptr &&
+              master::FindPredecessor(distributor_->map()->state(), *description_) == nullptr)) {
     callback(MakeError(errors::kInvalidArgument,
-                       "only a running aggregator that has joined can become the master"));
+                       "only a running aggregator that has joined, or has the name of one that "
+                       "had, can become the master"));
   } else if (operator_callback_) {
     callback(MakeError(errors::kNoMaster, "this aggregator is already standing for election"));
   } else {
@@ -136,6 +140,12 @@ void MasterHost::HandleLeadershipChange() {
         MakeError(errors::kCorruption, "the voters hold a value that is not a cluster map"));
     return;
   }
+  // Only a master can declare the predecessor down, and no other aggregator may be left.
+  if (const Node* predecessor = master::FindPredecessor(state, *description_)) {
+    Node& replaced = *FindMutableNode(state, predecessor->id());
+    replaced.set_is_down(true);
+    replaced.set_failure_map_version(leader->value().index() + 1);
+  }
   if (const Status status = master::CheckRegistration(state, *description_); !status.ok()) {
     // The node's own map was too old to tell it.
     spdlog::warn("this aggregator cannot be the master: {}", GetMessage(status));
@@ -151,16 +161,18 @@ void MasterHost::HandleLeadershipChange() {
 bool MasterHost::ShouldStandForElection() const {
   const ClusterState& state = distributor_->map()->state();
   const Node* node = FindNode(state, description_->id());
+  if (node == nullptr) node = master::FindPredecessor(state, *description_);
   if (node == nullptr || node->role() != Node::AGGREGATOR || has_resigned_ || master_ ||
       register_->is_electing()) {
     return false;
   }
-  return state.master_id() == node->id() ||
+  return state.master_id() == description_->id() ||
          (link_->IsMasterLost() && !state.settings().is_election_manual());
 }
 
 int MasterHost::GetCandidacyDelay() const {
   const ClusterState& state = distributor_->map()->state();
+  if (FindNode(state, description_->id()) == nullptr) return kReplacementTickCount;
   if (state.voter_ids_size() == 1) return kSoleVoterTickCount;
   if (state.master_id() == description_->id()) return 0;
   const std::vector<NodeId> successor_ids = GetSuccessors();

@@ -128,6 +128,21 @@ TEST_F(FailureDetectionTest, GivesUpLeafThatReachesItsPartnerButNoAggregator) {
   ExpectHealthy();
 }
 
+TEST_F(FailureDetectionTest, GivesUpLeafThatIsCutFromIdleAggregators) {
+  for (const bool reaches_master : {false, true}) {
+    StartCluster({.aggregator_count = 9});
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+    for (SimulatedNode* aggregator : cluster_->aggregators()) {
+      if (reaches_master && aggregator == &cluster_->GetMaster()) continue;
+      cluster_->fabric().SetBlocked("leaf-0", aggregator->name(), true);
+      cluster_->fabric().SetBlocked(aggregator->name(), "leaf-0", true);
+    }
+    cluster_->RunFor(seconds(20));
+    EXPECT_EQ(CountEvents("leaf_failed"), 1);
+    EXPECT_LE(probe.GetLongestOutage(), seconds(3));
+  }
+}
+
 TEST_F(FailureDetectionTest, KeepsLeafThatOnlyTheMasterCannotReach) {
   StartCluster();
   cluster_->fabric().SetBlocked("leaf-0", "aggregator-0", true);
