@@ -9,6 +9,7 @@
 #include "expression/operand_checks.h"
 #include "expression/operand_traits.h"
 #include "expression/parameter_checks.h"
+#include "expression/variable_coercion.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
 
@@ -395,6 +396,7 @@ Status CoerceHashedText(ExpressionPtr& text) {
 
 Status CoerceArguments(std::string_view name, Operands arguments) {
   if (arguments.empty()) return OkStatus();
+  TL_RETURN_IF_ERROR(CoerceVariables(name, arguments));
   TL_RETURN_IF_ERROR(CoerceDateArguments(name, arguments));
   if (IsOneOf(name, {"md5", "sha", "sha1", "sha2"}))
     TL_RETURN_IF_ERROR(CoerceHashedText(arguments[0]));

@@ -12,6 +12,8 @@ namespace {
 
 using Definition = Expression::Definition;
 
+constexpr ErrorCode kSubqueryRowCount{1242, "21000"};
+
 // AND if `Decisive` is false, and OR if it is true.
 template <bool Decisive>
 class JunctionNode final : public Expression {
@@ -276,10 +278,45 @@ StatusOr<ExpressionPtr> BindAssignment(Definition definition) {
   if (!is_constant(2) || !is_constant(3)) {
     return MakeError(errors::kInvalidArgument, "Incorrect arguments to assign_to_column");
   }
+  definition.coercibility = Coercibility::kImplicit;
   return BindKernel(
       std::move(definition),
       [](const TypeInput& input) { return input.GetType(1).WithNullable(true); },
       AssignToSampleColumn);
+}
+
+// A scalar subquery that is computed in advance must fail only if a row needs its value. So
+// single_row(first_row(subquery), has_second_row(subquery)) defers its error 1242.
+template <bool ReturnsValue>
+class RowCountGuardNode final : public Expression {
+ public:
+  static StatusOr<ExpressionPtr> Bind(Definition definition) {
+    definition.type =
+        ReturnsValue ? definition.arguments[0]->type().WithNullable(true) : DataType::Boolean();
+    definition.coercibility = definition.arguments[0]->coercibility();
+    return std::make_shared<RowCountGuardNode>(std::move(definition));
+  }
+
+  explicit RowCountGuardNode(Definition definition) : Expression(std::move(definition)) {}
+
+  const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
+    if (!context.error.ok()) return context.Fail(OkStatus());
+    const Value& value = arguments()[0]->Compute(row, context, scratch);
+    const bool has_second_row = HasErrorCode(context.error, kSubqueryRowCount);
+    if (has_second_row) context.error = OkStatus();
+    if (ReturnsValue) return value;
+    scratch.SetInt(has_second_row ? 1 : 0);
+    return scratch;
+  }
+};
+
+StatusOr<ExpressionPtr> BindSingleRow(Definition definition) {
+  definition.coercibility = definition.arguments[0]->coercibility();
+  return BindKernel(std::move(definition), InferFirstType, [](const Invocation& call) {
+    return call.arguments[1] == Value::Int(1)
+               ? call.Fail(MakeError(kSubqueryRowCount, "Subquery returns more than 1 row"))
+               : call.arguments[0];
+  });
 }
 
 using enum Truth;
@@ -299,6 +336,9 @@ constexpr Function kFunctions[] = {
     {"coalesce", "v|v*", BindCoalesce},
     {"ifnull", "vv", BindCoalesce},
     {"nullif", "vv", BindNullIf},
+    {"first_row", "v", RowCountGuardNode<true>::Bind},
+    {"has_second_row", "v", RowCountGuardNode<false>::Bind},
+    {"single_row", "vi", BindSingleRow, Function::kAcceptsNull},
     {"any_value", "v", BindIdentity},
     {"explicit_cast", "v", BindExplicitCast},
     {"parameter_cast", "v", BindParameterCast},

@@ -6,6 +6,7 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
+#include <re2/re2.h>
 #include <zlib.h>
 
 #include <algorithm>
@@ -181,11 +182,14 @@ Value ParseIpv4Number(const Invocation& call) {
   int count = 0;
   for (const auto part : std::views::split(call.GetString(0), '.')) {
     leading = leading << 8 | last;
+    last = 0;
     const auto [end, error] = std::from_chars(part.data(), part.data() + part.size(), last);
-    if (error != std::errc() || end != part.data() + part.size() || ++count > 4)
+    if ((error != std::errc() && !part.empty()) || end != part.data() + part.size() || ++count > 4)
       return ReportIncorrectString(call);
   }
-  return count == 0 ? ReportIncorrectString(call) : Value::Uint(leading << 8 * (5 - count) | last);
+  return count == 0 || call.GetString(0).ends_with('.')
+             ? ReportIncorrectString(call)
+             : Value::Uint(leading << 8 * (5 - count) | last);
 }
 
 Value FormatIpv4Number(const Invocation& call) {
@@ -197,11 +201,20 @@ Value FormatIpv4Number(const Invocation& call) {
 
 // Returns 4 or 16 bytes, or none for invalid text.
 std::string ParseAddress(std::string_view text) {
+  if (text.size() >= INET6_ADDRSTRLEN) return "";
+  // inet_pton() refuses the leading zeros of a decimal byte.
+  static const RE2 dotted_pattern(R"((.*:|)(\d{1,3})\.(\d{1,3})\.(\d{1,3})\.(\d{1,3}))");
+  std::string normalized(text);
+  std::string groups;
+  if (std::array<int, 4> parts{}; RE2::FullMatch(normalized, dotted_pattern, &groups, parts.data(),
+                                                 &parts[1], &parts[2], &parts[3])) {
+    normalized = fmt::format("{}{}", groups, fmt::join(parts, "."));
+  }
   const bool is_ipv6 = text.find(':') != std::string_view::npos;
   std::string bytes(is_ipv6 ? 16 : 4, '\0');
   const bool is_valid =
       text.find('\0') == std::string_view::npos &&
-      inet_pton(is_ipv6 ? AF_INET6 : AF_INET, std::string(text).c_str(), bytes.data()) == 1;
+      inet_pton(is_ipv6 ? AF_INET6 : AF_INET, normalized.c_str(), bytes.data()) == 1;
   return is_valid ? bytes : "";
 }
 
@@ -214,9 +227,13 @@ Value FormatAddress(const Invocation& call) {
   const std::string_view bytes = call.GetString(0);
   if (!call.GetType(0).IsBinaryString() || (bytes.size() != 4 && bytes.size() != 16))
     return ReportIncorrectString(call);
-  char text[INET6_ADDRSTRLEN];
-  return Value::String(
-      inet_ntop(bytes.size() == 4 ? AF_INET : AF_INET6, bytes.data(), text, sizeof(text)));
+  char buffer[INET6_ADDRSTRLEN];
+  std::string text =
+      inet_ntop(bytes.size() == 4 ? AF_INET : AF_INET6, bytes.data(), buffer, sizeof(buffer));
+  // Unlike inet_ntop(), MySQL also compresses a single zero group.
+  static const RE2 zero_group_pattern("(^|:)0(:|$)");
+  if (text.find("::") == std::string::npos) RE2::Replace(&text, zero_group_pattern, "::");
+  return Value::String(text);
 }
 
 template <size_t Size>

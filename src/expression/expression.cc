@@ -73,6 +73,9 @@ Conversion GetConversionForCast(const DataType& target) {
 ExpressionPtr MakeCastOperand(const ExpressionPtr& operand, const DataType& target) {
   // A cast to an integer reads text as text, and one to UNSIGNED reads a DECIMAL as a DECIMAL.
   const DataType& source = operand->type();
+  if (target.id == TypeId::kBigInt && source.id == TypeId::kJson && operand->IsCall("nullif")) {
+    return MakeOperand(operand, Conversion::kText);
+  }
   const bool is_text =
       source.IsString() && !operand->IsCall("greatest") && !operand->IsCall("least");
   if (target.id == TypeId::kBigInt &&

@@ -145,8 +145,12 @@ int64_t GetDepth(const JsonDocument& node) {
 
 StatusOr<Value> GetLength(const Invocation& call) {
   JsonDocument root = GetDocument(call, 0);
-  TL_ASSIGN_OR_RETURN(const JsonDocument* target, FindTarget(call, 1, root));
-  if (target == nullptr) return Value::Null();
+  TL_ASSIGN_OR_RETURN(const JsonPath path,
+                      JsonPath::Parse(call.size() > 1 ? call.GetString(1) : "$"));
+  const std::vector<JsonDocument*> matches = path.Find(root);
+  if (matches.empty()) return Value::Null();
+  if (path.HasWildcard()) return Value::Int(std::ssize(matches));
+  const JsonDocument* const target = matches[0];
   return Value::Int(target->is_structured() ? static_cast<int64_t>(target->size()) : 1);
 }
 
@@ -214,7 +218,7 @@ struct StringSearch {
     is_in_scope |= scopes.contains(&node);
     if (node.is_string() && is_in_scope && status.ok()) {
       const std::optional<bool> matches =
-          TryMatchLike(node.get_ref<const std::string&>(), pattern, escape, Collation::kUtf8mb4Bin);
+          TryMatchLike(node.get_ref<const std::string&>(), pattern, escape, collation);
       if (!matches) status = MakeLikeLimitError();
       if (matches == true) paths.push_back(path);
     }
@@ -229,6 +233,7 @@ struct StringSearch {
 
   std::string_view pattern;
   std::string_view escape;
+  Collation collation;
   std::set<const JsonDocument*> scopes;
   JsonDocument paths;
   Status status;
@@ -242,7 +247,12 @@ StatusOr<Value> SearchStrings(const Invocation& call) {
   JsonDocument root = GetDocument(call, 0);
   TL_ASSIGN_OR_RETURN(const bool needs_all, ParseOneOrAll(call));
   const bool has_escape = call.size() > kEscapeIndex && !call.arguments[kEscapeIndex].is_null();
-  StringSearch search{call.GetString(2), has_escape ? call.GetString(kEscapeIndex) : "\\"};
+  // The strings of a document have the coercibility of literals.
+  const DerivedCollation derived =
+      CombineCollations({Collation::kUtf8mb4Bin, Coercibility::kLiteral},
+                        GetDerivedCollation(*call.node.arguments()[2]), "like");
+  StringSearch search{call.GetString(2), has_escape ? call.GetString(kEscapeIndex) : "\\",
+                      derived.collation};
   for (size_t i = kEscapeIndex + 1; i < call.size(); ++i) {
     TL_ASSIGN_OR_RETURN(const JsonPath path, JsonPath::Parse(call.GetString(i)));
     for (const JsonDocument* scope : path.Find(root)) search.scopes.insert(scope);
@@ -393,7 +403,7 @@ constexpr Function kFunctions[] = {
     {"json_array", "|q*", InferJson, UnwrapResult<MakeArray>, kAcceptsNull},
     {"json_object", "|xq*", InferJson, UnwrapResult<MakeObject>, kAcceptsNull},
     {"json_extract", "jx|x*", InferJson, UnwrapResult<Extract>},
-    {"json_value", "jx", InferVarchar<kJsonValueLength, Collation::kUtf8mb4Bin>,
+    {"json_value", "jx", InferVarchar<kJsonValueLength, Collation::kUtf8mb4NoPadBin>,
      UnwrapResult<ExtractText>},
     {"json_unquote", "x", InferJsonText, UnwrapResult<Unquote>},
     {"json_quote", "x", InferJsonText, Quote},

@@ -66,12 +66,15 @@ class Search {
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
         status_(Prepare(call, flags_index)) {}
 
-  // Moves to the requested occurrence, or to the first.
-  bool FindOccurrence() {
+  // Moves to the requested occurrence, or to the first. With `hides_prefix`, anchors and
+  // lookbehinds do not see the text before the position.
+  bool FindOccurrence(bool hides_prefix = false) {
     if (!status_.ok()) return false;
     if (position_ < 1 || position_ > text_.countChar32() + 1) error_ = U_INDEX_OUTOFBOUNDS_ERROR;
-    bool found = U_SUCCESS(error_) &&
-                 matcher_->find(text_.moveIndex32(0, static_cast<int32_t>(position_ - 1)), error_);
+    if (U_FAILURE(error_)) return false;
+    const int32_t start = text_.moveIndex32(0, static_cast<int32_t>(position_ - 1));
+    if (hides_prefix) matcher_->region(start, text_.length(), error_);
+    bool found = hides_prefix ? FindNext() : matcher_->find(start, error_) != 0;
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
     return found;
   }
@@ -157,8 +160,9 @@ Value MatchRegex(const Invocation& call) {
 Value LocateRegex(const Invocation& call) {
   Search search(call, 2, 5);
   const bool at_end = call.size() > 4 && call.GetInt(4) != 0;
-  return search.Finish(call,
-                       Value::Int(search.FindOccurrence() ? search.GetMatchPosition(at_end) : 0));
+  return search.Finish(call, Value::Int(search.FindOccurrence(/*hides_prefix=*/true)
+                                            ? search.GetMatchPosition(at_end)
+                                            : 0));
 }
 
 Value ExtractRegex(const Invocation& call) {
@@ -168,7 +172,8 @@ Value ExtractRegex(const Invocation& call) {
 
 Value ReplaceRegex(const Invocation& call) {
   Search search(call, 3, 5);
-  return search.Finish(call, search.FindOccurrence() ? search.Replace(call) : call.arguments[0]);
+  const bool has_match = search.FindOccurrence() && !call.GetString(0).empty();
+  return search.Finish(call, has_match ? search.Replace(call) : call.arguments[0]);
 }
 
 constexpr Function kFunctions[] = {

@@ -98,6 +98,13 @@ Value GetUserVariable(const Invocation& call) {
   return status.ok() ? value : call.Fail(std::move(status));
 }
 
+// For an integer variable in DECIMAL arithmetic. Like a quotient, the result can have more digits
+// than its type.
+Value GetDecimalVariable(const Invocation& call) {
+  const Value value = call.context.session->GetUserVariable(call.GetString(0));
+  return value.is_null() ? value : Value::FromDecimal(ConvertToDecimal(value));
+}
+
 DataType InferUserVariable(const TypeInput& input) {
   const DataType& sample = input.GetType(1);
   if (sample.id == TypeId::kDecimal) return DataType::Numeric(kMaxDecimalPrecision, sample.scale);
@@ -154,6 +161,8 @@ constexpr Function kFunctions[] = {
     {"is_free_lock", "x", InferBoolean, UnwrapResult<IsLockFree>, kEffect},
     {"is_used_lock", "x", InferUnsigned, UnwrapResult<FindLockOwner>, kEffect},
     {"get_user_variable", "xv", BindUserVariable, kNeedsSession | Function::kAcceptsNull},
+    {"get_decimal_variable", "x", [](const TypeInput&) { return DataType::Numeric(20, 0); },
+     GetDecimalVariable, kNeedsSession},
     {"set_user_variable", "xv", InferUserVariable, SetUserVariable, kEffect},
 };
 

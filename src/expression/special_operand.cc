@@ -10,6 +10,7 @@
 #include "expression/function.h"
 #include "expression/operand.h"
 #include "expression/operand_traits.h"
+#include "expression/variable_coercion.h"
 #include "types/coercion.h"
 #include "types/errors.h"
 #include "types/format.h"
@@ -200,6 +201,12 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
     if (operand->IsCall("nullif") && IsText(RemoveParameterCast(operand->arguments()[0])) &&
         type.IsNumeric()) {
       return MakeRefusal(operand, "the text of NULLIF() of a parameter that is no number");
+    }
+    if (ExpressionPtr text = RetypeVariable(*operand, DataType::Text())) return text;
+    // These print all digits of a FLOAT.
+    if (type.id == TypeId::kFloat && type.scale >= kFloatingScale &&
+        IsOneOf(operand->GetFunctionName(), {"coalesce", "ifnull", "greatest", "least"})) {
+      return MakeOperand(MakeCast(operand, DataType::Double()), kText);
     }
     if (PrintsOwnDigits(*operand)) {
       return std::make_shared<TransformNode>(operand, [](EvaluationContext&, Value* value) {

@@ -9,6 +9,7 @@
 #include "expression/operand_checks.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
+#include "planner/quotient_digits.h"
 #include "planner/type_name.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
@@ -77,7 +78,14 @@ StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
                                  const ExpressionList& right, bool is_stored) {
   if (left.size() != right.size()) return MakeOperandError(left.size());
   const auto compare_fields = [&](std::string_view name, size_t index) {
-    return MakeCoercedCall(name, {left[index], right[index]}, is_stored);
+    ExpressionList fields = {left[index], right[index]};
+    // Rows are ordered by the text of a TIME, if the other field is text.
+    for (size_t side = 0; side < 2 && left.size() > 1 && op > Operator::kNotEqual; ++side) {
+      if (fields[side]->type().id == TypeId::kTime && fields[1 - side]->type().IsString()) {
+        fields[side] = expression::MakeCast(fields[side], DataType::Varchar(kLongTextLength));
+      }
+    }
+    return MakeCoercedCall(name, std::move(fields), is_stored);
   };
   const std::string_view name = GetOperatorName(op);
   if (op == Operator::kEqual || op == Operator::kNullSafeEqual || op == Operator::kNotEqual) {
@@ -132,14 +140,6 @@ StatusOr<Expression> MakeTemporal(const std::string& text, TypeId id, std::strin
     return expression::MakeCast(MakeString(text, kDefaultCollation), type);
   }
   return MakeError(errors::kIncorrectLiteral, "Incorrect {} value: '{}'", type_name, text);
-}
-
-constexpr int kQuotientDigits = 18;
-
-bool HasQuotient(const expression::Expression& value) {
-  return value.IsCall("/") || value.IsCall("quotient") ||
-         std::ranges::any_of(value.arguments(),
-                             [](const Expression& argument) { return HasQuotient(*argument); });
 }
 
 ExpressionList GetOutputReferences(const BoundQuery& query) {
@@ -528,15 +528,10 @@ StatusOr<std::vector<ExpressionList>> Binder::BindComparedRows(const sql::Expres
 std::vector<DataType> Binder::KeepQuotientDigits(BoundQuery& query, bool is_stored) {
   std::vector<DataType> declared_types;
   for (Output& output : query.outputs) {
-    const DataType& type = declared_types.emplace_back(output.column.type);
-    if (type.id != TypeId::kDecimal || type.scale == kMaxDecimalScale ||
-        !HasQuotient(*output.value) || query.is_distinct || !query.windows.empty())
-      continue;
-    if (!is_stored && output.value->IsCall("quotient")) output.value = output.value->arguments()[0];
-    const int scale =
-        is_stored ? expression::RoundToWords(type.scale) : type.scale + kQuotientDigits;
-    output.value =
-        expression::MakeCast(output.value, DataType::Numeric(kMaxDecimalPrecision, scale));
+    declared_types.push_back(output.column.type);
+    Expression widened = WidenQuotient(output.value, is_stored);
+    if (widened == nullptr || query.is_distinct || !query.windows.empty()) continue;
+    output.value = std::move(widened);
     output.column.type = output.value->type();
     output.slot = state_.slots.Add(output.column.type, output.column.name);
   }
@@ -550,6 +545,7 @@ StatusOr<BoundSubquery> Binder::BindSubquery(const sql::Query& query, Scope& sco
   BoundSubquery subquery;
   TL_ASSIGN_OR_RETURN(subquery.query, BindQuery(query, &boundary));
   subquery.outer_slots = std::move(boundary.outer_slots);
+  subquery.outer_values = std::move(boundary.outer_values);
   subquery.is_deterministic = !subquery.query->is_volatile && !state_.assigns_variables;
   return subquery;
 }
@@ -575,9 +571,20 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   }
   // `a op ALL (q)` is `NOT (a NOT op ANY (q))`.
   subquery.kind = plan::Subquery::Kind::kAny;
+  if (!query.limit && std::ranges::any_of(query.outputs, [](const Output& output) {
+        return HasQuotient(*output.value);
+      })) {
+    query.is_distinct = false;  // It would round the quotient, and decides nothing.
+  }
+  const std::vector<DataType> declared_types = KeepQuotientDigits(query, /*is_stored=*/false);
+  ExpressionList right = GetOutputReferences(query);
+  for (size_t i = 0; i < right.size(); ++i) {
+    if (declared_types[i] == right[i]->type()) continue;
+    TL_ASSIGN_OR_RETURN(right[i], MakeQuotient(right[i], declared_types[i]));
+  }
   const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;
-  TL_ASSIGN_OR_RETURN(subquery.value, CompareRows(is_not_in ? Operator::kEqual : node.op, left,
-                                                  GetOutputReferences(query), IsStored()));
+  TL_ASSIGN_OR_RETURN(subquery.value,
+                      CompareRows(is_not_in ? Operator::kEqual : node.op, left, right, IsStored()));
   if (is_not_in || (!node.is_all && node.op == Operator::kEqual)) {
     subquery.in_operands = std::move(left);
   } else if (node.is_all) {

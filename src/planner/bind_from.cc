@@ -36,12 +36,15 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
   return OkStatus();
 }
 
+// Returns whether MySQL stores the rows of `query` in a temporary table, which rounds quotients.
+bool IsMaterialized(const BoundQuery& query) {
+  return query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
+         query.limit;
+}
+
 // Returns whether the tables of `query` can be joined directly with those around it.
 bool CanMerge(const BoundQuery& query, bool is_nullable) {
-  if (query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
-      query.limit || !query.order.empty()) {
-    return false;
-  }
+  if (IsMaterialized(query) || !query.order.empty()) return false;
   return std::ranges::all_of(query.outputs, [&](const Output& output) {
     if (IsColumn(output.value) && output.value->index() == output.slot) return true;
     // A computed value would not become NULL in an outer join.
@@ -182,7 +185,10 @@ StatusOr<BoundFrom> Binder::BindNamedTable(const sql::TableReference& reference,
   if (catalog::TablePointer table = context_.catalog->FindTable(name.database, name.name)) {
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + table->columns.size() / 4));
     RecordTableUse(name, TableOperation::kSelect);
-    if (depth_ > 0 && derived_depth_ == 0) subquery_tables_.push_back(table->id);
+    if (depth_ > 0 && derived_depth_ == 0) {
+      subquery_tables_.push_back(table->id);
+      if (alias == name.name) unaliased_subquery_tables_.insert(table->id);
+    }
     BoundFrom from = BindTable(table, alias, Source::Kind::kTable);
     TL_RETURN_IF_ERROR(ApplyIndexHints(reference.index_hints, *from.group.sources[0]));
     return from;
@@ -251,6 +257,7 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
   common_tables_ = current_tables;
   for (Scope* inner = outer; inner != nullptr && inner != tables.outer_; inner = inner->parent) {
     AddAll(boundary.outer_slots, &inner->outer_slots);
+    std::ranges::copy(boundary.outer_values, std::back_inserter(inner->outer_values));
   }
   return BindDerived(std::move(query), alias, table.columns, is_nullable);
 }
@@ -297,6 +304,11 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
                      "and column names list have different column counts");
   }
   const bool is_merged = CanMerge(*query, is_nullable);
+  std::vector<DataType> declared_types;
+  if (!is_merged && !IsMaterialized(*query) && !query->is_volatile &&
+      !query->from.sources.empty()) {
+    declared_types = KeepQuotientDigits(*query, /*is_stored=*/false);
+  }
   BoundFrom from{.aliases = {{"", alias}}};
   for (size_t i = 0; i < query->outputs.size(); ++i) {
     const Output& output = query->outputs[i];
@@ -313,6 +325,9 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
                                  : expression::MakeColumn(output.slot, std::move(type),
                                                           state_.slots.GetName(output.slot),
                                                           output.value->coercibility());
+    if (!declared_types.empty() && declared_types[i] != output.column.type) {
+      TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), declared_types[i]));
+    }
     from.columns.Add(
         {"", alias, name, std::move(value), output.column.table, output.column.position});
   }

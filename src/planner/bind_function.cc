@@ -8,6 +8,7 @@
 #include "expression/operand.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
+#include "planner/quotient_digits.h"
 #include "types/errors.h"
 
 namespace twinleaf::planner {
@@ -205,6 +206,15 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   scope.clause = clause;
 
   Scope& owner = FindAggregateOwner(*function, scope);
+  // Without GROUP BY, no temporary table of MySQL rounds the extreme of a quotient.
+  const DataType declared_type = function->type();
+  if ((node.name == "min" || node.name == "max") && owner.select != nullptr &&
+      owner.select->group_by.empty()) {
+    if (Expression argument = WidenQuotient(function->call().arguments[0], /*is_stored=*/false)) {
+      TL_ASSIGN_OR_RETURN(function, expression::MakeAggregate(
+                                        {.name = node.name, .arguments = {std::move(argument)}}));
+    }
+  }
   const auto reads_aggregate = [&](const Expression& argument) {
     SlotSet computed_slots = GetComputedSlots(*owner.query);
     for (const auto& [slot, arguments] : owner.grouping_calls) computed_slots.insert(slot);
@@ -241,6 +251,8 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   if (node.name == "avg" && id == TypeId::kDecimal) {
     return MakeQuotient(std::move(result), GetAverageType(*found->function));
   }
+  if (result->type().scale != declared_type.scale)
+    return MakeQuotient(std::move(result), declared_type);
   if (id == TypeId::kYear || id == TypeId::kTime) return MakeCall("coalesce", {std::move(result)});
   return result;
 }

@@ -145,7 +145,9 @@ class RangeFinder {
           arguments[0],
           {.equal = {{expression::MakeConstant(Value::Null()), /*matches_null=*/true}}});
     }
-    if (name == "like" && arguments.size() == 2) return AnalyzeLike(arguments[0], arguments[1]);
+    // NO_BACKSLASH_ESCAPES gives an empty escape.
+    if (name == "like" && (arguments.size() == 2 || arguments[2]->constant() == Value::String("")))
+      return AnalyzeLike(arguments[0], arguments[1]);
     if (name != "in" && name != "between") return {};
     const bool is_range = name == "between";
     if (!std::all_of(arguments.begin() + 1, arguments.end(), [&](const Expression& value) {

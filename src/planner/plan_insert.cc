@@ -39,20 +39,35 @@ Status MakeValueCountError(size_t row_number) {
                    row_number);
 }
 
+// Returns `value` as `column` stores it, or null if that is nested too deeply.
+Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
+  using expression::MakeConstant;
+  return expression::MakeCall("assign_to_column", {value, MakeConstant(Value::Null(), column.type),
+                                                   MakeConstant(Value::String(column.name)),
+                                                   MakeConstant(Value::Int(0))})
+      .value_or(nullptr);
+}
+
 // Replaces the references in `value` to columns of the table `source` by their `values`.
 StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& source,
                                        const ExpressionList& values, PlanningState& state) {
   if (!ReadsAny(value, source.slots)) return value;
   bool is_supported = !value->HasAny(expression::kUsesSubqueries);
-  TL_ASSIGN_OR_RETURN(Expression result, expression::Rewrite(value, [&](const Expression& node) {
-                        if (!IsColumn(node) || !source.slots.contains(node->index())) {
-                          return Expression();
-                        }
-                        const Expression& given = values[node->index() - source.first_slot];
-                        is_supported &= given && !given->HasAny(expression::kVolatile) &&
-                                        !ReadsAny(given, source.slots);
-                        return is_supported ? ConvertTo(given, node->type()) : node;
-                      }));
+  TL_ASSIGN_OR_RETURN(
+      Expression result, expression::Rewrite(value, [&](const Expression& node) {
+        if (!IsColumn(node) || !source.slots.contains(node->index())) {
+          return Expression();
+        }
+        const Expression& given = values[node->index() - source.first_slot];
+        is_supported &=
+            given && !given->HasAny(expression::kVolatile) && !ReadsAny(given, source.slots);
+        const Expression stored =
+            is_supported
+                ? MakeStoredValue(given, source.table->columns[node->index() - source.first_slot])
+                : nullptr;
+        is_supported = stored != nullptr;
+        return is_supported ? stored : node;
+      }));
   TL_RETURN_IF_ERROR(state.ChargeCopy(result));
   if (is_supported) return result;
   return MakeUnsupportedError(
@@ -228,7 +243,12 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
   }
-  TL_RETURN_IF_ERROR(CheckSubqueryTables(*target.source->table));
+  if (Status status = CheckSubqueryTables(*target.source->table); !status.ok()) {
+    if (binder_.unaliased_subquery_tables().contains(target.source->table->id)) return status;
+    // In MySQL, the subquery of each row would see the rows before it.
+    if (statement.rows.size() > 1)
+      return MakeUnsupportedError("a subquery of the target table in an INSERT of several rows");
+  }
   for (ExpressionList& row : values.rows) {
     for (Expression& value : row) value = optimizer_.LowerForAggregator(value);
   }

@@ -168,11 +168,15 @@ Stream Optimizer::PlanGroup(JoinGroup group, const OrderRequest& order, const Re
   SimplifyOuterJoins(group);
   SlotSet unread_slots = group.GetSlots();
   if (group.sources.size() > 1) PropagateConstants(group.conditions, unread_slots);
-  // A volatile conjunct is evaluated once for each joined row.
+  // A volatile conjunct is evaluated once for each joined row. So is one that may read a variable
+  // that the statement assigns.
+  const unsigned volatile_properties =
+      kVolatile | (state_.assigns_variables ? expression::kNeedsSession : 0);
   ExpressionList volatile_conjuncts;
   if (group.sources.size() > 1 || request.run_count) {
     const auto rest = std::ranges::stable_partition(
-        group.conditions, [](const Expression& conjunct) { return !conjunct->HasAny(kVolatile); });
+        group.conditions,
+        [&](const Expression& conjunct) { return !conjunct->HasAny(volatile_properties); });
     volatile_conjuncts.assign(rest.begin(), rest.end());
     group.conditions.erase(rest.begin(), rest.end());
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "expression/function.h"
 #include "planner/optimizer.h"
 
 namespace twinleaf::planner {
@@ -27,6 +28,24 @@ bool IsSessionCall(const Expression& value) {
          std::ranges::none_of(value->arguments(), [](const Expression& argument) {
            return argument->HasAny(kNeedsSession);
          });
+}
+
+// Adds the indexes of the subqueries of `value` that a function can skip, or of all if
+// `is_skippable`.
+void CollectSkippableSubqueries(const Expression& value, bool is_skippable, SlotSet* indexes) {
+  if (!value->HasAny(kUsesSubqueries)) return;
+  if (value->kind() == ExpressionKind::kSubquery && is_skippable) indexes->insert(value->index());
+  const bool is_conditional = expression::IsOneOf(
+      value->GetFunctionName(), {"if", "case", "simple_case", "coalesce", "ifnull", "and", "or"});
+  for (const Expression& argument : value->arguments()) {
+    CollectSkippableSubqueries(argument, is_skippable, indexes);
+    is_skippable |= is_conditional;
+  }
+}
+
+bool CanReturnExcessRows(const BoundSubquery& subquery) {
+  return subquery.kind == SubqueryKind::kScalar &&
+         (!subquery.query->is_grouped || !subquery.query->group_keys.empty());
 }
 
 // Returns a test for a NULL among `values`, or null if none of them is nullable.
@@ -65,9 +84,11 @@ Expression Optimizer::TryLower(const Expression& value, Stream& stream) {
   const auto bind_on_aggregator = [&](const Expression& node) {
     const Slot slot = state_.slots.Add(node->type(), fmt::format("bound{}", state_.slots.size()),
                                        node->coercibility());
-    stream.bindings.push_back({slot, LowerForAggregator(node)});
+    stream.bindings.push_back({slot, node});
     return state_.slots.MakeReference(slot);
   };
+  SlotSet skippable_indexes;
+  if (stream.is_open) CollectSkippableSubqueries(value, /*is_skippable=*/false, &skippable_indexes);
   const Expression lowered = Unwrap(expression::Rewrite(value, [&](const Expression& node) {
     if (has_failed || !node->HasAny(properties)) return node;
     const bool is_subquery = node->kind() == ExpressionKind::kSubquery;
@@ -81,7 +102,14 @@ Expression Optimizer::TryLower(const Expression& value, Stream& stream) {
       if (Expression local = LowerSubquery(node, stream)) return local;
     }
     has_failed = !is_fixed;
-    return is_fixed ? bind_on_aggregator(node) : node;
+    if (is_fixed && is_subquery && skippable_indexes.contains(node->index()) &&
+        CanReturnExcessRows(state_.subqueries[node->index()])) {
+      const Expression subquery = LowerForAggregator(node);
+      return Unwrap(MakeCall("single_row",
+                             {bind_on_aggregator(Unwrap(MakeCall("first_row", {subquery}))),
+                              bind_on_aggregator(Unwrap(MakeCall("has_second_row", {subquery})))}));
+    }
+    return is_fixed ? bind_on_aggregator(LowerForAggregator(node)) : node;
   }));
   return has_failed || (stream.is_open && lowered->HasAny(kNeedsSession)) ? nullptr : lowered;
 }
@@ -170,6 +198,10 @@ Expression Optimizer::BuildSubquery(const Expression& node, const plan::NodePoin
   if (subquery.kind != SubqueryKind::kAny) {
     return AddSubquery({subquery.kind, root, subquery.value}, node);
   }
+  // The left operand is lowered several times, which multiplies the work at each level of nesting.
+  constexpr size_t kNestedOperandWork = 64;
+  if (subquery.value->HasAny(kUsesSubqueries) && !ChargeWork(kNestedOperandWork))
+    return MakeConstant(Value::Null());
   const Expression condition = TryLower(subquery.value, stream);
   if (condition == nullptr) return nullptr;
   if (!subquery.outer_slots.empty() || !subquery.is_deterministic || node->arguments().empty()) {

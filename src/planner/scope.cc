@@ -132,6 +132,7 @@ StatusOr<ScopeColumn> ResolveColumn(const sql::Expression& reference, Scope& sco
     if (!column) continue;
     for (Scope* inner = &scope; inner != owner; inner = inner->parent) {
       CollectSlots(column->value, &inner->outer_slots);
+      inner->outer_values.push_back(column->value);
     }
     return *std::move(column);
   }

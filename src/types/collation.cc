@@ -170,6 +170,53 @@ int CompareWeights(std::string_view left, std::string_view right, Weighting weig
   return 0;
 }
 
+// A polynomial hash of each level of the weights of a growing prefix of a text.
+class WeightHasher {
+ public:
+  WeightHasher(std::string_view text, Weighting weighting)
+      : text_(text), tables_(WeightTable::GetLevels(weighting)) {}
+
+  size_t offset() const { return offset_; }
+  size_t character_count() const { return character_count_; }
+
+  // These two require that offset() is below the size of the text.
+  size_t GetNextOffset() const {
+    size_t offset = offset_;
+    DecodeCharacter(text_, &offset);
+    return offset;
+  }
+  void Advance() {
+    const size_t start = offset_;
+    for (size_t level = 0; level < tables_.size(); ++level) {
+      offset_ = start;
+      for (const char byte : tables_[level].ReadWeight(text_, &offset_)) {
+        sums_[level] += static_cast<uint8_t>(byte) * powers_[level];
+        powers_[level] *= kBase;
+      }
+    }
+    ++character_count_;
+  }
+
+  // Returns false if the characters from `begin` to `end` have other weights than this prefix.
+  bool MatchesWindow(const WeightHasher& begin, const WeightHasher& end) const {
+    for (size_t level = 0; level < tables_.size(); ++level) {
+      if (end.sums_[level] - begin.sums_[level] != sums_[level] * begin.powers_[level])
+        return false;
+    }
+    return true;
+  }
+
+ private:
+  static constexpr uint64_t kBase = 0x9e3779b97f4a7c15;
+
+  std::string_view text_;
+  std::span<const WeightTable> tables_;
+  size_t offset_ = 0;
+  size_t character_count_ = 0;
+  std::array<uint64_t, 3> sums_ = {};
+  std::array<uint64_t, 3> powers_ = {1, 1, 1};
+};
+
 // Returns whether LIKE matches the characters at the two offsets, and advances past them.
 bool MatchCharacters(std::string_view left, size_t* left_offset, std::string_view right,
                      size_t* right_offset, Weighting weighting) {
@@ -262,51 +309,33 @@ void AppendSortKey(std::string_view text, Collation collation, std::string* outp
 
 size_t FindSubstring(std::string_view text, std::string_view needle, Collation collation) {
   const Weighting weighting = GetCollationInfo(collation).weighting;
-  // A zero byte surrounds each weight, so a match covers whole characters. MySQL finds only text
-  // with as many bytes as `needle`, so the size of a UTF-8 character is part of its weight.
-  const bool is_utf8 = GetCollationInfo(collation).max_bytes_per_character > 1;
-  const auto join_weights = [&](std::string_view source) {
-    std::string weights(1, '\0');
-    for (size_t offset = 0; offset < source.size();) {
-      const size_t start = offset;
-      for (const WeightTable& table : WeightTable::GetLevels(weighting)) {
-        offset = start;
-        weights.append(table.ReadWeight(source, &offset)).push_back(kLevelSeparator);
-      }
-      if (is_utf8) weights.push_back(static_cast<char>(offset - start));
-      weights.push_back('\0');
-    }
-    return weights;
-  };
   if (collation == Collation::kBinary) return FindBytes(text, needle);
-  // Equal texts can differ in the sizes of their characters. The limits keep this linear.
-  constexpr size_t kMaxWindowSize = 64;
-  constexpr size_t kMaxComparedSize = 1 << 20;
-  const bool is_affordable =
-      needle.size() <= kMaxWindowSize || needle.size() * text.size() <= kMaxComparedSize;
-  const auto has_short_weights = [&table = WeightTable::GetLevels(weighting)[0]](
-                                     std::string_view source) {
-    return std::ranges::all_of(source, [&](char byte) { return table.GetShortWeight(byte) != 0; });
+  // MySQL compares each window with as many bytes as `needle`. A rolling hash keeps that linear.
+  const bool is_utf8 = GetCollationInfo(collation).max_bytes_per_character > 1;
+  WeightHasher searched(needle, weighting);
+  while (searched.offset() < needle.size()) searched.Advance();
+  WeightHasher begin(text, weighting);
+  WeightHasher end(text, weighting);
+  const auto get_size = [is_utf8](const WeightHasher& prefix) {
+    return is_utf8 ? prefix.offset() : prefix.character_count();
   };
-  if (weighting >= kGeneral && is_affordable &&
-      !(has_short_weights(text) && has_short_weights(needle))) {
-    for (size_t offset = 0; offset + needle.size() <= text.size(); DecodeCharacter(text, &offset)) {
-      std::string_view window = text.substr(offset, needle.size());
-      // MySQL's Unicode collations ignore an incomplete last character.
-      while (weighting >= kUca400 && !window.empty() && window.end() != text.end() &&
-             (text[offset + window.size()] & 0xc0) == 0x80) {
-        window.remove_suffix(1);
-      }
-      if (CompareWeights(window, needle, weighting,
-                         /*pads_with_spaces=*/false) == 0)
-        return offset;
+  const size_t text_size = is_utf8 ? text.size() : CountCharacters(text);
+  for (; get_size(begin) + get_size(searched) <= text_size; begin.Advance()) {
+    const size_t window_end = get_size(begin) + get_size(searched);
+    while (end.offset() < text.size() &&
+           (is_utf8 ? end.GetNextOffset() : end.character_count() + 1) <= window_end) {
+      end.Advance();
     }
-    return std::string_view::npos;
+    // Only the Unicode collations ignore an incomplete last character.
+    if ((weighting >= kUca400 || get_size(end) == window_end) &&
+        searched.MatchesWindow(begin, end) &&
+        CompareWeights(text.substr(begin.offset(), end.offset() - begin.offset()), needle,
+                       weighting, /*pads_with_spaces=*/false) == 0) {
+      return begin.offset();
+    }
+    if (begin.offset() == text.size()) break;
   }
-  const std::string weights = join_weights(text);
-  const size_t match = FindBytes(weights, join_weights(needle));
-  if (match == std::string_view::npos) return match;
-  return GetPrefixSize(text, std::count(weights.data(), weights.data() + match, '\0'));
+  return std::string_view::npos;
 }
 
 std::optional<bool> TryMatchLike(std::string_view text, std::string_view pattern,
@@ -383,7 +412,10 @@ std::string ConvertCase(std::string_view text, LetterCase letter_case, Collation
     if (character < 0x80) {
       character = is_upper ? absl::ascii_toupper(character) : absl::ascii_tolower(character);
     } else if (character < kInvalidCharacterBase) {
-      character = map.GetValues(character)[0];
+      // The tables of latin1 have only the pairs of ISO 8859-1.
+      const char32_t converted = map.GetValues(character)[0];
+      if (info.character_set != CharacterSet::kLatin1 || std::max(character, converted) <= 0xff)
+        character = converted;
     }
     AppendCharacter(character, &result);
   }

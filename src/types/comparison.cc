@@ -69,4 +69,15 @@ DataType GetComparisonType(const DataType& left, const DataType& right) {
                            has_text ? kMaxDecimalScale : std::max(left.scale, right.scale));
 }
 
+bool IsUnchangedValue(const Value& new_value, const Value& old_value) {
+  if (new_value == old_value) return true;
+  if (new_value.kind() != ValueKind::kJson || old_value.kind() != ValueKind::kJson) return false;
+  // A DECIMAL in a document becomes a DOUBLE when a client writes its text back.
+  std::string new_text;
+  std::string old_text;
+  AppendJsonText(new_value, &new_text);
+  AppendJsonText(old_value, &old_text);
+  return new_text == old_text && CompareValues(new_value, old_value, DataType::Json()) == 0;
+}
+
 }  // namespace twinleaf

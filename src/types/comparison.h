@@ -18,6 +18,9 @@ int CompareNumbers(const Value& left, const Value& right);
 // expression::GetComparisonType also considers coercibility.
 DataType GetComparisonType(const DataType& left, const DataType& right);
 
+// Returns whether an UPDATE that assigns `new_value` in place of `old_value` changes nothing.
+bool IsUnchangedValue(const Value& new_value, const Value& old_value);
+
 }  // namespace twinleaf
 
 #endif  // TWINLEAF_TYPES_COMPARISON_H_

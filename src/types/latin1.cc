@@ -2,7 +2,9 @@
 
 #include <unicode/ucnv.h>
 
-#include <algorithm>
+#include <map>
+
+#include "types/utf8.h"
 
 namespace twinleaf {
 namespace {
@@ -25,10 +27,25 @@ std::string DecodeLatin1(std::string_view text) {
 }
 
 std::string EncodeLatin1(std::string_view text) {
-  constexpr char kIcuSubstitute = '\x1a';
-  std::string result = ConvertEncoding(text, "UTF-8", kLatin1Converter);
-  if (text.find(kIcuSubstitute) == std::string_view::npos) {
-    std::ranges::replace(result, kIcuSubstitute, '?');
+  // ICU's converter would drop ignorable characters such as U+200B.
+  static const auto& bytes_by_character = *[] {
+    auto* bytes = new std::map<char32_t, char>;
+    for (int byte = 0x80; byte <= 0xff; ++byte) {
+      size_t offset = 0;
+      const auto encoded = static_cast<char>(byte);
+      bytes->emplace(DecodeCharacter(DecodeLatin1({&encoded, 1}), &offset), encoded);
+    }
+    return bytes;
+  }();
+  std::string result;
+  for (size_t offset = 0; offset < text.size();) {
+    const char32_t character = DecodeCharacter(text, &offset);
+    if (character < 0x80) {
+      result.push_back(static_cast<char>(character));
+    } else {
+      const auto found = bytes_by_character.find(character);
+      result.push_back(found == bytes_by_character.end() ? '?' : found->second);
+    }
   }
   return result;
 }

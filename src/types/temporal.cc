@@ -180,15 +180,17 @@ void AppendFraction(int microseconds, int fractional_digits, std::string* output
 }  // namespace
 
 std::optional<DateTime> DateTime::FromEpochMicroseconds(int64_t microseconds) {
-  constexpr int64_t kFirstDay = -719'528;  // 0000-01-01
-  constexpr int64_t kEndDay = 2'932'897;   // 10000-01-01
+  constexpr int64_t kFirstDay = -719'527;  // 0000-01-01
+  constexpr int64_t kFirstMarchDay = kFirstDay + 31 + 28;
+  constexpr int64_t kEndDay = 2'932'897;  // 10000-01-01
   if (microseconds < kFirstDay * kMicrosecondsPerDay ||
       microseconds >= kEndDay * kMicrosecondsPerDay) {
     return std::nullopt;
   }
   const int64_t since_first_day = microseconds - kFirstDay * kMicrosecondsPerDay;
+  const int64_t day_number = since_first_day / kMicrosecondsPerDay + kFirstDay;
   const date::year_month_day day{
-      date::sys_days(date::days(since_first_day / kMicrosecondsPerDay + kFirstDay))};
+      date::sys_days(date::days(day_number - (day_number < kFirstMarchDay ? 1 : 0)))};
   const auto seconds =
       static_cast<int>(since_first_day % kMicrosecondsPerDay / kMicrosecondsPerSecond);
   return DateTime{static_cast<int>(day.year()),
@@ -202,7 +204,10 @@ std::optional<DateTime> DateTime::FromEpochMicroseconds(int64_t microseconds) {
 
 int64_t DateTime::ToEpochMicroseconds() const {
   const date::sys_days first_of_month = date::year(year) / std::max(month, 1) / 1;
-  return (first_of_month.time_since_epoch().count() + day - 1) * kMicrosecondsPerDay +
+  // Unlike the library's calendar, MySQL's has no leap day in the year 0.
+  const int missing_day_count = year < 0 || (year == 0 && month <= 2) ? 1 : 0;
+  return (first_of_month.time_since_epoch().count() + missing_day_count + day - 1) *
+             kMicrosecondsPerDay +
          GetTimeOfDay();
 }
 
@@ -217,6 +222,7 @@ int64_t DateTime::GetTimeOfDay() const {
 }
 
 int GetDaysInMonth(int year, int month) {
+  if (year == 0 && month == 2) return 28;
   const date::year_month_day_last last_day =
       date::year(year) / std::clamp(month, 1, 12) / date::last;
   return static_cast<int>(static_cast<unsigned>(last_day.day()));

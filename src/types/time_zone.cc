@@ -29,9 +29,38 @@ DateTime FromCivil(absl::CivilSecond civil, int microsecond) {
           microsecond};
 }
 
+// Returns the relative path of the file of the zone `lower_name`, as the time zone database spells
+// it.
+std::optional<std::filesystem::path> FindZoneFile(const std::string& lower_name) {
+  const std::filesystem::path root = "/usr/share/zoneinfo";
+  std::filesystem::path path;
+  std::error_code error;
+  // The caller holds the mutex of the zones. An unknown name in each row must not list directories.
+  static auto& directories =
+      *new std::map<std::filesystem::path, std::map<std::string, std::string>>;
+  for (const std::filesystem::path& component : std::filesystem::path(lower_name)) {
+    const auto [directory, is_new] = directories.try_emplace(path);
+    std::map<std::string, std::string>& names = directory->second;
+    if (is_new) {
+      for (std::filesystem::directory_iterator entry(root / path, error); entry != end(entry);
+           entry.increment(error)) {
+        names.emplace(ToLowerAscii(entry->path().filename().string()), entry->path().filename());
+      }
+    }
+    const auto found = names.find(component);
+    if (found == names.end()) {
+      if (error) directories.erase(directory);
+      return std::nullopt;
+    }
+    path /= found->second;
+  }
+  return std::filesystem::is_regular_file(root / path, error) ? std::optional(path) : std::nullopt;
+}
+
+// `name` is in lower case.
 std::optional<absl::TimeZone> LoadRules(const std::string& name) {
   static const RE2 offset_pattern(R"(([+-])(\d{1,2}):([0-5]?\d))");
-  static const RE2 name_pattern(R"([A-Z][\w+-]{0,30}(/[\w+-]{1,30}){0,2})");
+  static const RE2 name_pattern(R"([a-z][\w+-]{0,30}(/[\w+-]{1,30}){0,2})");
   char sign = 0;
   int hours = 0;
   int minutes = 0;
@@ -41,14 +70,11 @@ std::optional<absl::TimeZone> LoadRules(const std::string& name) {
     return absl::FixedTimeZone(minutes * (sign == '-' ? -60 : 60));
   }
   // Abseil treats a name as a path and caches failures, so it gets only names of existing files.
-  std::error_code error;
+  // The link "localtime" would differ between nodes.
+  if (!RE2::FullMatch(name, name_pattern) || name == "localtime") return std::nullopt;
+  const std::optional<std::filesystem::path> path = FindZoneFile(name);
   absl::TimeZone rules;
-  if (RE2::FullMatch(name, name_pattern) &&
-      std::filesystem::is_regular_file("/usr/share/zoneinfo/" + name, error) &&
-      absl::LoadTimeZone(name, &rules)) {
-    return rules;
-  }
-  return std::nullopt;
+  return path && absl::LoadTimeZone(path->string(), &rules) ? std::optional(rules) : std::nullopt;
 }
 
 }  // namespace
@@ -66,13 +92,13 @@ StatusOr<TimeZone> TimeZone::Find(std::string_view name) {
   static std::mutex mutex;
   static auto& zones = *new std::map<std::string, Zone, std::less<>>;
   const std::scoped_lock lock(mutex);
-  auto entry = zones.find(name);
+  auto entry = zones.find(lower_name);
   if (entry == zones.end()) {
-    const std::optional<absl::TimeZone> rules = LoadRules(std::string(name));
+    const std::optional<absl::TimeZone> rules = LoadRules(lower_name);
     if (!rules) {
       return MakeError(errors::kUnknownTimeZone, "Unknown or incorrect time zone: '{:.64}'", name);
     }
-    entry = zones.emplace(name, Zone{std::string(name), *rules}).first;
+    entry = zones.emplace(lower_name, Zone{std::string(name), *rules}).first;
   }
   result.zone_ = &entry->second;
   return result;

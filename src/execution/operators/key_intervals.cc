@@ -4,6 +4,7 @@
 #include <set>
 
 #include "execution/operators/key_prefix.h"
+#include "execution/operators/prefix_ranges.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::execution {
@@ -57,7 +58,7 @@ class IntervalBuilder {
   size_t GetPartCount() const { return part_offsets_.size() - 1; }
   const catalog::IndexColumn& GetNextColumn() const { return columns_[GetPartCount()]; }
 
-  // Stops before an operand that gives no key. Returns false if no entry can match.
+  // Stops before an operand that gives no key or several. Returns false if no entry can match.
   StatusOr<bool> EvaluatePrefix(const plan::IndexRange& range) {
     if (range.guard != nullptr) {
       TL_ASSIGN_OR_RETURN(const bool is_enabled, frame_.TestCondition(range.guard));
@@ -66,16 +67,62 @@ class IntervalBuilder {
     prefix_ = codec_.key_prefix();
     part_offsets_.assign(1, prefix_.size());
     has_null_ = false;
+    equal_ranges_.clear();
     for (const plan::KeyValue& operand : range.prefix) {
       TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(operand.value));
       if (match == KeyMatch::kUnusable) break;
       if (match != KeyMatch::kExact && !(match == KeyMatch::kNull && operand.matches_null)) {
         return false;
       }
+      // In a unique index, the key of the prefix identifies the row and routes the search.
+      if (match == KeyMatch::kExact && IsNextColumnTextPrefix() && !codec_.index().is_unique) {
+        equal_ranges_ = MakePrefixBound().ListEqualRanges();
+        if (!equal_ranges_.empty()) break;
+      }
       has_null_ = has_null_ || match == KeyMatch::kNull;
       ExtendPrefix();
     }
     return true;
+  }
+
+  bool IsNextColumnTextPrefix() const {
+    const catalog::IndexColumn& column = GetNextColumn();
+    return column.prefix_length != 0 &&
+           !codec_.table().columns[column.position].type.IsBinaryString();
+  }
+
+  PrefixBound MakePrefixBound() const {
+    const catalog::IndexColumn& column = GetNextColumn();
+    return {prefix_, value_.GetString(), codec_.table().columns[column.position].type,
+            column.prefix_length};
+  }
+
+  void AddKeyRanges(std::vector<KeyRange> ranges, bool should_find_partition) {
+    for (KeyRange& keys : ranges) {
+      if (keys.begin >= keys.end) continue;
+      intervals_.push_back({.range = std::move(keys),
+                            .partition = should_find_partition ? FindPartition() : std::nullopt});
+    }
+  }
+
+  // For bounds of a column for which IsNextColumnTextPrefix().
+  Status AddPrefixIntervals(const plan::IndexRange& range, bool should_find_partition) {
+    value_.SetNull();
+    std::vector<KeyRange> ranges = {
+        {MakeBoundary(prefix_, /*is_after=*/true), GetPrefixSuccessor(prefix_)}};
+    for (const bool is_upper : {false, true}) {
+      const std::optional<plan::Bound>& operand = is_upper ? range.upper : range.lower;
+      if (!operand) continue;
+      TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(operand->value));
+      if (match == KeyMatch::kNull) return OkStatus();
+      if (match == KeyMatch::kUnusable) continue;
+      const PrefixBound bound = MakePrefixBound();
+      (is_upper ? ranges[0].end : ranges[0].begin) =
+          is_upper ? bound.GetEndKey() : bound.GetBeginKey();
+      std::ranges::copy(bound.ListShorterRanges(), std::back_inserter(ranges));
+    }
+    AddKeyRanges(std::move(ranges), should_find_partition);
+    return OkStatus();
   }
 
   void ExtendPrefix() {
@@ -85,6 +132,14 @@ class IntervalBuilder {
 
   // The bounds of `range` apply if the prefix has exactly its equalities.
   Status AddInterval(const plan::IndexRange& range, bool should_find_partition) {
+    if (!equal_ranges_.empty()) {
+      AddKeyRanges(std::exchange(equal_ranges_, {}), should_find_partition);
+      return OkStatus();
+    }
+    if ((range.lower || range.upper) && GetPartCount() == range.prefix.size() &&
+        GetPartCount() < columns_.size() && IsNextColumnTextPrefix()) {
+      return AddPrefixIntervals(range, should_find_partition);
+    }
     KeyInterval& interval = intervals_.emplace_back();
     interval.range.begin = prefix_;
     if (should_find_partition) interval.partition = FindPartition();
@@ -215,6 +270,7 @@ class IntervalBuilder {
   std::string shard_key_;
   bool has_null_ = false;  // In `prefix_`.
   Value value_;
+  std::vector<KeyRange> equal_ranges_;  // Of the operand after `prefix_`, if it gives several keys.
   // Where each part of the equality prefix starts, and where the last ends.
   absl::InlinedVector<size_t, 8> part_offsets_;
 };

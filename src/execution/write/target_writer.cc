@@ -4,6 +4,7 @@
 
 #include "execution/errors.h"
 #include "execution/write/transitional_columns.h"
+#include "types/comparison.h"
 #include "types/conversion.h"
 
 namespace twinleaf::execution {
@@ -94,7 +95,7 @@ void TargetWriter::StoreRow(std::span<const plan::Slot> slots, RowView row) {
 }
 
 bool TargetWriter::IsRowInSlots(RowView row) {
-  return std::ranges::equal(target_.row, row, {},
+  return std::ranges::equal(target_.row, row, IsUnchangedValue,
                             [this](plan::Slot slot) -> const Value& { return frame_[slot]; });
 }
 

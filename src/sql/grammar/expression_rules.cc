@@ -115,6 +115,8 @@ ExpressionPointer ReadPredicate(TokenStream& tokens, ExpressionPointer left) {
     arguments.push_back(ReadOperand(tokens, Precedence::kPredicate));
   } else if (op == Operator::kLike && tokens.Accept("ESCAPE")) {
     arguments.push_back(ReadOperand(tokens, Precedence::kUnary));
+  } else if (op == Operator::kLike && tokens.dialect().no_backslash_escapes) {
+    arguments.push_back(MakeLiteral(LiteralKind::kString));
   }
   return MakeOperator(tokens, op, std::move(arguments));
 }

@@ -35,13 +35,42 @@ class JoinReader {
     return tokens_.IsAny({"JOIN", "INNER", "CROSS", "STRAIGHT_JOIN", "LEFT", "RIGHT", "NATURAL"});
   }
 
-  TableReferencePointer ReadJoins() {
+  // With `is_outer_operand`, a condition that follows belongs to the enclosing outer join.
+  TableReferencePointer ReadJoins(bool is_outer_operand = false) {
     TableReferencePointer left = ReadFactor();
-    while (IsJoin()) left = ReadJoin(left);
+    std::vector<std::shared_ptr<TableReference>> joins;  // Each is the left side of the next.
+    while (IsJoin()) {
+      joins.push_back(ReadJoin(left));
+      while (!is_outer_operand && TryReadLateCondition(joins)) continue;
+      left = joins.back();
+    }
     return left;
   }
 
-  TableReferencePointer ReadJoin(TableReferencePointer left) {
+  // In `a JOIN b JOIN c ON x ON y`, the condition `y` joins `a` with all the rest.
+  bool TryReadLateCondition(std::vector<std::shared_ptr<TableReference>>& joins) {
+    if (!tokens_.IsAny({"ON", "USING ("}) || tokens_.Is("ON DUPLICATE KEY")) return false;
+    for (size_t index = joins.size() - 1; index-- > 0;) {
+      TableReference& join = *joins[index];
+      if (join.is_natural || join.condition != nullptr || !join.columns.empty()) continue;
+      joins[index + 1]->left = std::exchange(join.right, joins.back());
+      joins.resize(index + 1);
+      return TryReadCondition(join);
+    }
+    return false;
+  }
+
+  bool TryReadCondition(TableReference& join) {
+    if (tokens_.Accept("ON")) {
+      join.condition = ReadExpression(tokens_);
+      return true;
+    }
+    if (!tokens_.Accept("USING")) return false;
+    join.columns = ReadParenthesizedList(tokens_, ReadIdentifier);
+    return true;
+  }
+
+  std::shared_ptr<TableReference> ReadJoin(TableReferencePointer left) {
     const TokenStream::NestingGuard guard(tokens_);
     auto join = std::make_shared<TableReference>();
     join->kind = TableReference::Kind::kJoin;
@@ -57,15 +86,8 @@ class JoinReader {
     }
     if (!join->is_straight) tokens_.Expect("JOIN");
     const bool requires_condition = join->join_kind != JoinKind::kInner && !join->is_natural;
-    join->right = requires_condition ? ReadJoins() : ReadFactor();
-    if (join->is_natural) return join;
-    if (tokens_.Accept("ON")) {
-      join->condition = ReadExpression(tokens_);
-    } else if (tokens_.Accept("USING")) {
-      join->columns = ReadParenthesizedList(tokens_, ReadIdentifier);
-    } else if (requires_condition) {
-      tokens_.FailSyntax();
-    }
+    join->right = requires_condition ? ReadJoins(/*is_outer_operand=*/true) : ReadFactor();
+    if (!join->is_natural && !TryReadCondition(*join) && requires_condition) tokens_.FailSyntax();
     return join;
   }
 
