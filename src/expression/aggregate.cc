@@ -6,6 +6,7 @@
 
 #include "expression/accumulator.h"
 #include "expression/function.h"
+#include "expression/json_builder.h"
 #include "expression/key_index.h"
 #include "types/errors.h"
 #include "types/json.h"
@@ -279,21 +280,20 @@ class JsonAggregate final : public CollectingAggregate {
 
   Status Finalize(const AggregateState& state, EvaluationContext& context,
                   Value* result) const override {
-    JsonDocument document;
+    JsonBuilder builder;
     const size_t last = call().arguments.size() - 1;
     TL_RETURN_IF_ERROR(VisitRows(state, [&](Row& row) {
       JsonDocument member = ConvertToJson(row[last], GetColumnType(last), context.time_zone);
-      if (last == 0) {
-        document.push_back(std::move(member));
-        return OkStatus();
-      }
+      context.CountWork(EstimateCallCost(CostModel::kJson, row).work);
+      TL_RETURN_IF_ERROR(context.TakeError());
+      if (last == 0) return builder.AddElement(std::move(member));
       if (row[0].is_null())
         return MakeError(errors::kJsonNullKey, "JSON documents may not contain NULL member names.");
       ApplyConversion(GetColumnType(0), Conversion::kText, context, row.data());
-      document[std::string(row[0].GetString())] = std::move(member);
-      return context.TakeError();
+      TL_RETURN_IF_ERROR(context.TakeError());
+      return builder.SetMember(row[0].GetString(), std::move(member));
     }));
-    TL_ASSIGN_OR_RETURN(*result, document.is_null() ? Value::Null() : MakeJsonValue(document));
+    TL_ASSIGN_OR_RETURN(*result, builder.TakeValue());
     return OkStatus();
   }
 };

@@ -14,6 +14,7 @@ constexpr uint64_t kRegexCallWork = 4096;
 // A function builds its result in a string, which can have spare capacity, and copies it.
 constexpr size_t kMemoryPerByte = 2;
 constexpr size_t kRegexMemoryPerByte = 6;
+constexpr size_t kRegexMemoryPerSet = 8192;
 constexpr size_t kJsonMemoryPerByte = 16;
 constexpr uint64_t kJsonWorkPerByte = 6;
 constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
@@ -52,12 +53,18 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
   uint64_t size = model == CostModel::kRepetition ? GetRepeatedSize(arguments) : 0;
   for (const Value& argument : arguments) size += GetTextSize(argument);
   StepCost cost{size / kBytesPerWorkUnit, size * kMemoryPerByte};
-  if (model == CostModel::kRegex) cost = {kRegexCallWork + size, size * kRegexMemoryPerByte};
+  if (model == CostModel::kRegex) {
+    const size_t set_count = CountCharacterSets(arguments[1].GetString());
+    cost = {kRegexCallWork * (1 + set_count) + size,
+            size * kRegexMemoryPerByte + set_count * kRegexMemoryPerSet};
+    // Each character can be a match, and a replacement can repeat the whole text.
+    if (arguments.size() > 2) cost.work += GetTextSize(arguments[0]) * GetTextSize(arguments[2]);
+  }
   if (model == CostModel::kJson || model == CostModel::kJsonSearch) {
     cost = {size * kJsonWorkPerByte, size * kJsonMemoryPerByte};
   }
   if (model == CostModel::kSearch || model == CostModel::kJsonSearch) {
-    cost.work += GetTextSize(arguments[0]) * GetTextSize(arguments[1]) / kBytesPerWorkUnit;
+    cost.work += GetTextSize(arguments[0]) * (size - GetTextSize(arguments[0])) / kBytesPerWorkUnit;
   }
   return cost;
 }
@@ -65,6 +72,26 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
 StepCost EstimateConversionCost(const Value& value, bool parses_json) {
   if (parses_json) return EstimateCallCost(CostModel::kJson, {&value, 1});
   return {.work = GetTextSize(value) / kBytesPerWorkUnit};
+}
+
+Status ReserveResultMemory(size_t result_size, MemoryReservation& memory) {
+  const size_t size = result_size * kMemoryPerByte;
+  if (size < kMaxShortResultSize || size <= memory.size() || memory.TryResize(size + size / 16))
+    return OkStatus();
+  return MakeMemoryError("The result of a function", size);
+}
+
+size_t CountCharacterSets(std::string_view pattern) {
+  size_t count = 0;
+  for (size_t i = 0; i + 1 < pattern.size(); ++i) {
+    if (pattern[i] == '\\') {
+      ++i;
+      if (pattern[i] == 'p' || pattern[i] == 'P') ++count;
+    } else if (pattern[i] == '[') {
+      ++count;
+    }
+  }
+  return count;
 }
 
 void CheckResultMemory(const Value& result, EvaluationContext& context) {

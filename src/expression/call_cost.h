@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "base/node_memory.h"
 #include "expression/evaluation_context.h"
 #include "types/value.h"
 
@@ -15,7 +16,7 @@ namespace twinleaf::expression {
 // How the work of a function grows with its arguments.
 enum class CostModel : uint8_t {
   kLinear,
-  kSearch,      // With the product of the sizes of its first two arguments.
+  kSearch,      // With the product of the size of its first argument and that of the others.
   kRegex,       // Backtracking makes even a short call expensive.
   kRepetition,  // With its integer argument.
   kJson,        // Linear, but it builds a tree.
@@ -38,6 +39,14 @@ Status RunConversion(const Value& value, bool parses_json, EvaluationContext& co
   context.RunStep(EstimateConversionCost(value, parses_json), [&] { context.Fail(convert()); });
   return context.TakeError();
 }
+
+// For a function whose result can be much larger than its arguments. Makes `memory` cover the
+// building of `result_size` bytes, or fails with error 1041.
+Status ReserveResultMemory(size_t result_size, MemoryReservation& memory);
+
+// Returns an upper bound of the character sets of a regular expression, each of which is expensive
+// to compile.
+size_t CountCharacterSets(std::string_view pattern);
 
 // Records an error in `context` if `result` is large and the node's memory budget is exceeded.
 void CheckResultMemory(const Value& result, EvaluationContext& context);

@@ -44,11 +44,17 @@ class KernelNode final : public Expression {
     }
     absl::InlinedVector<Value, 3> values;
     size_t heap_size = 0;
+    MemoryReservation memory;
     for (const ExpressionPtr& operand : operands_) {
       const Value& value = operand->Compute(row, context, scratch);
       if (value.is_null() && (flags & Function::kAcceptsNull) == 0) return value;
       values.push_back(value);
       heap_size += value.GetHeapSize();
+      // Only a large value counts against the budget by itself.
+      if (values.size() > kMaxUncountedArgumentCount) [[unlikely]] {
+        if (Status status = ReserveResultMemory(heap_size, memory); !status.ok())
+          return context.Fail(std::move(status));
+      }
     }
     if (!context.error.ok()) return context.Fail(OkStatus());
     const auto call = [&] { scratch = kernel_({values, collation_, *this, context}); };
@@ -65,6 +71,7 @@ class KernelNode final : public Expression {
  private:
   // The node count of the tree covers a call with smaller arguments.
   static constexpr size_t kMinCountedSize = 256;
+  static constexpr size_t kMaxUncountedArgumentCount = 16;
 
   ExpressionList operands_;
   Function::Kernel kernel_;

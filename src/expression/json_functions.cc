@@ -5,6 +5,7 @@
 #include <set>
 
 #include "expression/function.h"
+#include "expression/json_builder.h"
 #include "expression/json_path.h"
 #include "types/errors.h"
 #include "types/json.h"
@@ -67,15 +68,16 @@ StatusOr<Value> MakeObject(const Invocation& call) {
 
 StatusOr<Value> Extract(const Invocation& call) {
   JsonDocument root = GetDocument(call, 0);
-  JsonDocument matches = JsonDocument::array();
-  bool returns_array = call.size() > 2;
+  JsonBuilder array;
   for (size_t i = 1; i < call.size(); ++i) {
     TL_ASSIGN_OR_RETURN(const JsonPath path, JsonPath::Parse(call.GetString(i)));
-    returns_array |= path.HasWildcard();
-    for (const JsonDocument* match : path.Find(root)) matches.push_back(*match);
+    const bool returns_array = call.size() > 2 || path.HasWildcard();
+    for (const JsonDocument* match : path.Find(root)) {
+      if (!returns_array) return MakeJsonValue(*match);
+      TL_RETURN_IF_ERROR(array.AddElement(*match));
+    }
   }
-  if (matches.empty()) return Value::Null();
-  return MakeJsonValue(returns_array ? matches : matches[0]);
+  return array.TakeValue();
 }
 
 Status MakeArgumentTypeError(const Invocation& call) {
@@ -163,35 +165,73 @@ StatusOr<Value> GetKeys(const Invocation& call) {
   return MakeJsonValue(keys);
 }
 
-bool Contains(const JsonDocument& target, const JsonDocument& candidate) {
-  if (target.is_object()) {
+// Nested arrays and objects are compared pairwise. Nothing can interrupt that, so its steps are
+// bounded.
+class ContainmentTest {
+ public:
+  explicit ContainmentTest(size_t operand_size)
+      : max_step_count_(kBaseStepCount + kStepsPerByte * operand_size) {}
+
+  // The result is meaningless if HasExceededLimit().
+  bool Contains(const JsonDocument& target, const JsonDocument& candidate) {
+    ++step_count_;
+    if (HasExceededLimit()) return false;
+    if (target.is_array()) return ContainsElements(target, candidate);
+    if (!target.is_object())
+      return candidate.is_primitive() && MakeKey(target) == MakeKey(candidate);
     return candidate.is_object() &&
            std::ranges::all_of(candidate.get_ref<const JsonDocument::object_t&>(),
                                [&](const auto& member) {
-                                 return target.contains(member.first) &&
-                                        Contains(target[member.first], member.second);
+                                 step_count_ += member.first.size() / kBytesPerStep;
+                                 const auto found = target.find(member.first);
+                                 return found != target.end() && Contains(*found, member.second);
                                });
   }
-  if (!target.is_array()) return AreEqual(target, candidate);
-  std::set<std::string> scalar_keys;
-  std::vector<const JsonDocument*> structures;
-  for (const JsonDocument& element : target) {
-    element.is_structured() ? structures.push_back(&element)
-                            : void(scalar_keys.insert(GetJsonSortKey(element)));
+
+  bool HasExceededLimit() const { return step_count_ > max_step_count_; }
+
+ private:
+  static constexpr size_t kBaseStepCount = 20'000'000;
+  static constexpr size_t kStepsPerByte = 4;
+  static constexpr size_t kBytesPerStep = 32;
+
+  std::string MakeKey(const JsonDocument& scalar) {
+    std::string key = GetJsonSortKey(scalar);
+    step_count_ += 1 + key.size() / kBytesPerStep;
+    return key;
   }
-  const auto is_in_target = [&](const JsonDocument& item) {
-    if (item.is_primitive() && scalar_keys.contains(GetJsonSortKey(item))) return true;
-    return std::ranges::any_of(
-        structures, [&](const JsonDocument* element) { return Contains(*element, item); });
-  };
-  return candidate.is_array() ? std::all_of(candidate.begin(), candidate.end(), is_in_target)
-                              : is_in_target(candidate);
-}
+
+  bool ContainsElements(const JsonDocument& array, const JsonDocument& candidate) {
+    std::set<std::string> scalar_keys;
+    std::vector<const JsonDocument*> structures;
+    step_count_ += array.size();
+    for (const JsonDocument& element : array) {
+      element.is_structured() ? structures.push_back(&element)
+                              : void(scalar_keys.insert(MakeKey(element)));
+    }
+    const auto is_in_array = [&](const JsonDocument& item) {
+      if (item.is_primitive() && scalar_keys.contains(MakeKey(item))) return true;
+      return std::ranges::any_of(
+          structures, [&](const JsonDocument* element) { return Contains(*element, item); });
+    };
+    return candidate.is_array() ? std::all_of(candidate.begin(), candidate.end(), is_in_array)
+                                : is_in_array(candidate);
+  }
+
+  size_t max_step_count_;
+  size_t step_count_ = 0;
+};
 
 StatusOr<Value> TestContainment(const Invocation& call) {
   JsonDocument root = GetDocument(call, 0);
   TL_ASSIGN_OR_RETURN(const JsonDocument* target, FindTarget(call, 2, root));
-  return target == nullptr ? Value::Null() : Value::Bool(Contains(*target, GetDocument(call, 1)));
+  if (target == nullptr) return Value::Null();
+  ContainmentTest test(call.GetString(0).size() + call.GetString(1).size());
+  const bool is_contained = test.Contains(*target, GetDocument(call, 1));
+  if (!test.HasExceededLimit()) return Value::Bool(is_contained);
+  return MakeError(
+      errors::kMatchTimeout,
+      "JSON_CONTAINS() needs too many steps for the nested arrays and objects of its arguments");
 }
 
 StatusOr<bool> ParseOneOrAll(const Invocation& call) {
@@ -214,29 +254,36 @@ StatusOr<Value> TestPaths(const Invocation& call) {
 
 // Collects the paths of the strings that match a LIKE pattern.
 struct StringSearch {
-  void Visit(const JsonDocument& node, const std::string& path, bool is_in_scope) {
+  Status Visit(const JsonDocument& node, bool is_in_scope) {
     is_in_scope |= scopes.contains(&node);
-    if (node.is_string() && is_in_scope && status.ok()) {
+    if (node.is_string() && is_in_scope) {
       const std::optional<bool> matches =
           TryMatchLike(node.get_ref<const std::string&>(), pattern, escape, collation);
-      if (!matches) status = MakeLikeLimitError();
-      if (matches == true) paths.push_back(path);
+      if (!matches) return MakeLikeLimitError();
+      if (!*matches) return OkStatus();
+      if (match_count++ == 0) first_path = path;
+      return paths.AddElement(path);
     }
-    if (!node.is_structured()) return;
+    if (!node.is_structured()) return OkStatus();
+    const size_t path_size = path.size();
     for (const auto& child : node.items()) {
-      Visit(child.value(),
-            path + (node.is_array() ? "[" + child.key() + "]"
-                                    : JsonPath::FormatMemberStep(child.key())),
-            is_in_scope);
+      if (match_count > 0 && !needs_all) break;
+      path.resize(path_size);
+      path += node.is_array() ? "[" + child.key() + "]" : JsonPath::FormatMemberStep(child.key());
+      TL_RETURN_IF_ERROR(Visit(child.value(), is_in_scope));
     }
+    return OkStatus();
   }
 
   std::string_view pattern;
   std::string_view escape;
   Collation collation;
+  bool needs_all;
   std::set<const JsonDocument*> scopes;
-  JsonDocument paths;
-  Status status;
+  std::string path = "$";  // Of the visited node.
+  size_t match_count = 0;
+  std::string first_path;
+  JsonBuilder paths;
 };
 
 StatusOr<Value> SearchStrings(const Invocation& call) {
@@ -252,15 +299,13 @@ StatusOr<Value> SearchStrings(const Invocation& call) {
       CombineCollations({Collation::kUtf8mb4Bin, Coercibility::kLiteral},
                         GetDerivedCollation(*call.node.arguments()[2]), "like");
   StringSearch search{call.GetString(2), has_escape ? call.GetString(kEscapeIndex) : "\\",
-                      derived.collation};
+                      derived.collation, needs_all};
   for (size_t i = kEscapeIndex + 1; i < call.size(); ++i) {
     TL_ASSIGN_OR_RETURN(const JsonPath path, JsonPath::Parse(call.GetString(i)));
     for (const JsonDocument* scope : path.Find(root)) search.scopes.insert(scope);
   }
-  search.Visit(root, "$", call.size() <= kEscapeIndex + 1);
-  TL_RETURN_IF_ERROR(search.status);
-  if (search.paths.empty()) return Value::Null();
-  return MakeJsonValue(needs_all && search.paths.size() > 1 ? search.paths : search.paths[0]);
+  TL_RETURN_IF_ERROR(search.Visit(root, call.size() <= kEscapeIndex + 1));
+  return search.match_count == 1 ? MakeJsonValue(search.first_path) : search.paths.TakeValue();
 }
 
 // Returns whether two arrays share an element. Any other value counts as an array of one.
@@ -387,8 +432,22 @@ StatusOr<Value> ApplyPatches(const Invocation& call) {
   return is_null ? Value::Null() : MakeJsonValue(result);
 }
 
-Value FormatPretty(const Invocation& call) {
-  const std::string text = FormatIndentedJson(GetDocument(call, 0));
+// Returns the spaces that JSON_PRETTY() puts before `node`, which has `depth` ancestors, and its
+// descendants.
+size_t GetIndentationSize(const JsonDocument& node, size_t depth) {
+  if (!node.is_structured() || node.empty()) return 2 * depth;
+  size_t size = 4 * depth;
+  for (const JsonDocument& child : node) size += GetIndentationSize(child, depth + 1);
+  return size;
+}
+
+StatusOr<Value> FormatPretty(const Invocation& call) {
+  const JsonDocument document = GetDocument(call, 0);
+  const size_t indentation_size = GetIndentationSize(document, 0);
+  if (indentation_size > kMaxStringSize) return call.ReportTooLarge();
+  MemoryReservation memory;
+  TL_RETURN_IF_ERROR(ReserveResultMemory(indentation_size, memory));
+  const std::string text = FormatIndentedJson(document);
   return text.size() > kMaxStringSize ? call.ReportTooLarge() : Value::String(text);
 }
 
@@ -407,7 +466,7 @@ constexpr Function kFunctions[] = {
      UnwrapResult<ExtractText>},
     {"json_unquote", "x", InferJsonText, UnwrapResult<Unquote>},
     {"json_quote", "x", InferJsonText, Quote},
-    {"json_pretty", "j", InferJsonText, FormatPretty},
+    {"json_pretty", "j", InferJsonText, UnwrapResult<FormatPretty>},
     {"json_valid", "v", InferBoolean, IsValid, kAcceptsNull},
     {"json_type", "j", InferVarchar<17, Collation::kUtf8mb4Bin>, GetType},
     {"json_depth", "j", InferInteger,

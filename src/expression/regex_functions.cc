@@ -6,6 +6,7 @@
 #include <limits>
 #include <memory>
 
+#include "expression/call_cost.h"
 #include "expression/function.h"
 #include "types/errors.h"
 #include "types/latin1.h"
@@ -16,6 +17,9 @@ namespace {
 // MySQL's defaults of regexp_time_limit, in units of 10,000 matching steps, and regexp_stack_limit.
 constexpr int32_t kTimeLimit = 32;
 constexpr int32_t kStackLimitBytes = 8'000'000;
+// Nothing can interrupt a compilation or a replacement, so these bound their time.
+constexpr size_t kMaxCharacterSetCount = 20'000;
+constexpr size_t kMaxReplacementSteps = 4 * kMaxStringSize;
 
 icu::UnicodeString DecodeUtf8(std::string_view text) {
   return icu::UnicodeString::fromUTF8(
@@ -35,7 +39,8 @@ Status MakeRegexError(UErrorCode error) {
       {U_REGEX_MISSING_CLOSE_BRACKET, 3696},
       {U_REGEX_INVALID_RANGE, 3697},
       {U_REGEX_STACK_OVERFLOW, 3698},
-      {U_REGEX_TIME_OUT, 3699}};
+      {U_REGEX_TIME_OUT, 3699},
+      {U_REGEX_PATTERN_TOO_BIG, 3700}};
   const auto* entry = std::ranges::find(kNumbers, error, &std::pair<UErrorCode, uint16_t>::first);
   return MakeError({entry == std::end(kNumbers) ? uint16_t{3685} : entry->second, "HY000"},
                    "Regular expression failed: {}", u_errorName(error));
@@ -73,8 +78,11 @@ class Search {
     if (position_ < 1 || position_ > text_.countChar32() + 1) error_ = U_INDEX_OUTOFBOUNDS_ERROR;
     if (U_FAILURE(error_)) return false;
     const int32_t start = text_.moveIndex32(0, static_cast<int32_t>(position_ - 1));
-    if (hides_prefix) matcher_->region(start, text_.length(), error_);
-    bool found = hides_prefix ? FindNext() : matcher_->find(start, error_) != 0;
+    if (hides_prefix && start > 0) {
+      matcher_->reset(text_.remove(0, start));
+      hidden_length_ = position_ - 1;
+    }
+    bool found = matcher_->find(hides_prefix ? 0 : start, error_) != 0;
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
     return found;
   }
@@ -87,7 +95,8 @@ class Search {
   }
 
   int64_t GetMatchPosition(bool at_end) {
-    return text_.countChar32(0, at_end ? matcher_->end(error_) : matcher_->start(error_)) + 1;
+    return hidden_length_ +
+           text_.countChar32(0, at_end ? matcher_->end(error_) : matcher_->start(error_)) + 1;
   }
   Value GetMatch() { return FromUnicode(matcher_->group(error_)); }
 
@@ -95,7 +104,18 @@ class Search {
   Value Replace(const Invocation& call) {
     const icu::UnicodeString replacement = ToUnicode(call.GetString(2));
     icu::UnicodeString result;
+    const size_t reference_count = std::ranges::count(call.GetString(2), '$');
+    MemoryReservation memory;
+    size_t step_count = 0;
     do {
+      const size_t max_length =
+          replacement.length() + (reference_count == 0 ? 0 : reference_count * GetMaxGroupLength());
+      step_count += max_length;
+      if (step_count > kMaxReplacementSteps) return call.Fail(MakeRegexError(U_REGEX_TIME_OUT));
+      if (Status status =
+              ReserveResultMemory((result.length() + max_length) * sizeof(char16_t), memory);
+          !status.ok())
+        return call.Fail(std::move(status));
       matcher_->appendReplacement(result, replacement, error_);
       if (static_cast<size_t>(result.length()) > kMaxStringSize) return call.ReportTooLarge();
     } while (occurrence_ <= 0 && FindNext());
@@ -109,6 +129,14 @@ class Search {
     uint32_t flags = 0;
     std::unique_ptr<icu::RegexPattern> pattern;
   };
+
+  size_t GetMaxGroupLength() {
+    int32_t length = 0;
+    for (int32_t group = 0; group <= matcher_->groupCount(); ++group) {
+      length = std::max(length, matcher_->end(group, error_) - matcher_->start(group, error_));
+    }
+    return length;
+  }
 
   // As in MySQL, each byte of a binary string is one latin1 character.
   icu::UnicodeString ToUnicode(std::string_view text) const {
@@ -131,6 +159,8 @@ class Search {
     CompiledPattern& entry = cache[std::hash<std::string_view>()(source) % cache.size()];
     if (entry.pattern == nullptr || entry.source != source || entry.is_binary != is_binary_ ||
         entry.flags != flags) {
+      if (CountCharacterSets(source) > kMaxCharacterSetCount)
+        return MakeRegexError(U_REGEX_PATTERN_TOO_BIG);
       entry = {std::string(source), is_binary_, flags,
                std::unique_ptr<icu::RegexPattern>(
                    icu::RegexPattern::compile(ToUnicode(source), flags, error_))};
@@ -147,6 +177,7 @@ class Search {
   icu::UnicodeString text_;
   int64_t position_;
   int64_t occurrence_;
+  int64_t hidden_length_ = 0;  // The characters that were removed from the start of `text_`.
   UErrorCode error_ = U_ZERO_ERROR;
   std::unique_ptr<icu::RegexMatcher> matcher_;
   Status status_;

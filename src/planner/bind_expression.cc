@@ -545,7 +545,6 @@ StatusOr<BoundSubquery> Binder::BindSubquery(const sql::Query& query, Scope& sco
   BoundSubquery subquery;
   TL_ASSIGN_OR_RETURN(subquery.query, BindQuery(query, &boundary));
   subquery.outer_slots = std::move(boundary.outer_slots);
-  subquery.outer_values = std::move(boundary.outer_values);
   subquery.is_deterministic = !subquery.query->is_volatile && !state_.assigns_variables;
   return subquery;
 }
@@ -555,6 +554,8 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   if (node.kind == Kind::kQuantified) {
     TL_ASSIGN_OR_RETURN(left, BindRow(*node.arguments[0], scope));
     TL_RETURN_IF_ERROR(derivation_.DeriveRows({&left, 1}));
+    if (scope.clause.allows_aggregates)
+      std::ranges::copy(left, std::back_inserter(scope.query->subquery_inputs));
   }
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
   BoundQuery& query = *subquery.query;

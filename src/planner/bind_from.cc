@@ -257,7 +257,6 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
   common_tables_ = current_tables;
   for (Scope* inner = outer; inner != nullptr && inner != tables.outer_; inner = inner->parent) {
     AddAll(boundary.outer_slots, &inner->outer_slots);
-    std::ranges::copy(boundary.outer_values, std::back_inserter(inner->outer_values));
   }
   return BindDerived(std::move(query), alias, table.columns, is_nullable);
 }
@@ -318,14 +317,16 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
         })) {
       return MakeError(kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
-    // A stored predicate is an integer, also in JSON.
     DataType type = output.column.type;
+    const bool is_quotient = !declared_types.empty() && declared_types[i] != type;
+    type.nullable |= is_quotient;  // Namespace::MakeNullable() changes only columns.
+                                   // A stored predicate is an integer, also in JSON.
     if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
     Expression value = is_merged ? output.value
                                  : expression::MakeColumn(output.slot, std::move(type),
                                                           state_.slots.GetName(output.slot),
                                                           output.value->coercibility());
-    if (!declared_types.empty() && declared_types[i] != output.column.type) {
+    if (is_quotient) {
       TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), declared_types[i]));
     }
     from.columns.Add(

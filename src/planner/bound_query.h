@@ -101,6 +101,9 @@ struct BoundQuery {
   std::optional<plan::RowLimit> limit;
   // It calls a function like RAND() or assigns a variable, so as a derived table it runs once.
   bool is_volatile = false;
+  // What the subqueries after grouping read from this query. A column of a merged derived table can
+  // be computed.
+  ExpressionList subquery_inputs = {};
 };
 
 // Returns the slots of the aggregates and window functions of `query`.
@@ -124,9 +127,8 @@ struct BoundSubquery {
   plan::Subquery::Kind kind = plan::Subquery::Kind::kScalar;
   BoundQueryPointer query;
   Expression value;
-  SlotSet outer_slots;          // Those that `query` reads.
-  ExpressionList outer_values;  // See Scope::outer_values.
-  ExpressionList in_operands;   // The left side of IN, one for each output.
+  SlotSet outer_slots;         // Those that `query` reads.
+  ExpressionList in_operands;  // The left side of IN, one for each output.
   bool is_deterministic = true;
 };
 

@@ -111,33 +111,37 @@ SlotSet FindVaryingSlots(const BoundQuery& query) {
 
 // Returns a column of `varying` that `value` reads outside the expressions `fixed`, or null.
 Expression FindVaryingColumn(const Expression& value, const SlotSet& varying,
-                             const ExpressionList& fixed, const PlanningState& state) {
+                             const ExpressionList& fixed, const SlotSet& fixed_in_subqueries = {}) {
   if (!ReadsAny(value, varying) || value->IsCall("any_value") ||
       std::ranges::any_of(fixed, [&](const Expression& key) { return IsSameValue(key, value); })) {
     return nullptr;
   }
-  SlotSet checked_slots;
-  if (value->kind() == ExpressionKind::kSubquery) {
-    // It can name a computed column, which is fixed although the slots under it vary.
-    const BoundSubquery& subquery = state.subqueries[value->index()];
-    SlotSet rejected_slots = GetSlots(subquery.value);
-    for (const Expression& outer : subquery.outer_values) {
-      CollectSlots(outer, FindVaryingColumn(outer, varying, fixed, state) ? &rejected_slots
-                                                                          : &checked_slots);
-    }
-    checked_slots = Subtract(checked_slots, rejected_slots);
-  }
   for (const Expression& argument : value->arguments()) {
-    if (IsColumn(argument) && checked_slots.contains(argument->index())) continue;
-    if (Expression column = FindVaryingColumn(argument, varying, fixed, state)) return column;
+    if (value->kind() == ExpressionKind::kSubquery && ReadsAny(argument, fixed_in_subqueries))
+      continue;
+    if (Expression column = FindVaryingColumn(argument, varying, fixed, fixed_in_subqueries))
+      return column;
   }
   return IsColumn(value) ? value : nullptr;
 }
 
+// Returns the slots that subqueries read only through computed group keys.
+SlotSet FindGroupedSubqueryInputs(const BoundQuery& query, const SlotSet& varying) {
+  SlotSet grouped;
+  SlotSet ungrouped;
+  for (const Expression& input : query.subquery_inputs) {
+    CollectSlots(input,
+                 FindVaryingColumn(input, varying, query.group_keys) ? &ungrouped : &grouped);
+  }
+  return Subtract(grouped, ungrouped);
+}
+
 Status CheckClause(const BoundQuery& query, const SlotSet& varying, const ExpressionList& values,
-                   std::string_view clause_name, const PlanningState& state) {
+                   std::string_view clause_name) {
+  const SlotSet grouped_inputs = FindGroupedSubqueryInputs(query, varying);
   for (size_t i = 0; i < values.size(); ++i) {
-    const Expression column = FindVaryingColumn(values[i], varying, query.group_keys, state);
+    const Expression column =
+        FindVaryingColumn(values[i], varying, query.group_keys, grouped_inputs);
     if (column == nullptr) continue;
     if (query.group_keys.empty()) {
       return MakeError(kColumnNotAggregated,
@@ -171,7 +175,7 @@ ExpressionList GetWindowInputs(const BoundQuery& query) {
 
 }  // namespace
 
-Status CheckGrouping(const BoundQuery& query, const PlanningState& state) {
+Status CheckGrouping(const BoundQuery& query) {
   if (!query.is_grouped && !query.is_distinct) return OkStatus();
   ExpressionList selected;
   for (const Output& output : query.outputs) selected.push_back(output.value);
@@ -179,17 +183,16 @@ Status CheckGrouping(const BoundQuery& query, const PlanningState& state) {
   for (const OrderKey& key : query.order) ordered.push_back(key.value);
   if (query.is_grouped) {
     const SlotSet varying = FindVaryingSlots(query);
-    TL_RETURN_IF_ERROR(CheckClause(query, varying, selected, "SELECT list", state));
-    TL_RETURN_IF_ERROR(CheckClause(query, varying, GetWindowInputs(query), "a window", state));
-    TL_RETURN_IF_ERROR(CheckClause(query, varying, ordered, "ORDER BY clause", state));
-    if (query.having)
-      TL_RETURN_IF_ERROR(CheckClause(query, varying, {query.having}, "HAVING", state));
+    TL_RETURN_IF_ERROR(CheckClause(query, varying, selected, "SELECT list"));
+    TL_RETURN_IF_ERROR(CheckClause(query, varying, GetWindowInputs(query), "a window"));
+    TL_RETURN_IF_ERROR(CheckClause(query, varying, ordered, "ORDER BY clause"));
+    if (query.having) TL_RETURN_IF_ERROR(CheckClause(query, varying, {query.having}, "HAVING"));
   }
   if (!query.is_distinct) return OkStatus();
   SlotSet varying = query.from.GetSlots();
   AddAll(GetComputedSlots(query), &varying);
   for (size_t i = 0; i < ordered.size(); ++i) {
-    if (const Expression column = FindVaryingColumn(ordered[i], varying, selected, state)) {
+    if (const Expression column = FindVaryingColumn(ordered[i], varying, selected)) {
       return MakeError(kOrderNotInDistinct,
                        "Expression #{} of ORDER BY clause is not in SELECT list, references column "
                        "'{}' which is not in SELECT list; this is incompatible with DISTINCT",

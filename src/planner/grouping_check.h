@@ -8,7 +8,7 @@ namespace twinleaf::planner {
 
 // Enforces ONLY_FULL_GROUP_BY: outside aggregates, a grouped query may read only columns that are
 // functionally dependent on its keys, and DISTINCT may order only by what it selects.
-Status CheckGrouping(const BoundQuery& query, const PlanningState& state);
+Status CheckGrouping(const BoundQuery& query);
 
 }  // namespace twinleaf::planner
 

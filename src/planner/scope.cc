@@ -91,6 +91,7 @@ void Namespace::MakeNullable() {
   for (auto* list : {&unqualified, &qualified}) {
     for (ScopeColumn& column : *list) {
       const Expression& value = column.value;
+      if (value->type().nullable) continue;
       column.value = expression::MakeColumn(value->index(), value->type().WithNullable(true),
                                             value->label(), value->coercibility());
     }
@@ -132,8 +133,9 @@ StatusOr<ScopeColumn> ResolveColumn(const sql::Expression& reference, Scope& sco
     if (!column) continue;
     for (Scope* inner = &scope; inner != owner; inner = inner->parent) {
       CollectSlots(column->value, &inner->outer_slots);
-      inner->outer_values.push_back(column->value);
     }
+    if (owner != &scope && owner->clause.allows_aggregates)
+      owner->query->subquery_inputs.push_back(column->value);
     return *std::move(column);
   }
   return MakeUnknownColumnError(reference, scope.clause.name);

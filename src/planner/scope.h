@@ -59,9 +59,6 @@ struct Scope {
   GroupingCalls grouping_calls;
   // The slots of enclosing scopes that expressions in this one, or below it, read.
   SlotSet outer_slots;
-  // The columns of enclosing scopes that those expressions name. That of a merged derived table can
-  // be computed.
-  ExpressionList outer_values;
 };
 
 // Returns the column of `columns` that `reference` names, or null. An ambiguous name is an error.
