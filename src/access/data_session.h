@@ -92,6 +92,10 @@ class DataSession {
   // Sends nothing.
   virtual PartitionId ChooseAvailablePartition() = 0;
 
+  // Returns the partition in which the transaction takes shared locks on reference tables, which is
+  // `preferred` if it has none yet. With two copies, it would deadlock with a writer of the row.
+  virtual PartitionId ChooseReferenceCopy(PartitionId preferred) { return preferred; }
+
   // Makes the session depend on a lock that ends if this aggregator is declared down after version
   // `map_version` of the cluster map; zero removes the dependency. A leaf that knows of such a
   // declaration refuses the session's commits with errors::kRetryable. The session's reads see all

@@ -24,6 +24,7 @@ struct Increment {
 
 enum class IncrementResult : uint8_t {
   kApplied,
+  kUnchanged,  // Applied, and all amounts are zero.
   kNoMatch,    // A field is outside its matching values, however other transactions end.
   kNeedsLock,  // Nothing is known. The caller must lock the key and read it.
 };

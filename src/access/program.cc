@@ -26,13 +26,36 @@ Program::Program(Kind program_kind, std::vector<TableVersion> table_versions,
   id = {hash.high64, hash.low64};
 }
 
+Status PartitionAccess::LockConditionally(std::string_view key, LockMode mode, LockWait wait,
+                                          absl::FunctionRef<StatusOr<bool>()> should_keep) {
+  TL_RETURN_IF_ERROR(Lock(key, mode, wait));
+  return should_keep().status();
+}
+
 StatusOr<bool> PartitionAccess::TryLock(std::string_view key, LockMode mode,
                                         absl::FunctionRef<StatusOr<bool>()> should_keep) {
-  const Status status = Lock(key, mode, LockWait::kNoWait);
-  if (HasErrorCode(status, errors::kLockNotAvailable)) return false;
+  bool is_locked = false;
+  const Status status = LockConditionally(key, mode, LockWait::kNoWait, [&] {
+    is_locked = true;
+    return should_keep();
+  });
+  if (!is_locked && HasErrorCode(status, errors::kLockNotAvailable)) return false;
   TL_RETURN_IF_ERROR(status);
-  TL_RETURN_IF_ERROR(should_keep().status());
   return true;
+}
+
+StatusOr<bool> PartitionAccess::LockAndGet(std::string_view key, LockMode mode, LockWait wait,
+                                           LockRetention retention, std::string* value) {
+  bool exists = false;
+  if (retention == LockRetention::kIfAbsent) {
+    TL_ASSIGN_OR_RETURN(exists, Get(key, value));
+    if (exists) return true;
+  }
+  TL_RETURN_IF_ERROR(LockConditionally(key, mode, wait, [&]() -> StatusOr<bool> {
+    TL_ASSIGN_OR_RETURN(exists, Get(key, value));
+    return retention != (exists ? LockRetention::kIfAbsent : LockRetention::kIfPresent);
+  }));
+  return exists;
 }
 
 }  // namespace twinleaf::access

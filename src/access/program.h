@@ -77,6 +77,11 @@ struct Program {
 enum class LockMode : uint8_t { kShared, kExclusive, kIncrement };
 enum class LockWait : uint8_t { kWait, kNoWait };
 
+// When a read keeps the lock of its key. The lock of a row also protects its entries in unique
+// indexes, and a transaction that waits for a row must not hold those: the row's holder may need
+// them. So a search keeps an entry only if it is absent, and its row only if it is present.
+enum class LockRetention : uint8_t { kAlways, kIfAbsent, kIfPresent };
+
 struct RangeLock {
   LockMode mode = LockMode::kShared;  // Not kIncrement.
   LockWait wait = LockWait::kWait;
@@ -124,10 +129,17 @@ class PartitionAccess {
     return Scan(range, direction);
   }
 
-  // Returns false if Lock() would wait. Otherwise calls `should_keep` under the lock, and releases
-  // a new lock unless that returns true. Only for kWrite programs.
-  virtual StatusOr<bool> TryLock(std::string_view key, LockMode mode,
-                                 absl::FunctionRef<StatusOr<bool>()> should_keep);
+  // Like Lock(), but then calls `should_keep`, and releases a new lock unless that returns true.
+  virtual Status LockConditionally(std::string_view key, LockMode mode, LockWait wait,
+                                   absl::FunctionRef<StatusOr<bool>()> should_keep);
+
+  // Like LockConditionally(), but returns false instead of waiting.
+  StatusOr<bool> TryLock(std::string_view key, LockMode mode,
+                         absl::FunctionRef<StatusOr<bool>()> should_keep);
+
+  // Lock() followed by Get(). The result is stable only if `retention` keeps the lock.
+  StatusOr<bool> LockAndGet(std::string_view key, LockMode mode, LockWait wait,
+                            LockRetention retention, std::string* value);
 
   // Locks `key` exclusively, and buffers a write. Only for kWrite programs.
   virtual Status Put(std::string_view key, std::string_view value) = 0;

@@ -79,6 +79,7 @@ void Transfer(Archive& archive, plan::RowLock& lock) {
   archive.TransferEnum(lock.mode, access::LockMode::kExclusive);
   archive.TransferEnum(lock.wait, plan::RowLock::Wait::kSkipLocked);
   archive.TransferBool(lock.is_acquired);
+  archive.TransferEnum(lock.retention, access::LockRetention::kIfPresent);
   archive.RecordWrite();
 }
 

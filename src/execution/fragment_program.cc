@@ -138,6 +138,7 @@ class FragmentProgram : public access::LoadedProgram {
     if (increment_update_) {
       TL_ASSIGN_OR_RETURN(const access::IncrementResult result, increment_update_->TryRun(frame));
       if (result == access::IncrementResult::kApplied) counts.changed = 1;
+      if (result == access::IncrementResult::kUnchanged) counts.unchanged = 1;
       if (result != access::IncrementResult::kNeedsLock) {
         frame.CountReadRows(1);
         return OkStatus();

@@ -223,8 +223,8 @@ StatusOr<bool> ValidateForeignKeyBatch(access::DataClient& client, access::DataS
       {.table = table, .max_row_count = max_row_count, .mutation_program = graph.MakeProgram()},
       client, session,
       [&](const Row& row, EntryWriter& entries) {
-        return RequireParent(*link, child->writer.codecs().front(), row, /*is_immediate=*/false,
-                             entries);
+        return RequireParent(*link, child->writer.codecs().front(), row,
+                             ParentCheck::kExistingChild, entries);
       },
       position);
 }

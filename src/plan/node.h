@@ -99,6 +99,8 @@ struct RowLock {
   // If false, the scan only finds the latest rows for a later one to lock. With kSkipLocked it
   // leaves out those that it could not lock now.
   bool is_acquired = true;
+  // For single keys of the primary index or of a global one.
+  access::LockRetention retention = access::LockRetention::kAlways;
 };
 
 // Reads the current partition in index order. Only below EachPartition. The scan of a global index
@@ -178,6 +180,10 @@ struct Join {
   // buffers these slots of a batch of rows, routes each row, and sends its `Remote::inputs` to its
   // partitions. The leaf runs the fragment for each. The result is that of the unbatched join.
   std::optional<Slots> batched_left_slots;
+
+  // For a batched join of index entries, which are not locked, with the rows that it locks. It
+  // starts again if an entry has lost its row in between, and returns no row before that is known.
+  bool repeats_until_matched = false;
 };
 
 // `build` and `probe` have types whose values hash and compare alike under `type`.
@@ -350,6 +356,9 @@ struct Route {
   std::vector<DataType> key_types;
   // With kFirst: the fragment then runs in all other partitions, only for its locks.
   bool locks_all_copies = false;
+  // With kFirst: it only takes shared locks, so it runs in the copy that the transaction uses for
+  // those.
+  bool uses_transaction_copy = false;
 };
 
 // Reads a sorted result with several calls, each for more rows than the last, so that a consumer

@@ -349,12 +349,13 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
   if (source.table->is_reference) {
     if (!source.lock) return {.kind = plan::Route::Kind::kAny};
-    // Locking clauses meet in the first copy. Foreign key checks and the reads of write statements
-    // lock the copy that is nearest, so an exclusive lock needs them all.
+    // Exclusive locks meet in the first copy. A shared lock is on any one copy, so an exclusive one
+    // needs them all.
     return {.kind = plan::Route::Kind::kFirst,
             .locks_all_copies = source.acquires_locks &&
                                 source.lock->mode == access::LockMode::kExclusive &&
-                                source.lock->wait != plan::RowLock::Wait::kSkipLocked};
+                                source.lock->wait != plan::RowLock::Wait::kSkipLocked,
+            .uses_transaction_copy = source.lock->mode == access::LockMode::kShared};
   }
   plan::Slots key;
   for (const uint32_t position : source.table->shard_key)

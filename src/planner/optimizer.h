@@ -80,6 +80,9 @@ class Optimizer {
                           const OrderRequest& order, Stream stream);
   Stream PlanSkippingLocks(const BoundQuery& query, const JoinGroup& group,
                            const OrderRequest& order, Stream stream);
+  // Returns a join, without its left side, that drops the rows of the reference table `table` that
+  // are locked in any copy.
+  plan::Join PlanLockedCopyFilter(const Source& table, bool acquires_locks);
   // Returns `group` with copies of its tables, those in outer joins included, after `change`.
   JoinGroup ChangeTables(JoinGroup group,
                          absl::FunctionRef<void(Source& table, bool is_nullable)> change,
@@ -92,10 +95,13 @@ class Optimizer {
   Stream PlanTable(const Source& source, const ExpressionList& conjuncts,
                    const OrderRequest& order);
   // Joins `rows`, which have the keys of rows of the table `source`, with those rows.
-  void FetchRows(const Source& source, const ExpressionList& conjuncts, Stream& rows);
+  // Unless `unique_key` is empty, `rows` are unlocked entries of the index with those columns.
+  void FetchRows(const Source& source, const ExpressionList& conjuncts, const SlotSet& unique_key,
+                 Stream& rows);
   // Returns conditions that select the row of the table `source` that is in the slots, also after
   // those are overwritten. They read the slots that this adds to `*copies`.
   ExpressionList PinRow(const Source& source, bool is_nullable, plan::Project* copies);
+  ExpressionList PinSlots(const SlotSet& slots, bool is_nullable, plan::Project* copies);
   Stream PlanDerived(const BoundQuery& query, const ExpressionList& conjuncts, Request request);
   Stream PlanAppend(const Source& source, const ExpressionList& conjuncts);
   void ApplyFilter(const ExpressionList& conjuncts, Stream& stream);

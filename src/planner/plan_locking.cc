@@ -16,6 +16,8 @@ constexpr int64_t kSpareCandidateCount = 128;
 struct GroupSummary {
   bool has_lock = false;
   bool skips_locked_rows = false;
+  // The reference tables with FOR UPDATE SKIP LOCKED.
+  std::vector<const Source*> reference_tables;
   SlotSet table_slots;
   plan::Slots primary_key_slots;
   bool has_unique_rows = true;  // In `primary_key_slots`.
@@ -31,6 +33,11 @@ void AddToSummary(const JoinGroup& group, GroupSummary* summary) {
       summary->has_lock |= source->lock.has_value();
       summary->skips_locked_rows |=
           source->lock && source->lock->wait == plan::RowLock::Wait::kSkipLocked;
+      if (source->table->is_reference && source->lock &&
+          source->lock->mode == access::LockMode::kExclusive &&
+          source->lock->wait == plan::RowLock::Wait::kSkipLocked) {
+        summary->reference_tables.push_back(source.get());
+      }
       AddAll(source->slots, &summary->table_slots);
       for (const catalog::IndexColumn& column : source->table->GetPrimaryIndex().columns) {
         summary->primary_key_slots.push_back(source->first_slot + column.position);
@@ -93,8 +100,9 @@ Stream Optimizer::ReduceLocks(const BoundQuery& query, const JoinGroup& group,
   const bool stops_at_limit =
       is_filtered_on_leaf && !stream.IsSplit() && (query.order.empty() || stream.is_ordered);
   if (summary.skips_locked_rows) {
-    const bool returns_every_row =
-        group.sources.size() == 1 && is_filtered_on_leaf && (!query.limit || stops_at_limit);
+    const bool returns_every_row = group.sources.size() == 1 && is_filtered_on_leaf &&
+                                   summary.reference_tables.empty() &&
+                                   (!query.limit || stops_at_limit);
     if (returns_every_row) return stream;
     return PlanSkippingLocks(query, group, order, std::move(stream));
   }
@@ -181,7 +189,21 @@ Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& gr
     passes = {TakeFirstRows(rows, keys, query.limit), TakeFirstRows(rows, keys, wide_limit)};
   }
   passes.push_back(TakeFirstRows(rows, keys, std::nullopt));
+  // A lookup overwrites the slots of the candidates, which a running join would still need.
+  if (group.sources.size() > 1 || group.sources[0]->kind != Source::Kind::kTable) {
+    for (plan::NodePointer& pass : passes) pass = MakeNode(plan::Materialize{.input = pass});
+  }
   ReplaceByPasses(std::move(passes), summary, rows);
+
+  const auto skip_locked_copies = [&](bool acquires_locks) {
+    for (const Source* table : summary.reference_tables) {
+      plan::Join join = PlanLockedCopyFilter(*table, acquires_locks);
+      join.left = std::move(rows.node);
+      if (!stops_early) join.batched_left_slots.emplace();
+      rows.node = MakeNode(std::move(join));
+    }
+  };
+  skip_locked_copies(/*acquires_locks=*/false);
 
   plan::Project copies;
   JoinGroup pinned;
@@ -197,8 +219,41 @@ Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& gr
   lookup.Close();
   join.right = std::move(lookup.node);
   rows.node = MakeNode(std::move(join));
+  skip_locked_copies(/*acquires_locks=*/true);
   rows.is_ordered = stops_early;
   return rows;
+}
+
+plan::Join Optimizer::PlanLockedCopyFilter(const Source& table, bool acquires_locks) {
+  Source copy = table;
+  copy.acquires_locks = acquires_locks;
+  copy.usable_indexes = {0};
+  copy.slots.clear();
+  for (const catalog::Column& column : table.table->columns) {
+    copy.slots.insert(state_.slots.Add(column.type, "copy." + column.name));
+  }
+  copy.first_slot = *copy.slots.begin();
+
+  ExpressionList conditions;
+  Expression key_part;  // NULL in the unmatched rows of an outer join.
+  for (const catalog::IndexColumn& column : table.table->GetPrimaryIndex().columns) {
+    const Slot slot = table.first_slot + column.position;
+    key_part = expression::MakeColumn(slot, state_.slots.GetType(slot).WithNullable(true),
+                                      state_.slots.GetName(slot));
+    conditions.push_back(Unwrap(expression::MakeCall(
+        "=", {state_.slots.MakeReference(copy.first_slot + column.position), key_part})));
+  }
+  // Each partition that skips the row returns one.
+  Stream skipping = PlanTable(copy, conditions, {});
+  skipping.node = MakeNode(plan::Join{.kind = plan::Join::Kind::kAnti,
+                                      .left = Stream::MakeSingleRow().node,
+                                      .right = std::move(skipping.node)});
+  skipping.route = {plan::Route::Kind::kAll};
+  skipping.Close();
+  return {.kind = plan::Join::Kind::kAnti,
+          .right = std::move(skipping.node),
+          .condition = Unwrap(
+              expression::MakeCall("not", {Unwrap(expression::MakeCall("is_null", {key_part}))}))};
 }
 
 }  // namespace twinleaf::planner

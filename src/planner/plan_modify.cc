@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "expression/call_coercion.h"
+#include "planner/access_path.h"
 #include "planner/errors.h"
+#include "planner/row_estimates.h"
 #include "planner/statement_planner.h"
 
 namespace twinleaf::planner {
@@ -17,6 +19,44 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
   }
   return MakeError(kTableNotUpdatable, "The target table {} of the {} is not updatable",
                    column.table_alias, statement_name);
+}
+
+// Unique keys are checked row by row, so the result of an UPDATE of one depends on the order of its
+// rows. Returns the order in which a single server would find them: that of the changed key if only
+// that key is searched, or else that of the primary key. Returns none if no order matters.
+std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
+                                            const plan::WriteTarget& target) {
+  const auto source = std::ranges::find_if(from.sources, [&](const SourcePointer& item) {
+    return item->kind == Source::Kind::kTable && item->first_slot == target.row[0];
+  });
+  if (source == from.sources.end()) return {};
+  const catalog::Table& table = *target.table;
+  const auto is_assigned = [&](uint32_t position) {
+    return std::ranges::count(target.assignments, position, &plan::Assignment::column) > 0;
+  };
+  const ExpressionList conjuncts =
+      FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), (*source)->slots));
+  const auto is_searched = [&](uint32_t index) {
+    return !FindIndexRanges(**source, index, conjuncts).empty();
+  };
+
+  std::optional<uint32_t> ordering_index;
+  for (uint32_t i = 0; i < table.indexes.size() && ordering_index.value_or(0) == 0; ++i) {
+    const catalog::Index& index = table.indexes[i];
+    const bool spans_partitions =
+        index.is_global || std::ranges::any_of(table.shard_key, is_assigned);
+    if ((i == 0 || index.is_unique) && index.state == catalog::SchemaState::kPublic &&
+        spans_partitions &&
+        std::ranges::any_of(index.columns, is_assigned, &catalog::IndexColumn::position)) {
+      ordering_index = is_searched(i) && !is_searched(0) ? i : 0;
+    }
+  }
+  std::vector<plan::SortKey> keys;
+  if (!ordering_index) return keys;
+  for (const catalog::IndexColumn& column : table.indexes[*ordering_index].columns) {
+    keys.push_back({target.row[column.position]});
+  }
+  return keys;
 }
 
 Status CheckJoinHasNoLimit(const sql::TableReference& tables,
@@ -113,6 +153,13 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
   }
   state_.default_lock = plan::RowLock{access::LockMode::kShared};
   modify.source = optimizer_.PlanRoot(query);
+  const auto* remote = std::get_if<plan::Remote>(&modify.source->operation);
+  if (query.order.empty() && (remote == nullptr || remote->route.SpansPartitions())) {
+    if (std::vector<plan::SortKey> keys = ChooseWriteOrder(query.from, modify.targets[0]);
+        !keys.empty()) {
+      modify.source = MakeNode(plan::Sort{.input = modify.source, .keys = std::move(keys)});
+    }
+  }
   auto& body = result_.statement.body.emplace<plan::Modify>(std::move(modify));
   return Finish(&body.source, std::move(required), body.targets);
 }

@@ -135,8 +135,8 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
     stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
   stream.cost = path.cost + stream.cost * stream.row_count;
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
-  // The lock of a global entry keeps its row from moving before it is fetched.
   scan.lock = lock;
+  (lock ? stream.reads_latest_rows : stream.reads_snapshot) = true;
   if (scan.lock) scan.lock->is_acquired = source.acquires_locks;
   scan.alternatives = std::move(path.alternatives);
   scan.stops_early = order.has_limit && (order.keys.empty() || path.is_ordered);
@@ -152,11 +152,20 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
           FindUsableConjuncts(filters, Subtract(source.slots, {key.begin(), key.end()})));
       if (scan.filter && scan.filter->HasAny(kUsesSubqueries | kVolatile)) scan.filter = nullptr;
     }
+    // The lock of an entry keeps its row from moving before it is fetched. But a unique key names
+    // one row, whose lock comes first: see access::LockRetention.
+    SlotSet unique_key;
+    if (locks_ranges && source.acquires_locks && source.table->indexes[path.index].is_unique) {
+      const plan::Slots key = GetOrderedKeySlots(source, path.index);
+      unique_key.insert(key.begin(), key.end());
+      AddAll(unique_key, &entry_slots);
+      scan.lock->retention = access::LockRetention::kIfAbsent;
+    }
     scan.columns = ListColumns(source, entry_slots);
     stream.node = MakeNode(std::move(scan));
     ApplyPagination(state_.slots, stream);
     stream.residual.clear();
-    FetchRows(source, conjuncts, stream);
+    FetchRows(source, conjuncts, unique_key, stream);
     return stream;
   }
   scan.columns = ListColumns(source, source.slots);
@@ -166,8 +175,12 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
 }
 
 ExpressionList Optimizer::PinRow(const Source& source, bool is_nullable, plan::Project* copies) {
+  return PinSlots(GetLocatorSlots(source), is_nullable, copies);
+}
+
+ExpressionList Optimizer::PinSlots(const SlotSet& slots, bool is_nullable, plan::Project* copies) {
   ExpressionList conditions;
-  for (const Slot slot : GetLocatorSlots(source)) {
+  for (const Slot slot : slots) {
     Expression column = state_.slots.MakeReference(slot);
     if (is_nullable) {
       column = expression::MakeColumn(slot, column->type().WithNullable(true), column->label());
@@ -180,10 +193,13 @@ ExpressionList Optimizer::PinRow(const Source& source, bool is_nullable, plan::P
   return conditions;
 }
 
-void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts, Stream& rows) {
+void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts,
+                          const SlotSet& unique_key, Stream& rows) {
   rows.Close();
   plan::Project copies;
   ExpressionList key_conditions = PinRow(source, /*is_nullable=*/false, &copies);
+  const ExpressionList unique_conditions =
+      PinSlots(Subtract(unique_key, GetLocatorSlots(source)), /*is_nullable=*/false, &copies);
   rows.Push(std::move(copies));
 
   // The other conjuncts only filter, so that they cannot change the index or the route.
@@ -193,7 +209,11 @@ void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts,
   by_key.last_key = nullptr;
   Stream lookup = PlanTable(by_key, key_conditions, {});
   plan::Scan scan = std::get<plan::Scan>(lookup.node->operation);
-  for (const Expression& conjunct : conjuncts) {
+  if (!unique_key.empty()) {
+    scan.lock->retention = access::LockRetention::kIfPresent;
+    rows.residual = conjuncts;
+  }
+  for (const Expression& conjunct : unique_key.empty() ? conjuncts : unique_conditions) {
     const Expression lowered = TryLower(conjunct, lookup);
     (lowered ? key_conditions : rows.residual).push_back(lowered ? lowered : conjunct);
   }
@@ -201,8 +221,10 @@ void Optimizer::FetchRows(const Source& source, const ExpressionList& conjuncts,
   lookup.node = MakeNode(std::move(scan));
   lookup.Close();
   plan::Join join{.left = std::move(rows.node), .right = std::move(lookup.node)};
+  join.repeats_until_matched = !unique_key.empty();
   join.batched_left_slots.emplace();
   rows.node = MakeNode(std::move(join));
+  if (!unique_key.empty()) ApplyFilter(std::exchange(rows.residual, {}), rows);
 }
 
 Stream Optimizer::PlanDerived(const BoundQuery& query, const ExpressionList& conjuncts,
@@ -213,6 +235,7 @@ Stream Optimizer::PlanDerived(const BoundQuery& query, const ExpressionList& con
   }
   Stream stream = PlanQuery(query, request);
   stream.is_ordered = false;
+  stream.ordered_direction.reset();
   if (query.is_volatile && stream.IsReplicated()) stream.Close();
   ApplyFilter(filters, stream);
   return stream;

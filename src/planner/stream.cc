@@ -46,6 +46,9 @@ bool Stream::IsColocatedWith(const Stream& other) const {
       })) {
     return false;
   }
+  if ((reads_snapshot || other.reads_snapshot) && (reads_latest_rows || other.reads_latest_rows)) {
+    return false;
+  }
   if (other.IsReplicated()) return true;
   if (partition_key.empty() || partition_key.size() != other.partition_key.size()) return false;
   for (size_t i = 0; i < partition_key.size(); ++i) {
@@ -81,6 +84,8 @@ void Stream::AddEqualities(const ExpressionList& conjuncts) {
 }
 
 void Stream::Absorb(const Stream& other) {
+  reads_snapshot |= other.reads_snapshot;
+  reads_latest_rows |= other.reads_latest_rows;
   for (const plan::Computation& binding : other.bindings) {
     if (std::ranges::find(bindings, binding.slot, &plan::Computation::slot) == bindings.end()) {
       bindings.push_back(binding);

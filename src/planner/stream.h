@@ -57,6 +57,9 @@ struct Stream {
   std::vector<ExpressionList> partition_key;
   std::vector<plan::Computation> bindings;
   SlotSet produced_slots;
+  // What the scans of an open stream see. A fragment cannot read both.
+  bool reads_snapshot = false;
+  bool reads_latest_rows = false;
   // Conjuncts that could not be applied yet.
   ExpressionList residual;
   bool is_ordered = false;  // As requested, within each run.

@@ -159,7 +159,7 @@ struct Call {
     // could read without a lock.
     kAllowsHandover = 128,
     // An increment that changes no row keeps its lock too.
-    kIsSerializable = 256,
+    kKeepsUnchangedRows = 256,
     // As the victim of a deadlock, the statement would run again without an error.
     kRestartsAfterDeadlock = 512,
     // The statement has been such a victim, and this is its last attempt.
@@ -351,11 +351,12 @@ struct Prepare {
   List<PartitionId> participants;
   // The calls up to this one were followed by another than an insertion or an increment.
   uint64_t last_dependent_call_number = 0;
-  // The transaction has no writes. The branches log nothing and stay open: the reply confirms,
-  // under the lease, that they still have their locks.
+  // The branches log nothing: the reply confirms, under the lease, that they still had their locks.
+  // They then end, unless `keeps_branches` is set.
   bool is_read_only = false;
+  bool keeps_branches = false;
   TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
-                    last_dependent_call_number, is_read_only)
+                    last_dependent_call_number, is_read_only, keeps_branches)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.

@@ -116,3 +116,27 @@ def test_prepared_increments_share_a_row(sessions, type_name):
     first.commit()
     second.commit()
     assert query(first, "SELECT stock, balance FROM item WHERE id = 1") == [(90, Decimal("15.50"))]
+
+
+def test_adding_zero_to_a_shared_row_does_not_wait(sessions):
+    sale = "UPDATE item SET stock = stock - 1 WHERE id = 1"
+    fee = "UPDATE item SET big = big + {} WHERE id = 1"
+    for _ in range(TRAINING_COUNT):
+        run_transaction(sessions[0], sale, fee.format(1))
+    for session in sessions:
+        session.begin()
+        assert get_outcome(session, sale) == (1, 0)
+    for session in sessions:
+        assert get_outcome(session, fee.format(0)) == (0, 0)
+        session.commit()
+    assert query(sessions[0], "SELECT stock, big FROM item WHERE id = 1") == [(90, 13)]
+
+
+def test_failed_comparison_keeps_its_lock_under_repeatable_read(sessions):
+    first, second = sessions
+    query(first, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+    first.begin()
+    update = "UPDATE item SET stock = stock - 6 WHERE id = 3 AND stock >= 6"
+    assert get_outcome(first, update) == (0, 0)
+    lock = "SELECT 1 FROM item WHERE id = 3 FOR UPDATE SKIP LOCKED"
+    assert query(second, lock) == []

@@ -283,3 +283,148 @@ def test_serializable_prevents_write_skew(sessions, executor):
     # A read that is a transaction of its own needs no locks.
     run_statements(first, "BEGIN", "DELETE FROM refund")
     assert run_statements(observer, "SET transaction_isolation = 'SERIALIZABLE'", count) == [(1,)]
+
+
+def test_order_of_a_subquery_does_not_replace_that_of_a_locking_read(connection):
+    create_jobs(connection, 20)
+    sql = (
+        "SELECT id FROM job WHERE id IN (SELECT id FROM (SELECT id FROM payload ORDER BY id "
+        "LIMIT 9) oldest) ORDER BY owner_id LIMIT 2 FOR UPDATE"
+    )
+    assert query(connection, sql) == [(9,), (8,)]
+
+
+@pytest.mark.parametrize(
+    "selection",
+    [
+        "(SELECT DISTINCT size % 2 AS parity FROM owner) sizes "
+        "STRAIGHT_JOIN job ON parity = job.id % 2",
+        "job LEFT JOIN owner ON owner.size % 2 = job.state "
+        "LEFT JOIN payload ON payload.size % 3 = owner.size % 3",
+    ],
+)
+def test_skip_locked_returns_every_unlocked_row_of_a_hash_join(connection, selection):
+    create_jobs(connection, 6)
+    sql = f"SELECT * FROM {selection}"
+    actual = query(connection, f"{sql} FOR UPDATE OF job SKIP LOCKED")
+    assert sorted(actual) == sorted(query(connection, sql))
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "REFERENCE TABLE"])
+def test_unlocked_tables_of_a_locking_read_use_the_snapshot(sessions, kind):
+    reader, writer, *_ = sessions
+    create_jobs(writer, 2)
+    query(writer, f"CREATE {kind} price (id INT PRIMARY KEY, amount INT)")
+    query(writer, "INSERT INTO price VALUES (1, 100)")
+    query(reader, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+    query(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+    query(writer, "UPDATE price SET amount = 200")
+    for sql in (
+        "SELECT amount FROM job JOIN price USING (id) FOR UPDATE OF job",
+        "SELECT (SELECT amount FROM price WHERE price.id = job.id) FROM job WHERE id = 1 "
+        "FOR UPDATE SKIP LOCKED",
+        "SELECT amount FROM price WHERE id IN (SELECT id FROM job WHERE id = 1 FOR UPDATE)",
+    ):
+        assert query(reader, sql) == [(100,)], sql
+
+
+@pytest.fixture(
+    params=[
+        "TABLE invoice ({})",
+        "TABLE invoice ({}, SHARD KEY (customer))",
+        "TABLE invoice ({}, SHARD KEY (code))",
+        "REFERENCE TABLE invoice ({})",
+    ]
+)
+def invoice_tables(request, sessions):
+    """One invoice, whose payments reference its primary key or its unique key."""
+    columns = "id INT PRIMARY KEY, code INT NOT NULL UNIQUE, customer INT, total INT"
+    run_statements(
+        sessions[0],
+        "CREATE " + request.param.format(columns),
+        "CREATE TABLE payment (id INT PRIMARY KEY, invoice_id INT, code INT, "
+        "FOREIGN KEY (invoice_id) REFERENCES invoice (id) ON DELETE CASCADE, "
+        "FOREIGN KEY (code) REFERENCES invoice (code) ON DELETE CASCADE)",
+        "CREATE TABLE audit (note INT)",
+        "INSERT INTO invoice VALUES (1, 2, 7, 0)",
+    )
+
+
+INVOICE_CONDITIONS = ["id = 1", "code = 2", "id = 1 AND customer = 7"]
+# A transaction with an earlier write gets the error of a deadlock instead of running again.
+BEGIN_WITH_WRITE = ["BEGIN", "INSERT INTO audit VALUES (0)"]
+
+
+@pytest.mark.usefixtures("invoice_tables")
+def test_locked_parent_blocks_new_children_whichever_key_finds_it(sessions, executor):
+    holder, writer, *_ = sessions
+    cases = itertools.product(INVOICE_CONDITIONS, ["", "SKIP LOCKED"], ["1, NULL", "NULL, 2"])
+    for key, (condition, clause, parent) in enumerate(cases):
+        lock = f"SELECT id FROM invoice WHERE {condition} FOR UPDATE {clause}"
+        assert run_statements(holder, "BEGIN", lock) == [(1,)]
+        insertion = executor.submit(query, writer, f"INSERT INTO payment VALUES ({key}, {parent})")
+        is_finished = bool(wait([insertion], 3 * BLOCKING_SECONDS).done)
+        holder.commit()
+        insertion.result()
+        assert not is_finished, (lock, parent)
+
+
+@pytest.mark.usefixtures("invoice_tables")
+def test_uncommitted_child_locks_its_parent_whichever_key_finds_it(sessions):
+    observer, writer, *_ = sessions
+    cases = itertools.product(INVOICE_CONDITIONS, ["1, NULL", "NULL, 2"])
+    for key, (condition, parent) in enumerate(cases):
+        run_statements(writer, "BEGIN", f"INSERT INTO payment VALUES ({key}, {parent})")
+        lock = f"SELECT id FROM invoice WHERE {condition} FOR UPDATE"
+        assert get_error_number(observer, f"{lock} NOWAIT") == LOCK_NOT_AVAILABLE, (lock, parent)
+        assert query(observer, f"{lock} SKIP LOCKED") == [], (lock, parent)
+        writer.rollback()
+
+
+@pytest.mark.usefixtures("invoice_tables")
+def test_waiter_for_a_row_never_blocks_its_holder(sessions, executor):
+    holder, waiter, *_ = sessions
+    statements = [f"UPDATE invoice SET total = 1 WHERE {match}" for match in INVOICE_CONDITIONS]
+    statements += [
+        "INSERT INTO payment VALUES (1, 1, NULL), (2, NULL, 2)",
+        "INSERT INTO invoice VALUES (1, 3, 8, 0) ON DUPLICATE KEY UPDATE total = 1",
+        "INSERT IGNORE INTO invoice VALUES (1, 3, 8, 0), (4, 4, 8, 0)",
+    ]
+    for condition, sql in itertools.product(INVOICE_CONDITIONS, statements):
+        run_statements(holder, "BEGIN", f"SELECT id FROM invoice WHERE {condition} FOR UPDATE")
+        result = executor.submit(get_error_number, waiter, *BEGIN_WITH_WRITE, sql, "ROLLBACK")
+        wait([result], BLOCKING_SECONDS)
+        # A cascade would need the waiter's uncommitted children.
+        changes = [
+            "SET foreign_key_checks = 1",
+            "INSERT INTO payment VALUES (3, 1, 2)",
+            "SET foreign_key_checks = 0",
+            "DELETE FROM invoice WHERE id = 1",
+        ]
+        errors = get_error_number(holder, *changes, "ROLLBACK"), result.result()
+        assert errors == (0, 0), (condition, sql)
+
+
+@pytest.mark.usefixtures("invoice_tables")
+def test_waiting_update_of_a_parent_does_not_block_further_children(sessions, executor):
+    writer, updater, *_ = sessions
+    for first_key in range(0, 40, 10):
+        run_statements(writer, "BEGIN", f"INSERT INTO payment VALUES ({first_key}, 1, 2)")
+        update = "UPDATE invoice SET total = total + 1 WHERE id = 1"
+        result = executor.submit(get_error_number, updater, *BEGIN_WITH_WRITE, update, "COMMIT")
+        wait([result], 3 * BLOCKING_SECONDS)
+        statements = [f"INSERT INTO payment VALUES ({first_key + i}, 1, 2)" for i in range(1, 6)]
+        statements += ["SELECT * FROM invoice WHERE id = 1 FOR SHARE", "COMMIT"]
+        assert (get_error_number(writer, *statements), result.result()) == (0, 0)
+
+
+@pytest.mark.usefixtures("invoice_tables")
+def test_updates_of_a_moving_row_only_queue(sessions, executor):
+    def move_row(connection, sql):
+        for _ in range(20):
+            run_statements(connection, *BEGIN_WITH_WRITE, sql, "COMMIT")
+
+    assignments = "total = total + 1, customer = total % 5"
+    statements = [f"UPDATE invoice SET {assignments} WHERE {key}" for key in ("id = 1", "code = 2")]
+    list(executor.map(move_row, sessions, itertools.cycle(statements)))
+    assert query(sessions[0], "SELECT total FROM invoice") == [(20 * len(sessions),)]

@@ -120,11 +120,12 @@ class HistoryChecker:
             if kind == Kind.PLAIN_READ and (is_autocommit or not is_serializable):
                 plain_reads.append(PlainRead(event, own_rows))
                 continue
-            # Twinleaf keeps no lock for it, so it need not have the same result at the commit.
+            # As in MySQL, these levels keep no lock for it, so its result can change.
             if (
                 kind == Kind.COUNTER_UPDATE
                 and event.result == Result()
-                and not (is_serializable or is_autocommit)
+                and record.isolation_level in ("READ UNCOMMITTED", "READ COMMITTED")
+                and not is_autocommit
             ):
                 continue
             expected = run_statement(self._reference, event.statement.sql)

@@ -88,8 +88,6 @@ class LockingApplication final : public Application {
   static Status ExpectOneChangedRow(SqlSession& session, const std::string& statement) {
     TL_ASSIGN_OR_RETURN(const Answer answer, session.Query("{}", statement));
     if (answer.affected_row_count == 1) return OkStatus();
-    // A transaction that has lost a lock may learn that only from its COMMIT.
-    TL_RETURN_IF_ERROR(session.Execute("COMMIT"));
     return MakeError(kViolation, "{} changed {} rows, expected 1", statement,
                      answer.affected_row_count);
   }

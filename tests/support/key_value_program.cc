@@ -49,7 +49,10 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
         .amount = amount, .min_result = 0, .min_matching_value = -amount};
     TL_ASSIGN_OR_RETURN(const access::IncrementResult result,
                         partition.TryIncrement(key, {&increment, 1}, [](auto) { return true; }));
-    if (result == access::IncrementResult::kApplied) return OkStatus();
+    if (result == access::IncrementResult::kApplied ||
+        result == access::IncrementResult::kUnchanged) {
+      return OkStatus();
+    }
     if (result == access::IncrementResult::kNoMatch) {
       return MakeError(kNegativeBalance, "the value of {} is below {}", key, -amount);
     }

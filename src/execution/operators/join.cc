@@ -66,6 +66,7 @@ class BatchedJoinOperator : public Operator {
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     TL_RETURN_IF_ERROR(CheckStackSpace());
+    if (node_.repeats_until_matched) return RunUntilMatched(frame, consume);
     Joiner joiner(*this, frame, consume);
     TL_RETURN_IF_ERROR(left_->Run(frame, [&] { return joiner.AddLeftRow(); }));
     return joiner.JoinBatch();
@@ -74,6 +75,23 @@ class BatchedJoinOperator : public Operator {
  private:
   static constexpr size_t kMaxBatchSize = 8192;
   static constexpr size_t kMaxArgumentSize = size_t{1} << 20;
+  // Concurrent writers do not restore the same entries this often in a row.
+  static constexpr int kMaxEqualAttemptCount = 64;
+
+  // See plan::Join::repeats_until_matched. All left rows form one batch.
+  Status RunUntilMatched(Frame& frame, RowConsumer consume) const {
+    PartitionArguments previous_arguments;
+    for (int equal_count = 0; equal_count < kMaxEqualAttemptCount;) {
+      Joiner joiner(*this, frame, consume);
+      TL_RETURN_IF_ERROR(left_->Run(frame, [&] { return joiner.AddLeftRow(); }));
+      if (joiner.arguments().empty()) return OkStatus();
+      TL_RETURN_IF_ERROR(joiner.FetchRightRows());
+      if (joiner.HasRowForEachLookup()) return joiner.JoinFetchedRows();
+      equal_count = joiner.arguments() == previous_arguments ? equal_count + 1 : 0;
+      previous_arguments = joiner.arguments();
+    }
+    return MakeError(errors::kCorruption, "A global unique index has an entry without a row");
+  }
 
   // The state of one start of the join.
   class Joiner {
@@ -92,6 +110,7 @@ class BatchedJoinOperator : public Operator {
       if (arguments_.empty()) return JoinLeftRow(lookup);
       left_lookups_.push_back(lookup);
       TL_RETURN_IF_ERROR(left_rows_.SaveRow());
+      if (join_.node_.repeats_until_matched) return OkStatus();
       if (left_rows_.size() < batch_size_ && argument_size_ < kMaxArgumentSize) return OkStatus();
       batch_size_ = std::min(batch_size_ * join_.batch_growth_factor_, kMaxBatchSize);
       return JoinBatch();
@@ -100,6 +119,30 @@ class BatchedJoinOperator : public Operator {
     Status JoinBatch() {
       if (arguments_.empty()) return OkStatus();
       TL_RETURN_IF_ERROR(FetchRightRows());
+      return JoinFetchedRows();
+    }
+
+    const PartitionArguments& arguments() const { return arguments_; }
+
+    // Requires that no lookup has several rows.
+    bool HasRowForEachLookup() const { return right_rows_.size() == chains_.size(); }
+
+    Status FetchRightRows() {
+      TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
+      TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                          join_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));
+      return ReadRecords(*result, [&](ByteReader& reader) -> Status {
+        const std::optional<uint64_t> lookup = ReadRecordHeader(reader, frame_);
+        if (!lookup) return OkStatus();
+        if (*lookup >= chains_.size()) return MakeMalformedError("row from a leaf");
+        frame_.ReadSlots(join_.remote_.outputs, reader);
+        chains_.AddRow(*lookup);
+        TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
+        return right_rows_.SaveRow();
+      });
+    }
+
+    Status JoinFetchedRows() {
       for (size_t row = 0; row < left_rows_.size(); ++row) {
         left_rows_.RestoreRow(row);
         TL_RETURN_IF_ERROR(JoinLeftRow(left_lookups_[row]));
@@ -139,21 +182,6 @@ class BatchedJoinOperator : public Operator {
       }
       argument_size_ += (1 + inputs_.size()) * targets.size();
       return lookup;
-    }
-
-    Status FetchRightRows() {
-      TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
-      TL_ASSIGN_OR_RETURN(const CallResultPointer result,
-                          join_.call_.Start(frame_, MakeTargets(arguments_), /*is_last=*/false));
-      return ReadRecords(*result, [&](ByteReader& reader) -> Status {
-        const std::optional<uint64_t> lookup = ReadRecordHeader(reader, frame_);
-        if (!lookup) return OkStatus();
-        if (*lookup >= chains_.size()) return MakeMalformedError("row from a leaf");
-        frame_.ReadSlots(join_.remote_.outputs, reader);
-        chains_.AddRow(*lookup);
-        TL_RETURN_IF_ERROR(charge_.Resize(GetIndexSize()));
-        return right_rows_.SaveRow();
-      });
     }
 
     Status JoinLeftRow(size_t lookup) {

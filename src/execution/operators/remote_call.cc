@@ -48,7 +48,10 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
 Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
   using Kind = plan::Route::Kind;
   bool is_restricted = route.kind != Kind::kAll;
-  if (route.kind == Kind::kFirst) targets->push_back({0});
+  if (route.kind == Kind::kFirst) {
+    targets->push_back(
+        {route.uses_transaction_copy ? frame.channel()->session().ChooseReferenceCopy(0) : 0});
+  }
   if (route.kind == Kind::kKeys) {
     TL_ASSIGN_OR_RETURN(is_restricted, RouteKeys(route, frame, targets));
   }

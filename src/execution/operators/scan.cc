@@ -294,8 +294,10 @@ class ScanOperator : public Operator {
           if (exists && value_ == first_value) return true;
         }
       }
-      TL_RETURN_IF_ERROR(LockKey(key));
-      TL_ASSIGN_OR_RETURN(const bool exists, partition_.Get(key, &value_));
+      const plan::RowLock& lock = *node_.lock;
+      TL_ASSIGN_OR_RETURN(
+          const bool exists,
+          partition_.LockAndGet(key, lock.mode, GetLockWait(lock), lock.retention, &value_));
       if (exists && scan_.fetches_rows_) TL_RETURN_IF_ERROR(LockRow(value_));
       return exists;
     }

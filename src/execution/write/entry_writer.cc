@@ -14,23 +14,27 @@ namespace twinleaf::execution {
 namespace {
 
 using access::LockMode;
+using access::LockRetention;
 using Kind = Mutation::Kind;
 
 constexpr size_t kMaxBatchSize = size_t{4} << 20;
 constexpr size_t kMutationsPerYield = 256;
 // A write of one row has fewer mutations than this, and announces nothing.
 constexpr size_t kFirstAnnouncedMutation = 5;
+// After this many moves of a row, its entry is locked first.
+constexpr int kMaxRowSearchCount = 64;
 
 // Returns false if the mutation is rejected, or if it is a read and the entry does not exist.
 StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation& mutation,
                              std::string* stored_value) {
-  const auto& [kind, key, value] = mutation;
-  if (kind == Kind::kRequire && partition.HasIncrements(key)) return true;
+  const auto& [kind, key, value, retention] = mutation;
+  const bool omits_value = kind != Kind::kShareAndGet || retention == LockRetention::kIfPresent;
+  if (kind >= Kind::kRequire && omits_value && partition.HasIncrements(key)) return true;
   if (kind >= Kind::kDeleteIfEqual) {
     const LockMode mode = kind >= Kind::kRequire ? LockMode::kShared : LockMode::kExclusive;
-    TL_RETURN_IF_ERROR(partition.Lock(key, mode, access::LockWait::kWait));
-    TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, stored_value));
-    if (kind >= Kind::kLockAndGet) return exists;
+    TL_ASSIGN_OR_RETURN(const bool exists, partition.LockAndGet(key, mode, access::LockWait::kWait,
+                                                                retention, stored_value));
+    if (kind >= Kind::kLockAndGet) return exists || kind == Kind::kShare;
     const bool is_equal = exists && *stored_value == value;
     if (kind == Kind::kDeleteIfEqual && !is_equal) return true;
     if (kind != Kind::kDeleteIfEqual && exists) return kind == Kind::kInsertOrMatch && is_equal;
@@ -40,12 +44,17 @@ StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation&
   return true;
 }
 
+bool IsRead(const Mutation& mutation) {
+  return mutation.kind == Kind::kLockAndGet || mutation.kind == Kind::kShareAndGet;
+}
+
 void WriteMutation(const Mutation& mutation, size_t constraint_index, std::string* batch) {
   ByteWriter writer(batch);
   writer.WriteFixed(mutation.kind);
   writer.WriteVarint(constraint_index);
   writer.WriteString(mutation.key);
   writer.WriteString(mutation.value);
+  if (IsRead(mutation)) writer.WriteFixed(mutation.retention);
 }
 
 Mutation ReadMutation(ByteReader& reader, size_t* constraint_index) {
@@ -53,6 +62,7 @@ Mutation ReadMutation(ByteReader& reader, size_t* constraint_index) {
   *constraint_index = reader.ReadVarint();
   mutation.key = reader.ReadString();
   mutation.value = reader.ReadString();
+  if (IsRead(mutation)) mutation.retention = reader.ReadFixed<LockRetention>();
   if (mutation.kind > Kind::kShareAndGet || mutation.key.empty() || mutation.key.front() == '\0') {
     reader.MarkFailed();
   }
@@ -90,7 +100,8 @@ class MutationProgram : public access::LoadedProgram {
       if (!reader.ok()) return MakeMalformedError("mutation");
       TL_ASSIGN_OR_RETURN(const bool is_accepted,
                           ApplyMutation(partition, mutation, &stored_value));
-      if (mutation.kind == Kind::kLockAndGet || mutation.kind == Kind::kShareAndGet) {
+      if (IsRead(mutation)) {
+        if (mutation.retention == LockRetention::kIfPresent) stored_value.clear();
         ByteWriter output(&context.GetOutput());
         output.WriteVarint(partition.GetPartitionId());
         output.WriteString(mutation.key);
@@ -105,8 +116,9 @@ class MutationProgram : public access::LoadedProgram {
   }
 };
 
-Mutation MakeRead(std::string_view key, LockMode mode) {
-  return {mode == LockMode::kShared ? Kind::kShareAndGet : Kind::kLockAndGet, key};
+Mutation MakeRead(std::string_view key, LockMode mode,
+                  LockRetention retention = LockRetention::kAlways) {
+  return {mode == LockMode::kShared ? Kind::kShareAndGet : Kind::kLockAndGet, key, {}, retention};
 }
 
 }  // namespace
@@ -165,7 +177,8 @@ StatusOr<bool> RemoteEntryWriter::LockAndGet(PartitionId partition, std::string_
                                              LockMode mode, std::string* value) {
   const EntryAddress address = MakeAddress(partition, key);
   const bool is_known = known_entries_.contains(address);
-  if (!is_known) {
+  TL_RETURN_IF_ERROR(LockRows(std::exchange(exclusive_searches_, {}), LockMode::kExclusive));
+  if (!known_entries_.contains(address)) {
     TL_RETURN_IF_ERROR(Apply(partition, MakeRead(key, mode), {}));
     TL_RETURN_IF_ERROR(SendBatch(/*is_last=*/false));
   }
@@ -177,12 +190,68 @@ StatusOr<bool> RemoteEntryWriter::LockAndGet(PartitionId partition, std::string_
   return exists;
 }
 
+void RemoteEntryWriter::LockRowOfEntry(const IndexCodec& index, PartitionId partition,
+                                       std::string_view key, LockMode mode) {
+  EntryAddress address = MakeAddress(partition, key);
+  if (mode == LockMode::kShared) {
+    shared_searches_.try_emplace(std::move(address), RowSearch{&index});
+  } else if (!known_entries_.contains(address)) {
+    exclusive_searches_.try_emplace(std::move(address), RowSearch{&index});
+  }
+}
+
+Status RemoteEntryWriter::LockRows(RowSearches searches, LockMode mode) {
+  std::map<TableId, IndexCodec> row_codecs;
+  Row locator;
+  for (int round = 0; round < kMaxRowSearchCount && !searches.empty(); ++round) {
+    for (const auto& [entry, search] : searches) {
+      TL_RETURN_IF_ERROR(
+          Apply(entry.first, MakeRead(entry.second, mode, LockRetention::kIfAbsent), {}));
+    }
+    TL_RETURN_IF_ERROR(SendBatch(/*is_last=*/false));
+    std::erase_if(searches, [&](const auto& item) {
+      const std::optional<std::string>& value = known_entries_[item.first];
+      return !value || value == item.second.locked_entry;
+    });
+    if (searches.empty()) break;
+
+    // Its results have no values, so they must not become known entries.
+    RemoteEntryWriter row_locker(channel_, program_);
+    for (auto& [entry, search] : searches) {
+      const catalog::Table& table = search.index->table();
+      const IndexCodec& rows =
+          row_codecs.try_emplace(table.id, table, table.GetPrimaryIndex()).first->second;
+      search.locked_entry = known_entries_[entry];
+      TL_RETURN_IF_ERROR(search.index->DecodeValue(search.locked_entry.value_or(""), &locator));
+      search.row.first = search.index->index().is_global ? Locate(rows, locator) : entry.first;
+      rows.EncodeKey(locator, &search.row.second);
+      TL_RETURN_IF_ERROR(row_locker.Apply(
+          search.row.first, MakeRead(search.row.second, mode, LockRetention::kIfPresent), {}));
+    }
+    TL_RETURN_IF_ERROR(row_locker.Flush());
+    for (auto& [entry, search] : searches) {
+      if (!row_locker.known_entries_[search.row]) search.locked_entry.reset();
+    }
+    // A row that exists has the entry of its primary key. Other entries are read again.
+    std::erase_if(searches, [](const auto& item) {
+      return item.second.locked_entry && item.second.index->index().is_hidden;
+    });
+  }
+  for (const auto& [entry, search] : searches) known_entries_.erase(entry);
+  return OkStatus();
+}
+
 Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
   codec.EncodeKey(row, &key_buffer());
+  if (codec.index().is_global && !codec.index().shadow) {
+    LockRowOfEntry(codec, Locate(codec, row), key_buffer(), LockMode::kExclusive);
+    return OkStatus();
+  }
   return Apply(Locate(codec, row), MakeRead(key_buffer(), LockMode::kExclusive), {});
 }
 
 Status RemoteEntryWriter::Prefetch() {
+  TL_RETURN_IF_ERROR(LockRows(std::exchange(exclusive_searches_, {}), LockMode::kExclusive));
   return batch_.empty() ? OkStatus() : SendBatch(/*is_last=*/false);
 }
 
@@ -212,6 +281,10 @@ Status RemoteEntryWriter::SendAll(bool is_last) {
 }
 
 Status RemoteEntryWriter::SendBatch(bool is_last) {
+  if (!shared_searches_.empty()) {
+    TL_RETURN_IF_ERROR(RemoteEntryWriter(channel_, program_)
+                           .LockRows(std::exchange(shared_searches_, {}), LockMode::kShared));
+  }
   const StatusOr<CallResultPointer> result =
       channel_.Call(program_, {}, MakeTargets(batch_), is_last);
   if (!result.ok()) return ExplainRejection(result.status());

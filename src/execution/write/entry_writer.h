@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,12 +36,15 @@ struct Mutation {
     kLockAndGet,
     // These take a shared lock on `key`.
     kRequire,  // Rejected unless the entry exists.
+    kShare,
     kShareAndGet,
   };
 
   Kind kind = Kind::kPut;
   std::string_view key;
   std::string_view value;
+  // For the kinds that get the entry. With kIfPresent, they get an empty value.
+  access::LockRetention retention = access::LockRetention::kAlways;
 };
 
 // Says which error the rejection of a mutation means. What it points to outlives the statement.
@@ -68,6 +72,14 @@ class EntryWriter {
   // Locks `key` and returns whether it exists, after all earlier mutations.
   virtual StatusOr<bool> LockAndGet(PartitionId partition, std::string_view key,
                                     access::LockMode mode, std::string* value) = 0;
+
+  // Locks the row that has `key` in the unique secondary `index`, if there is one, before any later
+  // mutation locks that entry. See access::LockRetention.
+  virtual void LockRowOfEntry(const IndexCodec& /*index*/, PartitionId /*partition*/,
+                              std::string_view /*key*/, access::LockMode /*mode*/) {}
+
+  // See access::DataSession.
+  virtual PartitionId ChooseReferenceCopy(PartitionId preferred) { return preferred; }
 
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
@@ -121,6 +133,11 @@ class RemoteEntryWriter final : public EntryWriter {
                const Constraint& constraint) override;
   StatusOr<bool> LockAndGet(PartitionId partition, std::string_view key, access::LockMode mode,
                             std::string* value) override;
+  void LockRowOfEntry(const IndexCodec& index, PartitionId partition, std::string_view key,
+                      access::LockMode mode) override;
+  PartitionId ChooseReferenceCopy(PartitionId preferred) override {
+    return channel_.session().ChooseReferenceCopy(preferred);
+  }
   Status Flush() override { return SendAll(/*is_last=*/false); }
 
   // Adds the entry of `row` to those that the next Prefetch() locks exclusively and reads.
@@ -139,6 +156,16 @@ class RemoteEntryWriter final : public EntryWriter {
   static EntryAddress MakeAddress(PartitionId partition, std::string_view key) {
     return {partition == kEveryPartition ? 0 : partition, std::string(key)};
   }
+  // A call of LockRowOfEntry() that has not been carried out.
+  struct RowSearch {
+    const IndexCodec* index = nullptr;
+    std::optional<std::string> locked_entry;  // The value of the entry whose row is locked.
+    EntryAddress row;
+  };
+  using RowSearches = std::map<EntryAddress, RowSearch>;
+
+  // Records the entries, which no other transaction can then change, in `known_entries_`.
+  Status LockRows(RowSearches searches, access::LockMode mode);
   void UpdateKnownEntry(PartitionId partition, const Mutation& mutation);
   // Records the results of the batch's reads in `known_entries_`.
   Status SendBatch(bool is_last);
@@ -152,6 +179,8 @@ class RemoteEntryWriter final : public EntryWriter {
   std::string copy_batch_;
   size_t batch_size_ = 0;
   std::vector<Constraint> constraints_;
+  RowSearches shared_searches_;
+  RowSearches exclusive_searches_;
   // Locked entries as the statement's mutations leave them. An absent entry has no value.
   absl::flat_hash_map<EntryAddress, std::optional<std::string>> known_entries_;
 };

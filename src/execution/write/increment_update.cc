@@ -278,7 +278,10 @@ StatusOr<IncrementResult> IncrementUpdate::TryIncrement(Frame& frame) const {
     increments.push_back(*increment);
     changes_row |= increment->amount != 0;
   }
-  if (!changes_row) return IncrementResult::kNeedsLock;
+  // Two transactions that share the row would deadlock over its exclusive lock.
+  if (!changes_row && !frame.partition()->HasIncrements(intervals[0].range.begin)) {
+    return IncrementResult::kNeedsLock;
+  }
   return frame.partition()->TryIncrement(
       intervals[0].range.begin, increments, [&](std::string_view row) {
         // Without its host, an evaluation does not suspend the fiber.

@@ -35,41 +35,114 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
     });
   }
   saved_slots_.assign(slots.begin(), slots.end());
+
+  for (const plan::WriteTarget& target : node_.targets) {
+    VisitExpressions(target, [&](const expression::Expression& root) {
+      assigns_before_writes_ |= root.HasAny(expression::kUsesSubqueries);
+    });
+  }
+  if (assigns_before_writes_) {
+    for (plan::WriteTarget& target : node_.targets) {
+      EarlyAssignments& early = early_assignments_.emplace_back();
+      early.assignments = std::exchange(target.assignments, {});
+      for (const plan::Assignment& item : early.assignments)
+        early.slots.push_back(target.row[item.column]);
+    }
+  }
+  if (node_.is_delete) MoveChildrenFirst();
+}
+
+void Modification::MoveChildrenFirst() {
+  for (size_t first = 0; first < tables_.size(); ++first) {
+    const std::span remaining = std::span(tables_).subspan(first);
+    const auto next = std::ranges::find_if(remaining, [&](const WritableTable* table) {
+      return std::ranges::none_of(table->children, [&](const ChildLink& link) {
+        return link.child != table && std::ranges::count(remaining, link.child) > 0;
+      });
+    });
+    if (next == remaining.end()) continue;
+    const size_t index = first + (next - remaining.begin());
+    std::swap(tables_[first], tables_[index]);
+    std::swap(node_.targets[first], node_.targets[index]);
+  }
 }
 
 Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
   RowBuffer source_rows(frame, saved_slots_);
   TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
 
-  // The primary key of each row that was written, followed by the index of its target.
-  absl::flat_hash_set<std::string> written_keys;
-  MemoryCharge charge(frame.memory());
-  for (size_t source_row = 0; source_row < source_rows.size(); ++source_row) {
-    TL_RETURN_IF_ERROR(frame.CountRow());
-    for (size_t target = 0; target < tables_.size(); ++target) {
-      source_rows.RestoreRow(source_row);
-      TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
-                          counts);
-      Row row = writer.LoadRow();
-      if (node_.has_joins) {
-        const IndexCodec& primary = tables_[target]->writer.codecs().front();
-        if (row[primary.index().columns.front().position].is_null()) continue;
-        std::string key;
-        primary.EncodeKey(row, &key);
-        ByteWriter(&key).WriteVarint(target);
-        if (!written_keys.insert(key).second) continue;
-        TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
-      }
-      // The statement itself may have changed the row since the source read it.
-      if (tables_[target]->is_cascade_target || std::ranges::count(tables_, tables_[target]) > 1) {
-        TL_ASSIGN_OR_RETURN(const bool exists, tables_[target]->writer.LockRow(row, entries, &row));
-        if (!exists) continue;
-        writer.StoreRow(node_.targets[target].row, row);
-      }
-      TL_RETURN_IF_ERROR(node_.is_delete ? writer.DeleteRow(row)
-                                         : writer.UpdateRow(row, source_row + 1));
+  // For each target, the assigned values of its rows.
+  std::vector<std::unique_ptr<RowBuffer>> assigned_rows;
+  if (assigns_before_writes_) {
+    for (const EarlyAssignments& early : early_assignments_) {
+      assigned_rows.push_back(std::make_unique<RowBuffer>(frame, early.slots));
     }
+    TL_RETURN_IF_ERROR(VisitTargetRows(source_rows, [&](size_t target, size_t source_row) {
+      TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
+      return assigned_rows[target]->SaveRow();
+    }));
   }
+
+  std::vector<size_t> visited_counts(assigned_rows.size());
+  return VisitTargetRows(source_rows, [&](size_t target, size_t source_row) -> Status {
+    const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
+    TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
+                        counts);
+    Row row = writer.LoadRow();
+    // The statement itself may have changed the row since the source read it.
+    if (tables_[target]->is_cascade_target || std::ranges::count(tables_, tables_[target]) > 1) {
+      TL_ASSIGN_OR_RETURN(const bool exists, tables_[target]->writer.LockRow(row, entries, &row));
+      if (!exists) return OkStatus();
+      writer.StoreRow(node_.targets[target].row, row);
+    }
+    if (node_.is_delete) return writer.DeleteRow(row);
+    if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
+    return writer.UpdateRow(row, source_row + 1);
+  });
+}
+
+Status Modification::VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
+  Frame& frame = source_rows.frame();
+  // The primary key of each row that was visited, followed by the index of its target.
+  absl::flat_hash_set<std::string> visited_keys;
+  MemoryCharge charge(frame.memory());
+  Row row;
+  for (size_t step = 0; step < source_rows.size() * tables_.size(); ++step) {
+    const size_t target = node_.is_delete ? step / source_rows.size() : step % tables_.size();
+    const size_t source_row = node_.is_delete ? step % source_rows.size() : step / tables_.size();
+    TL_RETURN_IF_ERROR(frame.CountRow());
+    source_rows.RestoreRow(source_row);
+    if (node_.has_joins) {
+      const IndexCodec& primary = tables_[target]->writer.codecs().front();
+      const plan::Slots& slots = node_.targets[target].row;
+      row.resize(slots.size());
+      for (const catalog::IndexColumn& column : primary.index().columns) {
+        row[column.position] = frame[slots[column.position]];
+      }
+      if (row[primary.index().columns.front().position].is_null()) continue;
+      std::string key;
+      primary.EncodeKey(row, &key);
+      ByteWriter(&key).WriteVarint(target);
+      if (!visited_keys.insert(key).second) continue;
+      TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
+    }
+    TL_RETURN_IF_ERROR(visit(target, source_row));
+  }
+  return OkStatus();
+}
+
+Status Modification::AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const {
+  const plan::WriteTarget& target = node_.targets[target_index];
+  const EarlyAssignments& early = early_assignments_[target_index];
+  Row values(early.slots.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    const plan::Assignment& assignment = early.assignments[i];
+    const catalog::Column& column = target.table->columns[assignment.column];
+    TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
+        frame.slots(), column.type, {column.name, row_number}, frame.evaluation(), &values[i]));
+    frame[early.slots[i]] = values[i];
+  }
+  for (size_t i = 0; i < values.size(); ++i) frame[early.slots[i]] = std::move(values[i]);
   return OkStatus();
 }
 

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "execution/frame.h"
 #include "execution/operator_builder.h"
+#include "execution/row_buffer.h"
 #include "execution/write/target_writer.h"
 #include "plan/statement.h"
 
@@ -15,8 +16,8 @@ namespace twinleaf::execution {
 void VisitExpressions(const plan::WriteTarget& target,
                       absl::FunctionRef<void(const expression::Expression&)> visit);
 
-// An UPDATE or DELETE, on an aggregator or on a leaf. It reads its whole source before it writes,
-// so the source never sees the statement's own changes. Immutable.
+// An UPDATE or DELETE, on an aggregator or on a leaf. It reads its whole source, and evaluates
+// its subqueries, before it writes, so they never see the statement's own changes. Immutable.
 class Modification {
  public:
   // `tables` has an element for each target of `node`. They must outlive this object.
@@ -26,10 +27,26 @@ class Modification {
   Status Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const;
 
  private:
+  // Assignments that were taken out of their target, and the slots that they write.
+  struct EarlyAssignments {
+    std::vector<plan::Assignment> assignments;
+    plan::Slots slots;
+  };
+  using TargetRowVisitor = absl::FunctionRef<Status(size_t target, size_t source_row)>;
+
+  // Orders the targets so that a table precedes those that it references, except in a cycle.
+  void MoveChildrenFirst();
+  // Calls `visit` once for each row of each target, with its first source row in the slots. A
+  // DELETE finishes one target before the next.
+  Status VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const;
+  Status AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const;
+
   plan::Modify node_;
   std::vector<const WritableTable*> tables_;
   OperatorPointer source_;
   plan::Slots saved_slots_;
+  bool assigns_before_writes_ = false;
+  std::vector<EarlyAssignments> early_assignments_;  // For each target, if that flag is set.
 };
 
 }  // namespace twinleaf::execution

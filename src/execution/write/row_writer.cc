@@ -23,35 +23,60 @@ bool HasNull(const std::vector<uint32_t>& positions, RowView row) {
 }
 
 // `key` is a foreign key of the row's table to that same table.
-bool ReferencesItself(const catalog::ForeignKey& key, const std::vector<uint32_t>& parent_columns,
-                      RowView row) {
+bool ReferencesItself(const catalog::Table& table, const catalog::ForeignKey& key,
+                      const std::vector<uint32_t>& parent_columns, RowView row) {
   return std::ranges::equal(key.columns, parent_columns, [&](uint32_t child, uint32_t parent) {
-    return row[child] == row[parent];
+    if (row[child] == row[parent]) return true;
+    const catalog::Column& column = table.columns[parent];
+    Value value;
+    if (ConvertToKeyValue(row[child], column.type, {}, &value) != KeyMatch::kExact) return false;
+    std::string child_key;
+    std::string parent_key;
+    AppendIndexKeyPart(value, column, /*prefix_length=*/0, &child_key);
+    AppendIndexKeyPart(row[parent], column, /*prefix_length=*/0, &parent_key);
+    return child_key == parent_key;
   });
 }
 
-}  // namespace
-
-Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
-                     bool is_immediate, EntryWriter& entries) {
-  if (HasNull(link.key->columns, child_row)) return OkStatus();
-  const Constraint constraint{.missing_parent_message = &link.violation_message};
-  if (link.parent_index == nullptr) return constraint.MakeViolationError({});
+// Encodes the key of the parent's entry for `child_row` in the key buffer of `entries`, and returns
+// its partition, or nothing if no row can have that key.
+std::optional<PartitionId> LocateParent(const ParentLink& link, const IndexCodec& child_rows,
+                                        RowView child_row, EntryWriter& entries) {
+  if (link.parent_index == nullptr) return std::nullopt;
   const catalog::Table& parent = link.parent_index->table();
   Row parent_row(parent.columns.size());
   for (size_t i = 0; i < link.parent_columns.size(); ++i) {
     const uint32_t position = link.parent_columns[i];
     if (ConvertToKeyValue(child_row[link.key->columns[i]], parent.columns[position].type, {},
                           &parent_row[position]) != KeyMatch::kExact) {
-      return constraint.MakeViolationError({});
+      return std::nullopt;
     }
   }
   link.parent_index->EncodeKey(parent_row, &entries.key_buffer());
-  // The writer of a reference table locks every copy, so the one beside the child will do.
-  const PartitionId partition = parent.is_reference
-                                    ? entries.Locate(child_rows, child_row)
-                                    : entries.Locate(*link.parent_index, parent_row);
-  if (!is_immediate) {
+  if (!parent.is_reference) return entries.Locate(*link.parent_index, parent_row);
+  // The writer of a reference table locks every copy, so any one will do.
+  const PartitionId partition = entries.Locate(child_rows, child_row);
+  return partition == kEveryPartition ? partition : entries.ChooseReferenceCopy(partition);
+}
+
+}  // namespace
+
+Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
+                     ParentCheck check, EntryWriter& entries) {
+  if (HasNull(link.key->columns, child_row)) return OkStatus();
+  const Constraint constraint{.missing_parent_message = &link.violation_message};
+  const std::optional<PartitionId> location = LocateParent(link, child_rows, child_row, entries);
+  if (!location)
+    return check == ParentCheck::kLockOnly ? OkStatus() : constraint.MakeViolationError({});
+  const PartitionId partition = *location;
+  if (check == ParentCheck::kLockOnly) {
+    return entries.Apply(partition, {Mutation::Kind::kShare, entries.key_buffer()}, {});
+  }
+  if (check != ParentCheck::kExistingChild && !link.parent_index->is_primary()) {
+    entries.LockRowOfEntry(*link.parent_index, partition, entries.key_buffer(),
+                           access::LockMode::kShared);
+  }
+  if (check != ParentCheck::kImmediate) {
     return entries.Apply(partition, {Mutation::Kind::kRequire, entries.key_buffer()}, constraint);
   }
   TL_ASSIGN_OR_RETURN(const bool exists,
@@ -70,31 +95,30 @@ Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView 
     TL_RETURN_IF_ERROR(table.writer.UpdateRow(old_row, new_row, entries_));
   }
   if (!checks_foreign_keys_) return OkStatus();
-  TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, /*is_immediate=*/false));
+  TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, ParentCheck::kDeferred));
   return ApplyActions(table, old_row, new_row, /*only_restricts=*/false);
 }
 
 Status RowWriter::CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row) {
   if (!checks_foreign_keys_) return OkStatus();
-  TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, /*is_immediate=*/true));
+  TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, ParentCheck::kImmediate));
   return ApplyActions(table, old_row, new_row, /*only_restricts=*/true);
 }
 
 Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
-                                 bool is_immediate) {
+                                 ParentCheck check) {
   if (new_row.empty()) return OkStatus();
   for (const ParentLink& link : table.parents) {
     // The writer of the parent could miss a child that is being relocated.
-    if (!old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row) &&
-        !table.writer.IsRelocated(old_row, new_row)) {
-      continue;
-    }
+    const bool is_unchanged =
+        !old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row);
+    if (is_unchanged && !table.writer.IsRelocated(old_row, new_row)) continue;
     if (link.key->References(table.writer.table()) &&
-        ReferencesItself(*link.key, link.parent_columns, new_row)) {
+        ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row)) {
       continue;
     }
-    TL_RETURN_IF_ERROR(
-        RequireParent(link, table.writer.codecs().front(), new_row, is_immediate, entries_));
+    TL_RETURN_IF_ERROR(RequireParent(link, table.writer.codecs().front(), new_row,
+                                     is_unchanged ? ParentCheck::kLockOnly : check, entries_));
   }
   return OkStatus();
 }
@@ -111,7 +135,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     }
     // InnoDB counts the deleted row among its own children.
     if (!is_cascading && new_row.empty() && link.child == &table &&
-        ReferencesItself(*link.key, link.parent_columns, old_row)) {
+        ReferencesItself(table.writer.table(), *link.key, link.parent_columns, old_row)) {
       return MakeErrorFromText(kRowIsReferenced, link.violation_message);
     }
     Row old_key;

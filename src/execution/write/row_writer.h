@@ -9,10 +9,17 @@
 
 namespace twinleaf::execution {
 
-// Takes a shared lock on the parent's entry for `child_row`, and requires that it exists, unless a
-// column of the key is NULL. With `is_immediate`, this call and no later one returns a violation.
+enum class ParentCheck : uint8_t {
+  kDeferred,       // A later call of the EntryWriter can return the violation.
+  kImmediate,      // This call returns it.
+  kExistingChild,  // Like kDeferred, but it locks only the parent's entry, not its row.
+  kLockOnly,       // It locks only the entry, which need not exist.
+};
+
+// Takes shared locks on the parent of `child_row` and on its entry, and requires that it exists,
+// unless a column of the key is NULL.
 Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
-                     bool is_immediate, EntryWriter& entries);
+                     ParentCheck check, EntryWriter& entries);
 
 // Writes rows, and enforces the foreign keys of the WriteGraph, row by row as InnoDB does.
 //
@@ -37,7 +44,7 @@ class RowWriter {
 
  private:
   Status RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
-                        bool is_immediate);
+                        ParentCheck check);
   // With `only_restricts`, skips the cascading actions.
   Status ApplyActions(const WritableTable& table, RowView old_row, RowView new_row,
                       bool only_restricts);

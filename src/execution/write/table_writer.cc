@@ -30,8 +30,12 @@ Status ApplyToEntry(Kind kind, const IndexCodec& codec, RowView row, EntryWriter
 // Locks the entry with the key of `row` exclusively, and decodes it into `*result` if it exists.
 StatusOr<bool> LockEntry(const IndexCodec& codec, RowView row, EntryWriter& entries, Row* result) {
   codec.EncodeKey(row, &entries.key_buffer());
+  const PartitionId partition = entries.Locate(codec, row);
+  if (codec.index().is_global) {
+    entries.LockRowOfEntry(codec, partition, entries.key_buffer(), access::LockMode::kExclusive);
+  }
   TL_ASSIGN_OR_RETURN(const bool exists,
-                      entries.LockAndGet(entries.Locate(codec, row), entries.key_buffer(),
+                      entries.LockAndGet(partition, entries.key_buffer(),
                                          access::LockMode::kExclusive, &entries.value_buffer()));
   if (exists) TL_RETURN_IF_ERROR(codec.DecodeValue(entries.value_buffer(), result));
   return exists;

@@ -115,16 +115,38 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
   }
 }
 
+// A replaced primary can still have its lease, and would confirm locks that have passed on.
+Status OpenTransaction::CheckPrimaries() const {
+  for (const auto& [partition, link] : branch_links_) {
+    if (router_->FindLink(partition) != link) return MakeFailedLeafError(partition);
+  }
+  return CheckLinks();
+}
+
+Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed,
+                                   StatementWaiter* waiter) const {
+  TL_RETURN_IF_ERROR(CheckPrimaries());
+  RequestBatch batch(router_, waiter);
+  for (const auto& [partition, link] : branch_links_) {
+    if (partition != confirmed) batch.AddTarget(link, partition);
+  }
+  for (Request& request : batch.requests()) {
+    router_->StartRequest(request);
+    request.link->channel.Send(Prepare{.request_id = request.id,
+                                       .transaction = start_timestamp_,
+                                       .partitions = request.target_indexes,
+                                       .is_read_only = true,
+                                       .keeps_branches = true});
+  }
+  return ConfirmLocks(batch);
+}
+
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
-  TL_RETURN_IF_ERROR(CheckLinks());
+  TL_RETURN_IF_ERROR(CheckPrimaries());
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
   absl::InlinedVector<PartitionId, 4> participants;
-  for (const auto& [partition, link] : branch_links_) {
-    // A replaced primary can still have its lease, and would confirm locks that have passed on.
-    if (router_->FindLink(partition) != link) return MakeFailedLeafError(partition);
-    participants.push_back(partition);
-  }
+  for (const auto& [partition, link] : branch_links_) participants.push_back(partition);
   const Timestamp clock = router_->clock().CreateTimestamp();
   RequestBatch batch(router_, waiter);
   SendPrepares(participants, clock, batch);

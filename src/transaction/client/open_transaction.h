@@ -32,6 +32,9 @@ class OpenTransaction {
 
   // Returns errors::kRetryable if a link has failed since the transaction first used it.
   Status CheckLinks() const;
+  // Asks the primaries of all branches but that on `confirmed`. OK means that the transaction has
+  // kept its locks until this call; any other result is errors::kRetryable.
+  Status CheckLocks(std::optional<PartitionId> confirmed, StatementWaiter* waiter) const;
 
   // Returns the lowest partition with a branch. There must be one.
   PartitionId GetAnchor() const { return branch_links_.begin()->first; }
@@ -68,6 +71,7 @@ class OpenTransaction {
     uint64_t last_call_number = 0;
   };
 
+  Status CheckPrimaries() const;
   void SendRollbacks();
   void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                     RequestBatch& batch);

@@ -100,9 +100,9 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
     if (now - route.link->suspicion_time >= kFailoverRetryTimeout)
       cause = "its leaf does not answer";
     delay = std::min(delay, kMaxFailoverRetryDelay);
-  } else if (route.failure_time > now - kMaxFailoverDuration) {
+  } else if (route.is_refused || route.failure_time > now - kMaxFailoverDuration) {
     if (now - std::min(route.first_refusal_time, retry.start_time) >= kFailoverRetryTimeout) {
-      cause = "a failover is in progress";
+      cause = route.is_refused ? "its primary is not serving" : "a failover is in progress";
     }
     delay = std::min(delay, kMaxFailoverRetryDelay);
   }
@@ -148,6 +148,7 @@ void Router::SleepWithJitter(Duration minimum) const {
 bool Router::IsAvailable(PartitionId partition) const {
   const Route& route = routes_[partition];
   return route.link != nullptr && !route.link->is_suspected && !route.link->is_down_in_map &&
+         !route.is_refused &&
          route.failure_time < environment_.clock->GetMonotonicTime() - kMaxFailoverDuration;
 }
 
@@ -343,6 +344,7 @@ void Router::HandleMapChanged() {
     }
     if (route.link != link) route.previous_link = std::exchange(route.link, link);
     route.epoch = map.GetPartition(id).epoch();
+    route.is_refused = map.GetPartition(id).refusal() != topology::Partition::NO_REFUSAL;
     if (link != nullptr) ++link->primary_count;
   }
   for (const auto& link : links_) {

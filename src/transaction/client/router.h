@@ -146,6 +146,8 @@ class Router {
     Link* link = nullptr;
     Link* previous_link = nullptr;
     Epoch epoch = 0;
+    // The map says that the primary is running, but does not serve.
+    bool is_refused = false;
     // When the partition was last known to be failing over, unless it has served since.
     MonotonicTime failure_time = kNever;
     // Of the present series of refusals.

@@ -16,7 +16,7 @@ constexpr int kMaxAdmissionWaitCount = 3;
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
-  is_serializable_ = isolation == access::Isolation::kSerializable;
+  isolation_ = isolation;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
 }
 
@@ -28,6 +28,7 @@ Status Session::Commit() {
 
 void Session::Rollback() {
   is_in_transaction_ = false;
+  reference_copy_.reset();
   reads_.EndTransaction();
   state_.transaction = nullptr;
 }
@@ -45,7 +46,7 @@ Status Session::RollbackToSavepoint(uint64_t savepoint) {
 
 PartitionId Session::ChooseAvailablePartition() {
   if (state_.transaction != nullptr && state_.transaction->has_branches())
-    return state_.transaction->GetAnchor();
+    return ChooseReferenceCopy(state_.transaction->GetAnchor());
   const uint32_t count = std::max(router_->partition_count(), 1U);
   const PartitionId first = (*router_->environment().random)() % count;
   for (PartitionId i = 0; i < router_->partition_count(); ++i) {
@@ -55,6 +56,11 @@ PartitionId Session::ChooseAvailablePartition() {
     }
   }
   return first;
+}
+
+PartitionId Session::ChooseReferenceCopy(PartitionId preferred) {
+  if (!reference_copy_) reference_copy_ = preferred;
+  return *reference_copy_;
 }
 
 void Session::BeginStatement(const access::StatementOptions& options) {
@@ -81,6 +87,7 @@ void Session::BeginStatement(const access::StatementOptions& options) {
 StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
     std::span<const access::Target> targets) {
+  confirmed_partition_.reset();
   TL_RETURN_IF_ERROR(state_.failure);
   TL_RETURN_IF_ERROR(state_.waiter.interruption);
   if (state_.transaction != nullptr)
@@ -107,6 +114,11 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
   }
   for (const access::Target& target : targets) router_->NoteSuccess(target.partition);
+  if (program->kind == access::Program::Kind::kWrite && !targets.empty() &&
+      program->effect != access::Program::Effect::kLockOnly) {
+    ChooseReferenceCopy(targets[0].partition);
+    if (targets.size() == 1) confirmed_partition_ = targets[0].partition;
+  }
   return result;
 }
 
@@ -115,6 +127,12 @@ Status Session::EndStatement(Status status) {
   state_.waiter.interruption = OkStatus();
   reads_.EndStatement();
   status = state_.NoteFailure(std::move(status));
+  // The answer, or the error, may depend on a write that a lost lock would have excluded.
+  if (is_in_transaction_ && state_.transaction != nullptr) {
+    state_.NoteFailure(state_.transaction->CheckLocks(confirmed_partition_, &state_.waiter))
+        .IgnoreError();
+  }
+  if (state_.transaction == nullptr) reference_copy_.reset();
   if (!state_.failure.ok()) {
     Rollback();
     return std::exchange(state_.failure, OkStatus());

@@ -28,6 +28,7 @@ class Session final : public access::DataSession {
   uint64_t CreateSavepoint() override { return last_call_number_; }
   Status RollbackToSavepoint(uint64_t savepoint) override;
   PartitionId ChooseAvailablePartition() override;
+  PartitionId ChooseReferenceCopy(PartitionId preferred) override;
   void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
   void BeginStatement(const access::StatementOptions& options) override;
   StatusOr<std::unique_ptr<access::CallResult>> Call(
@@ -68,7 +69,10 @@ class Session final : public access::DataSession {
   ReadCoordinator reads_{&state_};
   io::Timer timeout_timer_;
   bool is_in_transaction_ = false;
-  bool is_serializable_ = false;  // The latest transaction.
+  access::Isolation isolation_ = access::Isolation::kReadCommitted;  // Of the latest transaction.
+  std::optional<PartitionId> reference_copy_;
+  // The only target of the statement's latest call, if that was a write and has succeeded.
+  std::optional<PartitionId> confirmed_partition_;
   bool is_single_call_ = false;
   bool needs_outcome_ = true;
   uint16_t deadlock_flag_ = 0;      // Call::kRestartsAfterDeadlock, Call::kIsLastAttempt or zero.

@@ -107,8 +107,9 @@ Status Session::SettlePartitions(const access::Program& program,
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
   transaction::Call call{
-      .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
-                                     (is_serializable_ ? Call::kIsSerializable : 0)),
+      .flags = static_cast<uint16_t>(
+          flags | deadlock_flag_ |
+          (isolation_ == access::Isolation::kReadCommitted ? 0 : Call::kKeepsUnchangedRows)),
       .transaction = transaction,
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,

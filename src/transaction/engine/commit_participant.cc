@@ -276,7 +276,7 @@ void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId t
     }
     reply.partitions.push_back(branch->partition->DescribePosition());
     // The locks must be free when the client gets its answer.
-    if (!branch->is_prepared()) AbortBranch(branch);
+    if (!branch->is_prepared() && !request.keeps_branches) AbortBranch(branch);
   }
   operation.SendReply(reply);
 }

@@ -59,10 +59,12 @@ Duration LockAcquirer::GetWaitTimeout() const {
 Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wait) {
   const size_t held_count = branch_.held_locks.size();
   branch_.accepts_handover = may_accept_handover_;
+  // With a short timeout, a waiter would never reach the head of a busy queue.
+  const bool has_priority = wait == LockWait::kWait &&
+                            (MayHoldLocks() || GetWaitTimeout() < access::kMinDeadlockCheckedWait);
   Status status = Acquire(wait, [&] {
     return TakeFromPreviousWriter(key, mode) ||
-           locks_.Acquire(branch_, key, mode, LockWait::kWait,
-                          wait == LockWait::kWait && MayHoldLocks());
+           locks_.Acquire(branch_, key, mode, LockWait::kWait, has_priority);
   });
   if (branch_.held_locks.size() <= held_count) return status;
   const Lock& lock = *branch_.held_locks.back();

@@ -344,7 +344,8 @@ StatusOr<IncrementResult> WriteRun::TryIncrement(
     partition_.escrow().UnpinCounter(branch.escrow);
     TL_RETURN_IF_ERROR(admission.status());
     const std::optional<IncrementResult> result = *admission;
-    if (result == IncrementResult::kApplied || was_holder) {
+    if (result == IncrementResult::kApplied || result == IncrementResult::kUnchanged ||
+        was_holder) {
       return result.value_or(IncrementResult::kNeedsLock);
     }
     if (result != IncrementResult::kNoMatch && locks.FindLock(key)->holders.size() == 1) break;
@@ -367,15 +368,17 @@ StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
       !counter.CanAdmitIncrements(increments, shard_.field_codec,
                                   shard_.options.safeguards.counts_undecided_increments)) {
     if (counter.CanMatch(increments, shard_.field_codec)) return std::nullopt;
-    return call_.HasFlag(Call::kIsSerializable) ? IncrementResult::kNeedsLock
-                                                : IncrementResult::kNoMatch;
+    return call_.HasFlag(Call::kKeepsUnchangedRows) ? IncrementResult::kNeedsLock
+                                                    : IncrementResult::kNoMatch;
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
       *branch_, increments.size() * (counter.key.size() + counter.value->size() + kEntryOverhead)));
   for (const access::Increment& increment : increments) {
     EscrowTable::AddIncrement(branch_->escrow, increment, call_.call_number);
   }
-  return IncrementResult::kApplied;
+  const bool changes_row = std::ranges::any_of(
+      increments, [](const access::Increment& increment) { return increment.amount != 0; });
+  return changes_row ? IncrementResult::kApplied : IncrementResult::kUnchanged;
 }
 
 Status WriteRun::LoadValue(Counter& counter) {
@@ -422,10 +425,11 @@ Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access
   return locks_.AcquireKey(key, mode, wait);
 }
 
-StatusOr<bool> WriteRun::TryLock(std::string_view key, access::LockMode mode,
-                                 absl::FunctionRef<StatusOr<bool>()> should_keep) {
+Status WriteRun::LockConditionally(std::string_view key, access::LockMode mode,
+                                   access::LockWait wait,
+                                   absl::FunctionRef<StatusOr<bool>()> should_keep) {
   const size_t held_count = branch_->held_locks.size();
-  return PartitionAccess::TryLock(key, mode, [&]() -> StatusOr<bool> {
+  return PartitionAccess::LockConditionally(key, mode, wait, [&]() -> StatusOr<bool> {
     const bool is_new = branch_->held_locks.size() > held_count;
     TL_ASSIGN_OR_RETURN(const bool is_kept, should_keep());
     if (is_new && !is_kept && !branch_->has_ended()) {

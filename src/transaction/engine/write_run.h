@@ -56,8 +56,8 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
   std::unique_ptr<Cursor> ScanAndLock(const KeyRange& range, ScanDirection direction,
                                       const access::RangeLock& lock) override;
-  StatusOr<bool> TryLock(std::string_view key, access::LockMode mode,
-                         absl::FunctionRef<StatusOr<bool>()> should_keep) override;
+  Status LockConditionally(std::string_view key, access::LockMode mode, access::LockWait wait,
+                           absl::FunctionRef<StatusOr<bool>()> should_keep) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
   bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }

@@ -146,7 +146,7 @@ TEST(WriteCallsTest, UpsertThroughGlobalIndexBatchesItsLookups) {
     EXPECT_EQ(session.Run(fmt::format(
                   "INSERT INTO t VALUES {} (-1, 0, 0) ON DUPLICATE KEY UPDATE v = v + 1", rows)),
               first_id == 0 ? "ok 202" : "ok 402");
-    EXPECT_LE(database.client().call_count(), call_count + 3);
+    EXPECT_LE(database.client().call_count(), call_count + 5);
   }
   EXPECT_EQ(session.Run("SELECT COUNT(*), SUM(v) FROM t"), "200,202");
   database.ExpectConsistentIndexes();

@@ -72,18 +72,18 @@ TEST_F(IncrementTest, DecrementWaitsForUndecidedIncrease) {
   EXPECT_EQ(Describe(second_.Wait(waiting)), "");
 }
 
-TEST(FailedDecrementTest, KeepsLockOnlyIfSerializable) {
+TEST(FailedDecrementTest, KeepsLockAboveReadCommitted) {
   for (const uint64_t training_count : {0, 8}) {
     ScriptedCluster cluster(1, {.increment_training_count = training_count});
     ScriptedClient buyer(&cluster);
     ScriptedClient other(&cluster, 1);
     EXPECT_EQ(Describe(other.Run({Put(0, "stock", "0")})), "");
-    for (const bool is_serializable : {false, true}) {
-      buyer.Begin(is_serializable ? access::Isolation::kSerializable
-                                  : access::Isolation::kRepeatableRead);
+    using enum access::Isolation;
+    for (const access::Isolation isolation : {kReadCommitted, kRepeatableRead, kSerializable}) {
+      buyer.Begin(isolation);
       EXPECT_EQ(Describe(buyer.Run({Increment(0, "stock", -1)})), "error 3819");
       EXPECT_EQ(Describe(other.Run({{test_support::Step::Kind::kGetForUpdateNoWait, 0, "stock"}})),
-                is_serializable ? "error 3572" : "stock=0");
+                isolation == kReadCommitted ? "stock=0" : "error 3572");
       EXPECT_EQ(Describe(buyer.Commit()), "ok");
     }
   }

@@ -2,7 +2,7 @@
 
 #include "tests/unit/transaction/scripted_cluster.h"
 
-// A transaction that has lost a lock does not commit, even if it has written nothing.
+// A transaction that has lost a lock gets no further answer, and does not commit.
 namespace twinleaf::transaction {
 namespace {
 
@@ -36,6 +36,31 @@ TEST_F(LostLockTest, CommitFailsAfterAMove) {
   cluster.simulator().RunFor(3s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
   EXPECT_EQ(Describe(holder.Commit()), "error 1213");
+}
+
+TEST_F(LostLockTest, LockingReadElsewhereFailsAfterAMoveThatItsAggregatorHasMissed) {
+  cluster.SetMapWithheld(kHolderAggregator, true);
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(3s);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1"), Put(1, "a", "1")})), "");
+  EXPECT_EQ(Describe(holder.Run({{test_support::Step::Kind::kGetShared, 1, "a"}})), "error 1213");
+}
+
+TEST_F(LostLockTest, PlainReadElsewhereFailsWhileTheReplacedPrimaryHasItsLease) {
+  cluster.FailOverWithinLease(0, 2);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1"), Put(1, "a", "1")})), "");
+  EXPECT_EQ(Describe(holder.Run({Get(1, "a")})), "error 1213");
+}
+
+TEST_F(LostLockTest, StatementFailsIfALockIsLostDuringItsWait) {
+  successor.Begin();
+  ASSERT_EQ(Describe(successor.Run({Put(1, "a", "1")})), "");
+  const auto read = holder.Start({{test_support::Step::Kind::kGetShared, 1, "a"}});
+  cluster.simulator().RunFor(20ms);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
+  ASSERT_EQ(Describe(successor.Commit()), "ok");
+  EXPECT_EQ(Describe(holder.Wait(read)), "error 1213");
 }
 
 TEST_F(LostLockTest, CommitSucceedsIfAMoveFollowsTheConfirmation) {

@@ -251,6 +251,27 @@ TEST_F(SnapshotTest, ShortReadSeesAcknowledgedWriteWithLaterTimestamp) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "b=1");
 }
 
+TEST_F(SnapshotTest, CommitsKeepTheirRealTimeOrderAfterACorrectedClockJump) {
+  cluster.GetHost(kReader).ShiftWallClock(24h);
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "");
+  cluster.GetHost(kReader).ShiftWallClock(-24h);
+  // A clock that only counted would now be higher on leaf 0.
+  for (int i = 0; i < 20; ++i) ASSERT_EQ(Describe(reader.Run({Put(0, "c", "1")})), "");
+
+  const auto read = reader.StartTask([](access::DataSession& session) {
+    session.BeginTransaction(access::Isolation::kRepeatableRead);
+    return session.AcquireTransactionSnapshot();
+  });
+  cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPinSnapshot);
+  cluster.simulator().RunFor(20ms);
+  ASSERT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Put(0, "a", "1")})), "");
+  cluster.simulator().RunFor(50ms);
+  ASSERT_EQ(Describe(writer.Run({Put(2, "b", "1")})), "");
+  cluster.ReleaseMessages(kReader, kLeaves[2]);
+  ASSERT_EQ(Describe(reader.Wait(read)), "ok");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "a=1 b=1");
+}
+
 TEST_F(SnapshotTest, RestartableStatementRestartsOnlyIfItsRowsHaveChanged) {
   ASSERT_EQ(Describe(reader.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
   EXPECT_EQ(ReadAroundWrite({Put(0, "c", "2"), Put(1, "d", "2")}, {.is_restartable = true}),
