@@ -126,9 +126,7 @@ std::vector<std::string> FormatGrants(const Account& account) {
   return rows;
 }
 
-bool IsLoopbackHost(std::string_view host) {
-  return host.starts_with("127.") || host == "::1" || host.starts_with("::ffff:127.");
-}
+bool IsLoopbackHost(std::string_view host) { return host.starts_with("127.") || host == "::1"; }
 
 // The size makes the key unambiguous, because names can contain any character.
 std::string MakeAccountKey(std::string_view name, std::string_view host) {

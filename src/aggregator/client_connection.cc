@@ -7,6 +7,7 @@
 #include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
 #include "mysql/password.h"
+#include "sql/text_conversion.h"
 #include "types/latin1.h"
 #include "types/utf8.h"
 
@@ -58,16 +59,22 @@ void ClientConnection::HandleTick() {
     return channel_.CloseWithError(
         MakeError(kLoginTimeout, "The login did not finish within connect_timeout"));
   }
+  // An interruption does not end a wait for the client.
+  if (drain_state_ == DrainState::kAwaitingStatement && channel_.is_waiting()) return Close();
   if (std::exchange(observed_progress_count_, channel_.progress_count()) !=
       channel_.progress_count()) {
     seconds_without_progress_ = 0;
     return;
   }
   ++seconds_without_progress_;
-  if (!channel_.is_in_exchange() && CloseIfDrained()) return;
+  const bool is_sending = session_ && channel_.HasPendingOutput() &&
+                          drain_state_ != DrainState::kAwaitingStatement &&
+                          seconds_without_progress_ < session_->settings().write_timeout_seconds;
+  const bool is_idle = !channel_.is_in_exchange() && !is_sending;
+  if (is_idle && CloseIfDrained()) return;
   if (!session_) return;
   const SessionSettings& settings = session_->settings();
-  if (!channel_.is_in_exchange() && seconds_without_progress_ >= settings.idle_timeout_seconds) {
+  if (is_idle && seconds_without_progress_ >= settings.idle_timeout_seconds) {
     channel_.CloseWithError(
         MakeError(kIdleTimeout,
                   "The client was disconnected because it was idle for longer than wait_timeout"));
@@ -77,6 +84,7 @@ void ClientConnection::HandleTick() {
 }
 
 void ClientConnection::Interrupt() {
+  is_command_interrupted_ = true;
   if (session_) session_->Interrupt();
 }
 
@@ -118,6 +126,7 @@ bool ClientConnection::CloseIfDrained() {
 }
 
 void ClientConnection::RunExchange() {
+  is_command_interrupted_ = false;
   if (session_) [[likely]] {
     if (!CloseIfDrained()) RunCommand(channel_.message());
   } else {
@@ -161,14 +170,10 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
                     .uses_tls = (capabilities_ & mysql::capability::kTls) != 0};
   Status status = request.status();
   if (status.ok()) status = Authenticate(*request, nonce_, *thread_, channel_, &identity);
-  if (status.ok() && request->collation_id != 0) {
-    collation_ = FindCollationById(request->collation_id);
-    if (!collation_) {
-      status = MakeUnsupportedError(fmt::format(
-          "the client's collation (id {}); connect with utf8mb4", request->collation_id));
-    }
+  if (status.ok()) {
+    StartSession(identity);
+    status = ConfigureSession(*request);
   }
-  if (status.ok()) status = StartSession(identity, request->database);
   if (!status.ok()) {
     thread_->statistics().failed_login_count.Add();
     return channel_.CloseWithError(status);
@@ -177,17 +182,30 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
   SendStatus(status);
 }
 
-Status ClientConnection::StartSession(const Identity& identity, std::string_view database) {
+void ClientConnection::StartSession(const Identity& identity) {
   statements_.Clear();
   session_.emplace(thread_, identity);
-  if (collation_) TL_RETURN_IF_ERROR(session_->variables().SetConnectionCollation(*collation_));
-  return database.empty() ? OkStatus() : UseDatabase(database);
+}
+
+Status ClientConnection::ConfigureSession(const mysql::LoginRequest& request) {
+  // COM_CHANGE_USER can omit the collation.
+  if (request.collation_id != 0) collation_id_ = request.collation_id;
+  if (collation_id_ != 0) {
+    const std::optional<Collation> collation = FindCollationById(collation_id_);
+    if (!collation) {
+      return MakeUnsupportedError(
+          fmt::format("the client's collation (id {}); connect with utf8mb4", collation_id_));
+    }
+    TL_RETURN_IF_ERROR(session_->variables().SetConnectionCollation(*collation));
+  }
+  if (capabilities_ & mysql::capability::kIgnoreSpace) {
+    TL_RETURN_IF_ERROR(session_->variables().AddSqlMode("IGNORE_SPACE"));
+  }
+  return request.database.empty() ? OkStatus() : UseDatabase(request.database);
 }
 
 Status ClientConnection::UseDatabase(std::string_view name) {
-  std::string storage;
-  TL_RETURN_IF_ERROR(DecodeText(&name, &storage));
-  return session_->RunCommand([&] { return session_->UseDatabase(name); });
+  return session_->RunCommand([&] { return session_->UseDatabase(DecodeName(name)); });
 }
 
 void ClientConnection::RunCommand(std::string_view message) {
@@ -245,9 +263,9 @@ void ClientConnection::RunCommand(std::string_view message) {
       return LogIn(mysql::ParseChangeUser(arguments, capabilities_));
     case Command::kResetConnection: {
       const std::string database(session_->GetDatabase());
-      const Status status = StartSession(Identity(session_->identity()), "");
-      session_->set_database(database);
-      return SendStatus(status);
+      StartSession(Identity(session_->identity()));
+      if (!database.empty()) session_->set_database(database);
+      return SendStatus(OkStatus());
     }
     case Command::kSetOption: {
       const auto option = reader.ReadFixed<uint16_t>();
@@ -275,6 +293,7 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
   session.BeginStatement();
   Status status = execute();
   session.EndStatement(status, result);
+  result.state_changes = session.TakeStateChanges();
   const uint16_t more_flag = remaining_text.empty() ? 0 : mysql::server_status::kMoreResults;
   result.Finish(status.ok() ? status : EncodeError(status), session.GetStatusFlags() | more_flag,
                 session.evaluation().warnings.count());
@@ -288,15 +307,26 @@ void ClientConnection::RunQuery(std::string_view arguments) {
 }
 
 void ClientConnection::RunStatements(std::string_view text) {
-  std::string storage;
-  Status status = DecodeText(&text, &storage);
-  if (!status.ok()) return SendStatus(status);
   const bool allows_multiple = capabilities_ & mysql::capability::kMultiStatements;
   while (true) {
     ResultWriter result = CreateResultWriter(/*is_binary=*/false);
-    status = RunStatement(result, text, [&] {
+    std::string storage;
+    const Status status = RunStatement(result, text, [&] {
+      if (is_command_interrupted_) [[unlikely]] {
+        return MakeError(errors::kInterrupted, "Query execution was interrupted");
+      }
+      session_->set_has_converted_text(false);
+      const SessionSettings& settings = session_->settings();
+      if (!settings.is_client_latin1) [[likely]] {
+        return ExecuteText(&text, allows_multiple, *session_, result, parameters_);
+      }
+      // A statement can change the character set of those that follow it.
+      std::string_view statement =
+          allows_multiple ? sql::GetFirstStatement(text, settings.dialect) : text;
+      text.remove_prefix(statement.size());
+      statement = DecodeText(statement, &storage);
       session_->set_has_converted_text(!storage.empty());
-      return ExecuteText(&text, allows_multiple, *session_, result, parameters_);
+      return ExecuteText(&statement, allows_multiple, *session_, result, parameters_);
     });
     if (!status.ok() || text.empty()) return;
     io::YieldFiber();
@@ -304,14 +334,16 @@ void ClientConnection::RunStatements(std::string_view text) {
   }
 }
 
-Status ClientConnection::DecodeText(std::string_view* text, std::string* storage) const {
-  if (!session_->settings().is_client_latin1 || IsAscii(*text)) return OkStatus();
-  if (text->find("_binary") != std::string_view::npos) {
-    return MakeUnsupportedError("_binary strings with character_set_client latin1; use utf8mb4");
-  }
-  *storage = DecodeLatin1(*text);
-  *text = *storage;
-  return OkStatus();
+std::string_view ClientConnection::DecodeText(std::string_view text, std::string* storage) const {
+  const SessionSettings& settings = session_->settings();
+  if (!settings.is_client_latin1 || IsAscii(text)) return text;
+  std::string decoded = sql::DecodeLatin1Statement(text, settings.dialect);
+  if (decoded.size() == text.size()) return text;
+  return *storage = std::move(decoded);
+}
+
+std::string ClientConnection::DecodeName(std::string_view name) const {
+  return session_->settings().is_client_latin1 ? DecodeLatin1(name) : std::string(name);
 }
 
 Status ClientConnection::EncodeError(const Status& error) const {
@@ -321,7 +353,7 @@ Status ClientConnection::EncodeError(const Status& error) const {
 
 Status ClientConnection::PrepareStatement(std::string_view text) {
   std::string storage;
-  TL_RETURN_IF_ERROR(DecodeText(&text, &storage));
+  text = DecodeText(text, &storage);
   TL_RETURN_IF_ERROR(statements_.Reserve(text.size(), thread_->options()));
   PreparedStatement statement{.database = std::string(session_->GetDatabase()),
                               .has_converted_text = !storage.empty()};
@@ -394,12 +426,16 @@ Status ClientConnection::FetchRows(std::string_view arguments) {
 }
 
 Status ClientConnection::ListFields(std::string_view arguments) {
-  const std::string name(mysql::MessageReader(arguments).ReadNullTerminatedString());
+  mysql::MessageReader reader(arguments);
+  const std::string name = DecodeName(reader.ReadNullTerminatedString());
+  const std::string pattern =
+      DecodeName(reader.remaining().substr(0, reader.remaining().find('\0')));
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                       OpenTable({"", name}, privilege::kSelect, *session_));
   for (uint32_t position = 0; position < table->columns.size(); ++position) {
     const catalog::Column& column = table->columns[position];
     if (column.is_hidden) continue;
+    if (!pattern.empty() && !MatchLike(column.name, pattern, "\\", kDefaultCollation)) continue;
     mysql::MessageWriter writer = channel_.BeginMessage();
     mysql::WriteColumnDefinition(
         DescribeResultColumn({column.name, column.type, name, table, position},
@@ -428,8 +464,9 @@ void ClientConnection::SendEndOfRows(uint16_t cursor_flag) {
 }
 
 void ClientConnection::SendStatus(const Status& status) {
-  ResultWriter(&channel_, &thread_->long_work(), capabilities_, {})
-      .Finish(status.ok() ? status : EncodeError(status), session_->GetStatusFlags(), 0);
+  ResultWriter result(&channel_, &thread_->long_work(), capabilities_, {});
+  result.state_changes = session_->TakeStateChanges();
+  result.Finish(status.ok() ? status : EncodeError(status), session_->GetStatusFlags(), 0);
 }
 
 }  // namespace twinleaf::aggregator

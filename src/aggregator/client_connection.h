@@ -57,7 +57,10 @@ class ClientConnection final : private ClientChannel::Handler {
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);
-  Status StartSession(const Identity& identity, std::string_view database);
+  // Replaces the session by one with the global variables.
+  void StartSession(const Identity& identity);
+  // Applies the character set, the flags and the database of `request` to the new session.
+  Status ConfigureSession(const mysql::LoginRequest& request);
   Status UseDatabase(std::string_view name);
   void RunCommand(std::string_view message);
 
@@ -70,8 +73,10 @@ class ClientConnection final : private ClientChannel::Handler {
 
   void RunQuery(std::string_view arguments);
   void RunStatements(std::string_view text);
-  // Makes `*text` UTF-8, in `*storage` if it has to change.
-  Status DecodeText(std::string_view* text, std::string* storage) const;
+  // Returns the SQL `text` as UTF-8. Uses `*storage` only if the text has to change.
+  std::string_view DecodeText(std::string_view text, std::string* storage) const;
+  // Returns the `name` of a database, table or column as UTF-8.
+  std::string DecodeName(std::string_view name) const;
   // Returns `error` with its message in character_set_results.
   Status EncodeError(const Status& error) const;
   Status PrepareStatement(std::string_view text);
@@ -91,7 +96,7 @@ class ClientConnection final : private ClientChannel::Handler {
   std::string nonce_;
   uint32_t id_;
   uint32_t capabilities_;
-  std::optional<Collation> collation_;  // From the login.
+  uint16_t collation_id_ = 0;  // From the login.
   std::optional<Session> session_;
   Row parameters_;
   PreparedStatementTable statements_;
@@ -99,6 +104,7 @@ class ClientConnection final : private ClientChannel::Handler {
   uint32_t seconds_without_progress_ = 0;
   uint32_t seconds_since_connect_ = 0;
   DrainState drain_state_ = DrainState::kNone;
+  bool is_command_interrupted_ = false;
 };
 
 }  // namespace twinleaf::aggregator

@@ -13,7 +13,7 @@ constexpr ErrorCode kTlsRequired{3159, "HY000"};
 mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view nonce,
                                     std::string_view scramble, const Identity& identity,
                                     const ServerOptions& options) {
-  if (account == nullptr || (account->requires_tls() && !identity.uses_tls) ||
+  if (account == nullptr ||
       (account->password_record().empty() && !IsLoopbackHost(identity.client_host))) {
     return mysql::ScrambleResult::kRejected;
   }
@@ -73,7 +73,11 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
     return MakeError(errors::kAccessDenied, "Access denied for user '{}'@'{}' (using password: {})",
                      request.user, identity->client_host, scramble.size() > 1 ? "YES" : "NO");
   }
+  if (account->requires_tls() && !identity->uses_tls) {
+    return MakeError(kTlsRequired, "The account has REQUIRE SSL; connect with TLS");
+  }
   identity->user = account->name();
+  identity->account_id = account->id();
   identity->account_host = account->host();
   return OkStatus();
 }

@@ -15,7 +15,8 @@ class MessageMemory {
  public:
   static constexpr size_t kMaxShortSize = size_t{256} << 10;
 
-  explicit MessageMemory(size_t uncounted_size = kMaxShortSize) : uncounted_size_(uncounted_size) {}
+  explicit MessageMemory(size_t uncounted_size = size_t{16} << 10)
+      : uncounted_size_(uncounted_size) {}
 
   static size_t GetMaxSize() { return GetMemoryBudget() / 2; }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
 #include <map>
 
 #include "catalog/entry_format.h"
@@ -11,14 +12,21 @@ namespace {
 
 constexpr std::string_view kVariablePrefix = "variable/";
 
+Value DecodeValue(const GlobalVariable& entry) {
+  if (entry.has_text()) return Value::String(entry.text());
+  const StatusOr<const VariableDefinition*> variable = FindVariable(entry.name());
+  const bool is_double = variable.ok() && (*variable)->type == VariableDefinition::Type::kDouble;
+  return is_double ? Value::Double(std::bit_cast<double>(entry.number()))
+                   : Value::Uint(entry.number());
+}
+
 StatusOr<SystemVariables> DecodeGlobalVariables(const topology::CatalogState& state) {
   // In name order, a collation is applied after its character set.
   std::map<std::string, Value> values;
   for (const auto& [key, bytes] : state.entries()) {
     if (!key.starts_with(kVariablePrefix)) continue;
     TL_ASSIGN_OR_RETURN(const auto entry, catalog::ParseEntry<GlobalVariable>(bytes));
-    values[entry.name()] =
-        entry.has_text() ? Value::String(entry.text()) : Value::Uint(entry.number());
+    if (!IsSessionOnly(entry.name())) values[entry.name()] = DecodeValue(entry);
   }
   SystemVariables variables;
   for (const auto& [name, value] : values) {
@@ -48,6 +56,8 @@ void PutGlobalVariable(std::string_view name, const Value& value, catalog::Catal
   entry.set_name(std::string(name));
   if (value.kind() == ValueKind::kString) {
     entry.set_text(std::string(value.GetString()));
+  } else if (value.kind() == ValueKind::kDouble) {
+    entry.set_number(std::bit_cast<uint64_t>(value.GetDouble()));
   } else {
     entry.set_number(value.GetUint());
   }

@@ -34,7 +34,7 @@ class MetadataCache {
   MetadataPointer latest_;
 };
 
-// `value` is a string or an integer.
+// `value` has the type of the variable `name`.
 void PutGlobalVariable(std::string_view name, const Value& value, catalog::CatalogEditor& editor);
 
 }  // namespace twinleaf::aggregator

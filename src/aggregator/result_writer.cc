@@ -141,6 +141,7 @@ void ResultWriter::Finish(const Status& status, uint16_t status_flags, uint64_t 
   completion.affected_row_count = affected_row_count;
   completion.last_insert_id = last_insert_id;
   completion.information = {information.data(), information.size()};
+  if (capabilities_ & mysql::capability::kSessionTrack) completion.state_changes = state_changes;
   channel_->Send(mysql::WriteOk, completion);
 }
 

@@ -75,6 +75,8 @@ class ResultWriter final : public execution::ResultSink {
   // Sends the final message.
   void Finish(const Status& status, uint16_t status_flags, uint64_t warning_count);
 
+  void set_time_zone(TimeZone time_zone) { format_.time_zone = time_zone; }
+
   ClientChannel& channel() const { return *channel_; }
   uint32_t capabilities() const { return capabilities_; }
   bool has_rows() const { return has_sent_columns_; }
@@ -87,6 +89,7 @@ class ResultWriter final : public execution::ResultSink {
   uint64_t affected_row_count = 0;
   uint64_t last_insert_id = 0;
   fmt::basic_memory_buffer<char, 96> information;
+  std::string state_changes;
 
  private:
   // Encodes the row on a compute worker, into a buffer that `memory` covers, and sends it in parts.

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
+#include "mysql/response.h"
 #include "planner/errors.h"
 
 namespace twinleaf::aggregator {
@@ -78,15 +79,23 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
   }
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
-  if (!status.ok()) [[unlikely]] {
-    // Clients take this error to mean that the whole transaction was rolled back.
-    if (HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
-    last_error_ = status;
-  }
+  if (!status.ok()) last_error_ = status;
   KeepSideEffects();
+  EndCommand(status);
+}
+
+void Session::EndCommand(const Status& status) {
+  // Clients take this error to mean that the whole transaction was rolled back.
+  if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
   statement_text_ = {};
+  statement_database_.reset();
   compiler_.EndStatement();
   metadata_.reset();
+}
+
+void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const {
+  // A dropped account has no name, so it gets no access to a new account of that name.
+  if (!CheckPrivileges(*account_, privilege).ok()) request->set_user(account_->name());
 }
 
 void Session::ClearDiagnostics() {
@@ -127,15 +136,27 @@ Status Session::UseDatabase(std::string_view name) {
         return MakeError(errors::kUnknownDatabase, "Unknown database '{}'", name);
       }
     }
-    database_ = name;
+    set_database(name);
     return OkStatus();
   });
 }
 
+void Session::set_database(std::string_view name) {
+  database_ = name;
+  variables_.ClearDatabaseCharacterSet();
+  if (settings().tracks_schema) mysql::AppendSchemaChange(name, &state_changes_);
+}
+
+void Session::TrackVariable(const VariableDefinition& variable) {
+  if (!variables_.IsTracked(variable)) return;
+  mysql::AppendVariableChange(
+      variable.name, FormatVariableValue(variable, variables_.Get(variable)), &state_changes_);
+}
+
 StatusOr<std::string> Session::ResolveDatabase(std::string_view name) const {
   if (!name.empty()) return std::string(name);
-  if (database_.empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
-  return database_;
+  if (GetDatabase().empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
+  return std::string(GetDatabase());
 }
 
 void Session::Interrupt() {
@@ -228,7 +249,9 @@ void Session::PinMetadata() {
   if (account_ != nullptr && account_version_ == metadata_->version()) return;
   account_version_ = metadata_->version();
   account_ = metadata_->accounts.Find(identity_.user, identity_.account_host);
-  if (account_ == nullptr) account_ = &Account::default_instance();
+  if (account_ == nullptr || account_->id() != identity_.account_id) {
+    account_ = &Account::default_instance();
+  }
 }
 
 Status Session::WaitForLoad(int retry_count, const Status& reason) {
@@ -308,10 +331,10 @@ Value Session::FindComputedVariable(std::string_view name) const {
     return Value::String(node == nullptr ? "" : node->name());
   }
   if (name != "character_set_database" && name != "collation_database") return Value::Null();
-  const catalog::Database* database = metadata_->catalog->FindDatabase(database_);
-  if (database == nullptr) return Value::Null();
-  const CollationInfo& collation =
-      GetCollationInfo(FindCollation(database->collation).value_or(kDefaultCollation));
+  const catalog::Database* database = metadata_->catalog->FindDatabase(GetDatabase());
+  const CollationInfo& collation = GetCollationInfo(settings().database_collation.value_or(
+      database == nullptr ? kDefaultCollation
+                          : FindCollation(database->collation).value_or(kDefaultCollation)));
   return Value::String(name == "collation_database" ? collation.name
                                                     : collation.character_set_name);
 }

@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "aggregator/message_memory.h"
 #include "aggregator/sql_thread.h"
@@ -23,6 +25,7 @@ struct Identity {
   uint32_t connection_id = 0;
   std::string user;
   std::string account_host;
+  uint64_t account_id = 0;
   std::string client_host;
   bool uses_tls = false;
 };
@@ -69,8 +72,7 @@ class Session final : public expression::SessionAccess,
   Status RunCommand(Command command) {
     BeginStatement();
     Status status = command();
-    compiler_.EndStatement();
-    metadata_.reset();
+    EndCommand(status);
     return status;
   }
 
@@ -81,6 +83,8 @@ class Session final : public expression::SessionAccess,
   const Metadata& metadata() const { return *metadata_; }
   // Has no privileges if the account has been dropped.
   const Account& account() const { return *account_; }
+  // Makes `*request` cover only this user's connections, unless the account has `privilege`.
+  void RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const;
   MonotonicTime start_time() const { return start_time_; }
   std::string_view statement_text() const { return statement_text_; }
   // `text` is what SHOW PROCESSLIST reports; it must stay valid until EndStatement().
@@ -111,16 +115,26 @@ class Session final : public expression::SessionAccess,
   Status UndoSideEffects();
 
   Status UseDatabase(std::string_view name);
-  void set_database(std::string_view name) { database_ = name; }
+  // Selects `name`, which may be empty, without a check.
+  void set_database(std::string_view name);
+  // The database that the client has selected, whichever one the statement runs in.
+  const std::string& selected_database() const { return database_; }
+  // Runs the rest of the statement in the database `name`, which must stay valid until its end.
+  void set_statement_database(std::string_view name) { statement_database_ = name; }
   // Returns `name`, or the current database if it is empty.
   StatusOr<std::string> ResolveDatabase(std::string_view name) const;
+
+  // Reports the new value of `variable` to the client if session_track_system_variables lists it.
+  void TrackVariable(const VariableDefinition& variable);
+  // Returns the changes since the previous call, as mysql::Completion::state_changes.
+  std::string TakeStateChanges() { return std::exchange(state_changes_, {}); }
 
   // Makes the running statement, if there is one, fail soon.
   void Interrupt();
   // Lets other statements run now and then. Fails after Interrupt() or the deadline.
   Status CheckInterrupt();
 
-  std::string_view GetDatabase() const override { return database_; }
+  std::string_view GetDatabase() const override { return statement_database_.value_or(database_); }
   std::string_view GetUser() const override { return user_name_; }
   std::string_view GetCurrentUser() const override { return account_name_; }
   std::string_view GetServerVersion() const override { return kServerVersion; }
@@ -157,6 +171,7 @@ class Session final : public expression::SessionAccess,
 
   Status StoreUserVariable(std::string_view name, UserVariable variable);
   void PinMetadata();
+  void EndCommand(const Status& status);
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(RetryCounts& counts, Status* error);
   // Waits before the next attempt of a statement that has met a load, or fails after a timeout.
@@ -169,10 +184,11 @@ class Session final : public expression::SessionAccess,
   std::string user_name_;
   std::string account_name_;
   std::string database_;
+  std::string state_changes_;
   SystemVariables variables_;
   TransactionControl transaction_;
   std::map<std::string, UserVariable, std::less<>> user_variables_;
-  MessageMemory variable_memory_;
+  MessageMemory variable_memory_{/*uncounted_size=*/4096};
   UserLocks user_locks_{this};
   UserLockUndoLog user_lock_undo_log_{&user_locks_};
   // As of KeepSideEffects(): the variables that were assigned since, and the two insert id members.
@@ -192,6 +208,7 @@ class Session final : public expression::SessionAccess,
   const Account* account_ = nullptr;
   uint64_t account_version_ = 0;  // Of the metadata that holds `account_`.
   std::string_view statement_text_;
+  std::optional<std::string_view> statement_database_;
   StatementShape* shape_ = nullptr;
   StatementClass statement_class_ = StatementClass::kOther;
   MonotonicTime start_time_;

@@ -1,5 +1,7 @@
 #include "aggregator/sql_thread.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "io/await_callback.h"
 
@@ -11,7 +13,13 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
       resources_(resources),
       statistics_(&server->threads[index].statistics),
       metadata_(std::make_shared<Metadata>(std::make_shared<catalog::Catalog>())),
-      peers_(resources, std::move(peer_handler)),
+      peers_(resources,
+             [this, handler = std::move(peer_handler)](const PeerRequest& request) mutable {
+               if (request.kind() != PeerRequest::GET_CATALOG_VERSION) return handler(request);
+               PeerReply reply;
+               reply.set_catalog_version(GetMetadata()->version());
+               return reply;
+             }),
       copy_checker_(resources.environment, resources.transport, resources.control_client),
       load_stages_(resources.environment, resources.transport, resources.control_client),
       schema_service_({resources.environment, resources.data_client, resources.control_client,
@@ -41,6 +49,11 @@ StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
 }
 
 Status SqlThread::SubmitChange(topology::MapChange change) {
+  // The master has a lower limit, but only for a change that a message can carry to it.
+  if (const size_t size = change.ByteSizeLong(); size > rpc::kMaxPayloadSize / 2) {
+    return MakeError(errors::kInvalidArgument,
+                     "A change of {} bytes exceeds the size limit of the catalog", size);
+  }
   return io::AwaitCallback<Status>(
       [&](auto callback) { control().SubmitChange(std::move(change), callback); });
 }
@@ -56,7 +69,23 @@ Status SqlThread::ChangeCatalog(
     topology::MapChange change;
     *change.mutable_catalog() = editor.change();
     Status status = SubmitChange(std::move(change));
+    if (status.ok()) WaitForAggregators(GetMetadata()->version());
     if (!HasErrorCode(status, errors::kVersionConflict)) return status;
+  }
+}
+
+void SqlThread::WaitForAggregators(uint64_t catalog_version) {
+  // By then, a master has declared an unreachable aggregator down.
+  const MonotonicTime deadline = GetTime() + std::chrono::seconds(5);
+  PeerRequest request;
+  request.set_kind(PeerRequest::GET_CATALOG_VERSION);
+  const auto is_current = [&](const PeerReply& reply) {
+    return reply.catalog_version() >= catalog_version;
+  };
+  for (Duration delay = std::chrono::milliseconds(1); GetTime() < deadline; delay *= 2) {
+    const PeerService::Replies answers = peers_.Broadcast(request);
+    if (answers.is_complete && std::ranges::all_of(answers.replies, is_current)) return;
+    io::SleepFiber(delay);
   }
 }
 

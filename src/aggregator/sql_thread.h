@@ -66,12 +66,14 @@ class SqlThread {
   Status SubmitChange(topology::MapChange change);
 
   // Commits what `edit` does to the newest metadata. Calls it again after a concurrent change.
+  // Returns once every aggregator that the master can reach has the result.
   Status ChangeCatalog(absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit);
 
   topology::ClusterStatus QueryClusterStatus();
 
  private:
   void DecodeMetadata();
+  void WaitForAggregators(uint64_t catalog_version);
 
   ServerState* server_;
   SqlThreadResources resources_;

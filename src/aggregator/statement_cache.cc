@@ -63,6 +63,8 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
   prepared->parameter_count = statement->parameter_count;
   prepared->is_data_statement = std::visit(
       []<typename Node>(const Node&) { return kIsDataStatement<Node>; }, statement->node);
+  prepared->is_show_statement = std::holds_alternative<sql::ShowStatement>(statement->node);
+  prepared->is_account_statement = std::holds_alternative<sql::AccountStatement>(statement->node);
   if (text.size() > kMaxPreparedTextSize / 8) return prepared;
   if (prepared_text_size_ + text.size() > kMaxPreparedTextSize) {
     prepared_texts_.clear();

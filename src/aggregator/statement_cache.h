@@ -29,9 +29,11 @@ struct ExecutablePlan {
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;
   uint64_t max_execution_time_ms = 0;
+  size_t node_count = 0;  // Its planning steps, slots and columns.
   StatementShape* shape = nullptr;
   bool is_cacheable = false;
   bool is_query = false;
+  bool is_select = false;  // Not the query of SET or DO.
   bool is_insert = false;
   bool is_update = false;
   bool is_ignore = false;
@@ -39,6 +41,7 @@ struct ExecutablePlan {
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool obeys_select_limit = false;  // sql_select_limit
   bool has_locking_read = false;
+  bool has_exclusive_read = false;
   bool has_view_without_tables = false;
 };
 
@@ -59,6 +62,8 @@ struct PreparedText {
   sql::Dialect dialect;
   uint32_t parameter_count = 0;
   bool is_data_statement = false;
+  bool is_show_statement = false;
+  bool is_account_statement = false;  // Its text can hold a password.
 };
 
 // The memory of a prepared statement beside its text.

@@ -91,8 +91,9 @@ StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
   return plan;
 }
 
-size_t StatementCompiler::EstimatePlanSize() const {
-  return long_statement_ == nullptr ? 0 : long_statement_->tree_memory.size() / 2;
+size_t StatementCompiler::EstimatePlanSize(const ExecutablePlan& plan) const {
+  return std::max(plan.node_count * kBytesPerWorkUnit,
+                  long_statement_ == nullptr ? 0 : long_statement_->tree_memory.size() / 2);
 }
 
 const topology::ClusterMap& StatementCompiler::GetMap() const {

@@ -50,8 +50,8 @@ class StatementCompiler {
   // Returns the result of BuildPlan(). `statement` comes from the last Parse(), or is short.
   StatusOr<std::shared_ptr<ExecutablePlan>> Plan(const sql::Statement& statement,
                                                  const planner::PlanContext& context);
-  // Returns about how much memory the plan of the last parsed statement keeps, or 0 if it is short.
-  size_t EstimatePlanSize() const;
+  // Returns about how much memory `plan`, that of the last parsed statement, keeps.
+  size_t EstimatePlanSize(const ExecutablePlan& plan) const;
 
   // Runs other planning work for the last parsed statement, on a worker if that is long.
   void RunPlanner(absl::FunctionRef<void()> plan) {

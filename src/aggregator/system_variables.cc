@@ -116,6 +116,25 @@ Status SetConnectionCharacterSet(Value* value, SessionSettings* settings) {
   return OkStatus();
 }
 
+Status SetDatabaseCharacterSet(Value* value, SessionSettings* settings) {
+  TL_ASSIGN_OR_RETURN(settings->database_collation, ResolveCharacterSet(value));
+  return OkStatus();
+}
+
+Status SetTrackedVariables(Value* value, SessionSettings* /*settings*/) {
+  const std::string list = absl::AsciiStrToLower(std::string(value->GetString()));
+  std::vector<std::string_view> names;
+  // Drivers also list variables that Twinleaf lacks, which never change.
+  for (const absl::string_view part : absl::StrSplit(list, absl::ByAnyChar(", "))) {
+    const std::string_view name(part.data(), part.size());
+    if ((name == "*" || FindVariable(name).ok()) && std::ranges::count(names, name) == 0) {
+      names.push_back(name);
+    }
+  }
+  value->SetString(fmt::to_string(fmt::join(names, ",")));
+  return OkStatus();
+}
+
 Status SetCollation(Value* value, SessionSettings* settings) {
   TL_ASSIGN_OR_RETURN(settings->plan.connection_collation, FindCollation(value->GetString()));
   return OkStatus();
@@ -148,7 +167,7 @@ constexpr VariableDefinition kVariables[] = {
     {"bulk_insert_buffer_size", kInteger, "8388608", AcceptValue},
     {"character_set_client", kString, "utf8mb4", SetClientCharacterSet},
     {"character_set_connection", kString, "utf8mb4", SetConnectionCharacterSet},
-    {"character_set_database", kString, "utf8mb4"},
+    {"character_set_database", kString, "utf8mb4", SetDatabaseCharacterSet},
     {"character_set_filesystem", kString, "binary"},
     {"character_set_results", kString, "utf8mb4", SetResultCharacterSet},
     {"character_set_server", kString, "utf8mb4", AcceptValue, kOnlyDefault},
@@ -217,8 +236,11 @@ constexpr VariableDefinition kVariables[] = {
     {"read_rnd_buffer_size", kInteger, "262144", AcceptValue},
     {"require_secure_transport", kBoolean, "0"},
     {"server_id", kInteger, "0"},
-    {"session_track_schema", kBoolean, "0", AcceptValue, kOnlyDefault},
+    {"session_track_schema", kBoolean, "1", SetNumber<&SessionSettings::tracks_schema>},
     {"session_track_state_change", kBoolean, "0", AcceptValue, kOnlyDefault},
+    {"session_track_system_variables", kString,
+     "time_zone,autocommit,character_set_client,character_set_results,character_set_connection",
+     SetTrackedVariables},
     {"socket", kString, ""},
     {"sort_buffer_size", kInteger, "262144", AcceptValue},
     {"spare_delay_seconds", kInteger, "0"},
@@ -307,6 +329,14 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
   return OkStatus();
 }
 
+std::string FormatVariableValue(const VariableDefinition& variable, const Value& value) {
+  if (value.is_null()) return "";
+  if (variable.type == kBoolean) return value.GetUint() != 0 ? "ON" : "OFF";
+  if (variable.type == kString) return std::string(value.GetString());
+  if (variable.type == kDouble) return fmt::format("{:.6f}", ConvertToDouble(value));
+  return fmt::to_string(value.GetUint());
+}
+
 Value SystemVariables::Get(const VariableDefinition& variable) const {
   const CollationInfo& collation = GetCollationInfo(settings_.plan.connection_collation);
   if (variable.setter == SetCollation) return Value::String(collation.name);
@@ -350,6 +380,17 @@ Status SystemVariables::SetConnectionCollation(Collation collation) {
   settings_.plan.connection_collation = collation;
   settings_.result_collation = collation;
   return OkStatus();
+}
+
+Status SystemVariables::AddSqlMode(std::string_view mode) {
+  TL_ASSIGN_OR_RETURN(const VariableDefinition* variable, FindVariable("sql_mode"));
+  return Set(*variable, Value::String(fmt::format("{},{}", Get(*variable).GetString(), mode)));
+}
+
+bool SystemVariables::IsTracked(const VariableDefinition& variable) const {
+  const std::string list(Get(**FindVariable("session_track_system_variables")).GetString());
+  const std::set<std::string, std::less<>> names = absl::StrSplit(list, ',');
+  return names.contains("*") || names.contains(variable.name);
 }
 
 }  // namespace twinleaf::aggregator

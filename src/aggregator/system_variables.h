@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "access/data_session.h"
@@ -33,12 +34,15 @@ struct SessionSettings {
   sql::Dialect dialect;
   planner::PlanSettings plan;
   std::optional<Collation> result_collation = kDefaultCollation;
+  // An assigned character_set_database, which is the default character set of LOAD DATA.
+  std::optional<Collation> database_collation;
   TimeZone time_zone;
   access::Isolation isolation = access::Isolation::kReadCommitted;
   bool has_assigned_isolation = false;
   bool autocommit = true;
   bool is_read_only = false;
   bool is_client_latin1 = false;
+  bool tracks_schema = true;
   bool allows_zero_dates = false;
   bool allows_zero_date_parts = false;
   bool allows_division_by_zero = false;
@@ -75,8 +79,16 @@ std::span<const VariableDefinition> GetVariableDefinitions();
 // `name` is in lower case. The error is 1193.
 StatusOr<const VariableDefinition*> FindVariable(std::string_view name);
 
+// Returns whether the variable `name` has no global value that new sessions could copy.
+inline bool IsSessionOnly(std::string_view name) {
+  return name == "timestamp" || name == "character_set_database";
+}
+
 // Converts `*value` to the type of `variable`, as SET does.
 Status ConvertVariableValue(const VariableDefinition& variable, Value* value);
+
+// Returns `value` as SHOW VARIABLES prints it.
+std::string FormatVariableValue(const VariableDefinition& variable, const Value& value);
 
 // The system variables of a session, or the global ones that new sessions copy.
 class SystemVariables {
@@ -91,6 +103,14 @@ class SystemVariables {
 
   // Does what SET NAMES does.
   Status SetConnectionCollation(Collation collation);
+  // Adds the flag `mode` to sql_mode.
+  Status AddSqlMode(std::string_view mode);
+  void set_dialect(sql::Dialect dialect) { settings_.dialect = dialect; }
+  // Makes character_set_database follow the current database again.
+  void ClearDatabaseCharacterSet() { settings_.database_collation.reset(); }
+
+  // Returns whether session_track_system_variables lists `variable`.
+  bool IsTracked(const VariableDefinition& variable) const;
 
  private:
   SessionSettings settings_;

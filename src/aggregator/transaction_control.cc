@@ -63,6 +63,7 @@ Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
 
 Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind == Kind::kBegin) {
+    table_lock_mode_ = TableLockMode::kNone;
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
     // MySQL ignores the clause at any other level than its default, REPEATABLE READ.
@@ -77,19 +78,28 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind != Kind::kCommit && statement.kind != Kind::kRollback) {
     return ExecuteSavepointStatement(statement);
   }
-  const bool was_open = IsOpen();
-  if (statement.kind == Kind::kCommit) {
-    TL_RETURN_IF_ERROR(Commit());
-  } else if (was_open) {
-    data_->RollbackAndWait();
+  const bool is_commit = statement.kind == Kind::kCommit;
+  if (!statement.and_chain) return EndTransaction(is_commit);
+  table_lock_mode_ = TableLockMode::kNone;
+  if (IsOpen()) {
+    TL_RETURN_IF_ERROR(EndTransaction(is_commit));
+    TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
   }
-  if (!statement.and_chain) return OkStatus();
-  if (was_open) TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
   Begin();
   return OkStatus();
 }
 
-Status TransactionControl::Commit() { return IsOpen() ? data_->Commit() : OkStatus(); }
+Status TransactionControl::Commit() { return EndTransaction(/*is_commit=*/true); }
+
+Status TransactionControl::EndTransaction(bool is_commit) {
+  ResetNextIsolation();
+  ResetNextAccessMode();
+  savepoints_.clear();
+  if (!IsOpen() || table_lock_mode_ == TableLockMode::kRead) return OkStatus();
+  if (is_commit) return data_->Commit();
+  data_->RollbackAndWait();
+  return OkStatus();
+}
 
 void TransactionControl::Rollback() {
   if (IsOpen()) data_->Rollback();
@@ -115,19 +125,21 @@ Status TransactionControl::AcquireReadSnapshot() {
   next_isolation_ = access::Isolation::kRepeatableRead;
   TL_RETURN_IF_ERROR(
       Execute({.kind = Kind::kBegin, .is_read_only = true, .with_consistent_snapshot = true}));
-  holds_read_snapshot_ = true;
+  table_lock_mode_ = TableLockMode::kRead;
   return OkStatus();
 }
 
 Status TransactionControl::ReleaseTableLocks() {
-  return std::exchange(holds_read_snapshot_, false) ? Commit() : OkStatus();
+  const TableLockMode mode = std::exchange(table_lock_mode_, TableLockMode::kNone);
+  return mode == TableLockMode::kNone ? OkStatus() : Commit();
 }
 
 void TransactionControl::Begin() {
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
   has_accessed_data_ = false;
-  holds_read_snapshot_ = false;
+  // The transaction of the snapshot has ended with an error.
+  if (table_lock_mode_ == TableLockMode::kRead) table_lock_mode_ = TableLockMode::kNone;
   savepoints_.clear();
   tables_.Clear();
   data_->BeginTransaction(isolation_);

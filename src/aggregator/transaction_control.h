@@ -64,8 +64,16 @@ class TransactionControl {
   Status ConfigureNextTransaction(std::optional<access::Isolation> isolation,
                                   std::optional<bool> is_read_only);
 
-  // Stands for LOCK TABLES ... READ: reads see one snapshot until ReleaseTableLocks().
+  // These drop what ConfigureNextTransaction() has set, as an assignment for the session does.
+  void ResetNextIsolation() { next_isolation_.reset(); }
+  void ResetNextAccessMode() { next_is_read_only_.reset(); }
+
+  // Stands for LOCK TABLES ... READ: reads see one snapshot until ReleaseTableLocks(), the start of
+  // a transaction or Rollback(). COMMIT and ROLLBACK statements keep it, as they keep MySQL's
+  // locks.
   Status AcquireReadSnapshot();
+  // Stands for LOCK TABLES ... WRITE, which only makes ReleaseTableLocks() commit.
+  void RecordWriteLocks() { table_lock_mode_ = TableLockMode::kWrite; }
   Status ReleaseTableLocks();
 
  private:
@@ -74,7 +82,10 @@ class TransactionControl {
     std::optional<uint64_t> id;  // None if the transaction had not accessed data yet.
   };
 
+  enum class TableLockMode : uint8_t { kNone, kRead, kWrite };
+
   void Begin();
+  Status EndTransaction(bool is_commit);
   Status ExecuteSavepointStatement(const sql::TransactionStatement& statement);
 
   std::unique_ptr<access::DataSession> data_;
@@ -86,7 +97,7 @@ class TransactionControl {
   access::Isolation isolation_ = access::Isolation::kReadCommitted;
   bool is_read_only_ = false;
   bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
-  bool holds_read_snapshot_ = false;
+  TableLockMode table_lock_mode_ = TableLockMode::kNone;
 };
 
 }  // namespace twinleaf::aggregator

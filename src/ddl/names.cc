@@ -4,10 +4,11 @@
 
 #include <array>
 
+#include "sql/parser.h"
+
 namespace twinleaf::ddl {
 
 Status ValidateName(std::string_view name, NameKind kind) {
-  constexpr ErrorCode kNameTooLong{1059, "42000"};
   constexpr size_t kMaxNameLength = 64;
   struct Rule {
     ErrorCode code;
@@ -22,7 +23,8 @@ Status ValidateName(std::string_view name, NameKind kind) {
   u_strFromUTF8(characters.data(), characters.size(), nullptr, name.data(),
                 static_cast<int32_t>(name.size()), &result);
   if (result == U_BUFFER_OVERFLOW_ERROR) {
-    return MakeError(kNameTooLong, "Identifier name '{}' is too long", name.substr(0, 100));
+    return MakeError(sql::kIdentifierTooLong, "Identifier name '{}' is too long",
+                     name.substr(0, 100));
   }
   if (name.empty() || U_FAILURE(result) || IsInternalName(name) ||
       name.find('\0') != std::string_view::npos) {

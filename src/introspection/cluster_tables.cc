@@ -137,7 +137,16 @@ std::string DescribeCurrentTask(const ddl::Job& job) {
   return std::string(absl::StripAsciiWhitespace(text + " " + task.name()));
 }
 
-void AddJob(const ddl::Job& job, uint32_t partition_count, RowWriter& writer) {
+// The message can quote stored values.
+std::string DescribeJobError(const ddl::Job& job, const SessionSource& session) {
+  const Status error = ddl::DecodeStatus(job.error());
+  if (session.IsReadable(job.database(), job.table_name())) return std::string(GetMessage(error));
+  return fmt::format("Error {}; its message needs the SELECT privilege",
+                     GetErrorCode(error).number);
+}
+
+void AddJob(const ddl::Job& job, uint32_t partition_count, const SessionSource& session,
+            RowWriter& writer) {
   uint64_t row_count = job.row_count();
   uint32_t finished_count = job.cursors().empty() ? 0 : partition_count;
   for (const ddl::Cursor& cursor : job.cursors()) {
@@ -145,14 +154,14 @@ void AddJob(const ddl::Job& job, uint32_t partition_count, RowWriter& writer) {
     finished_count -= cursor.end_partition() - cursor.partition();
   }
   const bool has_ended = ddl::HasEnded(job);
-  writer.AddRow(
-      {job.id(), job.operation(), job.database(),
-       NullUnless(!job.table_name().empty(), job.table_name()),
-       absl::AsciiStrToLower(ddl::Job::State_Name(job.state())),
-       has_ended ? Cell(std::nullopt) : DescribeCurrentTask(job), job.steps_size(), row_count,
-       NullUnless(!has_ended, 100 * finished_count / partition_count),
-       FormatUtcTime(job.start_time_microseconds()), FormatUtcTime(job.end_time_microseconds()),
-       job.error().empty() ? Cell(std::nullopt) : GetMessage(ddl::DecodeStatus(job.error()))});
+  writer.AddRow({job.id(), job.operation(), job.database(),
+                 NullUnless(!job.table_name().empty(), job.table_name()),
+                 absl::AsciiStrToLower(ddl::Job::State_Name(job.state())),
+                 has_ended ? Cell(std::nullopt) : DescribeCurrentTask(job), job.steps_size(),
+                 row_count, NullUnless(!has_ended, 100 * finished_count / partition_count),
+                 FormatUtcTime(job.start_time_microseconds()),
+                 FormatUtcTime(job.end_time_microseconds()),
+                 job.error().empty() ? Cell(std::nullopt) : DescribeJobError(job, session)});
 }
 
 void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {
@@ -162,7 +171,7 @@ void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {
   if (!jobs.ok()) return;
   for (const auto& [id, job] : *jobs) {
     if (source.IsListed(job.database(), job.table_name()))
-      AddJob(job, map->partition_count(), writer);
+      AddJob(job, map->partition_count(), source.session(), writer);
   }
 }
 

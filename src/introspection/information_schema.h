@@ -12,6 +12,7 @@
 #include "catalog/catalog.h"
 #include "execution/statement.h"
 #include "sql/ast.h"
+#include "sql/dialect.h"
 #include "topology/control_client.h"
 #include "types/time_zone.h"
 #include "types/value.h"
@@ -51,8 +52,11 @@ class SessionSource {
   // Returns whether the user has any privilege on the table, or within the database if `table` is
   // empty. Other objects are left out.
   virtual bool IsVisible(std::string_view database, std::string_view table) const = 0;
+  // The same for the SELECT privilege.
+  virtual bool IsReadable(std::string_view database, std::string_view table) const = 0;
 
   virtual TimeZone GetTimeZone() const = 0;
+  virtual sql::Dialect GetDialect() const = 0;
 
   // Returns a value above those that the AUTO_INCREMENT column of `table` has had. May suspend the
   // fiber.

@@ -11,6 +11,7 @@
 #include "introspection/definition_text.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
+#include "sql/text_conversion.h"
 #include "types/format.h"
 
 namespace twinleaf::introspection {
@@ -159,15 +160,18 @@ StatusOr<sql::QueryPointer> BuildConstantQuery(
 StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                              const catalog::Database& database,
                                              const std::string& name, SessionSource& session) {
+  const auto apply_dialect = [&session](const std::string& text) {
+    return session.GetDialect().ansi_quotes ? sql::ConvertToAnsiQuotes(text) : text;
+  };
   if (show.kind == Kind::kCreateDatabase) {
     return BuildConstantQuery(
         {{"Database", database.name},
-         {"Create Database", FormatCreateDatabase(database, show.if_not_exists)}});
+         {"Create Database", apply_dialect(FormatCreateDatabase(database, show.if_not_exists))}});
   }
   if (const auto view = database.views.find(name); view != database.views.end()) {
     const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
     return BuildConstantQuery({{"View", name},
-                               {"Create View", FormatCreateView(view->second)},
+                               {"Create View", apply_dialect(FormatCreateView(view->second))},
                                {"character_set_client", collation.character_set_name},
                                {"collation_connection", collation.name}});
   }
@@ -176,7 +180,8 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
   catalog::Table table = *database.tables.at(name);
   TL_ASSIGN_OR_RETURN(table.auto_increment_start, session.ReadAutoIncrementValue(table));
   return BuildConstantQuery(
-      {{"Table", name}, {"Create Table", FormatCreateTable(table, session.GetTimeZone())}});
+      {{"Table", name},
+       {"Create Table", apply_dialect(FormatCreateTable(table, session.GetTimeZone()))}});
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ inline constexpr uint32_t kPreparedMultiResults = 1U << 18;
 inline constexpr uint32_t kPluginAuthentication = 1U << 19;
 inline constexpr uint32_t kConnectAttributes = 1U << 20;
 inline constexpr uint32_t kLengthEncodedAuthentication = 1U << 21;
+inline constexpr uint32_t kSessionTrack = 1U << 23;
 inline constexpr uint32_t kDeprecateEof = 1U << 24;
 inline constexpr uint32_t kQueryAttributes = 1U << 27;
 
@@ -34,7 +35,7 @@ inline constexpr uint32_t kSupported =
     kLongPassword | kFoundRows | kLongFlag | kConnectWithDatabase | kLocalFiles | kIgnoreSpace |
     kProtocol41 | kInteractive | kTransactions | kSecureConnection | kMultiStatements |
     kMultiResults | kPreparedMultiResults | kPluginAuthentication | kConnectAttributes |
-    kLengthEncodedAuthentication | kDeprecateEof | kQueryAttributes;
+    kLengthEncodedAuthentication | kSessionTrack | kDeprecateEof | kQueryAttributes;
 }  // namespace capability
 
 namespace server_status {
@@ -45,6 +46,7 @@ inline constexpr uint16_t kCursorExists = 0x0040;
 inline constexpr uint16_t kLastRowSent = 0x0080;
 inline constexpr uint16_t kNoBackslashEscapes = 0x0200;
 inline constexpr uint16_t kInReadOnlyTransaction = 0x2000;
+inline constexpr uint16_t kSessionStateChanged = 0x4000;
 }  // namespace server_status
 
 namespace column_flag {

@@ -27,11 +27,37 @@ void WriteCompletion(uint8_t header, const Completion& completion, MessageWriter
   writer.WriteByte(header);
   writer.WriteLengthEncodedInteger(completion.affected_row_count);
   writer.WriteLengthEncodedInteger(completion.last_insert_id);
-  writer.WriteFixed<uint32_t>(completion.status_flags | uint32_t{completion.warning_count} << 16);
-  if (!completion.information.empty()) writer.WriteLengthEncodedString(completion.information);
+  const bool has_changes = !completion.state_changes.empty();
+  writer.WriteFixed<uint32_t>(completion.status_flags |
+                              (has_changes ? server_status::kSessionStateChanged : 0) |
+                              uint32_t{completion.warning_count} << 16);
+  if (has_changes || !completion.information.empty()) {
+    writer.WriteLengthEncodedString(completion.information);
+  }
+  if (has_changes) writer.WriteLengthEncodedString(completion.state_changes);
+}
+
+// Returns `fields`, which must fit one packet, as length-encoded strings.
+std::string EncodeFields(std::initializer_list<std::string_view> fields) {
+  std::string packet;
+  uint8_t sequence = 0;
+  MessageWriter writer(&packet, &sequence);
+  for (const std::string_view field : fields) writer.WriteLengthEncodedString(field);
+  return packet.substr(kPacketHeaderSize);
 }
 
 }  // namespace
+
+void AppendSchemaChange(std::string_view database, std::string* state_changes) {
+  constexpr char kSchemaType = 1;
+  *state_changes += kSchemaType + EncodeFields({EncodeFields({database})});
+}
+
+void AppendVariableChange(std::string_view name, std::string_view value,
+                          std::string* state_changes) {
+  constexpr char kVariableType = 0;
+  *state_changes += kVariableType + EncodeFields({EncodeFields({name, value})});
+}
 
 void WriteOk(const Completion& completion, MessageWriter& writer) {
   WriteCompletion(kOkHeader, completion, writer);

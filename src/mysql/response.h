@@ -2,6 +2,7 @@
 #define TWINLEAF_MYSQL_RESPONSE_H_
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "base/status.h"
@@ -18,7 +19,14 @@ struct Completion {
   uint16_t status_flags = 0;
   uint16_t warning_count = 0;
   std::string_view information;
+  // Only for a client with capability::kSessionTrack.
+  std::string_view state_changes;
 };
+
+// These add one entry to the `state_changes` of a Completion.
+void AppendSchemaChange(std::string_view database, std::string* state_changes);
+void AppendVariableChange(std::string_view name, std::string_view value,
+                          std::string* state_changes);
 
 struct ColumnDefinition {
   std::string_view database;

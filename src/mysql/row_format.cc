@@ -59,8 +59,11 @@ FieldType GetFieldType(TypeId id) {
 
 void WriteString(std::string_view text, const DataType& type, const RowFormat& format,
                  MessageWriter& writer) {
-  if (IsLatin1(format.result_collation.value_or(type.collation)) &&
-      type.collation != Collation::kBinary) [[unlikely]] {
+  // A binary connection gets the bytes of the column's own character set.
+  const bool is_converted =
+      format.result_collation.value_or(Collation::kBinary) != Collation::kBinary;
+  if (IsLatin1(is_converted ? format.result_collation : type.collation) &&
+      (type.collation != Collation::kBinary || type.id == TypeId::kJson)) [[unlikely]] {
     writer.WriteLengthEncodedString(EncodeLatin1(text));
   } else {
     writer.WriteLengthEncodedString(text);

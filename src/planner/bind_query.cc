@@ -278,6 +278,7 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
 Status Binder::ApplyLocking(const sql::LockingClause& locking, BoundQuery& query) {
   if (locking.mode == sql::LockingClause::Mode::kNone) return OkStatus();
   result_.has_locking_read = true;
+  result_.has_exclusive_read |= locking.mode != sql::LockingClause::Mode::kShare;
   const plan::RowLock lock{locking.mode == sql::LockingClause::Mode::kShare
                                ? access::LockMode::kShared
                                : access::LockMode::kExclusive,

@@ -105,6 +105,8 @@ struct StatementPlan {
   std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
   bool is_cacheable = true;
   bool has_locking_read = false;
+  bool has_exclusive_read = false;  // FOR UPDATE
+  size_t work = 0;                  // The planning steps, with which the size of the plan grows.
 };
 
 // Plans SELECT, INSERT, REPLACE, UPDATE and DELETE, and these:

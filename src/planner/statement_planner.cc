@@ -128,6 +128,7 @@ Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
   *root = resolver.ResolveRoot(*root, required);
   TL_ASSIGN_OR_RETURN(result_.statement.subqueries, resolver.TakeSubqueries());
   result_.statement.slot_types = state_.slots.GetRuntimeTypes();
+  result_.work = state_.work;
   return OkStatus();
 }
 

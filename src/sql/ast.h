@@ -177,7 +177,7 @@ struct AccountStatement {
   Kind kind = Kind::kCreateUser;
   bool has_existence_condition = false;  // IF EXISTS or IF NOT EXISTS.
   std::vector<Account> accounts;
-  bool requires_tls = false;  // REQUIRE SSL
+  std::optional<bool> requires_tls;  // REQUIRE SSL or REQUIRE NONE
   // In upper case with single spaces, such as "SELECT", "CREATE USER", "GRANT OPTION" or "ALL".
   std::vector<std::string> privileges;
   TableName object;  // Either part can be "*". An empty database is the current one.

@@ -8,6 +8,8 @@ namespace twinleaf::sql {
 namespace {
 
 constexpr ErrorCode kEmptyQuery{1065, "42000"};
+// Earlier releases stored views with aliases of any size.
+constexpr ParseOptions kStoredTextOptions{.max_identifier_size = SIZE_MAX};
 
 // Applies `rule`, which must read every token of the statement.
 template <typename Rule>
@@ -54,12 +56,12 @@ StatusOr<Statement> ParseNormalized(std::string_view text, Dialect dialect,
 }
 
 StatusOr<ExpressionPointer> ParseExpression(std::string_view text) {
-  TokenStream tokens(text, {});
+  TokenStream tokens(text, kStoredTextOptions);
   return ApplyRule(tokens, ReadExpression);
 }
 
 StatusOr<QueryPointer> ParseQuery(std::string_view text) {
-  TokenStream tokens(text, {});
+  TokenStream tokens(text, kStoredTextOptions);
   return ApplyRule(tokens, ReadQuery);
 }
 

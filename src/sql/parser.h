@@ -17,10 +17,14 @@ namespace twinleaf::sql {
 // height and a query adds 4; AND, OR and UNION chains and lists of any length count once.
 inline constexpr int kMaxTreeHeight = 256;
 inline constexpr int kMaxJoinedTables = 61;
+// In bytes. MySQL's longest identifier, an alias, has 256 characters.
+inline constexpr size_t kMaxIdentifierSize = 1024;
+inline constexpr ErrorCode kIdentifierTooLong{1059, "42000"};
 
 struct ParseOptions {
   Dialect dialect;
   bool allows_parameters = false;  // Whether `?` is accepted, as in a prepared statement.
+  size_t max_identifier_size = kMaxIdentifierSize;
 };
 
 // Parses `text`, which holds one statement and optionally semicolons after it.

@@ -111,7 +111,7 @@ def test_account_that_requires_tls(node_directory):
     with run_aggregator(node_directory) as tls, connect() as root:
         query(root, "CREATE USER clerk IDENTIFIED BY 'clerk password' REQUIRE SSL")
         connect("clerk", "clerk password", **tls).close()
-        with pytest.raises(pymysql.MySQLError, match="1045"):
+        with pytest.raises(pymysql.MySQLError, match="3159"):
             connect("clerk", "clerk password")
     for path in [node_directory / "log", *(node_directory / "data").rglob("*")]:
         assert path.is_dir() or b"clerk password" not in path.read_bytes()

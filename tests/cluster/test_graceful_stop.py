@@ -1,11 +1,14 @@
 """On SIGTERM, an aggregator fails its health check, lets transactions end, and then exits."""
 
 import signal
+import socket
+import time
 import urllib.error
 import urllib.request
 
 import pymysql
 import pytest
+from pymysql.constants.COMMAND import COM_QUERY
 
 from tests.cluster.harness import HOST, query, wait_until
 
@@ -35,6 +38,12 @@ def get_error_code(connection, sql):
         query(connection, sql)
     except pymysql.MySQLError as error:
         return error.args[0]
+
+
+def send_without_reading(connection, sql):
+    connection._sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 17)
+    connection._execute_command(COM_QUERY, sql)
+    connection._rfile.peek(1)
 
 
 def wait_for_exit(cluster):
@@ -74,3 +83,31 @@ def test_drain_timeout_interrupts_statements_and_rolls_back(cluster):
         assert get_error_code(writer, "INSERT INTO d.t VALUES (1)") == INTERRUPTED_ERROR
         wait_for_exit(cluster)
         assert query(holder, "SELECT id FROM d.t FOR UPDATE") == [(1,)]
+
+
+def test_drain_timeout_ends_a_statement_that_waits_for_its_client(cluster):
+    cluster.relaunch_node(AGGREGATOR, ["--drain-timeout=1"])
+    writer = cluster.connect()
+    query(writer, "BEGIN")
+    query(writer, "INSERT INTO d.t VALUES " + ", ".join(f"({index})" for index in range(2000)))
+    send_without_reading(writer, "SELECT REPEAT('x', 20000) FROM d.t")
+    with cluster.connect(1) as reader:
+        cluster.signal_node(AGGREGATOR, signal.SIGTERM)
+        # The process exits 26 s after the signal at the latest, which would free the locks too.
+        query(reader, "SET innodb_lock_wait_timeout = 20")
+        assert query(reader, "SELECT id FROM d.t FOR UPDATE") == []
+
+
+def test_pause_does_not_end_the_drain_delay(cluster):
+    cluster.relaunch_node(AGGREGATOR, ["--drain-delay=60"])
+    http_port = cluster.get_node(AGGREGATOR)["http_port"]
+    wait_until(lambda: is_ready(http_port), "readiness")
+    cluster.signal_node(AGGREGATOR, signal.SIGTERM)
+    wait_until(lambda: not is_ready(http_port), "the health check to fail")
+    for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+        cluster.signal_node(AGGREGATOR, signal_number)
+        time.sleep(0.2)
+    time.sleep(1)
+    with cluster.connect() as connection:
+        assert query(connection, "SELECT 1") == [(1,)]
+    cluster.kill_node(AGGREGATOR)

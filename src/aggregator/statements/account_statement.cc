@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -8,6 +9,9 @@
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
 #include "planner/errors.h"
+#include "sql/parser.h"
+#include "types/errors.h"
+#include "types/utf8.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -19,6 +23,7 @@ constexpr ErrorCode kAccountOperationFailed{1396, "HY000"};
 constexpr ErrorCode kNameTooLong{1470, "HY000"};
 constexpr size_t kMaxUserNameSize = 32;
 constexpr size_t kMaxHostSize = 255;
+constexpr size_t kMaxObjectNameLength = 64;
 constexpr Privileges kAdministrator = privilege::kAll | privilege::kGrantOption;
 // By Kind.
 constexpr std::string_view kOperationNames[] = {"CREATE USER", "ALTER USER", "DROP USER", "GRANT",
@@ -28,6 +33,7 @@ struct Target {
   std::string name;
   std::string host;
   std::optional<std::string> password_record;
+  uint64_t new_account_id = 0;
 };
 
 Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
@@ -46,6 +52,12 @@ Status ValidateAccount(const sql::AccountStatement::Account& account, const Targ
     return MakeError(kNameTooLong, "A user name has at most {} bytes, and a host at most {}",
                      kMaxUserNameSize, kMaxHostSize);
   }
+  for (size_t offset = 0; offset < target.name.size();) {
+    if (DecodeCharacter(target.name, &offset) >= kInvalidCharacterBase) {
+      return MakeError(errors::kInvalidCharacterString,
+                       "Byte {} of the user name is not valid UTF-8", offset);
+    }
+  }
   if (target.host != "localhost" &&
       target.host.find_first_not_of("0123456789abcdef.:%_") != std::string::npos) {
     return MakeUnsupportedError("account hosts other than localhost and IP address patterns");
@@ -61,6 +73,7 @@ StatusOr<std::vector<Target>> ResolveTargets(const sql::AccountStatement& statem
     targets.push_back(account.user.is_current_user ? Target{identity.user, identity.account_host}
                                                    : Target{account.user.name, account.user.host});
     TL_RETURN_IF_ERROR(ValidateAccount(account, targets.back()));
+    targets.back().new_account_id = (*session.thread().environment().random)();
   }
   return targets;
 }
@@ -69,6 +82,13 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
                                       const Session& session) {
   TL_ASSIGN_OR_RETURN(const std::string database,
                       session.ResolveDatabase(statement.object.database));
+  // REVOKE can still remove a longer name that an earlier release has stored.
+  for (const std::string& name : {database, statement.object.name}) {
+    if (statement.kind == Kind::kGrant &&
+        CountCharacters(name) - std::ranges::count(name, '\\') > kMaxObjectNameLength) {
+      return MakeError(sql::kIdentifierTooLong, "Identifier name '{}' is too long", name);
+    }
+  }
   const Privileges all = database == kAnyObject ? privilege::kAll : privilege::kAllOnObject;
   Privileges privileges = statement.with_grant_option ? privilege::kGrantOption : 0;
   for (const std::string& name : statement.privileges) {
@@ -127,8 +147,7 @@ Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
 }
 
 Status ApplyToAccount(const sql::AccountStatement& statement, const Target& target,
-                      const Account::Grant& grant, AccountMap& accounts,
-                      catalog::CatalogEditor& editor) {
+                      const Account::Grant& grant, AccountMap& accounts) {
   const std::string key = MakeAccountKey(target.name, target.host);
   const bool exists = accounts.contains(key);
   if (exists == (statement.kind == Kind::kCreateUser)) {
@@ -138,23 +157,23 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
   }
   if (statement.kind == Kind::kDropUser) {
     accounts.erase(key);
-    editor.DeleteEntry(key);
     return OkStatus();
   }
   Account& account = accounts[key];
   account.set_name(target.name);
   account.set_host(target.host);
   if (target.password_record) account.set_password_record(*target.password_record);
-  if (statement.requires_tls) account.set_requires_tls(true);
+  if (statement.kind == Kind::kCreateUser) account.set_id(target.new_account_id);
+  if (statement.requires_tls) account.set_requires_tls(*statement.requires_tls);
   if (statement.revokes_all_objects) account.clear_grants();
   if (!grant.database().empty()) TL_RETURN_IF_ERROR(ApplyGrant(statement.kind, grant, account));
-  editor.PutEntry(key, catalog::SerializeEntry(account));
   return OkStatus();
 }
 
-bool HasAdministrator(const AccountMap& accounts) {
-  return std::ranges::any_of(accounts, [](const auto& entry) {
-    return GetPrivileges(entry.second, kAnyObject, kAnyObject) == kAdministrator;
+bool HasAdministrator(const AccountMap& accounts, bool allows_tls) {
+  return std::ranges::any_of(accounts, [allows_tls](const auto& entry) {
+    return GetPrivileges(entry.second, kAnyObject, kAnyObject) == kAdministrator &&
+           (allows_tls || !entry.second.requires_tls());
   });
 }
 
@@ -183,12 +202,26 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
   });
   return thread.ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
     AccountMap accounts = metadata.accounts.accounts();
+    const bool allows_tls = thread.options().tls_context != nullptr ||
+                            !HasAdministrator(accounts, /*allows_tls=*/false);
+    std::set<std::string> keys;
     for (const Target& target : targets) {
-      TL_RETURN_IF_ERROR(ApplyToAccount(statement, target, grant, accounts, editor));
+      TL_RETURN_IF_ERROR(ApplyToAccount(statement, target, grant, accounts));
+      keys.insert(MakeAccountKey(target.name, target.host));
     }
-    if (HasAdministrator(accounts)) return OkStatus();
-    return MakeOperationError(statement.kind, targets.back(),
-                              "no account with ALL PRIVILEGES and GRANT OPTION would remain");
+    for (const std::string& key : keys) {
+      if (const auto found = accounts.find(key); found != accounts.end()) {
+        editor.PutEntry(key, catalog::SerializeEntry(found->second));
+      } else if (metadata.accounts.accounts().contains(key)) {
+        editor.DeleteEntry(key);
+      }
+    }
+    if (HasAdministrator(accounts, allows_tls)) return OkStatus();
+    return MakeOperationError(
+        statement.kind, targets.back(),
+        fmt::format(
+            "no account with ALL PRIVILEGES and GRANT OPTION would remain{}",
+            allows_tls ? "" : " that can log in to this aggregator, which has no TLS certificate"));
   });
 }
 

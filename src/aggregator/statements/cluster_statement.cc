@@ -194,9 +194,7 @@ Status ExecuteStatement(const sql::KillStatement& statement, const Request& requ
   PeerRequest kill;
   kill.set_kind(statement.is_query ? PeerRequest::KILL_QUERY : PeerRequest::KILL_CONNECTION);
   kill.set_connection_id(static_cast<uint32_t>(id));
-  if (!CheckPrivileges(session.account(), privilege::kSuper).ok()) {
-    kill.set_user(session.identity().user);
-  }
+  session.RestrictToOwnConnections(privilege::kSuper, &kill);
   const PeerService::Replies answers =
       session.thread().peers().Broadcast(kill, GetAggregatorOrdinal(kill.connection_id()));
   for (const PeerReply& reply : answers.replies) {

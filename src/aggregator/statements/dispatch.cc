@@ -7,6 +7,7 @@
 
 #include "aggregator/statements/long_insert.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/variable_hints.h"
 #include "sql/normalizer.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
@@ -182,7 +183,8 @@ Status ExecuteText(std::string_view* text, bool allows_multiple, Session& sessio
     TL_RETURN_IF_ERROR(is_normalized.status());
     *text = all_text.substr(normalized.text().size());
     session.set_statement_text(normalized.text());
-    return normalized.Execute(result);
+    return RunWithVariableHints(normalized.text(), dialect, session, result,
+                                [&] { return normalized.Execute(result); });
   }
   if (allows_multiple) *text = all_text;
   const auto statement = session.compiler().Parse(all_text, dialect, [&] {
@@ -241,7 +243,7 @@ void CachePlan(std::string_view key, const planner::PlanContext& context, const 
   // A plan for an older catalog would empty the cache.
   if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
     session.thread().statements().plans().Insert(key, context, plan,
-                                                 session.compiler().EstimatePlanSize());
+                                                 session.compiler().EstimatePlanSize(*plan));
   }
 }
 

@@ -15,11 +15,9 @@ using introspection::SessionTable;
 StatusOr<std::vector<Row>> ListVariables(const Session& session, sql::VariableScope scope) {
   std::vector<Row> rows;
   for (const VariableDefinition& variable : GetVariableDefinitions()) {
-    TL_ASSIGN_OR_RETURN(Value value, session.GetSystemVariable(scope, variable.name));
-    if (variable.type == VariableDefinition::Type::kBoolean) {
-      value.SetString(value.GetUint() != 0 ? "ON" : "OFF");
-    }
-    rows.push_back({Value::String(variable.name), value.is_null() ? Value::String("") : value});
+    TL_ASSIGN_OR_RETURN(const Value value, session.GetSystemVariable(scope, variable.name));
+    rows.push_back(
+        {Value::String(variable.name), Value::String(FormatVariableValue(variable, value))});
   }
   return rows;
 }
@@ -58,9 +56,7 @@ Value MakeOptionalString(std::string_view text) {
 std::vector<Row> ListProcesses(Session& session) {
   PeerRequest request;
   request.set_kind(PeerRequest::LIST_PROCESSES);
-  if (!CheckPrivileges(session.account(), privilege::kProcess).ok()) {
-    request.set_user(session.identity().user);
-  }
+  session.RestrictToOwnConnections(privilege::kProcess, &request);
   std::vector<Row> rows;
   for (const PeerReply& reply : AskAllThreads(request, session)) {
     for (const Process& process : reply.processes()) {
@@ -143,6 +139,10 @@ StatusOr<uint64_t> GeneratedTableReader::ReadAutoIncrementValue(const catalog::T
   TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value,
                       execution::ReadAutoIncrementValue(session_->thread().data_client(), table));
   return value.next;
+}
+
+bool GeneratedTableReader::IsReadable(std::string_view database, std::string_view table) const {
+  return CheckPrivileges(session_->account(), privilege::kSelect, database, table).ok();
 }
 
 bool GeneratedTableReader::IsVisible(std::string_view database, std::string_view table) const {

@@ -27,7 +27,9 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
  private:
   StatusOr<std::vector<Row>> ListRows(introspection::SessionTable table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
+  bool IsReadable(std::string_view database, std::string_view table) const override;
   TimeZone GetTimeZone() const override { return session_->settings().time_zone; }
+  sql::Dialect GetDialect() const override { return session_->settings().dialect; }
   StatusOr<uint64_t> ReadAutoIncrementValue(const catalog::Table& table) override;
 
   Session* session_;

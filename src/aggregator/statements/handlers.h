@@ -35,6 +35,10 @@ Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const R
 Status ExecuteStatement(const sql::ShowStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& request);
 
+// Returns the plan that has the columns of the SHOW `statement`, or null if only its execution
+// tells.
+PlanPointer DescribeShow(const sql::Statement& statement, Session& session);
+
 // The caller of these two has checked the privileges for the table that they change.
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request);
 Status ChangeSchema(const sql::DdlStatement& statement, Session& session, bool is_interruptible);

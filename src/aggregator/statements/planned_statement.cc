@@ -204,6 +204,9 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->parameter_types = std::move(planned.parameter_types);
   plan->is_cacheable = planned.is_cacheable;
   plan->has_locking_read = planned.has_locking_read;
+  plan->has_exclusive_read = planned.has_exclusive_read;
+  // A result column is kept as its definition and as its packet.
+  plan->node_count = planned.work + planned.statement.slot_types.size() + 2 * plan->columns.size();
   if (const auto* insert = std::get_if<plan::Insert>(&planned.statement.body)) {
     plan->is_insert = true;
     plan->is_ignore = insert->is_ignore;
@@ -217,6 +220,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->sets_found_rows =
       plan->is_update || (insert_statement != nullptr && insert_statement->query != nullptr);
   if (const auto* select = std::get_if<sql::SelectStatement>(&statement.node)) {
+    plan->is_select = true;
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
     plan->obeys_select_limit = select->query->limit.count == nullptr;
@@ -257,7 +261,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.max_recursion_depth = std::min<uint64_t>(settings.max_recursion_depth, UINT32_MAX);
   const uint64_t timeout_ms =
       plan.max_execution_time_ms != 0 ? plan.max_execution_time_ms : settings.max_execution_time_ms;
-  if (timeout_ms != 0 && plan.is_query) {
+  if (timeout_ms != 0 && plan.is_select) {
     context.timeout = std::chrono::milliseconds(std::min(timeout_ms, kMaxExecutionTimeMs));
     session.set_deadline(session.start_time() + context.timeout);
   }
@@ -272,7 +276,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, session));
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
     TL_RETURN_IF_ERROR(
-        session.transaction().PrepareStatement(!plan.is_query || plan.has_locking_read));
+        session.transaction().PrepareStatement(!plan.is_query || plan.has_exclusive_read));
   }
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);

@@ -15,9 +15,10 @@ constexpr ErrorCode kUnsupportedInPrepare{1295, "HY000"};
 
 Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   Session& session = request.session;
+  session.set_statement_text("PREPARE");  // The text can hold a password.
   NamedStatements& named = session.named_statements();
   if (const auto old = named.entries.extract(statement.name)) {
-    named.text_size -= old.mapped().prepared->text().size();
+    named.text_size -= statement.name.size() + old.mapped().prepared->text().size();
   }
   TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions(statement.arguments, request));
   if (values[0].kind() != ValueKind::kString) {
@@ -40,7 +41,7 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   TL_RETURN_IF_ERROR(DescribePrepared(*prepared, session).status());
   TL_RETURN_IF_ERROR(named.memory.Resize(named.text_size + text.size() +
                                          named.entries.size() * kPreparedStatementOverhead));
-  named.text_size += prepared->text().size();
+  named.text_size += statement.name.size() + prepared->text().size();
   named.entries[statement.name] = {std::move(prepared), std::string(session.GetDatabase())};
   return OkStatus();
 }
@@ -73,7 +74,7 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   }
   const PreparedText& prepared = *found->second.prepared;
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {
-    named.text_size -= prepared.text().size();
+    named.text_size -= statement.name.size() + prepared.text().size();
     named.entries.erase(found);
     named.memory.Resize(named.text_size + named.entries.size() * kPreparedStatementOverhead)
         .IgnoreError();

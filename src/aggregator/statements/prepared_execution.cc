@@ -7,6 +7,7 @@
 
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/variable_hints.h"
 #include "base/bytes.h"
 
 namespace twinleaf::aggregator {
@@ -61,11 +62,9 @@ std::string MakeBlobKey(const PreparedText& prepared, const Request& request) {
 
 // For values of kinds that need no conversion, one lookup gives the plan. For others it gives the
 // description, and a second one gives the plan for the converted values.
-Status ExecuteDataStatement(const PreparedText& prepared, std::string_view database,
-                            const Request& request) {
+Status ExecuteDataStatement(const PreparedText& prepared, const Request& request) {
   Session& session = request.session;
   planner::PlanContext context = MakePlanContext(session, request.parameters);
-  context.database = database;
   const bool has_blobs = !request.blob_indexes.empty();
   const std::string blob_key = has_blobs ? MakeBlobKey(prepared, request) : std::string();
   const std::string_view key = has_blobs ? blob_key : prepared.key;
@@ -130,6 +129,10 @@ Status ExecuteOtherStatement(const sql::Statement& statement, const Request& req
 
 StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session) {
   PlanPointer plan;
+  if (prepared.is_show_statement) {
+    TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
+    return DescribeShow(*statement, session);
+  }
   if (!prepared.is_data_statement) return plan;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(plan, FindDescription(prepared, MakePlanContext(session, {}), session));
@@ -141,7 +144,8 @@ StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& se
 Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
                        const Request& request) {
   Session& session = request.session;
-  session.set_statement_text(prepared.text());
+  session.set_statement_text(prepared.is_account_statement ? "" : prepared.text());
+  session.set_statement_database(database);
   if (!prepared.is_data_statement) {
     if (const sql::Statement* preparsed = FindPreparsedStatement(prepared.text())) {
       return ExecuteParsed(*preparsed, request);
@@ -151,8 +155,9 @@ Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
     return ExecuteOtherStatement(*statement, request);
   }
   session.ClearDiagnostics();
-  return session.RunWithCurrentMetadata(
-      [&] { return ExecuteDataStatement(prepared, database, request); });
+  return RunWithVariableHints(prepared.text(), prepared.dialect, session, request.result, [&] {
+    return session.RunWithCurrentMetadata([&] { return ExecuteDataStatement(prepared, request); });
+  });
 }
 
 }  // namespace twinleaf::aggregator

@@ -1,3 +1,5 @@
+#include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -7,7 +9,10 @@
 namespace twinleaf::aggregator {
 namespace {
 
+constexpr ErrorCode kSessionVariable{1228, "HY000"};
 constexpr ErrorCode kGlobalVariable{1229, "HY000"};
+constexpr std::string_view kIsolationName = "transaction_isolation";
+constexpr std::string_view kReadOnlyName = "transaction_read_only";
 // By sql::IsolationLevel.
 constexpr std::string_view kIsolationNames[] = {"READ-UNCOMMITTED", "READ-COMMITTED",
                                                 "REPEATABLE-READ", "SERIALIZABLE"};
@@ -27,8 +32,13 @@ class VariableUpdate {
                          "Variable '{}' is a GLOBAL variable and should be set with SET GLOBAL",
                          name);
       }
-      return variables_.Set(*variable,
-                            value.value_or(session_->metadata().global_variables.Get(*variable)));
+      return AddSessionValue(scope, *variable,
+                             value.value_or(session_->metadata().global_variables.Get(*variable)));
+    }
+    if (IsSessionOnly(name)) {
+      return MakeError(kSessionVariable,
+                       "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL",
+                       name);
     }
     TL_RETURN_IF_ERROR(CheckPrivileges(session_->account(), privilege::kSuper));
     SystemVariables defaults;
@@ -42,6 +52,10 @@ class VariableUpdate {
 
   Status Apply() {
     SqlThread& thread = session_->thread();
+    TransactionControl& transaction = session_->transaction();
+    if (next_isolation_ || next_is_read_only_) {
+      TL_RETURN_IF_ERROR(transaction.ConfigureNextTransaction(next_isolation_, next_is_read_only_));
+    }
     if (cluster_change_.has_settings()) TL_RETURN_IF_ERROR(thread.SubmitChange(cluster_change_));
     if (!global_values_.empty()) {
       TL_RETURN_IF_ERROR(thread.ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) {
@@ -49,14 +63,38 @@ class VariableUpdate {
         return OkStatus();
       }));
     }
-    if (variables_.settings().autocommit && !session_->settings().autocommit) {
-      TL_RETURN_IF_ERROR(session_->transaction().Commit());
-    }
+    if (enables_autocommit_ && transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.Commit());
     session_->variables() = std::move(variables_);
+    for (const VariableDefinition* variable : assigned_variables_) {
+      if (variable->name == kIsolationName && !next_isolation_) transaction.ResetNextIsolation();
+      if (variable->name == kReadOnlyName && !next_is_read_only_) transaction.ResetNextAccessMode();
+      session_->TrackVariable(*variable);
+    }
     return OkStatus();
   }
 
  private:
+  Status AddSessionValue(sql::VariableScope scope, const VariableDefinition& variable,
+                         Value value) {
+    const bool is_isolation = variable.name == kIsolationName;
+    const bool is_access_mode = variable.name == kReadOnlyName;
+    // Without a scope, these two apply to the next transaction only.
+    if (scope == sql::VariableScope::kDefault && (is_isolation || is_access_mode)) {
+      SystemVariables next;
+      TL_RETURN_IF_ERROR(next.Set(variable, std::move(value)));
+      if (is_isolation) next_isolation_ = next.settings().isolation;
+      if (is_access_mode) next_is_read_only_ = next.settings().is_read_only;
+      return OkStatus();
+    }
+    const bool had_autocommit = variables_.settings().autocommit;
+    TL_RETURN_IF_ERROR(variables_.Set(variable, std::move(value)));
+    enables_autocommit_ |= variables_.settings().autocommit && !had_autocommit;
+    if (is_isolation) next_isolation_.reset();
+    if (is_access_mode) next_is_read_only_.reset();
+    assigned_variables_.insert(&variable);
+    return OkStatus();
+  }
+
   Status AddClusterSetting(const VariableDefinition& variable, Value value) {
     TL_RETURN_IF_ERROR(ConvertVariableValue(variable, &value));
     topology::SettingsChange& change = *cluster_change_.mutable_settings();
@@ -70,6 +108,10 @@ class VariableUpdate {
 
   Session* session_;
   SystemVariables variables_;
+  std::set<const VariableDefinition*> assigned_variables_;  // Those of `variables_`.
+  std::optional<access::Isolation> next_isolation_;
+  std::optional<bool> next_is_read_only_;
+  bool enables_autocommit_ = false;
   std::vector<std::pair<std::string_view, Value>> global_values_;
   topology::MapChange cluster_change_;
 };
@@ -106,25 +148,14 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
 }
 
 Status ExecuteStatement(const sql::SetTransactionStatement& statement, const Request& request) {
-  std::optional<Value> level;
-  if (statement.isolation) {
-    level = Value::String(kIsolationNames[static_cast<size_t>(*statement.isolation)]);
-  }
-  if (statement.scope == sql::VariableScope::kDefault) {
-    std::optional<access::Isolation> isolation;
-    if (level) {
-      SystemVariables variables;
-      TL_RETURN_IF_ERROR(variables.Set("transaction_isolation", *level));
-      isolation = variables.settings().isolation;
-    }
-    return request.session.transaction().ConfigureNextTransaction(isolation,
-                                                                  statement.is_read_only);
-  }
   VariableUpdate update(&request.session);
-  if (level) TL_RETURN_IF_ERROR(update.Add(statement.scope, "transaction_isolation", level));
+  if (statement.isolation) {
+    const std::string_view level = kIsolationNames[static_cast<size_t>(*statement.isolation)];
+    TL_RETURN_IF_ERROR(update.Add(statement.scope, kIsolationName, Value::String(level)));
+  }
   if (statement.is_read_only) {
     TL_RETURN_IF_ERROR(
-        update.Add(statement.scope, "transaction_read_only", Value::Bool(*statement.is_read_only)));
+        update.Add(statement.scope, kReadOnlyName, Value::Bool(*statement.is_read_only)));
   }
   return update.Apply();
 }

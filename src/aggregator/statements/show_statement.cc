@@ -56,7 +56,31 @@ Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
       {fmt::format("Grants for {}@{}", account->name(), account->host())}, rows);
 }
 
+StatusOr<PlanPointer> PlanShow(const sql::ShowStatement& statement, uint32_t parameter_count,
+                               RowView parameters, GeneratedTableReader& tables, Session& session) {
+  const bool needs_catalog = statement.kind != Kind::kVariables &&
+                             statement.kind != Kind::kStatus &&
+                             statement.kind != Kind::kProcessList;
+  TL_ASSIGN_OR_RETURN(
+      sql::Statement query,
+      tables.OpenSchema(needs_catalog).RewriteShow(statement, session.GetDatabase()));
+  query.parameter_count = parameter_count;
+  planner::PlanContext context = MakePlanContext(session, parameters);
+  if (parameters.size() < parameter_count)
+    context.parameter_stage = planner::ParameterStage::kUntyped;
+  return BuildPlan(query, context);
+}
+
 }  // namespace
+
+PlanPointer DescribeShow(const sql::Statement& statement, Session& session) {
+  const auto& show = std::get<sql::ShowStatement>(statement.node);
+  if (show.kind == Kind::kWarnings || show.kind == Kind::kErrors || show.kind == Kind::kGrants) {
+    return nullptr;
+  }
+  GeneratedTableReader tables(&session);
+  return PlanShow(show, statement.parameter_count, {}, tables, session).value_or(nullptr);
+}
 
 Status ExecuteStatement(const sql::ShowStatement& statement, const Request& request) {
   if (statement.kind == Kind::kWarnings || statement.kind == Kind::kErrors) {
@@ -65,15 +89,8 @@ Status ExecuteStatement(const sql::ShowStatement& statement, const Request& requ
   if (statement.kind == Kind::kGrants) return ShowGrants(statement, request);
   Session& session = request.session;
   GeneratedTableReader tables(&session);
-  const bool needs_catalog = statement.kind != Kind::kVariables &&
-                             statement.kind != Kind::kStatus &&
-                             statement.kind != Kind::kProcessList;
-  TL_ASSIGN_OR_RETURN(
-      sql::Statement query,
-      tables.OpenSchema(needs_catalog).RewriteShow(statement, session.GetDatabase()));
-  query.parameter_count = request.parameters.size();
-  TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                      BuildPlan(query, MakePlanContext(session, request.parameters)));
+  TL_ASSIGN_OR_RETURN(const PlanPointer plan, PlanShow(statement, request.parameters.size(),
+                                                       request.parameters, tables, session));
   request.result.BeginRows(&plan->columns, session.GetStatusFlags());
   TL_RETURN_IF_ERROR(ExecutePlan(*plan, request, &request.result, &tables).status());
   request.result.EndRows();

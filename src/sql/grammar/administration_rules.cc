@@ -36,7 +36,13 @@ std::string ReadPrivilege(TokenStream& tokens) {
 TableName ReadPrivilegeObject(TokenStream& tokens) {
   tokens.RefuseAny({"FUNCTION", "PROCEDURE"}, "privileges on a ");
   tokens.Accept("TABLE");
-  const auto read_part = [&] { return tokens.Accept("*") ? "*" : tokens.ReadIdentifier(); };
+  const auto read_part = [&]() -> std::string {
+    if (tokens.Accept("*")) return "*";
+    std::string name = tokens.ReadIdentifier();
+    // A stored grant could not tell this name from the wildcard.
+    if (name == "*") tokens.FailUnsupported("privileges on a database or table named `*`");
+    return name;
+  };
   TableName object{.name = read_part()};
   if (tokens.Accept(".")) object.database = std::exchange(object.name, read_part());
   return object;
@@ -121,8 +127,11 @@ std::optional<AccountStatement> AcceptAccountStatement(TokenStream& tokens) {
     statement.has_existence_condition =
         tokens.Accept(statement.kind == Kind::kCreateUser ? "IF NOT EXISTS" : "IF EXISTS");
     statement.accounts = ReadList(tokens, ReadAccount);
-    statement.requires_tls = tokens.Accept("REQUIRE SSL");
-    tokens.Accept("REQUIRE NONE");
+    if (tokens.Accept("REQUIRE SSL")) {
+      statement.requires_tls = true;
+    } else if (tokens.Accept("REQUIRE NONE")) {
+      statement.requires_tls = false;
+    }
     tokens.RefuseAny({"REQUIRE", "WITH", "PASSWORD", "ACCOUNT", "DEFAULT ROLE", "COMMENT"},
                      "the account option ");
   } else {

@@ -64,7 +64,7 @@ void ReadSetNames(TokenStream& tokens, SetStatement& statement) {
 SetStatement ReadSet(TokenStream& tokens) {
   tokens.RefuseAny({"ROLE", "DEFAULT ROLE", "PERSIST", "PERSIST_ONLY", "RESOURCE GROUP"}, "SET ");
   SetStatement statement;
-  VariableScope scope = VariableScope::kDefault;  // A scope keyword applies until the next one.
+  VariableScope scope = VariableScope::kSession;  // A scope keyword applies until the next one.
   do {
     if (tokens.Accept("NAMES") || AcceptCharacterSetKeyword(tokens)) {
       ReadSetNames(tokens, statement);

@@ -121,7 +121,7 @@ std::string TokenStream::ReadDecoded() {
 
 std::string TokenStream::ReadIdentifier() {
   if (!IsIdentifier()) FailSyntax();
-  return ReadDecoded();
+  return ReadName();
 }
 
 std::string TokenStream::ReadName() {
@@ -129,7 +129,11 @@ std::string TokenStream::ReadName() {
   if (kind != TokenKind::kWord && kind != TokenKind::kIdentifier && kind != TokenKind::kString) {
     FailSyntax();
   }
-  return ReadDecoded();
+  std::string name = ReadDecoded();
+  if (name.size() <= options_.max_identifier_size) return name;
+  Fail(MakeError(kIdentifierTooLong, "An identifier has {} bytes; the limit is {}", name.size(),
+                 options_.max_identifier_size));
+  return {};
 }
 
 std::string TokenStream::ReadLowerCaseName() { return absl::AsciiStrToLower(ReadName()); }

@@ -55,6 +55,20 @@ TEST_F(ConnectionTest, ClosesAnIdleConnectionAndRollsBack) {
   EXPECT_EQ(Query("INSERT INTO items VALUES (1, 'b')"), "OK 1");
 }
 
+TEST_F(ConnectionTest, IsNotIdleWhileItHasUnsentOutput) {
+  Query("SET wait_timeout = 1");
+  // One of these sizes exceeds the network's buffers by less than the connection's output buffer.
+  for (int size = 200'000; size <= 2'000'000; size += 200'000) {
+    client_->SetInputPaused(true);
+    client_->SendQuery(fmt::format("SELECT REPEAT('x', {})", size));
+    simulator_.RunFor(4s);
+    client_->SetInputPaused(false);
+    ASSERT_EQ(client_->ReadAnswer().size(), size);
+    client_ = ConnectAs(0, "root");
+    Query("SET wait_timeout = 1");
+  }
+}
+
 TEST_F(ConnectionTest, CarriesMessagesOfSeveralPacketsUpToTheLimit) {
   const std::string text(17 << 20, 'x');
   EXPECT_TRUE(Query("SELECT '" + text + "' AS a") == text);
@@ -234,6 +248,12 @@ TEST_F(ConnectionTest, ConvertsNamesAndErrorsForALatin1Client) {
   client_->SendQuery("SELECT 1 AS th\xe9");
   client_->ReadMessage();
   EXPECT_THAT(client_->ReadMessage().value(), HasSubstr("\3th\xe9"));
+}
+
+TEST_F(ConnectionTest, ListsTheFieldsThatMatchAPattern) {
+  client_->SendCommand("\4items\0N%"sv);
+  EXPECT_THAT(client_->ReadMessage().value(), HasSubstr("\4name"));
+  EXPECT_THAT(client_->ReadMessage().value(), ::testing::StartsWith("\xfe"));
 }
 
 TEST_F(ConnectionTest, ResetClearsTheSessionButKeepsTheDatabase) {

@@ -1,0 +1,95 @@
+#include "aggregator/statements/variable_hints.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/ascii.h>
+#include <re2/re2.h>
+
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "sql/lexer.h"
+#include "types/conversion.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+// Returns the comment after the keyword of the outermost query block, if it holds optimizer hints.
+re2::StringPiece FindHintComment(std::string_view text, sql::Dialect dialect) {
+  if (text.find("/*+") == std::string_view::npos) return {};
+  static const RE2 keyword_pattern("(?i)SELECT|INSERT|REPLACE|UPDATE|DELETE");
+  static const RE2 comment_pattern(R"((?s)^\s*/\*\+(.*?)\*/)", RE2::Latin1);
+  sql::Lexer lexer(text, dialect);
+  sql::Token token = lexer.ReadToken();
+  while (token.text == "(") token = lexer.ReadToken();
+  for (int depth = 0; !token.text.empty(); token = lexer.ReadToken()) {
+    depth += (token.text == "(") - (token.text == ")");
+    if (depth == 0 && RE2::FullMatch({token.text.data(), token.text.size()}, keyword_pattern))
+      break;
+  }
+  const std::string_view gap(token.text.end(), lexer.ReadToken().text.begin());
+  re2::StringPiece comment;
+  RE2::PartialMatch({gap.data(), gap.size()}, comment_pattern, &comment);
+  return comment;
+}
+
+// `text` is a quoted string, a word, or a number with an optional suffix K, M or G.
+Value ParseHintValue(std::string_view text) {
+  if (text.starts_with('\'') || text.starts_with('"')) {
+    return Value::String(text.substr(1, text.size() - 2));
+  }
+  const size_t suffix_index = std::string_view("KMG").find(absl::ascii_toupper(text.back()));
+  const bool has_suffix = suffix_index != std::string_view::npos;
+  const std::string_view digits = text.substr(0, text.size() - has_suffix);
+  static const RE2 number_pattern(R"(\d{1,20}(\.\d{1,6})?)");
+  if (!RE2::FullMatch({digits.data(), digits.size()}, number_pattern)) return Value::String(text);
+  Value number = ParseNumericLiteral(digits).value_or(Value::Null());
+  if (digits.find('.') != std::string_view::npos) return number;
+  const Int128 integer = ConvertToInteger(number) << (has_suffix ? 10 * (suffix_index + 1) : 0);
+  return Value::Uint(std::min<Int128>(integer, UINT64_MAX));
+}
+
+Status ApplyHints(re2::StringPiece comment, Session& session) {
+  static const RE2 hint_pattern(
+      R"((?i)\bSET_VAR\s*\(\s*`?(\w+)`?\s*=\s*('[^']*'|"[^"]*"|[\w.]+)\s*\))", RE2::Latin1);
+  // MySQL allows no hint for Twinleaf's other variables, or they have no effect here.
+  std::set<std::string> unassigned_names = {"auto_increment_increment",
+                                            "auto_increment_offset",
+                                            "cte_max_recursion_depth",
+                                            "div_precision_increment",
+                                            "foreign_key_checks",
+                                            "group_concat_max_len",
+                                            "max_execution_time",
+                                            "sql_auto_is_null",
+                                            "sql_mode",
+                                            "sql_safe_updates",
+                                            "sql_select_limit",
+                                            "time_zone",
+                                            "timestamp"};
+  for (std::string name, value; RE2::FindAndConsume(&comment, hint_pattern, &name, &value);) {
+    absl::AsciiStrToLower(&name);
+    if (unassigned_names.erase(name) == 0) continue;
+    const Status status = session.variables().Set(name, ParseHintValue(value));
+    if (HasErrorCode(status, errors::kUnsupported)) return status;
+    if (!status.ok()) session.evaluation().warnings.Add(status);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status RunWithVariableHints(std::string_view text, sql::Dialect dialect, Session& session,
+                            ResultWriter& result, absl::FunctionRef<Status()> execute) {
+  const re2::StringPiece comment = FindHintComment(text, dialect);
+  if (comment.empty()) return execute();
+  SystemVariables saved = session.variables();
+  const absl::Cleanup restore = [&] { session.variables() = std::move(saved); };
+  TL_RETURN_IF_ERROR(ApplyHints(comment, session));
+  // A hint comes too late to change how its statement is parsed.
+  session.variables().set_dialect(saved.settings().dialect);
+  result.set_time_zone(session.settings().time_zone);
+  return execute();
+}
+
+}  // namespace twinleaf::aggregator

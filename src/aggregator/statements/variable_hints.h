@@ -1,0 +1,20 @@
+#ifndef TWINLEAF_AGGREGATOR_STATEMENTS_VARIABLE_HINTS_H_
+#define TWINLEAF_AGGREGATOR_STATEMENTS_VARIABLE_HINTS_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <string_view>
+
+#include "aggregator/result_writer.h"
+#include "aggregator/session.h"
+
+namespace twinleaf::aggregator {
+
+// Runs `execute` with the system variables that the SET_VAR hints of the statement `text` assign.
+// Does not wait before that call. As in MySQL, an invalid hint is a warning.
+Status RunWithVariableHints(std::string_view text, sql::Dialect dialect, Session& session,
+                            ResultWriter& result, absl::FunctionRef<Status()> execute);
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_STATEMENTS_VARIABLE_HINTS_H_

@@ -1,0 +1,102 @@
+"""No size or count that a client chooses ends a node or takes it past its memory limit."""
+
+import contextlib
+import itertools
+import resource
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pymysql
+import pytest
+
+from tests.cluster.harness import HOST, query
+from tests.faults.heavy_clients import measure_peak_memory
+
+
+def create_wide_table(connection, column_count):
+    columns = ", ".join(f"c{index} INT" for index in range(column_count))
+    query(connection, "CREATE DATABASE shop")
+    query(connection, f"CREATE TABLE shop.items (id INT PRIMARY KEY, {columns})")
+
+
+def test_programs_of_many_statement_shapes_keep_to_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=3, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
+    create_wide_table(cluster.connect(), 30)
+
+    def run_shapes(aggregator_index):
+        with cluster.connect(aggregator_index) as connection:
+            for indexes in itertools.islice(itertools.combinations(range(30), 8), 2000):
+                condition = " AND ".join(f"c{index} < 1" for index in indexes)
+                order = f"ORDER BY c{aggregator_index} LIMIT 10"
+                query(connection, f"SELECT * FROM shop.items WHERE {condition} {order}")
+
+    with measure_peak_memory(cluster) as peaks, ThreadPoolExecutor() as executor:
+        list(executor.map(run_shapes, range(3)))
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_plans_of_short_statements_on_a_wide_table_keep_to_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        create_wide_table(connection, 1000)
+        for index in range(1000):
+            query(connection, f"SELECT * FROM shop.items WHERE id = 1 AND c{index} = 1")
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_variables_of_idle_connections_keep_to_the_limit(start_cluster):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
+    assignments = ", ".join(f"@v{index} = REPEAT('x', 30000)" for index in range(8))
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        with pytest.raises(pymysql.MySQLError, match="1041"):
+            for _ in range(600):
+                query(stack.enter_context(cluster.connect()), f"SET {assignments}")
+        assert query(stack.enter_context(cluster.connect()), "SELECT @small := 1") == [(1,)]
+    assert max(peaks.values()) <= 1, peaks
+
+
+@pytest.mark.parametrize(
+    "template", ["SELECT 1 FROM (SELECT 1) AS {}", "SAVEPOINT {}", "PREPARE '{}' FROM 'SELECT 1'"]
+)
+def test_long_identifiers_are_refused(connection, template):
+    query(connection, template.format("a" * 1024))
+    with pytest.raises(pymysql.MySQLError, match="1059"):
+        query(connection, template.format("a" * 1025))
+
+
+def test_chain_of_windows_does_not_overflow_the_stack(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    ranks = ", ".join(f"RANK() OVER (ORDER BY a + {index})" for index in range(40))
+    tables = ", ".join(f"c{i + 1} AS (SELECT GREATEST({ranks}) a FROM c{i})" for i in range(40))
+    text = f"WITH c0 AS (SELECT 1 a UNION ALL SELECT 2), {tables} SELECT a FROM c40"
+    with cluster.connect() as connection:
+        try:
+            assert query(connection, text)
+        except pymysql.MySQLError as error:
+            assert error.args[0] == 1436
+
+
+@pytest.mark.parametrize(
+    ("start", "part"),
+    [
+        (b"GET /health/live HTTP/1.1\r\n", b"a: b\r\n" * 10_000),
+        (
+            b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n",
+            b"100000\r\n%s\r\n" % bytes(1 << 20),
+        ),
+    ],
+    ids=["headers", "chunks"],
+)
+def test_large_http_request_keeps_to_the_limit(start_cluster, start, part):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    address = (HOST, cluster.get_node("leaf-0")["http_port"])
+    with (
+        measure_peak_memory(cluster) as peaks,
+        socket.create_connection(address) as stream,
+        contextlib.suppress(ConnectionError),
+    ):
+        for data in [start, *[part] * 200]:
+            stream.sendall(data)
+    assert max(peaks.values()) <= 1, peaks

@@ -1,0 +1,60 @@
+#include "tests/unit/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using ::testing::HasSubstr;
+using SystemVariableTest = ServerFixture;
+
+TEST_F(SystemVariableTest, GlobalValueKeepsItsFraction) {
+  ASSERT_EQ(Query("SET GLOBAL long_query_time = 2.5"), "OK");
+  EXPECT_EQ(Query("SELECT @@global.long_query_time"), "2.5");
+  EXPECT_THAT(Query("SET GLOBAL timestamp = 1000"), IsError(1228));
+}
+
+TEST_F(SystemVariableTest, SetGlobalReturnsOnceEveryAggregatorHasTheValue) {
+  simulation::SimulatedNode& other = aggregators_.cluster().GetAggregator(1);
+  other.SetMapWithheld(true);
+  io::Timer timer(aggregators_.cluster().client_environment().loop);
+  timer.Start(std::chrono::milliseconds(300), [&other] { other.SetMapWithheld(false); });
+  ASSERT_EQ(Query("SET GLOBAL time_zone = '+02:00'"), "OK");
+  EXPECT_EQ(ConnectAs(1, "root")->Query("SELECT @@time_zone"), "+02:00");
+}
+
+TEST_F(SystemVariableTest, HintAssignsAVariableForOneStatement) {
+  const std::string text =
+      R"(SELECT /*+ SET_VAR(time_zone = "+05:00") SET_VAR(group_concat_max_len=2K) SET_VAR(sort_buffer_size = 16M) */ HOUR(FROM_UNIXTIME(0)), LENGTH(GROUP_CONCAT(REPEAT(1, 3000))))";
+  EXPECT_EQ(Query(text), "5,2048");
+  ASSERT_EQ(Query("PREPARE hinted FROM '" + text + "'"), "OK");
+  EXPECT_EQ(Query("EXECUTE hinted"), "5,2048");
+  EXPECT_EQ(Query("SELECT @@time_zone, @@group_concat_max_len"), "SYSTEM,1024");
+  EXPECT_THAT(Query("SELECT /*+ SET_VAR(div_precision_increment = 9) */ 1 / 3"), IsError(1235));
+}
+
+TEST_F(SystemVariableTest, MaxExecutionTimeEndsOnlySelect) {
+  Query("SET max_execution_time = 100");
+  EXPECT_EQ(Query("SET @result = SLEEP(1)"), "OK");
+  EXPECT_EQ(Query("DO SLEEP(1)"), "OK");
+}
+
+TEST_F(SystemVariableTest, AnsiQuotesApplyToDefinitions) {
+  Query(R"(CREATE TABLE `a"b` (`c``d` INT COMMENT '`e`'))");
+  Query("SET sql_mode = 'ANSI_QUOTES'");
+  EXPECT_THAT(Query(R"(SHOW CREATE TABLE "a""b")"),
+              HasSubstr("TABLE \"a\"\"b\" (\n  \"c`d\" int DEFAULT NULL COMMENT '`e`'"));
+}
+
+// The test client sets CLIENT_IGNORE_SPACE.
+TEST_F(SystemVariableTest, LoginFlagAddsItsSqlMode) {
+  EXPECT_THAT(Query("SELECT @@sql_mode"), HasSubstr("IGNORE_SPACE"));
+}
+
+TEST_F(SystemVariableTest, DatabaseCharacterSetLastsUntilTheNextUse) {
+  ASSERT_EQ(Query("SET @@character_set_database = binary"), "OK");
+  EXPECT_EQ(Query("SELECT @@character_set_database"), "binary");
+  Query("USE shop");
+  EXPECT_EQ(Query("SELECT @@character_set_database"), "utf8mb4");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
