@@ -27,6 +27,7 @@
 #include "monitoring/http_server.h"
 #include "node/node.h"
 #include "storage/rocksdb_row_store.h"
+#include "storage/store_salvage.h"
 #include "types/collation.h"
 
 // Read by jemalloc. Lookups in large caches and memtables are dominated by TLB misses.
@@ -107,21 +108,16 @@ class RocksDbPlatform final : public node::Platform {
   // The row store cannot compact a damaged file away. The shard is rebuilt from the other copies;
   // the files stay, in case there are none.
   void QuarantineShard(const std::string& directory) override {
-    const std::string target = directory + kQuarantineSuffix;
-    std::error_code error;
-    std::filesystem::remove_all(target, error);
-    std::filesystem::rename(directory, target, error);
-    spdlog::error("the row store is damaged: moving {} to {}: {}", directory, target,
-                  error.message());
+    const Status status = storage::QuarantineDirectory(disk_, directory);
+    if (!status.ok()) spdlog::error("{}", GetMessage(status));
   }
 
   bool HasQuarantinedShard(const std::string& directory) override {
-    return std::filesystem::exists(directory + kQuarantineSuffix);
+    return storage::HasQuarantinedDirectory(disk_, directory);
   }
 
  private:
-  static constexpr char kQuarantineSuffix[] = ".damaged";
-
+  io::LinuxDisk disk_;
   size_t memory_limit_;
   uint32_t shard_count_;
   std::optional<storage::RocksDbStoreFactory> store_factory_;  // Only a leaf has one.

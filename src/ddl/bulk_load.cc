@@ -18,7 +18,10 @@ constexpr uint32_t kMaxFiberCount = 512;
 Status RetryTransientErrors(absl::FunctionRef<Status()> run) {
   for (int retry_count = 0;; ++retry_count) {
     const Status status = run();
-    if (!IsTransient(status) || retry_count == kMaxRetryCount ||
+    // Other batches can fill a leaf's memory budget for a moment.
+    const bool lacks_memory = HasErrorCode(status, errors::kTransactionTooLarge) ||
+                              HasErrorCode(status, errors::kOutOfMemory);
+    if (!(IsTransient(status) || lacks_memory) || retry_count == kMaxRetryCount ||
         HasErrorCode(status, errors::kStaleSchema)) {
       return ConvertBatchError(status);
     }

@@ -23,9 +23,11 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_ver
     TL_RETURN_IF_ERROR(status);
   }
   TL_ASSIGN_OR_RETURN(auto file, disk.OpenFile(temporary_path, Disk::OpenMode::kCreateIfMissing));
-  TL_RETURN_IF_ERROR(file->Write(0, bytes));
-  TL_RETURN_IF_ERROR(file->Sync());
-  return disk.RenameFile(temporary_path, path);
+  Status status = file->Write(0, bytes);
+  if (status.ok()) status = file->Sync();
+  if (status.ok()) status = disk.RenameFile(temporary_path, path);
+  if (!status.ok()) disk.RemoveFile(temporary_path).IgnoreError();
+  return status;
 }
 
 StatusOr<std::string> ReadCheckedFile(Disk& disk, const std::string& path,

@@ -26,6 +26,8 @@ struct Environment {
   std::mt19937_64* random = nullptr;
   // For long computations. They have a low priority, and cannot delay the tasks of `workers`.
   WorkerPool* compute_workers = nullptr;
+  // For the backup directory, whose network file system can block all of them without a limit.
+  WorkerPool* backup_workers = nullptr;
 };
 
 // The threads of one node: LinuxRuntime in production, a simulated process in the simulator.

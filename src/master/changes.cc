@@ -25,12 +25,32 @@ using topology::Partition;
 // Every version of the map is written whole on each voter.
 constexpr size_t kMaxCatalogSize = size_t{16} << 20;
 
+// A change that adds no entry has more room, so that a running job can always record its progress.
+bool ExceedsSizeLimit(const topology::CatalogChange& change,
+                      const topology::CatalogState& catalog) {
+  const auto get_stored_size = [&](const std::string& key) {
+    const auto entry = catalog.entries().find(key);
+    return entry == catalog.entries().end() ? 0 : key.size() + entry->second.size();
+  };
+  size_t added_size = 0;
+  size_t removed_size = 0;
+  bool adds_entry = false;
+  for (const std::string& key : change.deletes()) removed_size += get_stored_size(key);
+  for (const auto& [key, value] : change.puts()) {
+    added_size += key.size() + value.size();
+    removed_size += get_stored_size(key);
+    adds_entry |= get_stored_size(key) == 0;
+  }
+  const size_t max_size = kMaxCatalogSize + (adds_entry ? 0 : kMaxCatalogSize / 8);
+  return added_size > removed_size && catalog.ByteSizeLong() + added_size - removed_size > max_size;
+}
+
 Status ApplyCatalogChange(const topology::CatalogChange& change, topology::CatalogState& catalog) {
   if (change.expected_version() != catalog.version()) {
     return MakeError(errors::kVersionConflict, "the catalog has version {}, expected {}",
                      catalog.version(), change.expected_version());
   }
-  if (!change.puts().empty() && catalog.ByteSizeLong() + change.ByteSizeLong() > kMaxCatalogSize) {
+  if (ExceedsSizeLimit(change, catalog)) {
     return MakeError(errors::kInvalidArgument, "the catalog would exceed its limit of {} bytes",
                      kMaxCatalogSize);
   }

@@ -16,6 +16,21 @@ std::string_view GetRoleName(Node::Role role) {
   return role == Node::LEAF ? "a leaf" : "an aggregator";
 }
 
+// A leaf with a new identity has no partitions, so it would delete the copies that it finds.
+Status CheckHasNoShards(io::Disk& disk, const std::string& data_directory) {
+  const StatusOr<std::vector<std::string>> names = disk.ListDirectory(data_directory);
+  if (HasErrorCode(names.status(), errors::kFileNotFound)) return OkStatus();
+  TL_RETURN_IF_ERROR(names.status());
+  for (const std::string& name : *names) {
+    if (!name.starts_with("shard-")) continue;
+    return MakeError(errors::kInvalidArgument,
+                     "{} is missing, but {}/{} holds the data of a leaf: restore that file, or "
+                     "start with an empty data directory",
+                     NodeFiles(data_directory).identity_path, data_directory, name);
+  }
+  return OkStatus();
+}
+
 }  // namespace
 
 uint64_t CreateRandomId(std::mt19937_64& random) { return random() | 1; }
@@ -65,7 +80,7 @@ StatusOr<NodeIdentity> LoadOrCreateIdentity(io::Disk& disk, std::mt19937_64& ran
   NodeIdentity identity;
   const Status status = consensus::ReadStateFile(disk, files.identity_path, identity);
   const bool is_new = HasErrorCode(status, errors::kFileNotFound);
-  if (!is_new) TL_RETURN_IF_ERROR(status);
+  TL_RETURN_IF_ERROR(is_new ? CheckHasNoShards(disk, options.data_directory) : status);
   if (identity.cluster_id() == 0 && options.join_addresses.empty()) {
     return MakeError(errors::kInvalidArgument,
                      "{} belongs to no cluster: give the address of a node with --join, or create "

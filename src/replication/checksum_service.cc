@@ -34,8 +34,10 @@ struct ChecksumService::Job {
 };
 
 void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Lsn lsn) {
-  const auto job =
-      std::make_shared<Job>(Job{request, lsn, {*context_->store, request.partition_id()}});
+  const auto job = std::make_shared<Job>(
+      Job{request,
+          lsn,
+          {*context_->store, request.partition_id(), context_->store->CreateUncachedSnapshot()}});
   job->AddToChecksum(job->scan.metadata());
   ContinueChecksum(job);
 }

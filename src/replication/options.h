@@ -45,6 +45,8 @@ struct Options {
   uint64_t max_segment_size = uint64_t{16} << 20;
   // Committed records stay in memory up to this size while a copy catches up.
   uint64_t max_cached_size = uint64_t{16} << 20;
+  // A restarted primary gets the records that it lacks in messages of about this size.
+  uint64_t max_probe_tail_size = uint64_t{16} << 20;
   // Runs just before the node terminates because the row store is too damaged to take writes, if
   // every partition of the shard has an in-sync copy elsewhere. It may remove the shard's files.
   std::function<void()> damaged_store_handler;

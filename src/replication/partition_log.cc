@@ -25,6 +25,8 @@ Status PartitionLog::Replay(const storage::LogRecord& record, storage::FrameNumb
   // The predecessors of such a record were in a released segment, and a checkpoint has rewritten
   // all of them further on.
   if (record.position.lsn > last_.lsn + 1) return OkStatus();
+  // The record is from a copy that a snapshot has replaced, or from a tail that was cut off.
+  if (record.position.epoch < committed_.epoch) return OkStatus();
   AddRecord(record.position, record.batch, frame);
   durable_lsn_ = last_.lsn;
   return Commit(record.committed_lsn);

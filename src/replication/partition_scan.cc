@@ -10,8 +10,9 @@ constexpr size_t kChunkSize = size_t{256} << 10;
 
 }  // namespace
 
-PartitionScan::PartitionScan(storage::RowStore& store, PartitionId partition)
-    : store_(store), partition_(partition), snapshot_(store.CreateSnapshot()) {
+PartitionScan::PartitionScan(const storage::RowStore& store, PartitionId partition,
+                             std::shared_ptr<storage::RowReader> snapshot)
+    : store_(store), partition_(partition), snapshot_(std::move(snapshot)) {
   for (const auto& [key, value] : storage::ListMetadata(store.GetMetadata(partition))) {
     storage::AppendMutation({.key = key, .value = value}, &metadata_);
   }

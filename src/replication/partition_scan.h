@@ -12,8 +12,11 @@ namespace twinleaf::replication {
 // states give equal chunks.
 class PartitionScan {
  public:
-  // Must be called on the loop of `store`.
-  PartitionScan(storage::RowStore& store, PartitionId partition);
+  // Must be called on the loop of `store`. `snapshot` has its present rows.
+  PartitionScan(const storage::RowStore& store, PartitionId partition,
+                std::shared_ptr<storage::RowReader> snapshot);
+  PartitionScan(storage::RowStore& store, PartitionId partition)
+      : PartitionScan(store, partition, store.CreateSnapshot()) {}
 
   // Replaces rows() with the next chunk, which can be empty at the end. Blocks; any thread.
   Status ReadChunk();

@@ -305,11 +305,17 @@ void Primary::AdvanceStart() {
     AdvanceCommit();
   }
   if (phase_ == Phase::kCommittingTail && log_.committed() == log_.last()) {
+    const MonotonicTime start_time = context_->GetTime();
+    if (start_time < context_->next_start_time) {
+      return lease_timer_.Start(context_->next_start_time - start_time,
+                                [this] { context_->schedule_advance(); });
+    }
     spdlog::debug("partition {}: serving in epoch {} from LSN {}", log_.id(), epoch_,
                   log_.last().lsn);
     phase_ = Phase::kServing;
     is_lease_awaited_ = is_blocked_ = false;
     context_->observer->HandlePrimaryStarted(log_.id(), epoch_);
+    context_->RecordStart(start_time);
   }
 }
 
@@ -351,12 +357,13 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
   stream.SendBacklog();
   stream.SetAdmissionDue(false);
   if (!is_boot_confirmed_) return;
-  if (stream.is_required() && (is_down || stream.IsObstructing())) {
+  const topology::Copy& copy = *topology::FindCopy(context_->GetPartition(log_.id()), node_id);
+  if (stream.is_required() &&
+      (is_down || stream.IsObstructing() || (stream.is_ingesting() && !copy.in_sync()))) {
     AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, node_id, request);
     return;
   }
   if (!IsStarted() || is_down || !stream.IsNearlyCaughtUp() || stream.IsObstructing()) return;
-  const topology::Copy& copy = *topology::FindCopy(context_->GetPartition(log_.id()), node_id);
   if (copy.in_sync() && copy.boot_id() == stream.peer().boot_id()) return;
   stream.SetRequired(true);
   stream.SendBacklog();
@@ -373,8 +380,10 @@ void Primary::AdvanceMove(topology::PartitionChanges* request) {
   const NodeId target = context_->GetPartition(log_.id()).move_target_node_id();
   if (move_ == nullptr) {
     const ReplicaStream* stream = FindStream(target);
-    if (stream != nullptr && stream->IsStreaming() && phase_ == Phase::kServing &&
-        is_boot_confirmed_ && context_->GetTime() >= next_move_time_) {
+    if (stream == nullptr || !stream->IsStreaming() || stream->is_ingesting() ||
+        phase_ != Phase::kServing || !is_boot_confirmed_ || context_->GetTime() < next_move_time_) {
+      large_commit_deadline_.reset();
+    } else if (!IsMoveDelayedByCommit()) {
       move_ = std::make_shared<Move>(Move{target});
       PrepareDrain();
     }
@@ -384,6 +393,12 @@ void Primary::AdvanceMove(topology::PartitionChanges* request) {
   } else if (phase_ == Phase::kHandingOver && log_.committed() == log_.last()) {
     AddChange(*context_, log_.id(), PartitionChange::HAND_OVER, target, request);
   }
+}
+
+bool Primary::IsMoveDelayedByCommit() {
+  const MonotonicTime now = context_->GetTime();
+  if (!large_commit_deadline_) large_commit_deadline_ = now + kLargeCommitTimeout;
+  return now < *large_commit_deadline_ && context_->observer->HasLargeCommit(log_.id());
 }
 
 // A drain pauses the partition, which is useless without a master.

@@ -78,6 +78,7 @@ class Primary {
   bool AreLeaseHoldersFenced();
   void AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* request);
   void AdvanceMove(topology::PartitionChanges* request);
+  bool IsMoveDelayedByCommit();
   void PrepareDrain();
   void StartDrain();
   void CancelMove();
@@ -107,6 +108,7 @@ class Primary {
   };
   std::shared_ptr<Move> move_;
   MonotonicTime next_move_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> large_commit_deadline_;  // Set while a move could begin.
 };
 
 }  // namespace twinleaf::replication

@@ -68,21 +68,33 @@ void Replica::HandleProbe(const Section& section) {
   if (needs_probe_) return;
   session_ = section.session;
   received_size_ = total_size_ = 0;
-  SendProbeReply(probe.has_unverified_end() &&
-                 DecodePosition(probe.unverified_end()) < log_.last());
+  SendProbeReply(probe);
 }
 
-void Replica::SendProbeReply(bool includes_tail) {
+void Replica::AddTail(const wire::Probe& probe, wire::ProbeReply* reply) const {
+  const Lsn committed_lsn = log_.committed().lsn;
+  std::vector<LogPosition> epoch_ends;
+  for (const wire::Position& end : probe.epoch_ends()) epoch_ends.push_back(DecodePosition(end));
+  Lsn lsn = std::max(committed_lsn, log_.FindCommonLsn(epoch_ends));
+  reply->set_omitted_record_count(lsn - committed_lsn);
+  for (size_t size = 0; lsn < log_.last().lsn && size < context_->options.max_probe_tail_size;) {
+    const storage::LogRecord record = log_.GetRecord(++lsn);
+    wire::ProbeReply::Record* entry = reply->add_tail();
+    entry->set_epoch(record.position.epoch);
+    entry->set_batch(std::string(record.batch));
+    size += record.batch.size();
+  }
+}
+
+void Replica::SendProbeReply(const wire::Probe& probe) {
+  has_reported_ingestion_ = false;
   matched_lsn_ = primary_committed_lsn_ = acknowledged_lsn_ = 0;
   has_requested_snapshot_ = copy_->is_corrupt && !GetOwnCopy().in_sync();
   wire::ProbeReply reply;
   EncodePosition(log_.committed(), reply.mutable_committed());
   for (const LogPosition end : log_.GetEpochEnds()) EncodePosition(end, reply.add_epoch_ends());
-  for (Lsn lsn = log_.committed().lsn + 1; includes_tail && lsn <= log_.last().lsn; ++lsn) {
-    const storage::LogRecord record = log_.GetRecord(lsn);
-    wire::ProbeReply::Record* entry = reply.add_tail();
-    entry->set_epoch(record.position.epoch);
-    entry->set_batch(std::string(record.batch));
+  if (probe.has_unverified_end() && DecodePosition(probe.unverified_end()) < log_.last()) {
+    AddTail(probe, &reply);
   }
   reply.set_continuations(ReadContinuations(*context_->store, log_));
   reply.set_needs_snapshot(has_requested_snapshot_);
@@ -111,18 +123,27 @@ bool Replica::HandleRecord(const Section& section) {
 bool Replica::HandleSnapshotSection(const Section& section) {
   if (snapshot_receiver_ == nullptr) {
     matched_lsn_ = 0;
-    snapshot_receiver_ =
-        std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section, [this] {
-          snapshot_receiver_ = nullptr;
-          if (session_ != 0) SendProbeReply(/*includes_tail=*/false);
-          context_->schedule_advance();
-        });
+    snapshot_receiver_ = std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section,
+                                                            [this](bool is_installed) {
+                                                              snapshot_receiver_ = nullptr;
+                                                              if (!is_installed) CloseSession();
+                                                              if (session_ != 0)
+                                                                SendProbeReply(wire::Probe());
+                                                              context_->schedule_advance();
+                                                            });
   }
   return snapshot_receiver_->HandleSection(section);
 }
 
 void Replica::AdvanceCommit() {
   const Lsn stored_lsn = std::min(matched_lsn_, log_.durable_lsn());
+  const Lsn committed_lsn = std::min(primary_committed_lsn_, stored_lsn);
+  if (!context_->RequireSuccess(log_.Commit(committed_lsn))) return;
+  const bool is_ingesting = log_.committed().lsn < committed_lsn;
+  if (session_ != 0 && std::exchange(has_reported_ingestion_, is_ingesting) != is_ingesting) {
+    peer_->Send(
+        {is_ingesting ? Section::Kind::kIngesting : Section::Kind::kIngested, log_.id(), session_});
+  }
   if (stored_lsn > acknowledged_lsn_) {
     TL_CHECK(session_ != 0, "partition {}: LSN {} is matched without a session", log_.id(),
              stored_lsn);
@@ -131,7 +152,6 @@ void Replica::AdvanceCommit() {
     acknowledged_lsn_ < awaited_lsn_ ? peer_->Send(section) : peer_->Queue(section, Urgency::kLazy);
     acknowledged_lsn_ = stored_lsn;
   }
-  context_->RequireSuccess(log_.Commit(std::min(primary_committed_lsn_, stored_lsn)));
 }
 
 void Replica::CloseSession() {

@@ -40,7 +40,9 @@ class Replica {
   bool IsUnverified() const;
   bool CanOpenSession();
   void HandleProbe(const Section& section);
-  void SendProbeReply(bool includes_tail);
+  void SendProbeReply(const wire::Probe& probe);
+  // Adds the first of the records that a restarted primary lacks.
+  void AddTail(const wire::Probe& probe, wire::ProbeReply* reply) const;
   bool HandleRecord(const Section& section);
   bool HandleSnapshotSection(const Section& section);
   void CloseSession();
@@ -60,6 +62,7 @@ class Replica {
   Lsn acknowledged_lsn_ = 0;
   Lsn awaited_lsn_ = 0;  // The records after it are lazy.
   bool has_requested_snapshot_ = false;
+  bool has_reported_ingestion_ = false;
   uint64_t received_size_ = 0;
   uint64_t total_size_ = 0;  // What the catch-up is expected to take, or zero if that is unknown.
   std::unique_ptr<SnapshotReceiver> snapshot_receiver_;

@@ -25,6 +25,7 @@ constexpr int kMaxOutgoingSnapshotCount = 6;
 constexpr uint64_t kMinSnapshotBacklogSize = uint64_t{4} << 20;
 // Releases the snapshot of a copy that makes no progress.
 constexpr int kSnapshotTimeoutTickCount = 300;
+constexpr Duration kMaxSnapshotRetryDelay = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -44,7 +45,9 @@ bool ReplicaStream::IsObstructing() const {
          stalled_tick_count_ >= kReplicaTimeoutTickCount;
 }
 
-bool ReplicaStream::IsStalled() const { return stalled_tick_count_ >= kUnresponsiveTickCount; }
+bool ReplicaStream::IsStalled() const {
+  return stalled_tick_count_ >= kUnresponsiveTickCount || is_ingesting_;
+}
 
 void ReplicaStream::Probe(Epoch primary_epoch, std::optional<LogPosition> unverified_end) {
   if (HasSession() || !std::exchange(may_probe_, false)) return;
@@ -53,7 +56,10 @@ void ReplicaStream::Probe(Epoch primary_epoch, std::optional<LogPosition> unveri
   state_ = State::kProbing;
   wire::Probe probe;
   probe.set_primary_epoch(primary_epoch);
-  if (unverified_end) EncodePosition(*unverified_end, probe.mutable_unverified_end());
+  if (unverified_end) {
+    EncodePosition(*unverified_end, probe.mutable_unverified_end());
+    for (const LogPosition end : log_.GetEpochEnds()) EncodePosition(end, probe.add_epoch_ends());
+  }
   peer_->Send({Section::Kind::kProbe, log_.id(), session_, {}, 0, probe.SerializeAsString()});
 }
 
@@ -61,6 +67,7 @@ void ReplicaStream::CloseSession() {
   closed_session_lease_expiry_ = GetLeaseExpiry();
   may_probe_ |= state_ == State::kComparing;
   state_ = State::kClosed;
+  is_ingesting_ = false;
   has_sent_snapshot_ = false;
   partition_size_.reset();
   read_offset_.reset();
@@ -81,6 +88,11 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
       stalled_tick_count_ = 0;
       SendBacklog();
       break;
+    case Section::Kind::kIngesting:
+    case Section::Kind::kIngested:
+      is_ingesting_ = section.kind == Section::Kind::kIngesting;
+      context_->schedule_advance();
+      break;
     case Section::Kind::kSnapshotCredit:
       stalled_tick_count_ = 0;
       if (snapshot_sender_ != nullptr) snapshot_sender_->HandleCredit();
@@ -95,6 +107,7 @@ std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& sect
       }
       [[fallthrough]];
     default:
+      if (state_ == State::kSendingSnapshot) DelayNextSnapshot();
       CloseSession();
   }
   return std::nullopt;
@@ -127,7 +140,9 @@ bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
 }
 
 void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urgency) {
-  if (!is_required_ || !IsStreaming() || record.position.lsn != next_lsn_) return;
+  if (!IsStreaming()) return;
+  if (!is_required_) return context_->catch_up_monitor.CountAppendedRecord(record.batch.size());
+  if (record.position.lsn != next_lsn_) return;
   Section section = TakeRecord(record);
   if (urgency == Urgency::kLazy) section.kind = Section::Kind::kLazyRecord;
   peer_->Queue(section, urgency);
@@ -136,6 +151,7 @@ void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urg
 Section ReplicaStream::TakeRecord(const storage::LogRecord& record) {
   TL_CHECK(record.position.lsn == next_lsn_, "partition {}: the record has LSN {}, expected {}",
            log_.id(), record.position.lsn, next_lsn_);
+  if (!is_required_) context_->catch_up_monitor.CountSentRecord(record.batch.size());
   burst_size_ += sizeof(Section) + record.batch.size();
   sent_committed_lsn_ = std::min(log_.committed().lsn, next_lsn_++);
   return {Section::Kind::kRecord, log_.id(),           session_,
@@ -151,6 +167,11 @@ void ReplicaStream::SendCommit() {
 void ReplicaStream::SendBacklog() {
   if (state_ == State::kAwaitingSnapshot) return StartSnapshot();
   if (!IsStreaming()) return;
+  // The copy would keep the records in memory.
+  if (is_ingesting_ && !is_required_) {
+    is_nearly_caught_up_ = false;
+    return;
+  }
   if (next_lsn_ < log_.GetFirstCachedLsn()) return LocateStoredRecords();
   read_offset_.reset();
   const Lsn first_lsn = next_lsn_;
@@ -161,6 +182,7 @@ void ReplicaStream::SendBacklog() {
   if (is_at_end && next_lsn_ > first_lsn) ++catch_up_count_;
   is_nearly_caught_up_ = is_at_end && (is_required_ || burst_size_ <= kSmallBurstSize ||
                                        catch_up_count_ >= kMaxCatchUpCount);
+  if (is_nearly_caught_up_) snapshot_retry_delay_ = {};
 }
 
 void ReplicaStream::LocateStoredRecords() {
@@ -189,6 +211,8 @@ void ReplicaStream::FinishChunk(std::optional<storage::LogOffset> next_offset) {
 bool ReplicaStream::IsSnapshotFaster() {
   const uint64_t backlog_size = EstimateRemainingSize();
   if (backlog_size < kMinSnapshotBacklogSize || has_sent_snapshot_) return false;
+  // The log needs neither intact rows nor room for a second copy.
+  if (copy_->is_corrupt || snapshot_retry_delay_ > Duration::zero()) return false;
   if (!partition_size_) partition_size_ = context_->store->EstimateSize(log_.id(), {});
   return *partition_size_ != 0 && backlog_size >= *partition_size_ / 2;
 }
@@ -201,9 +225,10 @@ void ReplicaStream::RequireSnapshot() {
 }
 
 void ReplicaStream::StartSnapshot() {
-  // A snapshot erases the copy. So a required one must leave the in-sync set first, and a restarted
-  // primary needs it until the epoch of that drop has a committed record.
-  if (is_required_ || context_->outgoing_snapshot_count >= kMaxOutgoingSnapshotCount ||
+  // A snapshot replaces the log. So a required one must leave the in-sync set first, and a
+  // restarted primary needs it until the epoch of that drop has a committed record.
+  if (is_required_ || context_->GetTime() < next_snapshot_time_ ||
+      context_->outgoing_snapshot_count >= kMaxOutgoingSnapshotCount ||
       log_.committed().epoch < context_->GetPartition(log_.id()).epoch()) {
     return;
   }
@@ -218,8 +243,15 @@ void ReplicaStream::StartSnapshot() {
       context_, log_, peer_.get(), session_, [this](const Status& status) {
         spdlog::error("partition {}: cannot read a snapshot: {}", log_.id(), GetMessage(status));
         copy_->is_corrupt |= HasErrorCode(status, errors::kCorruption);
+        DelayNextSnapshot();
         CloseSession();
       });
+}
+
+void ReplicaStream::DelayNextSnapshot() {
+  snapshot_retry_delay_ =
+      std::clamp(2 * snapshot_retry_delay_, kTickPeriod, kMaxSnapshotRetryDelay);
+  next_snapshot_time_ = context_->GetTime() + snapshot_retry_delay_;
 }
 
 void ReplicaStream::RequestChecksum(std::string_view request) {

@@ -43,6 +43,8 @@ class ReplicaStream {
   bool IsCatchingUp() const { return HasSession() && !is_required_ && !peer_->IsUnresponsive(); }
   // Returns whether the copy is so close that requiring it delays commits only briefly.
   bool IsNearlyCaughtUp() const { return IsStreaming() && is_nearly_caught_up_; }
+  // Whether the copy must merge a load before it applies later records, and could serve.
+  bool is_ingesting() const { return is_ingesting_; }
   // Returns whether commits would wait long for the copy, or have already.
   bool IsObstructing() const;
 
@@ -98,6 +100,7 @@ class ReplicaStream {
   bool IsSnapshotFaster();
   void RequireSnapshot();
   void StartSnapshot();
+  void DelayNextSnapshot();
   uint64_t EstimateRemainingSize() const;
 
   ShardContext* context_;
@@ -119,10 +122,14 @@ class ReplicaStream {
   size_t burst_size_ = 0;
   int catch_up_count_ = 0;  // How often a backlog was sent to the end of the log.
   bool is_nearly_caught_up_ = false;
+  bool is_ingesting_ = false;
   // What this session has sent from the write-ahead log.
   uint64_t stored_record_count_ = 0;
   uint64_t stored_record_size_ = 0;
   bool has_sent_snapshot_ = false;  // In this session.
+  // After a failed snapshot, the next one waits twice as long as after the previous failure.
+  Duration snapshot_retry_delay_{};
+  MonotonicTime next_snapshot_time_ = MonotonicTime::min();
   bool needs_archive_ = false;  // The copy must save its records before a snapshot replaces them.
   // In the row store. Estimated once per session, because that can read an index block.
   std::optional<uint64_t> partition_size_;

@@ -40,6 +40,10 @@ class PrimaryObserver {
   // could replace them. New records would not commit. A partition starts unblocked.
   virtual void HandleBlockedChanged(PartitionId /*partition*/, bool /*is_blocked*/) {}
 
+  // Returns whether a successor would have to read back and apply a large commit. A planned move
+  // waits for its end.
+  virtual bool HasLargeCommit(PartitionId /*partition*/) { return false; }
+
   // A planned move begins. The observer holds back new transactions, lets open ones end within a
   // deadline, and then calls `drained` and appends nothing more. HandlePrimaryStopped() follows,
   // also if the move is cancelled, and drops a pending `drained`.
@@ -76,6 +80,9 @@ class ReplicatedLog {
   // that position, so a restarted copy could not ask for it. Drops `task` if the partition stops or
   // its witnesses do not answer.
   virtual void RunWhenWitnessed(PartitionId partition, Task task) = 0;
+
+  // Returns whether a copy may never catch up unless large writes slow down.
+  virtual bool IsCatchUpTooSlow() const { return false; }
 
   // Reports that a read of the partition's rows gave errors::kCorruption. If another copy is in
   // sync, that copy takes over and this one is rebuilt from it.

@@ -53,6 +53,9 @@ void RestartVerifier::CompareLogs(NodeId node_id, const wire::ProbeReply& reply)
     is_diverged_ |= is_reference && epoch_ends.back().epoch == log_->last().epoch;
   } else if (is_reference && !AdoptTail(reply)) {
     is_stale_ = true;
+  } else if (log_->last() < epoch_ends.back()) {
+    // The next probe gets more of the tail.
+    answers_[node_id].is_compared = false;
   }
 }
 
@@ -74,6 +77,9 @@ bool RestartVerifier::AdoptTail(const wire::ProbeReply& reply) {
       !CanTruncateLog(GetPartition(), log_->committed(), log_->last(), common_lsn)) {
     return false;
   }
+  lsn += reply.omitted_record_count();
+  // The tail of another copy has replaced omitted records since the probe.
+  if (common_lsn < lsn) return true;
   for (const wire::ProbeReply::Record& record : reply.tail()) {
     if (++lsn <= common_lsn) continue;
     log_->Append({record.epoch(), lsn}, record.batch(), *context_->log_writer, Urgency::kImmediate);

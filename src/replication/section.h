@@ -19,19 +19,22 @@ using SessionId = uint64_t;
 struct Section {
   enum class Kind : uint8_t {
     // From the primary.
-    kProbe,         // `payload` is a wire::Probe.
-    kRecord,        // `payload` is the batch at `position`. Also sets `committed_lsn`.
-    kLazyRecord,    // Like kRecord. It needs no sync or acknowledgement of its own.
-    kCommit,        // The logs agree up to `position.lsn`. Also sets `committed_lsn`.
-    kArchive,       // Begins a snapshot. The copy has diverged, and is first saved to a file.
-    kSnapshotRows,  // `payload` is a batch of rows.
-    kSnapshotEnd,   // `payload` is a batch of the metadata at `position`.
-    kChecksum,      // `payload` is a topology::ChecksumRequest for the state after `position.lsn`.
-    kProgress,      // About `position.lsn` bytes of a catch-up are still to be sent.
+    kProbe,             // `payload` is a wire::Probe.
+    kRecord,            // `payload` is the batch at `position`. Also sets `committed_lsn`.
+    kLazyRecord,        // Like kRecord. It needs no sync or acknowledgement of its own.
+    kCommit,            // The logs agree up to `position.lsn`. Also sets `committed_lsn`.
+    kArchive,           // Begins a snapshot. The copy has diverged, and is saved to a file.
+    kSnapshotRows,      // `payload` is a batch of rows.
+    kSnapshotMetadata,  // `payload` is the next part of a batch of the metadata.
+    kSnapshotEnd,       // The snapshot is complete, and has the state at `position`.
+    kChecksum,  // `payload` is a topology::ChecksumRequest for the state after `position.lsn`.
+    kProgress,  // About `position.lsn` bytes of a catch-up are still to be sent.
     // From the replica.
-    kProbeReply,      // `payload` is a wire::ProbeReply. Also sent after a snapshot's installation.
-    kAcknowledge,     // The records up to `position.lsn` are durable.
-    kSnapshotCredit,  // One kSnapshotRows has been stored.
+    kProbeReply,   // `payload` is a wire::ProbeReply. Also sent after a snapshot's installation.
+    kAcknowledge,  // The records up to `position.lsn` are durable.
+    kIngesting,  // A load must be merged before later records are applied, which can take minutes.
+    kIngested,   // That has ended.
+    kSnapshotCredit,  // One kSnapshotRows or kSnapshotMetadata has been stored.
     kClose,           // Ends the session and its lease. Session 0 only asks for a probe.
     kCount
   };

@@ -41,16 +41,28 @@ bool ShardContext::HasOtherInSyncCopy(const topology::Partition& partition) cons
   });
 }
 
-void ShardContext::Terminate(const Status& reason) const {
+bool ShardContext::CanRebuildStore(const Status& error) const {
   const auto is_expendable = [this](const topology::Partition& partition) {
     const topology::Copy* copy = topology::FindCopy(partition, local.node_id);
     return copy == nullptr || GetEndpoint(*copy) != local || HasOtherInSyncCopy(partition);
   };
-  if (HasErrorCode(reason, errors::kCorruption) && options.damaged_store_handler &&
-      std::ranges::all_of(control->GetMap()->state().partitions(), is_expendable)) {
-    options.damaged_store_handler();
-  }
+  return HasErrorCode(error, errors::kCorruption) && options.damaged_store_handler &&
+         std::ranges::all_of(control->GetMap()->state().partitions(), is_expendable);
+}
+
+void ShardContext::Terminate(const Status& reason) const {
+  if (CanRebuildStore(reason)) options.damaged_store_handler();
   environment.runtime->Terminate(reason);
+}
+
+void ShardContext::RecordStart(MonotonicTime start_time) {
+  constexpr Duration kMaxStartDuration = std::chrono::milliseconds(50);
+  constexpr Duration kPauseDuration = std::chrono::milliseconds(10);
+  const MonotonicTime now = GetTime();
+  start_duration += now - start_time;
+  if (start_duration < kMaxStartDuration) return;
+  start_duration = {};
+  next_start_time = now + kPauseDuration;
 }
 
 topology::PartitionChange* AddChange(const ShardContext& context, PartitionId id,

@@ -9,6 +9,7 @@
 #include "io/blocking_tasks.h"
 #include "io/environment.h"
 #include "replication/aggregator_poller.h"
+#include "replication/catch_up_monitor.h"
 #include "replication/options.h"
 #include "replication/partition_log.h"
 #include "replication/peer.h"
@@ -60,6 +61,12 @@ struct ShardContext {
     return status.ok();
   }
   void Terminate(const Status& reason) const;
+  // Returns whether `error` is damage of the row store, and other leaves can replace all its
+  // copies.
+  bool CanRebuildStore(const Status& error) const;
+
+  // Follows the start of a primary that began at `start_time`, and sets `next_start_time`.
+  void RecordStart(MonotonicTime start_time);
 
   io::Environment environment;
   Options options;
@@ -86,6 +93,10 @@ struct ShardContext {
   size_t max_cached_size_per_copy = 0;
   int outgoing_snapshot_count = 0;
   SnapshotPacer snapshot_pacer;
+  CatchUpMonitor catch_up_monitor;
+  // A start reads back the partition's large commits. Many in a row would look like a stalled loop.
+  MonotonicTime next_start_time = MonotonicTime::min();
+  Duration start_duration{};  // Since the last pause.
 };
 
 // The state of a copy that outlasts its roles as primary and replica.

@@ -239,16 +239,22 @@ void ShardReplicator::HandleLogSynced() {
 }
 
 void ShardReplicator::HandleTick() {
+  const Status store_error = context_.store->GetBackgroundError();
+  // The next write would have the same effect, but a degraded leaf gets none.
+  if (context_.CanRebuildStore(store_error) && context_.IsBootRegistered()) {
+    return context_.Terminate(store_error);
+  }
   const storage::FrameNumber durable_frame = log_writer_->durable_frame();
   if (durable_frame > durable_frame_at_tick_ || durable_frame >= last_frame_at_tick_) {
     progress_.is_write_stalled = context_.store->IsWriteStalled();
-    progress_.store_error = context_.store->GetBackgroundError();
+    progress_.store_error = store_error;
     context_.control->ReportShardProgress(std::exchange(progress_, {}));
   }
   durable_frame_at_tick_ = durable_frame;
   last_frame_at_tick_ = log_writer_->GetLastFrame();
 
   context_.snapshot_pacer.HandleTick();
+  context_.catch_up_monitor.HandleTick();
   peers_.HandleTick();
   witnesses_.HandleTick();
   for (auto& [id, copy] : copies_) {

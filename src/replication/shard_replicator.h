@@ -33,6 +33,7 @@ class ShardReplicator final : public ReplicatedLog {
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
   void RunWhenWitnessed(PartitionId partition, Task task) override;
+  bool IsCatchUpTooSlow() const override { return context_.catch_up_monitor.IsTooSlow(); }
   void ReportCorruption(PartitionId partition) override;
 
  private:

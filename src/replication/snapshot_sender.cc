@@ -6,6 +6,7 @@ namespace twinleaf::replication {
 namespace {
 
 constexpr int kInitialCreditCount = 4;
+constexpr size_t kMetadataPartSize = size_t{256} << 10;
 constexpr uint64_t kEstimatePeriod = 16;  // In chunks.
 
 }  // namespace
@@ -34,6 +35,7 @@ void SnapshotSender::HandleCredit() {
 
 void SnapshotSender::ScheduleRead() {
   if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
+  if (scan_->is_finished()) return SendMetadata();
   is_reading_ = true;
   const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
   delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReadRows(); }) : ReadRows();
@@ -61,12 +63,24 @@ void SnapshotSender::HandleRowsRead(const Status& status) {
     --credit_count_;
     peer_->Send({Section::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
   }
-  if (scan_->is_finished()) {
-    peer_->Send(
-        {Section::Kind::kSnapshotEnd, partition_, session_, position_, 0, scan_->metadata()});
-    scan_ = nullptr;
-  }
   ScheduleRead();
+}
+
+// The metadata includes the rows of commits in progress, so it can exceed the size of a message.
+void SnapshotSender::SendMetadata() {
+  const std::string_view metadata = scan_->metadata();
+  for (; sent_metadata_size_ < metadata.size(); sent_metadata_size_ += kMetadataPartSize) {
+    if (credit_count_ == 0) return;
+    --credit_count_;
+    peer_->Send({Section::Kind::kSnapshotMetadata,
+                 partition_,
+                 session_,
+                 {},
+                 0,
+                 metadata.substr(sent_metadata_size_, kMetadataPartSize)});
+  }
+  peer_->Send({Section::Kind::kSnapshotEnd, partition_, session_, position_});
+  scan_ = nullptr;
 }
 
 }  // namespace twinleaf::replication

@@ -29,6 +29,7 @@ class SnapshotSender {
   void ScheduleRead();
   void ReadRows();
   void HandleRowsRead(const Status& status);
+  void SendMetadata();
 
   ShardContext* context_;
   Peer* peer_;
@@ -40,6 +41,7 @@ class SnapshotSender {
   int credit_count_;
   uint64_t chunk_count_ = 0;
   uint64_t remaining_size_ = 0;
+  size_t sent_metadata_size_ = 0;
   bool is_reading_ = false;
   io::Timer pacing_timer_;
   WeakPointerFactory<SnapshotSender> weak_factory_{this};

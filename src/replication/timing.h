@@ -41,6 +41,8 @@ inline constexpr Duration kEvidenceReportDelay = std::chrono::seconds(4);
 // A drained primary serves again if the master has not completed the move within this time.
 inline constexpr Duration kHandOverTimeout = std::chrono::seconds(1);
 inline constexpr Duration kMoveRetryDelay = std::chrono::seconds(2);
+// A move waits this long for the end of large commits.
+inline constexpr Duration kLargeCommitTimeout = std::chrono::seconds(20);
 
 }  // namespace twinleaf::replication
 

@@ -9,6 +9,7 @@ struct BlockCounts {
   uint64_t miss_count = 0;
   uint64_t checksum_count = 0;
   uint64_t insertion_count = 0;
+  uint64_t unreadable_count = 0;
 };
 
 thread_local BlockCounts thread_counts;
@@ -36,6 +37,8 @@ std::shared_ptr<rocksdb::Statistics> CreateBlockLoadMonitor() {
   return std::make_shared<BlockStatistics>();
 }
 
+void RecordUnreadableBlock() { ++thread_counts.unreadable_count; }
+
 rocksdb::Status MoveIterator(const rocksdb::Iterator& iterator, bool is_cache_only,
                              absl::FunctionRef<void()> move) {
   thread_counts = {};
@@ -43,7 +46,8 @@ rocksdb::Status MoveIterator(const rocksdb::Iterator& iterator, bool is_cache_on
   if (!iterator.Valid() && !iterator.status().ok()) return iterator.status();
   if (thread_counts.miss_count <= thread_counts.insertion_count) return rocksdb::Status::OK();
   if (is_cache_only) return rocksdb::Status::Incomplete();
-  return thread_counts.checksum_count > thread_counts.insertion_count
+  return thread_counts.checksum_count + thread_counts.unreadable_count >
+                 thread_counts.insertion_count
              ? rocksdb::Status::Corruption("a block of a table file is damaged")
              : rocksdb::Status::IOError("cannot read a block of a table file");
 }

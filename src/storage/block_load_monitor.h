@@ -17,6 +17,9 @@ namespace twinleaf::storage {
 // follows. This returns the value for the database's `Options::statistics`, which delivers them.
 std::shared_ptr<rocksdb::Statistics> CreateBlockLoadMonitor();
 
+// Makes a discarded error of this thread count as damage: the disk cannot read the block.
+void RecordUnreadableBlock();
+
 // Calls `move`, which moves `iterator`. Returns the iterator's status, or the error that it has
 // discarded; after an error its position is meaningless. The iterator must fill the cache.
 rocksdb::Status MoveIterator(const rocksdb::Iterator& iterator, bool is_cache_only,

@@ -44,15 +44,20 @@ std::string CheckpointingRowStore::EncodeState(const Metadata& metadata, LogPosi
   return state;
 }
 
-Status CheckpointingRowStore::RestoreState(PartitionId partition, std::string_view state) {
+StatusOr<LogPosition> CheckpointingRowStore::DecodeState(PartitionId partition,
+                                                         std::string_view state,
+                                                         Metadata* metadata) {
   ByteReader reader(state);
-  PartitionState& restored = partitions_[partition];
-  restored.position = {reader.ReadVarint(), reader.ReadVarint()};
-  const auto apply = [&](const Mutation& mutation) {
-    ApplyToMetadata(mutation, restored.metadata);
-  };
-  if (reader.ok() && VisitMutations(reader.remaining(), apply)) return OkStatus();
+  const LogPosition position{reader.ReadVarint(), reader.ReadVarint()};
+  const auto apply = [&](const Mutation& mutation) { ApplyToMetadata(mutation, *metadata); };
+  if (reader.ok() && VisitMutations(reader.remaining(), apply)) return position;
   return MakeError(errors::kCorruption, "the checkpoint of partition {} is malformed", partition);
+}
+
+Status CheckpointingRowStore::RestoreState(PartitionId partition, std::string_view state) {
+  PartitionState& restored = partitions_[partition];
+  TL_ASSIGN_OR_RETURN(restored.position, DecodeState(partition, state, &restored.metadata));
+  return OkStatus();
 }
 
 std::map<PartitionId, LogPosition> CheckpointingRowStore::GetAppliedPositions() const {

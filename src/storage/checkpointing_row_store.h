@@ -21,6 +21,8 @@ class CheckpointingRowStore : public RowStore {
   static constexpr std::string_view kFirstRowKey = "\1";
 
   static std::string EncodeState(const Metadata& metadata, LogPosition position);
+  static StatusOr<LogPosition> DecodeState(PartitionId partition, std::string_view state,
+                                           Metadata* metadata);
 
   std::map<PartitionId, LogPosition> GetAppliedPositions() const final;
   Status Apply(PartitionId partition, LogPosition position, std::string_view batch) final;

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_STORAGE_COMPACTION_MONITOR_H_
 #define TWINLEAF_STORAGE_COMPACTION_MONITOR_H_
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 
@@ -8,8 +9,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <mutex>
+#include <optional>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace twinleaf::storage {
 
@@ -17,13 +20,17 @@ namespace twinleaf::storage {
 // needs no lock of the database to learn its state. Thread-safe.
 class CompactionMonitor final : public rocksdb::EventListener {
  public:
+  // See GetCompactionError() for `headroom_size`.
+  explicit CompactionMonitor(uint64_t headroom_size) : headroom_size_(headroom_size) {}
+
   // Returns the largest number of level-0 files that a read of one key can need. Ingested files lie
   // side by side, so they count once however many they are.
   size_t GetLevel0Depth() const { return level0_depth_.load(std::memory_order_relaxed); }
 
-  // Returns the error of the latest failed compaction, until one of a similar size has succeeded or
-  // none is needed. Small ones still succeed on a disk that is nearly full.
-  Status GetCompactionError() const;
+  // Returns the error of the latest failed compaction. A lack of space lasts until `get_free_size`
+  // has shown room for that compaction and `headroom_size` more bytes in all calls of 2 s. Other
+  // compactions do not end it: some succeed on a nearly full disk, and an idle store runs none.
+  Status GetCompactionError(MonotonicTime now, absl::FunctionRef<uint64_t()> get_free_size);
 
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override;
   // Lowers the priority of the thread, which RocksDB itself can only do to the lowest one.
@@ -37,9 +44,12 @@ class CompactionMonitor final : public rocksdb::EventListener {
 
   std::mutex measurement_mutex_;
   std::atomic<size_t> level0_depth_ = 0;
-  mutable std::mutex error_mutex_;
+  const uint64_t headroom_size_;
+  std::mutex error_mutex_;
   Status compaction_error_;
-  uint64_t failed_input_size_ = 0;
+  bool lacks_space_ = false;
+  uint64_t failed_input_size_ = 0;  // Zero once a compaction of a similar size has succeeded.
+  std::optional<MonotonicTime> recovery_start_time_;
 };
 
 }  // namespace twinleaf::storage

@@ -19,6 +19,9 @@ namespace {
 constexpr size_t kThreadCount = 2;
 constexpr int kBuildNiceness = 10;
 constexpr uint64_t kMaxFileSize = uint64_t{64} << 20;
+// Beyond this many files of one load and partition, small indexes share files of this size.
+constexpr size_t kMaxSmallFileCount = 8;
+constexpr uint64_t kMinSharedFileSize = uint64_t{4} << 20;
 
 class LoadPartitioner final : public rocksdb::SstPartitioner {
  public:
@@ -108,14 +111,15 @@ class RocksDbIngester::Load {
     return entries.status();
   }
 
-  // Writes the current entry and some that follow. A file has entries of one index, so that its
-  // range covers no other keys. Returns whether `entries` is at a further entry.
+  // Writes the current entry and some that follow. A file normally has entries of one index, so
+  // that its range covers no other keys. Returns whether `entries` is at a further entry.
   StatusOr<bool> BuildFile(Cursor& entries) {
     const auto writer = CreateTableWriter(owner_.database_->GetOptions());
     paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
     TL_RETURN_IF_ERROR(ConvertStatus(writer->Open(paths_.back())));
     const std::string index_prefix(entries.key().substr(0, access::kIndexPrefixSize));
     std::string key = EncodeRocksDbKey(partition_, "");
+    const uint64_t min_size = paths_.size() > kMaxSmallFileCount ? kMinSharedFileSize : 0;
     bool has_entry = true;
     do {
       if (is_cancelled_) return MakeCancellationError();
@@ -126,8 +130,8 @@ class RocksDbIngester::Load {
       }
       ++entry_count_;
       has_entry = entries.Next();
-    } while (has_entry && entries.key().starts_with(index_prefix) &&
-             writer->FileSize() < kMaxFileSize);
+    } while (has_entry && writer->FileSize() <
+                              (entries.key().starts_with(index_prefix) ? kMaxFileSize : min_size));
     TL_RETURN_IF_ERROR(ConvertStatus(writer->Finish()));
     return has_entry;
   }

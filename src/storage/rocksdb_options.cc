@@ -15,8 +15,8 @@
 #include "storage/block_load_monitor.h"
 #include "storage/key_prefix.h"
 #include "storage/rocksdb_ingester.h"
-#include "storage/table_files.h"
 #include "storage/tree_memtable.h"
+#include "storage/uncached_snapshot.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -55,12 +55,12 @@ std::shared_ptr<rocksdb::Cache> CreateBlockCache(size_t capacity) {
   options.capacity = capacity;
   options.num_shard_bits = std::countr_zero(std::bit_floor(shard_count));
   options.high_pri_pool_ratio = 0.9;
-  return rocksdb::NewLRUCache(options);
+  return WrapBlockCache(rocksdb::NewLRUCache(options));
 }
 
 rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
                                     const std::shared_ptr<rocksdb::Cache>& cache,
-                                    io::WorkerPool* workers) {
+                                    rocksdb::Env* environment, io::WorkerPool* workers) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = cache;
   table.checksum = rocksdb::kXXH3;
@@ -72,7 +72,7 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
 
   rocksdb::Options options;
   options.create_if_missing = true;
-  options.env = GetTableFileEnvironment();
+  options.env = environment;
   options.prefix_extractor = CreatePrefixExtractor();
   // Filters for the last level would take ten times the memory of all others.
   options.optimize_filters_for_hits = true;
@@ -118,7 +118,7 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
 std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options) {
   return std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), options, nullptr,
                                                   /*invalidate_page_cache=*/false,
-                                                  rocksdb::Env::IO_TOTAL, /*skip_filters=*/true);
+                                                  rocksdb::Env::IO_LOW, /*skip_filters=*/true);
 }
 
 }  // namespace twinleaf::storage

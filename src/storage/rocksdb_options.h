@@ -23,7 +23,7 @@ std::shared_ptr<rocksdb::Cache> CreateBlockCache(size_t capacity);
 
 rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
                                     const std::shared_ptr<rocksdb::Cache>& cache,
-                                    io::WorkerPool* workers);
+                                    rocksdb::Env* environment, io::WorkerPool* workers);
 
 // Returns a writer of files for ingestion. They belong in the last level, so they get no filters.
 std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options);

@@ -1,9 +1,10 @@
 #include "storage/rocksdb_row_store.h"
 
 #include <rocksdb/db.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
+#include <filesystem>
 #include <utility>
 #include <vector>
 
@@ -15,13 +16,16 @@
 #include "storage/block_load_monitor.h"
 #include "storage/checkpointing_row_store.h"
 #include "storage/compaction_monitor.h"
+#include "storage/disk_reserve.h"
 #include "storage/rocksdb_ingester.h"
 #include "storage/rocksdb_loader.h"
 #include "storage/rocksdb_options.h"
 #include "storage/rocksdb_reader.h"
 #include "storage/row_cache.h"
 #include "storage/space_reclaimer.h"
+#include "storage/store_salvage.h"
 #include "storage/table_files.h"
+#include "storage/uncached_snapshot.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -32,6 +36,9 @@ constexpr size_t kMebibyte = size_t{1} << 20;
 constexpr size_t kFixedMemorySize = 64 * kMebibyte;
 // For memory limits under 128 MiB, which the fixed memory and the statements can exceed anyway.
 constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
+// With one write buffer, the disk space that a shard keeps free: two segments of the log.
+constexpr size_t kReservedLogSize = 32 * kMebibyte;
+constexpr char kSalvageSuffix[] = ".salvaged";
 constexpr size_t kMaxStagedSize = 8 << 10;
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
 
@@ -44,10 +51,12 @@ size_t GetStoreMemorySize(size_t memory_limit) {
 
 class RocksDbRowStore final : public CheckpointingRowStore {
  public:
-  RocksDbRowStore(std::unique_ptr<rocksdb::DB> database,
-                  const CompactionMonitor* compaction_monitor, std::string load_directory,
-                  const io::Environment& environment, size_t cache_capacity)
-      : database_(std::move(database)),
+  RocksDbRowStore(std::shared_ptr<rocksdb::Env> file_environment,
+                  std::unique_ptr<rocksdb::DB> database, CompactionMonitor* compaction_monitor,
+                  std::string load_directory, const io::Environment& environment,
+                  size_t cache_capacity)
+      : file_environment_(std::move(file_environment)),
+        database_(std::move(database)),
         compaction_monitor_(*compaction_monitor),
         load_directory_(std::move(load_directory)),
         environment_(environment),
@@ -90,6 +99,12 @@ class RocksDbRowStore final : public CheckpointingRowStore {
 
   std::shared_ptr<RowReader> CreateSnapshot() override { return reader_.CreateSnapshot(); }
 
+  std::shared_ptr<RowReader> CreateUncachedSnapshot() override {
+    // The reads of an ordinary snapshot return the error of the write.
+    return WriteStagedMutations().ok() ? CreateUncachedRocksDbSnapshot(database_.get())
+                                       : CreateSnapshot();
+  }
+
   std::optional<MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) override {
     return ReadWithoutWaiting(read);
   }
@@ -112,18 +127,12 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         *database_, {EncodeRocksDbKey(partition, first_key), EncodeRocksDbRangeEnd(partition, "")});
   }
 
-  StatusOr<std::unique_ptr<PartitionLoader>> CreateLoader(PartitionId partition) override {
-    // An abandoned loader may have finished, so its rows are deleted like those of a partition.
-    if (!uninstalled_partitions_.insert(partition).second) {
-      CheckpointingRowStore::InstallPartition(partition, {}, {});
-    }
-    TL_RETURN_IF_ERROR(DropPartition(partition));
-    return CreateRocksDbLoader(database_.get(), &reclaimer_, partition,
+  std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) override {
+    return CreateRocksDbLoader(database_.get(), &reclaimer_, environment_.disk, partition,
                                fmt::format("{}/{}-", load_directory_, ++loader_count_));
   }
 
   void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) override {
-    uninstalled_partitions_.erase(partition);
     reader_.InvalidatePartition(partition);
     CheckpointingRowStore::InstallPartition(partition, std::move(metadata), position);
   }
@@ -138,7 +147,12 @@ class RocksDbRowStore final : public CheckpointingRowStore {
            compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth / 2;
   }
 
-  Status GetBackgroundError() const override { return compaction_monitor_.GetCompactionError(); }
+  Status GetBackgroundError() const override {
+    return compaction_monitor_.GetCompactionError(environment_.clock->GetMonotonicTime(), [this] {
+      uint64_t size = 0;
+      return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : 0;
+    });
+  }
 
  private:
   uint64_t CountImmutableMemtables() const {
@@ -202,9 +216,12 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     return staged_status_;
   }
 
-  // A call of RocksDB costs more than a row, and the cache answers most reads without it.
+  // A call of RocksDB costs more than a row, and the cache answers most reads without it. A
+  // range deletion frees space only once it is written.
   Status FinishRecord() override {
-    return staged_batch_.GetDataSize() < kMaxStagedSize ? staged_status_ : WriteStagedMutations();
+    return staged_batch_.GetDataSize() < kMaxStagedSize && staged_range_deletions_.empty()
+               ? staged_status_
+               : WriteStagedMutations();
   }
 
   // Caches the empty key range, so that the pages hold the rows to come until they are evicted.
@@ -223,8 +240,9 @@ class RocksDbRowStore final : public CheckpointingRowStore {
         });
   }
 
+  const std::shared_ptr<rocksdb::Env> file_environment_;
   const std::unique_ptr<rocksdb::DB> database_;
-  const CompactionMonitor& compaction_monitor_;  // The database owns it.
+  CompactionMonitor& compaction_monitor_;  // The database owns it.
   const std::string load_directory_;
   const io::Environment environment_;
   RowCache reader_;
@@ -236,23 +254,32 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   std::vector<KeyRange> staged_range_deletions_;
   Status staged_status_;  // The first error of a write, which all later calls return.
   uint64_t loader_count_ = 0;
-  std::set<PartitionId> uninstalled_partitions_;  // A loader has been created for each.
   mutable MonotonicTime next_stall_check_time_;
   mutable uint64_t immutable_count_ = 0;
 };
 
-// Creates the directories, removes the files of interrupted loads and checks the format version.
+// Creates the directories and checks the format version.
 Status PrepareDirectory(io::Disk& disk, const std::string& directory,
                         const std::string& load_directory) {
   TL_RETURN_IF_ERROR(disk.CreateDirectories(load_directory));
-  TL_ASSIGN_OR_RETURN(const auto names, disk.ListDirectory(load_directory));
-  for (const std::string& name : names) {
-    TL_RETURN_IF_ERROR(disk.RemoveFile(fmt::format("{}/{}", load_directory, name)));
-  }
   const std::string path = directory + "/format";
   Status status = io::ReadCheckedFile(disk, path, kFormatVersion).status();
   if (!HasErrorCode(status, errors::kFileNotFound)) return status;
   return io::WriteCheckedFile(disk, path, kFormatVersion, "");
+}
+
+StatusOr<std::unique_ptr<rocksdb::DB>> OpenDatabase(const rocksdb::Options& options,
+                                                    const std::string& directory) {
+  // RocksDB would create an empty database, and delete the table files as obsolete.
+  std::vector<std::string> names;
+  TL_RETURN_IF_ERROR(ConvertStatus(options.env->GetChildren(directory, &names)));
+  if (std::ranges::count(names, "CURRENT") == 0 &&
+      std::ranges::any_of(names, [](const std::string& name) { return name.ends_with(".sst"); })) {
+    return MakeError(errors::kCorruption, "{} has table files but no file CURRENT", directory);
+  }
+  rocksdb::DB* database = nullptr;
+  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory, &database)));
+  return std::unique_ptr<rocksdb::DB>(database);
 }
 
 // While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops all keys with
@@ -275,24 +302,58 @@ RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count
   const size_t shard_size = (total_size - block_cache_size) / shard_count;
   write_buffer_size_ = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
   row_cache_size_ = shard_size - std::min(shard_size, kMaxWriteBufferCount * write_buffer_size_);
+  reserved_disk_size_ = shard_count * (kReservedLogSize + write_buffer_size_);
+  file_environment_ = CreateEnvironmentWithReserve(GetTableFileEnvironment(), reserved_disk_size_);
 }
 
 StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
     const std::string& directory, const io::Environment& environment) const {
+  io::Disk& disk = *environment.disk;
+  const std::string salvage_directory = directory + kSalvageSuffix;
+  const bool is_salvaged =
+      HasErrorCode(disk.ListDirectory(directory).status(), errors::kFileNotFound) &&
+      disk.ListDirectory(salvage_directory).ok();
+  if (!is_salvaged) {
+    StatusOr<std::unique_ptr<RowStore>> store = OpenIntactStore(directory, environment);
+    if (!HasErrorCode(store.status(), errors::kCorruption)) return store;
+    spdlog::error("cannot open the row store in {}: {}", directory, GetMessage(store.status()));
+    TL_RETURN_IF_ERROR(SalvageStore(directory, salvage_directory, environment));
+    TL_RETURN_IF_ERROR(QuarantineDirectory(disk, directory));
+  }
+  TL_RETURN_IF_ERROR(disk.RenameFile(salvage_directory, directory));
+  return OpenIntactStore(directory, environment);
+}
+
+StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenIntactStore(
+    const std::string& directory, const io::Environment& environment) const {
   const std::string load_directory = directory + "/load";
   TL_RETURN_IF_ERROR(PrepareDirectory(*environment.disk, directory, load_directory));
-  rocksdb::DB* database = nullptr;
-  rocksdb::Options options =
-      MakeRocksDbOptions(write_buffer_size_, block_cache_, environment.workers);
-  const auto compaction_monitor = std::make_shared<CompactionMonitor>();
+  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+                                                file_environment_.get(), environment.workers);
+  const auto compaction_monitor = std::make_shared<CompactionMonitor>(reserved_disk_size_);
   options.listeners = {compaction_monitor};
-  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory, &database)));
-  auto store = std::make_unique<RocksDbRowStore>(std::unique_ptr<rocksdb::DB>(database),
+  TL_ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, OpenDatabase(options, directory));
+  TL_RETURN_IF_ERROR(RaiseSequenceNumberAboveZero(*database));
+  TL_RETURN_IF_ERROR(RecoverLoadDirectory(*database, *environment.disk, load_directory));
+  auto store = std::make_unique<RocksDbRowStore>(file_environment_, std::move(database),
                                                  compaction_monitor.get(), load_directory,
                                                  environment, row_cache_size_);
-  TL_RETURN_IF_ERROR(RaiseSequenceNumberAboveZero(*database));
   TL_RETURN_IF_ERROR(store->RestoreStates());
   return store;
+}
+
+Status RocksDbStoreFactory::SalvageStore(const std::string& source_directory,
+                                         const std::string& target_directory,
+                                         const io::Environment& environment) const {
+  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+                                                file_environment_.get(), environment.workers);
+  options.disable_auto_compactions = true;
+  TL_ASSIGN_OR_RETURN(const auto source, OpenDatabase(options, source_directory));
+  std::error_code error;
+  std::filesystem::remove_all(target_directory, error);
+  if (error) return MakeSystemError(error.value(), "cannot remove " + target_directory);
+  TL_ASSIGN_OR_RETURN(const auto target, OpenIntactStore(target_directory, environment));
+  return CopyIntactPartitions(*source, *target);
 }
 
 }  // namespace twinleaf::storage

@@ -26,6 +26,8 @@ namespace twinleaf::storage {
 
 // See RowStore::Apply().
 inline constexpr ErrorCode kIngestionPending{60081, "HY000"};
+// The disk has no room for the new copy of a PartitionLoader. The store is unchanged.
+inline constexpr ErrorCode kNoSpaceForCopy{60083, "HY000"};
 
 enum class ReadMode {
   kCacheOnly,  // Fails with errors::kCacheMiss instead of reading the disk.
@@ -59,8 +61,8 @@ class RowReader {
                                        ScanDirection direction, ReadMode mode) = 0;
 };
 
-// Builds a new copy of a partition. Its calls block, and are made one at a time on any thread.
-// Destroying it discards what has not been installed.
+// Builds a new copy of a partition beside the present one. Its calls block, and are made one at a
+// time on any thread. Destroying it before Finish() has succeeded discards the new copy.
 class PartitionLoader {
  public:
   virtual ~PartitionLoader() = default;
@@ -68,9 +70,13 @@ class PartitionLoader {
   // Adds a batch of puts of rows. Keys ascend within and across calls.
   virtual Status AddRows(std::string_view batch) = 0;
 
-  // Makes the rows, `metadata` and `position` durable. A crash before the return leaves the
-  // partition complete or absent. RowStore::InstallPartition() must follow.
+  // Makes the rows, `metadata` and `position` durable. After a crash, the store has the old copy or
+  // the new one, and the new one if this call has returned. RowStore::DropPartition(), Publish()
+  // and RowStore::InstallPartition() must follow, and no Apply() may come between.
   virtual Status Finish(const Metadata& metadata, LogPosition position) = 0;
+
+  // Moves the finished copy into the store.
+  virtual Status Publish() = 0;
 };
 
 // The committed state of the partitions of one leaf shard. Used on the shard's loop, and so are
@@ -102,6 +108,8 @@ class RowStore : public RowReader {
   // Returns the present rows of all partitions. Any threads may read and destroy the snapshot,
   // which must not outlive the store.
   virtual std::shared_ptr<RowReader> CreateSnapshot() = 0;
+  // Like CreateSnapshot(), but its blocking reads bypass all caches, and so find damaged files.
+  virtual std::shared_ptr<RowReader> CreateUncachedSnapshot() { return CreateSnapshot(); }
 
   // Runs `read`, which must not suspend its fiber. Its cache-only reads of this store and its
   // snapshots may also take some blocks from the operating system's cache. Returns the first block
@@ -123,9 +131,7 @@ class RowStore : public RowReader {
   // as it was.
   virtual Status DropPartition(PartitionId partition) = 0;
 
-  // Drops `partition` and returns a loader for its new contents. Nothing may be applied to the
-  // partition until InstallPartition() has published what the loader has finished.
-  virtual StatusOr<std::unique_ptr<PartitionLoader>> CreateLoader(PartitionId partition) = 0;
+  virtual std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) = 0;
   virtual void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) = 0;
 
   // Returns whether compaction is so far behind that new writes should be refused.

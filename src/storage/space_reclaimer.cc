@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <utility>
 
 #include "storage/rocksdb_reader.h"
@@ -94,6 +95,13 @@ void SpaceReclaimer::ReclaimRange(KeyRange range) {
   const std::lock_guard lock(mutex_);
   pending_ranges_.push_back(std::move(range));
   if (pending_ranges_.size() == 1) thread_.Submit([this] { LogFailure(ReclaimPendingRanges()); });
+}
+
+void SpaceReclaimer::WaitForPendingRanges(Duration timeout) {
+  std::promise<void> promise;
+  const std::future<void> future = promise.get_future();
+  thread_.Submit([promise = std::move(promise)]() mutable { promise.set_value(); });
+  future.wait_for(timeout);
 }
 
 Status SpaceReclaimer::ReclaimPendingRanges() {

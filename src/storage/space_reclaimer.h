@@ -11,6 +11,7 @@
 
 #include "base/key_range.h"
 #include "base/status.h"
+#include "base/time.h"
 #include "io/linux/thread_pool.h"
 
 namespace twinleaf::storage {
@@ -27,6 +28,9 @@ class SpaceReclaimer {
   // `range` is a bounded range of RocksDB keys whose deletion the database has applied. It may get
   // new rows at any time, and snapshots keep the old ones.
   void ReclaimRange(KeyRange range);
+
+  // Blocks until the ranges of earlier calls have been handled, or for `timeout`.
+  void WaitForPendingRanges(Duration timeout);
 
   // Rewrites the files that overlap `range`, a bounded range of RocksDB keys, without the rows and
   // the deletion markers that no snapshot needs. Blocks, but does not block writers. Every manual

@@ -12,13 +12,18 @@
 // them.
 namespace twinleaf::storage {
 
-// Returns the value for `Options::env`.
+// Returns the value for `Options::env`. Its table files keep at most half of the descriptors of the
+// process; further ones are opened for each read.
 rocksdb::Env* GetTableFileEnvironment();
 
 // Runs `read`, during which a file read of this thread fails instead of waiting for the disk. So do
 // all after about half a millisecond's worth. Returns the first block that was not cached.
 std::optional<MissingBlock> ReadWithoutWaiting(absl::FunctionRef<void()> read);
 bool IsReadingWithoutWaiting();
+
+// Runs `read`, during which the file reads of this thread bypass the operating system's cache.
+void ReadFromDisk(absl::FunctionRef<void()> read);
+bool IsReadingFromDisk();
 
 }  // namespace twinleaf::storage
 

@@ -1,7 +1,10 @@
 """BACKUP DATABASE and RESTORE DATABASE on real processes."""
 
+import fcntl
 import json
+import random
 import shutil
+import signal
 import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -325,3 +328,66 @@ def test_restored_view_reads_the_restored_tables(start_cluster):
         query(connection, "RESTORE DATABASE restored FROM 'views'")
         query(connection, "DELETE FROM source.source")
         assert list(query(connection, "SELECT * FROM restored.ids")) == [(1, 1)]
+
+
+def test_restore_of_definitions_that_take_over_half_of_the_catalog(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
+    columns = ", ".join(f"c{index} INT COMMENT '{'x' * 1000}'" for index in range(240))
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE d")
+        for index in range(36):
+            query(connection, f"CREATE TABLE d.t{index} (id INT PRIMARY KEY, {columns})")
+        query(connection, "INSERT INTO d.t9 (id) VALUES (1)")
+        query(connection, "BACKUP DATABASE d TO 'd'")
+        assert "would exceed its limit" in get_error(connection, "RESTORE DATABASE e FROM 'd'")[1]
+        query(connection, "DROP DATABASE d")
+        query(connection, "RESTORE DATABASE d FROM 'd'")
+        assert query(connection, "SELECT id FROM d.t9") == [(1,)]
+
+
+def test_restore_fits_the_minimum_memory_limit(start_cluster, tmp_path):
+    cluster = start_cluster(leaves=2, threads=1, partitions=8, memory_limit="128MiB")
+    share_backup_directory(cluster)
+    row_count, path, generator = 300_000, tmp_path / "rows.tsv", random.Random(1)
+    with path.open("w") as file:
+        for index in range(row_count):
+            print(*(generator.randbytes(18).hex() for _ in range(2)), index, sep="\t", file=file)
+    with cluster.connect(local_infile=True) as connection:
+        query(connection, "CREATE DATABASE d")
+        query(
+            connection,
+            "CREATE TABLE d.t (id CHAR(36) PRIMARY KEY, a CHAR(36), b INT,"
+            " KEY (a, b), KEY (b, a), KEY (b))",
+        )
+        query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE d.t")
+        query(connection, "BACKUP DATABASE d TO 'd'")
+        query(connection, "RESTORE DATABASE e FROM 'd'")
+        assert query(connection, "SELECT COUNT(*) FROM e.t") == [(row_count,)]
+
+
+def test_stalled_backup_directory_delays_no_failover(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    restore_count = 20  # More than a node has workers.
+    with cluster.connect(read_timeout=30) as connection, ThreadPoolExecutor(restore_count) as pool:
+        query(connection, "CREATE DATABASE d")
+        query(connection, "CREATE REFERENCE TABLE d.t (id INT PRIMARY KEY)")
+        query(connection, "BACKUP DATABASE d TO 'd'")
+
+        def restore(index):
+            with cluster.connect() as restorer:
+                query(restorer, f"RESTORE DATABASE d{index} FROM 'd'")
+
+        def count_restores():
+            return sum("RESTORE" in str(row) for row in query(connection, "SHOW PROCESSLIST"))
+
+        # The lease blocks each open() of the manifest until the file is closed.
+        with (get_backup_path(cluster, 0, "d") / "manifest").open() as manifest:
+            fcntl.fcntl(manifest, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            restores = [pool.submit(restore, index) for index in range(restore_count)]
+            wait_until(lambda: count_restores() == restore_count, "the restores to start")
+            cluster.kill_node("leaf-0")
+            wait_until(lambda: cluster.get_node("leaf-1")["primary_count"] == 2, "the failover")
+            assert not any(future.done() for future in restores)
+        for future in restores:
+            future.result()

@@ -1,5 +1,6 @@
 """A leaf returns with an old or damaged disk, and its partner repairs it."""
 
+import contextlib
 import os
 import shutil
 
@@ -121,3 +122,49 @@ def test_large_backlog_is_replaced_by_a_snapshot(pair, row_count, expects_snapsh
     pair.start_node("leaf-0")
     assert_repaired(pair, row_count)
     assert ("sending a snapshot" in (pair.directory / "leaf-1.log").read_text()) == expects_snapshot
+
+
+def find_stored_value(cluster, leaf, value):
+    """Returns the table file that has `value`, and its offset there."""
+    for path in (cluster.directory / leaf).glob("shard-0/rows/*.sst"):
+        with contextlib.suppress(FileNotFoundError):
+            if (offset := path.read_bytes().find(value)) >= 0:
+                return path, offset
+    return None
+
+
+def test_check_replicas_finds_damage_of_cached_rows(pair):
+    insert_rows(pair, 0, 1500)
+    [(value,)] = query_with_retries(pair, "SELECT payload FROM d.t WHERE id = 50")
+    invert_byte(*wait_until(lambda: find_stored_value(pair, "leaf-0", value[500:532]), "a flush"))
+    assert check_replicas(pair) != ["equal"] * PARTITION_COUNT
+    assert "damaged" in (pair.directory / "leaf-0.log").read_text()
+
+
+def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
+    insert_rows(pair, 0, 100)
+    leaf_directory = pair.directory / "leaf-0"
+    for _ in range(2):
+        pair.kill_node("leaf-0")
+        (leaf_directory / "shard-0/rows/CURRENT").write_text("damaged")
+        with pytest.raises(RuntimeError):
+            pair.start_node("leaf-0")
+        pair.start_node("leaf-0")
+        wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
+    assert len(list(leaf_directory.glob("shard-0.damaged*/log"))) == 2
+    assert_repaired(pair, 100)
+
+
+def test_leaf_without_its_identity_keeps_its_copies(pair):
+    pair.kill_node("leaf-1")
+    insert_rows(pair, 0, 100)
+    pair.kill_node("leaf-0")
+    path = pair.directory / "leaf-0/control/identity"
+    saved_path = path.rename(pair.directory / "identity")
+    with pytest.raises(RuntimeError):
+        pair.start_node("leaf-0")
+    assert "identity is missing" in (pair.directory / "leaf-0.log").read_text()
+    saved_path.rename(path)
+    pair.start_node("leaf-0")
+    pair.start_node("leaf-1")
+    assert_repaired(pair, 100)

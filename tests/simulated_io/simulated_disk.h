@@ -58,6 +58,14 @@ class SimulatedDisk final : public io::Disk {
   void SetCompactionBlocked(bool is_blocked) { is_compaction_blocked_ = is_blocked; }
   bool is_compaction_blocked() const { return is_compaction_blocked_; }
 
+  // Simulated row stores finish no stage of a load while this is set.
+  void SetIngestionBlocked(bool is_blocked) { is_ingestion_blocked_ = is_blocked; }
+  bool is_ingestion_blocked() const { return is_ingestion_blocked_; }
+
+  // What simulated row stores report as their background error.
+  void SetCompactionError(const Status& error) { compaction_error_ = error; }
+  const Status& compaction_error() const { return compaction_error_; }
+
   // Makes syncs and durable writes report success without making anything durable, to show that a
   // checker notices.
   void SetSyncIgnored(bool is_ignored) { is_sync_ignored_ = is_ignored; }
@@ -83,6 +91,8 @@ class SimulatedDisk final : public io::Disk {
   bool is_stalled_ = false;
   Duration extra_latency_{};
   bool is_compaction_blocked_ = false;
+  bool is_ingestion_blocked_ = false;
+  Status compaction_error_;
   bool is_sync_ignored_ = false;
 };
 

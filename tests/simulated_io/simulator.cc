@@ -59,8 +59,8 @@ Process::~Process() { Kill(); }
 
 io::Environment Process::CreateLoop(std::string_view, Priority) {
   Loop& created = *loops_.emplace_back(std::make_unique<Loop>(*host_));
-  return {this,          host_, &created.loop,   created.network.get(),
-          &host_->disk_, this,  &created.random, this};
+  return {this, host_, &created.loop, created.network.get(), &host_->disk_, this, &created.random,
+          this, this};
 }
 
 void Process::Terminate(const Status& reason) {

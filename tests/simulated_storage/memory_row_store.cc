@@ -145,17 +145,23 @@ class MemoryRowStore final : public CheckpointingRowStore {
     return std::make_shared<MemoryReader>(reader_);
   }
 
-  StatusOr<std::unique_ptr<storage::PartitionLoader>> CreateLoader(PartitionId partition) override {
-    TL_RETURN_IF_ERROR(DropPartition(partition));
+  std::unique_ptr<storage::PartitionLoader> CreateLoader(PartitionId partition) override {
     return std::make_unique<Loader>(this, partition);
   }
 
   bool IsWriteStalled() const override {
-    const auto* disk = dynamic_cast<const simulated_io::SimulatedDisk*>(environment_.disk);
-    return disk != nullptr && disk->is_compaction_blocked();
+    return FindDisk() != nullptr && FindDisk()->is_compaction_blocked();
+  }
+
+  Status GetBackgroundError() const override {
+    return FindDisk() != nullptr ? FindDisk()->compaction_error() : OkStatus();
   }
 
  private:
+  const simulated_io::SimulatedDisk* FindDisk() const {
+    return dynamic_cast<const simulated_io::SimulatedDisk*>(environment_.disk);
+  }
+
   class Loader final : public storage::PartitionLoader {
    public:
     Loader(MemoryRowStore* store, PartitionId partition) : store_(store), partition_(partition) {}
@@ -168,8 +174,14 @@ class MemoryRowStore final : public CheckpointingRowStore {
 
     Status Finish(const storage::Metadata& metadata, LogPosition position) override {
       rows_.emplace(kStateKey, EncodeState(metadata, position));
-      store_->reader_.partitions[partition_] = std::make_shared<Rows>(std::move(rows_));
+      store_->finished_copies_[partition_] = std::make_shared<Rows>(std::move(rows_));
       return store_->Save();
+    }
+
+    Status Publish() override {
+      store_->reader_.partitions[partition_] =
+          store_->finished_copies_.extract(partition_).mapped();
+      return OkStatus();
     }
 
    private:
@@ -199,6 +211,13 @@ class MemoryRowStore final : public CheckpointingRowStore {
 
   void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
                     bool needs_marker, storage::LoadCallback callback) override {
+    if (FindDisk() != nullptr && FindDisk()->is_ingestion_blocked()) {
+      environment_.loop->StartTimer(
+          std::chrono::milliseconds(10), [=, this, callback = std::move(callback)]() mutable {
+            RunLoadStage(partition, load_id, stage, needs_marker, std::move(callback));
+          });
+      return;
+    }
     const std::shared_ptr<RowReader> snapshot = CreateSnapshot();
     std::string marker;
     uint64_t entry_count = 0;
@@ -241,7 +260,9 @@ class MemoryRowStore final : public CheckpointingRowStore {
   Status Save() const {
     std::string bytes;
     ByteWriter writer(&bytes);
-    for (const auto& [partition, rows] : reader_.partitions) {
+    PartitionRows partitions = finished_copies_;
+    partitions.insert(reader_.partitions.begin(), reader_.partitions.end());
+    for (const auto& [partition, rows] : partitions) {
       for (const auto& [key, value] : *rows) {
         writer.WriteFixed(partition);
         writer.WriteString(key);
@@ -254,6 +275,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
   const std::string path_;
   const io::Environment environment_;
   MemoryReader reader_;
+  PartitionRows finished_copies_;  // Durable, but not yet published.
   std::set<std::pair<PartitionId, access::LoadId>> ingested_loads_;
 };
 

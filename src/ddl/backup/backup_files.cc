@@ -154,7 +154,7 @@ Status BackupFiles::MakeDamageError(std::string_view cause) const {
 
 Status BackupFiles::RunOnWorker(absl::FunctionRef<Status(io::Disk&)> task) const {
   Status status;
-  io::RunOnWorker(*environment_.workers, [&] { status = task(*environment_.disk); });
+  io::RunOnWorker(*environment_.backup_workers, [&] { status = task(*environment_.disk); });
   // This code is internal, so it must not reach the client.
   if (!HasErrorCode(status, errors::kFileNotFound)) return status;
   return MakeError(errors::kIo, "{}", GetMessage(status));

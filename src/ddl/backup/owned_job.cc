@@ -59,7 +59,11 @@ void OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
       return outcome.ok() ? editor.AdvanceJob(std::move(job))
                           : editor.RollBackJob(std::move(job), outcome);
     });
-    if (!IsTransient(status) && !HasErrorCode(status, errors::kNoMaster)) break;
+    if (!IsTransient(status) && !HasErrorCode(status, errors::kNoMaster)) {
+      // The job would otherwise wait for its owner, and the owner for the job.
+      if (outcome.ok() && !status.ok()) EndFirstStep(status, row_count);
+      return;
+    }
     io::SleepFiber(kRetryDelay);
   }
 }

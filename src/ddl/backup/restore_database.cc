@@ -119,7 +119,12 @@ class Restorer {
       for (catalog::ForeignKey& key : table.foreign_keys) {
         key.parent_database = rename_database(key.parent_database);
       }
-      AddDefinition(table, publication);
+      // The job counts towards the size limit of the catalog.
+      TableChange& change = AddDefinition(table, publication);
+      if (table.foreign_keys.empty()) {
+        change.clear_definition();
+        change.set_new_database(name_);
+      }
       builder.AddParentVersions(table, publication);
       table.database = hidden_name;
       table.foreign_keys.clear();

@@ -21,6 +21,8 @@ using catalog::TablePointer;
 
 // Of the encoded rows that make one run.
 constexpr size_t kBatchSize = size_t{2} << 20;
+// Each entry can become a block, and a transaction has a limit of keys.
+constexpr size_t kMaxBatchEntryCount = 100'000;
 
 bool HasColumnTypes(const Row& row, const Table& table) {
   return std::ranges::equal(row, table.columns,
@@ -50,7 +52,9 @@ class RunStorer {
   // Adds a row in the format of the row store.
   Status AddRow(std::string_view value) {
     ByteWriter(&rows_).WriteString(value);
-    return rows_.size() < kBatchSize ? OkStatus() : StoreBatch();
+    batch_entry_count_ += table_->indexes.size();
+    return rows_.size() < kBatchSize && batch_entry_count_ < kMaxBatchEntryCount ? OkStatus()
+                                                                                 : StoreBatch();
   }
 
   Status Finish() {
@@ -93,6 +97,7 @@ class RunStorer {
     attempt_.report.set_entry_count(attempt_.report.entry_count() +
                                     *row_count * CountEntriesPerRow(attempt_.resources, *table_));
     rows_.clear();
+    batch_entry_count_ = 0;
     ++batch_count_;
     return OkStatus();
   }
@@ -137,6 +142,7 @@ class RunStorer {
   // By index: a partition gets its entries from all tasks, and in no order.
   std::vector<bool> is_scattered_;
   std::string rows_;
+  size_t batch_entry_count_ = 0;
   uint64_t batch_count_ = 0;
   std::map<uint32_t, Int128> sequence_maxima_;  // By column position.
 };

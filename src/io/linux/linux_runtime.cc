@@ -44,6 +44,7 @@ struct LinuxRuntime::LoopThread {
 LinuxRuntime::LinuxRuntime(NetworkOptions options)
     : workers_(kMaxWorkerCount),
       compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness),
+      backup_workers_(kMaxWorkerCount, "backup"),
       resolver_(this, std::move(options.look_up)),
       peer_timeout_(options.peer_timeout) {}
 
@@ -55,8 +56,8 @@ Environment LinuxRuntime::CreateLoop(std::string_view name, Priority priority) {
       *loops_.emplace_back(std::make_unique<LoopThread>(clock, &resolver_, peer_timeout_));
   created.name = name.substr(0, kMaxThreadNameSize);
   created.priority = priority;
-  return {this,   clock,     &created.loop,   &created.network,
-          &disk_, &workers_, &created.random, &compute_workers_};
+  return {this,      clock,           &created.loop,     &created.network, &disk_,
+          &workers_, &created.random, &compute_workers_, &backup_workers_};
 }
 
 void LinuxRuntime::Terminate(const Status& reason) {
@@ -84,6 +85,7 @@ void LinuxRuntime::Stop() {
   }
   workers_.Stop();
   compute_workers_.Stop();
+  backup_workers_.Stop();
   resolver_.Stop();
   for (const auto& entry : loops_) entry->loop.DropTasks();
 }

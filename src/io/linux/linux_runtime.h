@@ -41,6 +41,7 @@ class LinuxRuntime final : public Runtime, private Clock {
   LinuxDisk disk_;
   ThreadPool workers_;
   ThreadPool compute_workers_;
+  ThreadPool backup_workers_;
   NameResolver resolver_;
   const Duration peer_timeout_;
   std::vector<std::unique_ptr<LoopThread>> loops_;

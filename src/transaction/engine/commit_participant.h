@@ -55,6 +55,8 @@ class CommitParticipant {
   // Returns whether further ticks are needed.
   bool Tick();
 
+  void AbortBranch(const BranchPointer& branch);
+
   Resolver& resolver() { return resolver_; }
 
  private:
@@ -82,7 +84,6 @@ class CommitParticipant {
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp,
                     WriteSet::State state = WriteSet::State::kPreparing, std::string metadata = {});
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
-  void AbortBranch(const BranchPointer& branch);
   // For an abort that a leaf reports. It takes effect once a record shows that the partition has no
   // later primary.
   void AbortBranchAsPrimary(const BranchPointer& branch);

@@ -89,6 +89,13 @@ void Engine::HandleBlockedChanged(PartitionId id, bool is_blocked) {
   if (const auto& partition = shard_.FindPartition(id)) partition->HandleBlockedChanged(is_blocked);
 }
 
+bool Engine::HasLargeCommit(PartitionId id) {
+  const auto& partition = shard_.FindPartition(id);
+  return partition != nullptr &&
+         std::ranges::any_of(shard_.branches.ListPartition(*partition),
+                             [](const BranchPointer& branch) { return branch->is_staged; });
+}
+
 void Engine::HandleDrainRequested(PartitionId id, Task drained) {
   const auto& partition = shard_.FindPartition(id);
   if (partition == nullptr) return;

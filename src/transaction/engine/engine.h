@@ -32,6 +32,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandleCommitted(PartitionId id, Lsn lsn) override;
   void HandleLeaseRestored(PartitionId id) override;
   void HandleBlockedChanged(PartitionId id, bool is_blocked) override;
+  bool HasLargeCommit(PartitionId id) override;
   void HandleDrainRequested(PartitionId id, Task drained) override;
   void FillStatus(topology::NodeStatus& status) const override;
 

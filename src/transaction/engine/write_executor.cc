@@ -36,6 +36,7 @@ class WriteExecutor::Write final : public Operation {
       : Operation(executor->shard_, peer, call.request_id),
         shard_(*executor->shard_),
         participant_(*executor->participant_),
+        throttle_(executor->throttle_),
         call_(call),
         program_(std::move(program)),
         unfinished_count_(call.targets.size()) {
@@ -134,7 +135,14 @@ class WriteExecutor::Write final : public Operation {
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
     shard_.WaitForClock(*branch.partition);
+    const size_t old_value_size = branch.value_size;
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
+    if (const size_t size = branch.value_size - old_value_size;
+        size * runs_.size() > shard_.options.max_small_branch_size && status.ok() &&
+        !call_->HasFlag(Call::kPrepares)) [[unlikely]] {
+      throttle_.DelayWrite(
+          size, [&] { return shard_.log->IsCatchUpTooSlow() && branch.interruption.ok(); });
+    }
     run.output_memory = context.TakeOutputMemory();
     if (status.ok() && (call_->snapshot_id != 0 || call_->has_lazy_snapshot())) {
       write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
@@ -153,7 +161,7 @@ class WriteExecutor::Write final : public Operation {
     if (is_autocommit && run.has_writes) {
       lsn = participant_.CommitAlone(branch, run.output);
     } else if (is_autocommit) {
-      shard_.branches.EndBranch(branch);
+      branch.is_staged ? participant_.AbortBranch(run.branch) : shard_.branches.EndBranch(branch);
     }
     if (branch.partition->WaitUntilCanAnswer(lsn)) return status;
     return branch.partition->MakeUnavailableError(is_autocommit ? kInDoubt : errors::kRetryable);
@@ -161,6 +169,7 @@ class WriteExecutor::Write final : public Operation {
 
   ShardState& shard_;
   CommitParticipant& participant_;
+  WriteThrottle& throttle_;
   const OwnedMessage<Call> call_;
   const CachedProgramPointer program_;
   List<Run> runs_;

@@ -4,6 +4,7 @@
 #include "io/fiber.h"
 #include "transaction/engine/commit_participant.h"
 #include "transaction/engine/shard_state.h"
+#include "transaction/engine/write_throttle.h"
 
 namespace twinleaf::transaction {
 
@@ -25,6 +26,7 @@ class WriteExecutor {
 
   ShardState* shard_;
   CommitParticipant* participant_;
+  WriteThrottle throttle_{shard_->environment.clock};
   io::FiberGroup fibers_;
 };
 

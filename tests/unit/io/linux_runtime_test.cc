@@ -81,6 +81,12 @@ TEST_F(LinuxRuntimeTest, ReadsAFileWithoutWritePermission) {
   EXPECT_EQ(ReadCheckedFile(*environment.disk, path, 1).value_or("error"), "contents");
 }
 
+TEST_F(LinuxRuntimeTest, FailedWriteOfACheckedFileLeavesNoTemporaryFile) {
+  ASSERT_TRUE(environment.disk->CreateDirectories(directory + "/manifest").ok());
+  EXPECT_FALSE(WriteCheckedFile(*environment.disk, directory + "/manifest", 1, "contents").ok());
+  EXPECT_EQ(*environment.disk->ListDirectory(directory), std::vector<std::string>{"manifest"});
+}
+
 TEST_F(LinuxRuntimeTest, CheckedFileDetectsDamageAndOtherVersions) {
   Disk& disk = *environment.disk;
   const std::string path = directory + "/state";

@@ -3,6 +3,8 @@
 
 #include <array>
 
+#include "base/errors.h"
+#include "replication/timing.h"
 #include "storage/write_batch.h"
 #include "tests/simulated_storage/memory_row_store.h"
 #include "tests/unit/replication/test_cluster.h"
@@ -38,6 +40,21 @@ class FailoverTest : public testing::Test {
   void RunSolo() {
     cluster.KillLeaf(2);
     ASSERT_TRUE(cluster.WaitForWrites(seconds(2)));
+    cluster.RunFor(seconds(1));
+  }
+
+  // Appends to partition 0, whose primary is leaf 1.
+  void AppendMutation(const storage::Mutation& mutation) {
+    std::string batch;
+    storage::AppendMutation(mutation, &batch);
+    cluster.GetLeaf(1)->log->Append(0, batch);
+  }
+
+  // Commits a load that leaf 2 cannot merge yet.
+  void AppendBlockedIngestion() {
+    cluster.GetHost(2).disk().SetIngestionBlocked(true);
+    const KeyRange range = access::GetLoadRange(7);
+    AppendMutation({storage::Mutation::Kind::kIngest, range.begin, range.end});
     cluster.RunFor(seconds(1));
   }
 
@@ -238,6 +255,84 @@ TEST_F(FailoverTest, DamagedRowsAreReplacedFromThePartner) {
   cluster.GetLeaf(1)->log->ReportCorruption(1);
   EXPECT_TRUE(cluster.WaitUntil([&] { return GetPrimary(0) == 2 && !cluster.IsInSync(1, 1); }));
   EXPECT_TRUE(cluster.WaitForWrites(milliseconds(200)));
+}
+
+TEST_F(FailoverTest, PlannedMoveWaitsForALargeCommitUpToItsTimeout) {
+  cluster.GetLeaf(1)->has_large_commit = true;
+  ASSERT_TRUE(cluster.RequestMove(0, 2));
+  cluster.RunFor(kLargeCommitTimeout / 2);
+  EXPECT_EQ(GetPrimary(0), 1);
+  EXPECT_TRUE(cluster.WaitForWrites(milliseconds(200)));
+  EXPECT_TRUE(cluster.WaitUntil([&] { return GetPrimary(0) == 2; }, kLargeCommitTimeout));
+}
+
+TEST_F(FailoverTest, PlannedMoveWaitsForTheIngestionOfItsTarget) {
+  AppendBlockedIngestion();
+  ASSERT_TRUE(cluster.RequestMove(0, 2));
+  cluster.RunFor(seconds(3));
+  EXPECT_TRUE(cluster.WaitForWrites(milliseconds(200)));
+  cluster.GetHost(2).disk().SetIngestionBlocked(false);
+  EXPECT_TRUE(cluster.WaitUntil([&] { return GetPrimary(0) == 2; }));
+}
+
+TEST_F(FailoverTest, ReturningCopyIsAdmittedOnlyAfterItsIngestion) {
+  RunSolo();
+  AppendBlockedIngestion();
+  cluster.StartLeaf(2);
+  cluster.RunFor(seconds(3));
+  const uint64_t copied_size = cluster.GetLeaf(2)->GetCopyStatus(0).copied_bytes();
+  EXPECT_TRUE(cluster.WaitForWrites(milliseconds(200)));
+  EXPECT_FALSE(cluster.IsInSync(0, 2));
+  EXPECT_EQ(cluster.GetLeaf(2)->GetCopyStatus(0).copied_bytes(), copied_size);
+  cluster.GetHost(2).disk().SetIngestionBlocked(false);
+}
+
+TEST_F(FailoverTest, RestartedPrimaryAdoptsALongTailInSeveralProbes) {
+  cluster.GetHost(1).disk().SetStalled(true);
+  cluster.RunFor(milliseconds(100));
+  const std::string key("\0tail", 5);
+  for (int i = 0; i < 10; ++i) {
+    AppendMutation(
+        {.key = key,
+         .value = std::string(cluster.options.replication.max_probe_tail_size, '0' + i)});
+  }
+  cluster.RunFor(milliseconds(150));
+  cluster.CutPower(1);
+  cluster.GetHost(1).disk().SetStalled(false);
+  cluster.StartLeaf(1);
+  ASSERT_TRUE(cluster.WaitUntil([&] { return cluster.GetLeaf(1)->IsServing(0); }));
+  EXPECT_EQ(cluster.GetLeaf(1)->store->GetMetadata(0).at(key).front(), '9');
+}
+
+TEST_F(FailoverTest, SnapshotCarriesMetadataAboveTheSizeOfAMessage) {
+  const std::string value(rpc::kMaxPayloadSize / 8 + 1, 'x');
+  for (char i = 0; i < 8; ++i) {
+    std::string batch;
+    storage::AppendMutation({.key = std::string{'\0', 'm', i}, .value = value}, &batch);
+    TestLeaf& primary = *cluster.GetLeaf(1);
+    ASSERT_EQ(primary.store->Apply(0, primary.log->GetCommittedPosition(0), batch), OkStatus());
+  }
+  cluster.GetLeaf(2)->log->ReportCorruption(0);
+  EXPECT_TRUE(
+      cluster.WaitUntil([&] { return cluster.GetLeaf(2)->store->GetMetadata(0).size() >= 8; }));
+  EXPECT_TRUE(cluster.GetLeaf(2)->store->GetMetadata(0).at(std::string("\0m\7", 3)) == value);
+  AppendMutation(
+      {storage::Mutation::Kind::kDeleteRange, std::string("\0m", 2), std::string("\0m\10", 3)});
+}
+
+TEST(DamagedStoreTest, IdleLeafIsRebuiltOnlyIfItsPartnerIsInSync) {
+  for (const bool has_partner : {true, false}) {
+    bool is_quarantined = false;
+    TestCluster cluster({.replication = {.damaged_store_handler = [&] { is_quarantined = true; }}});
+    ASSERT_TRUE(cluster.WaitForWrites(seconds(2)));
+    if (!has_partner) cluster.KillLeaf(2);
+    ASSERT_TRUE(cluster.WaitForWrites(seconds(2)));
+    cluster.is_writing = false;
+    cluster.GetHost(1).disk().SetCompactionError(MakeError(errors::kCorruption, "damaged block"));
+    cluster.RunFor(seconds(1));
+    EXPECT_EQ(is_quarantined, has_partner);
+    EXPECT_EQ(cluster.GetLeaf(1) == nullptr, has_partner);
+  }
 }
 
 TEST_F(FailoverTest, PlannedMoveAbandonsNoWriteAndWaitsForNoLease) {
@@ -464,6 +559,21 @@ TEST_F(CatchUpTest, PowerLossesDuringASnapshotAreHarmless) {
   cluster.RunFor(seconds(10));
   for (int delay = 1; delay < 60; delay += 2) {
     cluster.StartLeaf(2);
+    cluster.RunFor(milliseconds(delay));
+    cluster.CutPower(2);
+  }
+  cluster.StartLeaf(2);
+}
+
+TEST_F(CatchUpTest, InterruptedSnapshotKeepsTheOldCopy) {
+  const LogPosition old_position = cluster.GetLeaf(2)->log->GetCommittedPosition(0);
+  ASSERT_GT(old_position.lsn, 0);
+  cluster.RunFor(seconds(1));
+  cluster.KillLeaf(2);
+  cluster.RunFor(seconds(10));
+  for (int delay = 1; delay < 100; delay += 2) {
+    cluster.StartLeaf(2);
+    EXPECT_GE(cluster.GetLeaf(2)->log->GetCommittedPosition(0), old_position) << delay;
     cluster.RunFor(milliseconds(delay));
     cluster.CutPower(2);
   }

@@ -55,6 +55,7 @@ class TestLeaf final : public TestNode, private PrimaryObserver {
   int read_count = 0;
   // Writes that were appended and whose primary stopped before they committed.
   int abandoned_write_count = 0;
+  bool has_large_commit = false;
 
  private:
   struct StartedPartition {
@@ -70,6 +71,7 @@ class TestLeaf final : public TestNode, private PrimaryObserver {
   void HandlePrimaryStopped(PartitionId partition) override;
   void HandleCommitted(PartitionId partition, Lsn lsn) override;
   void HandleLeaseRestored(PartitionId partition) override { AnswerClients(partition); }
+  bool HasLargeCommit(PartitionId) override { return has_large_commit; }
   void HandleDrainRequested(PartitionId partition, Task drained) override;
   void AnswerClients(PartitionId partition);
   void RunWorkload();
@@ -88,7 +90,8 @@ struct ClusterOptions {
   size_t max_value_size = 100;
   Options replication{.checkpoint_log_size = 512 << 10,
                       .max_retained_log_size = 8 << 20,
-                      .max_segment_size = 128 << 10};
+                      .max_segment_size = 128 << 10,
+                      .max_probe_tail_size = 200};
 };
 
 // Leaves with the production log and protocol, an aggregator and a fake master.

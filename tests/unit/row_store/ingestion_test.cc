@@ -128,6 +128,16 @@ TEST_F(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
   EXPECT_EQ(entry_count, 2);
 }
 
+TEST_F(IngestionTest, ManySmallIndexesShareFiles) {
+  Rows expected;
+  for (int index = 1000; index < 1200; ++index) expected[std::to_string(index) + "key"] = "1";
+  AppendRun({expected.begin(), expected.end()});
+  ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
+  EXPECT_LT(environment.disk->ListDirectory(directory + "/load")->size(), 10);
+  Append(MakeRangeBatch(Mutation::Kind::kIngest));
+  EXPECT_EQ(ReadRows(), expected);
+}
+
 TEST_F(IngestionTest, MergesRunsWithLongCommonPrefixes) {
   std::mt19937_64 random(1);
   Rows expected;
@@ -190,7 +200,10 @@ TEST_F(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));
 
   // A loader flushes the deletion of the runs without a checkpoint.
-  ASSERT_EQ(store->CreateLoader(kPartition + 1).value()->Finish({}, {1, 1}), OkStatus());
+  auto loader = store->CreateLoader(kPartition + 1);
+  ASSERT_EQ(loader->Finish({}, {1, 1}), OkStatus());
+  ASSERT_EQ(loader->Publish(), OkStatus());
+  loader.reset();
   Recover();
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));
 }

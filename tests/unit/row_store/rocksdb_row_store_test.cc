@@ -1,5 +1,6 @@
 #include "storage/rocksdb_row_store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
@@ -8,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <random>
@@ -16,6 +18,7 @@
 #include "base/errors.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/linux_runtime.h"
+#include "storage/table_files.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::storage {
@@ -78,7 +81,9 @@ class RocksDbRowStoreTest : public testing::Test {
   void TearDown() override {
     runtime.Stop();
     store.reset();
-    std::filesystem::remove_all(directory);
+    for (const char* suffix : {"", ".damaged", ".damaged-2"}) {
+      std::filesystem::remove_all(directory + suffix);
+    }
   }
 
   // Loses everything since the last flush, as a crash does, and starts with a cold cache.
@@ -101,6 +106,21 @@ class RocksDbRowStoreTest : public testing::Test {
 
   void Apply(PartitionId partition, const std::string& batch) {
     ASSERT_EQ(store->Apply(partition, {1, ++last_lsn}, batch), OkStatus());
+  }
+
+  void LoadPartition(PartitionId partition, const std::string& rows, LogPosition position,
+                     const Metadata& metadata = {}) {
+    const auto loader = store->CreateLoader(partition);
+    ASSERT_EQ(loader->AddRows(rows), OkStatus());
+    ASSERT_EQ(loader->Finish(metadata, position), OkStatus());
+    ASSERT_EQ(store->DropPartition(partition), OkStatus());
+    ReadRows(*store, partition);  // Caches the empty range.
+    ASSERT_EQ(loader->Publish(), OkStatus());
+    store->InstallPartition(partition, metadata, position);
+  }
+
+  static void DamageFile(const std::filesystem::path& path, size_t offset) {
+    std::fstream(path).seekp(offset) << "damaged bytes";
   }
 
   // Returns a batch of `row_count` rows of 4 KiB that cannot be compressed.
@@ -221,11 +241,7 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
   Apply(2, MakePut("other", "2"));
   std::string value;
   ASSERT_TRUE(*store->Get(1, "old", ReadMode::kBlocking, &value));
-  auto loader = store->CreateLoader(1).value();
-  ASSERT_EQ(loader->AddRows(MakePut("a", "1") + MakePut("b", "2")), OkStatus());
-  ASSERT_EQ(loader->Finish({{kMetadataKey, "x"}}, {4, 40}), OkStatus());
-  loader.reset();
-  store->InstallPartition(1, {{kMetadataKey, "x"}}, {4, 40});
+  LoadPartition(1, MakePut("a", "1") + MakePut("b", "2"), {4, 40}, {{kMetadataKey, "x"}});
   EXPECT_FALSE(*store->Get(1, "old", ReadMode::kBlocking, &value));
   EXPECT_EQ(ReadRows(*store, 2), (Rows{{"other", "2"}}));
   Reopen();
@@ -234,10 +250,7 @@ TEST_F(RocksDbRowStoreTest, LoaderReplacesOnePartitionDurably) {
 }
 
 TEST_F(RocksDbRowStoreTest, CompactionKeepsLoadedRowsUnderASnapshotFromBeforeTheFirstWrite) {
-  auto loader = store->CreateLoader(1).value();
-  ASSERT_EQ(loader->AddRows(MakePut("a", "1") + MakePut("z", "2")), OkStatus());
-  ASSERT_EQ(loader->Finish({}, {1, 0}), OkStatus());
-  loader.reset();
+  LoadPartition(1, MakePut("a", "1") + MakePut("z", "2"), {1, 0});
   Reopen();
   {
     const std::shared_ptr<RowReader> snapshot = store->CreateSnapshot();
@@ -253,14 +266,112 @@ TEST_F(RocksDbRowStoreTest, CompactionKeepsLoadedRowsUnderASnapshotFromBeforeThe
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}, {"m", "3"}, {"z", "2"}}));
 }
 
-TEST_F(RocksDbRowStoreTest, LoaderReplacesTheRowsOfAnAbandonedLoader) {
-  for (const char* key : {"abandoned", "installed"}) {
-    auto loader = store->CreateLoader(1).value();
-    ASSERT_EQ(loader->AddRows(MakePut(key, "1")), OkStatus());
-    ASSERT_EQ(loader->Finish({}, {4, 40}), OkStatus());
-  }
-  store->InstallPartition(1, {}, {4, 40});
+TEST_F(RocksDbRowStoreTest, UnfinishedLoaderKeepsTheOldCopy) {
+  Apply(1, MakePut("old", "1"));
+  ASSERT_EQ(store->CreateLoader(1)->AddRows(MakePut("abandoned", "1")), OkStatus());
+  Checkpoint();
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"old", "1"}}));
+  LoadPartition(1, MakePut("installed", "1"), {4, 40});
   EXPECT_EQ(ReadRows(*store, 1), (Rows{{"installed", "1"}}));
+}
+
+TEST_F(RocksDbRowStoreTest, RestartPublishesAFinishedCopyOnce) {
+  for (const bool drops_old_copy : {false, true}) {
+    Apply(1, MakePut("old", "1"));
+    auto loader = store->CreateLoader(1);
+    ASSERT_EQ(loader->AddRows(MakePut("new", "1")), OkStatus());
+    ASSERT_EQ(loader->Finish({{kMetadataKey, "x"}}, {4, 40}), OkStatus());
+    loader.reset();
+    ASSERT_EQ(drops_old_copy ? store->DropPartition(1) : OkStatus(), OkStatus());
+    Checkpoint();
+    Reopen();
+    EXPECT_EQ(store->GetAppliedPositions().at(1), (LogPosition{4, 40}));
+    EXPECT_EQ(store->GetMetadata(1).at(kMetadataKey), "x");
+    Apply(1, MakePut("later", "1"));
+    Checkpoint();
+    Reopen();
+    EXPECT_EQ(ReadRows(*store, 1), (Rows{{"later", "1"}, {"new", "1"}}));
+  }
+}
+
+TEST_F(RocksDbRowStoreTest, UncachedSnapshotFindsDamageBehindTheCaches) {
+  Apply(1, MakeLargeRows("key", 20));
+  Checkpoint();
+  Reopen();
+  const Rows rows = ReadRows(*store, 1);
+  EXPECT_EQ(ReadRows(*store->CreateUncachedSnapshot(), 1), rows);
+  DamageFile(ListTableFiles().back(), 40'000);
+  EXPECT_EQ(ReadRows(*store->CreateSnapshot(), 1), rows);
+  const std::shared_ptr<RowReader> snapshot = store->CreateUncachedSnapshot();
+  const auto cursor = snapshot->Scan(1, {}, ScanDirection::kForward, ReadMode::kBlocking);
+  while (cursor->Next()) EXPECT_EQ(cursor->value(), rows.at(std::string(cursor->key())));
+  EXPECT_TRUE(HasErrorCode(cursor->status(), errors::kCorruption));
+}
+
+TEST(TableFileTest, UnreadableSectorCountsAsDamage) {
+  // Address 0 is not mapped, so its read fails with EIO.
+  std::unique_ptr<rocksdb::RandomAccessFile> file;
+  ASSERT_TRUE(GetTableFileEnvironment()->NewRandomAccessFile("/proc/self/mem", &file, {}).ok());
+  rocksdb::Slice result;
+  char byte = 0;
+  EXPECT_TRUE(file->Read(0, 1, &result, &byte).IsCorruption());
+}
+
+TEST_F(RocksDbRowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
+  Apply(2, MakePut("kept", "1") + MakePut(kMetadataKey, "x"));
+  Checkpoint();
+  for (int round = 0; round < 2; ++round) {
+    Apply(1, MakeLargeRows("key", 20));
+    Checkpoint();
+    store.reset();
+    DamageFile(ListTableFiles().back(), 10);
+    Reopen();
+    EXPECT_EQ(store->GetAppliedPositions(), (std::map<PartitionId, LogPosition>{{2, {1, 1}}}));
+    EXPECT_EQ(store->GetMetadata(2).at(kMetadataKey), "x");
+    EXPECT_EQ(ReadRows(*store, 2), (Rows{{"kept", "1"}}));
+  }
+  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged/CURRENT"));
+  EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-2/CURRENT"));
+}
+
+TEST_F(RocksDbRowStoreTest, MissingCurrentFileCostsNoTableFile) {
+  Apply(1, MakePut("a", "1"));
+  Checkpoint();
+  store.reset();
+  const auto files = ListTableFiles();
+  std::filesystem::remove(directory + "/CURRENT");
+  const Status status =
+      RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).status();
+  EXPECT_TRUE(HasErrorCode(status, errors::kCorruption));
+  EXPECT_EQ(ListTableFiles(), files);
+}
+
+TEST_F(RocksDbRowStoreTest, ReadsMoreTableFilesThanTheProcessHasDescriptors) {
+  constexpr PartitionId kPartitionCount = 100;
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    LoadPartition(partition, MakePut("a", "1"), {1, 1});
+  }
+  store.reset();
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit low_limit{128, original_limit.rlim_max};
+  ASSERT_GT(ListTableFiles().size(), low_limit.rlim_cur);
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &low_limit), 0);
+  const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original_limit); };
+  Reopen();
+  for (PartitionId partition = 0; partition < kPartitionCount; ++partition) {
+    EXPECT_EQ(ReadRows(*store, partition), (Rows{{"a", "1"}}));
+  }
+}
+
+TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesWithoutALaterWrite) {
+  Apply(1, MakeLargeRows("dropped", 500));
+  Checkpoint();
+  std::string deletion;
+  AppendMutation({Mutation::Kind::kDeleteRange, "d", "e"}, &deletion);
+  Apply(1, deletion);
+  EXPECT_TRUE(WaitForFileSize(100'000));
 }
 
 TEST_F(RocksDbRowStoreTest, DeletedRangeFreesItsFilesAfterItsLastSnapshot) {
@@ -479,13 +590,9 @@ class RowStoreModelTest : public RocksDbRowStoreTest, public testing::WithParamI
       return;
     }
     for (int i = 0; i < 2000; ++i) expected[partition][DrawKey()] = DrawValue();
-    const auto loader = store->CreateLoader(partition).value();
-    ReadRows(*store, partition);
-    for (const auto& [key, value] : expected[partition]) {
-      ASSERT_EQ(loader->AddRows(MakePut(key, value)), OkStatus());
-    }
-    ASSERT_EQ(loader->Finish({}, {1, ++last_lsn}), OkStatus());
-    store->InstallPartition(partition, {}, {1, last_lsn});
+    std::string rows;
+    for (const auto& [key, value] : expected[partition]) rows += MakePut(key, value);
+    LoadPartition(partition, rows, {1, ++last_lsn});
   }
 
   void RunStep() {

@@ -89,6 +89,35 @@ TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) 
   EXPECT_LT(GetReservedMemory(), reserved_size + value.size() / 2);
 }
 
+TEST(LargeTransactionTest, WriteWithSupersededFencingTokenDeletesItsParts) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient writer(&cluster);
+  ScriptedClient reader(&cluster, 1);
+  writer.session().SetFencingToken(1);
+  cluster.SetMapWithheld(ScriptedCluster::GetAggregatorId(0), true);
+  cluster.DeclareDown(ScriptedCluster::GetAggregatorId(0));
+  EXPECT_EQ(Describe(writer.Run(MakeWrites(0))), "error 1213");
+  cluster.simulator().RunFor(1s);
+  EXPECT_EQ(Describe(reader.Run({Scan(0, "k"), Scan(0, "\xff")})), "");
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 0);
+}
+
+TEST(LargeTransactionTest, SlowCatchUpThrottlesOnlyLargeWrites) {
+  ScriptedCluster cluster;
+  ScriptedClient client(&cluster);
+  ScriptedClient other(&cluster);
+  const ScriptedClient::Steps large_write = {Put(0, "large", std::string(2'000'000, 'x'))};
+  cluster.SetCatchUpTooSlow(true);
+  for (const bool ends_early : {false, true}) {
+    const auto write = client.Start(large_write);
+    cluster.simulator().RunFor(200ms);
+    EXPECT_TRUE(other.Wait(other.Start({Put(0, "a", "1")}), 20ms).ok());
+    EXPECT_FALSE(write->has_value());
+    cluster.SetCatchUpTooSlow(!ends_early);
+    EXPECT_TRUE(client.Wait(write, ends_early ? 50ms : 500ms).ok());
+  }
+}
+
 TEST(LargeTransactionTest, EachWriteStallHasAReserveForSmallWrites) {
   ScriptedCluster cluster(1, {.stalled_write_reserve = 1000});
   ScriptedClient client(&cluster);

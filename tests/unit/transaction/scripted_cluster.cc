@@ -76,7 +76,8 @@ class ScriptedCluster::Log final : public replication::ReplicatedLog {
   LogPosition GetCommittedPosition(PartitionId partition) const override {
     return {1, cluster_->logs_[partition].committed_count};
   }
-  void ReportCorruption(PartitionId) override {}
+  void ReportCorruption(PartitionId) override { ++cluster_->corruption_report_count_; }
+  bool IsCatchUpTooSlow() const override { return cluster_->is_catch_up_too_slow_; }
 
  private:
   ScriptedCluster* cluster_;

@@ -1,0 +1,19 @@
+# A leaf without room for a compaction exited, was not demoted, or was never readmitted
+
+**Found by** the fault scenario `disk-no-compaction-space`, which failed in 1 of 20 runs, and the independent
+model-run test of replication and storage.
+
+**Symptom.** The leaf logged `No space left` and then exited, or kept its primaries for 30 s. An idle leaf that had
+been demoted stayed so after its disk was enlarged.
+
+**Cause.** The failing compaction filled the disk, so a flush or the log could fail, which ends the node. And only
+another compaction cleared the reported error: any that succeeded while none was pending did so within the 3 s that a
+demotion takes, and an idle leaf ran none.
+
+**Fix.** Compactions, loads and refills fail before they take a reserve of 32 MiB and one write buffer per shard. The
+error now follows the free space: it lasts until the disk has had room for the failed compaction and a second reserve
+for 2 s. A range deletion is also written at once, because an idle leaf kept a dropped table's space. The scenario had
+accepted the exit, and requires the demotion again.
+
+**Test.** `DiskSpaceTest`, `RocksDbRowStoreTest.DeletedRangeFreesItsFilesWithoutALaterWrite` and
+`test_history_keeps_the_promises[full-disks]`.

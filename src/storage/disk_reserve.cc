@@ -1,0 +1,88 @@
+#include "storage/disk_reserve.h"
+
+#include <fmt/core.h>
+#include <rocksdb/file_system.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+namespace twinleaf::storage {
+namespace {
+
+using rocksdb::IODebugContext;
+using rocksdb::IOOptions;
+using rocksdb::IOStatus;
+
+// Smaller files are never refused, so that a compaction of deleted rows can free a full disk.
+constexpr uint64_t kSizeBetweenChecks = 1 << 20;
+
+class ReserveCheckingFile final : public rocksdb::FSWritableFileOwnerWrapper {
+ public:
+  ReserveCheckingFile(std::unique_ptr<rocksdb::FSWritableFile> file,
+                      rocksdb::FileSystem* file_system, std::string path)
+      : FSWritableFileOwnerWrapper(std::move(file)),
+        file_system_(file_system),
+        path_(std::move(path)) {}
+
+  using FSWritableFileOwnerWrapper::Append;
+
+  IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
+                  IODebugContext* context) override {
+    unchecked_size_ += data.size();
+    if (unchecked_size_ > kSizeBetweenChecks && GetIOPriority() == rocksdb::Env::IO_LOW) {
+      unchecked_size_ = 0;
+      uint64_t free_size = 0;
+      if (IOStatus status = file_system_->GetFreeSpace(path_, options, &free_size, context);
+          !status.ok()) {
+        return status;
+      }
+      if (free_size < data.size()) {
+        return IOStatus::NoSpace(fmt::format("{} needs space that is reserved for the log", path_));
+      }
+    }
+    return target()->Append(data, options, context);
+  }
+
+ private:
+  rocksdb::FileSystem* file_system_;
+  const std::string path_;
+  uint64_t unchecked_size_ = 0;
+};
+
+class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
+ public:
+  ReservingFileSystem(const std::shared_ptr<rocksdb::FileSystem>& base, uint64_t reserved_size)
+      : FileSystemWrapper(base), reserved_size_(reserved_size) {}
+
+  const char* Name() const override { return "ReservingFileSystem"; }
+
+  IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSWritableFile>* result,
+                           IODebugContext* context) override {
+    IOStatus status = target()->NewWritableFile(path, options, result, context);
+    if (status.ok())
+      *result = std::make_unique<ReserveCheckingFile>(std::move(*result), this, path);
+    return status;
+  }
+
+  IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* free_size,
+                        IODebugContext* context) override {
+    IOStatus status = target()->GetFreeSpace(path, options, free_size, context);
+    if (status.ok()) *free_size -= std::min(*free_size, reserved_size_);
+    return status;
+  }
+
+ private:
+  const uint64_t reserved_size_;
+};
+
+}  // namespace
+
+std::unique_ptr<rocksdb::Env> CreateEnvironmentWithReserve(rocksdb::Env* base,
+                                                           uint64_t reserved_size) {
+  return rocksdb::NewCompositeEnv(
+      std::make_shared<ReservingFileSystem>(base->GetFileSystem(), reserved_size));
+}
+
+}  // namespace twinleaf::storage

@@ -1,0 +1,19 @@
+#ifndef TWINLEAF_STORAGE_DISK_RESERVE_H_
+#define TWINLEAF_STORAGE_DISK_RESERVE_H_
+
+#include <rocksdb/env.h>
+
+#include <cstdint>
+#include <memory>
+
+namespace twinleaf::storage {
+
+// Returns an environment like `base`, in which table files of priority IO_LOW cannot take the last
+// `reserved_size` bytes of the disk. Compactions write such files, and can be repeated. The reserve
+// is for the log and for flushes, whose failure stops the node. GetFreeSpace() excludes it.
+std::unique_ptr<rocksdb::Env> CreateEnvironmentWithReserve(rocksdb::Env* base,
+                                                           uint64_t reserved_size);
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_DISK_RESERVE_H_
