@@ -56,17 +56,14 @@ TEST_F(ConnectionTest, ClosesAnIdleConnectionAndRollsBack) {
 }
 
 TEST_F(ConnectionTest, IsNotIdleWhileItHasUnsentOutput) {
-  Query("SET wait_timeout = 1");
-  // One of these sizes exceeds the network's buffers by less than the connection's output buffer.
-  for (int size = 200'000; size <= 2'000'000; size += 200'000) {
-    client_->SetInputPaused(true);
-    client_->SendQuery(fmt::format("SELECT REPEAT('x', {})", size));
-    simulator_.RunFor(4s);
-    client_->SetInputPaused(false);
-    ASSERT_EQ(client_->ReadAnswer().size(), size);
-    client_ = ConnectAs(0, "root");
-    Query("SET wait_timeout = 1");
-  }
+  Query("SET wait_timeout = 2");
+  client_->SetInputPaused(true);
+  // This exceeds the network's window by less than the connection's output buffer.
+  client_->SendQuery("SELECT REPEAT('x', 400000)");
+  simulator_.RunFor(10s);
+  client_->SetInputPaused(false);
+  EXPECT_EQ(client_->ReadAnswer().size(), 400000);
+  EXPECT_EQ(Query("SELECT 1"), "1");
 }
 
 TEST_F(ConnectionTest, CarriesMessagesOfSeveralPacketsUpToTheLimit) {

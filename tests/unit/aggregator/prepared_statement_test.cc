@@ -6,19 +6,23 @@ namespace {
 using PreparedStatementTest = ServerFixture;
 
 TEST_F(PreparedStatementTest, RunsInTheDatabaseOfItsPreparation) {
-  for (const char* text :
-       {"INSERT INTO items VALUES (1, 'a')", "CREATE DATABASE staging", "USE staging",
-        "CREATE TABLE items (id INT PRIMARY KEY)", "INSERT INTO items VALUES (9)",
-        "PREPARE assignment FROM 'SET @id = (SELECT id FROM items)'",
-        "PREPARE truncation FROM 'TRUNCATE items'", "PREPARE query FROM 'SELECT DATABASE()'",
-        "PREPARE removal FROM 'DROP DATABASE staging'", "USE shop", "EXECUTE assignment",
-        "EXECUTE truncation"}) {
+  for (const char* text : {"INSERT INTO items VALUES (1, 'a')", "CREATE DATABASE staging",
+                           "CREATE TABLE staging.items (id INT PRIMARY KEY)",
+                           "INSERT INTO staging.items VALUES (9)"}) {
     ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
   }
+  const auto execute_after_use = [&](std::string_view text) {
+    Query("USE staging");
+    EXPECT_EQ(Query(fmt::format("PREPARE named FROM '{}'", text)), "OK");
+    Query("USE shop");
+    return Query("EXECUTE named");
+  };
+  EXPECT_EQ(execute_after_use("SELECT DATABASE()"), "staging");
+  EXPECT_EQ(execute_after_use("SET @id = (SELECT id FROM items)"), "OK");
   EXPECT_EQ(Query("SELECT @id"), "9");
-  EXPECT_EQ(Query("EXECUTE query"), "staging");
+  EXPECT_EQ(execute_after_use("TRUNCATE items"), "OK");
   EXPECT_EQ(Query("SELECT id FROM staging.items"), "");
-  Query("EXECUTE removal");
+  execute_after_use("DROP DATABASE staging");
   EXPECT_EQ(Query("SELECT id FROM items"), "1");
 }
 
