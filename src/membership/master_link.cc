@@ -157,13 +157,12 @@ void MasterLink::DialJoinAddresses(const master::Heartbeat& heartbeat, bool is_w
   const bool dials_unknown = silent_tick_count_ >= kReconnectTickCount &&
                              (*environment_.random)() % kReconnectTickCount == 0;
   for (const std::string& address : join_addresses_) {
-    // A node with an empty disk can have taken the address of a silent one.
-    const auto answers_at_address = [&](const topology::Node& node) {
-      const auto count = unanswered_counts_.find(node.id());
-      return node.address() == address &&
-             (count == unanswered_counts_.end() || count->second < kReconnectTickCount);
-    };
-    if (dials_all || (dials_unknown && std::ranges::none_of(state.nodes(), answers_at_address))) {
+    const auto node = std::ranges::find(state.nodes(), address, &topology::Node::address);
+    const bool is_known = node != state.nodes().end();
+    // A node with an empty disk can have taken the address of a silent one, and refuses its link.
+    const bool is_silent = is_known && unanswered_counts_[node->id()] >= kReconnectTickCount;
+    if (dials_all || (dials_unknown && (!is_known || is_silent))) {
+      if (is_silent && dials_unknown) transport_->CloseLink({node->id(), kControlShard});
       master::MasterMessage message;
       *message.mutable_heartbeat() = heartbeat;
       transport_->SendToAddress(address, rpc::Service::kMaster, message.SerializeAsString());

@@ -20,6 +20,8 @@ class ClusterCommandTest : public ClusterFixture {
     for (SimulatedNode* aggregator : cluster_->aggregators()) aggregator->Kill();
     for (SimulatedNode* aggregator : cluster_->aggregators()) {
       aggregator->disk().RestoreImage({});
+      // As in a deployment, where no leaf is a join address.
+      aggregator->options().agent.join_addresses = {cluster_->GetAggregator(0).GetAddress()};
       cluster_->StartNode(*aggregator);
     }
     cluster_->RunFor(12s);
