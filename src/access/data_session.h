@@ -58,6 +58,8 @@ struct StatementOptions {
   // If it is false, an autocommit write of one partition does not wait for a failover. It fails
   // with errors::kOutcomeUnknown as soon as its leaf is suspected.
   bool needs_outcome = true;
+  // It can use the partitions that are closed until their repair after FORCE has ended.
+  bool is_repair = false;
   Duration timeout = Duration::max();
   // With less than kMinDeadlockCheckedWait, a deadlock that includes the statement ends by this
   // timeout, and never at the expense of another transaction.
@@ -101,6 +103,10 @@ class DataSession {
   // declaration refuses the session's commits with errors::kRetryable. The session's reads see all
   // commits that will ever succeed under the locks that had ended by `map_version`.
   virtual void SetFencingToken(uint64_t map_version) = 0;
+
+  // The result expires once every commit that has ended with errors::kOutcomeUnknown is decided.
+  // That can be after the session's destruction.
+  virtual std::weak_ptr<const void> WatchUndecidedCommits() const { return {}; }
 
   virtual void BeginStatement(const StatementOptions& options) = 0;
 

@@ -24,7 +24,8 @@ PeerService::Replies PeerService::Broadcast(const PeerRequest& request,
   *message.mutable_request() = request;
   PendingRequest& pending = pending_requests_[message.request_id()];
   const rpc::Endpoint local = resources_.transport->GetLocalEndpoint();
-  for (const topology::Node& node : resources_.control_client->GetMap()->state().nodes()) {
+  pending.map = resources_.control_client->GetMap();
+  for (const topology::Node& node : pending.map->state().nodes()) {
     if (node.role() != topology::Node::AGGREGATOR) continue;
     if (ordinal ? node.ordinal() != *ordinal : node.is_down() && node.id() != local.node_id) {
       continue;
@@ -32,6 +33,7 @@ PeerService::Replies PeerService::Broadcast(const PeerRequest& request,
     for (uint32_t shard = 0; shard < node.shard_count(); ++shard) {
       const rpc::Endpoint peer{node.id(), static_cast<ShardIndex>(shard)};
       if (peer == local) {
+        pending.has_unknown_boot |= node.boot_id() != resources_.transport->GetBootId();
         pending.replies.push_back(handler_(request));
       } else {
         pending.unanswered.insert(peer);
@@ -44,7 +46,12 @@ PeerService::Replies PeerService::Broadcast(const PeerRequest& request,
     timer.Start(kReplyTimeout, [&pending] { pending.event.Notify(); });
     pending.event.Wait();
   }
-  Replies result{std::move(pending.replies), pending.unanswered.empty()};
+  // TCP's backoff would keep a link silent long after a network cut has healed.
+  for (const rpc::Endpoint peer : pending.unanswered) {
+    if (peer.node_id != local.node_id) resources_.transport->CloseLink(peer);
+  }
+  Replies result{std::move(pending.replies),
+                 pending.unanswered.empty() && !pending.has_unknown_boot};
   pending_requests_.erase(message.request_id());
   return result;
 }
@@ -60,6 +67,8 @@ void PeerService::HandleMessage(const rpc::Message& message) {
   }
   const auto found = pending_requests_.find(body.request_id());
   if (found == pending_requests_.end() || !found->second.unanswered.erase(message.sender)) return;
+  found->second.has_unknown_boot |=
+      !found->second.map->HasBoot(message.sender.node_id, message.sender_boot_id);
   found->second.replies.push_back(std::move(*body.mutable_reply()));
   if (found->second.unanswered.empty()) found->second.event.Notify();
 }

@@ -22,7 +22,8 @@ class PeerService {
 
   struct Replies {
     std::vector<PeerReply> replies;
-    // Whether every thread that was asked has answered.
+    // Whether every thread that was asked has answered, from the boot that the map names. Another
+    // boot can have more threads, and knows nothing of its predecessor's requests.
     bool is_complete = false;
   };
 
@@ -35,6 +36,8 @@ class PeerService {
  private:
   struct PendingRequest {
     std::set<rpc::Endpoint> unanswered;
+    topology::ClusterMapPointer map;
+    bool has_unknown_boot = false;
     std::vector<PeerReply> replies;
     io::FiberEvent event;
   };

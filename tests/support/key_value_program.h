@@ -20,8 +20,9 @@ struct Step {
   enum class Kind : uint8_t {
     // These return what they find.
     kGet,
-    kScan,          // The keys that start with `key`.
-    kScanBackward,  // The same in descending order.
+    kScan,           // The keys that start with `key`.
+    kScanBackward,   // The same in descending order.
+    kRequireAbsent,  // Fails with errors::kDuplicateEntry if `key` exists.
     kGetShared,
     kGetForUpdate,
     kGetForUpdateNoWait,

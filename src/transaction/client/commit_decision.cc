@@ -27,6 +27,7 @@ struct ResolutionProgress {
   DoubtfulCommit commit;
   io::FiberEvent event;
   std::optional<Resolution> outcome;
+  std::shared_ptr<const void> undecided_commits;  // See StatementWaiter.
 };
 
 void Decide(ResolutionProgress& progress, Resolution resolution) {
@@ -42,6 +43,7 @@ void Decide(ResolutionProgress& progress, Resolution resolution) {
     AnnounceAbort(*progress.router, commit.transaction, commit.participants);
   }
   progress.outcome = std::move(resolution);
+  progress.undecided_commits = nullptr;
   progress.event.Notify();
 }
 
@@ -63,12 +65,16 @@ bool IsInDoubt(const Router& router, const Request& request) {
   });
 }
 
-Resolution ResolveCommit(Router& router, DoubtfulCommit commit) {
+Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit commit) {
   TL_CHECK(!commit.missing_votes.empty() &&
            commit.missing_votes.size() <= commit.participants.size());
   const auto progress = std::make_shared<ResolutionProgress>();
   progress->router = &router;
   progress->commit = std::move(commit);
+  progress->undecided_commits = waiter.undecided_commits.expired()
+                                    ? std::make_shared<const bool>()
+                                    : waiter.undecided_commits.lock();
+  waiter.undecided_commits = progress->undecided_commits;
   router.resolver().Start(Action::kQuery, {router.coordinator_id(), progress->commit.transaction},
                           progress->commit.clock, progress->commit.missing_votes, kVoteTimeout,
                           [progress](Resolution resolution, auto) {

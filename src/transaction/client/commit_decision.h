@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
 
 // The second phase of a two-phase commit: finding the outcome, and sending it to the participants.
@@ -27,7 +28,7 @@ bool IsInDoubt(const Router& router, const Request& request);
 // all participants to withdraw theirs, so that a lost pair blocks no rows elsewhere. It announces
 // the outcome, also if that is found only after the return. Must be called on a fiber.
 // Returns kCommitted, kAborted, or else kExpired or kUnavailable for an unknown outcome.
-Resolution ResolveCommit(Router& router, DoubtfulCommit commit);
+Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit commit);
 
 // Requires a vote of each of `participants`, none of which can be withdrawn any more.
 void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,

@@ -183,7 +183,7 @@ Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, 
   }
   commit.participants.assign(participants.begin(), participants.end());
   const PartitionId failed_partition = commit.missing_votes[0];
-  const TransactionState state = ResolveCommit(*router_, std::move(commit)).state;
+  const TransactionState state = ResolveCommit(*router_, batch.waiter(), std::move(commit)).state;
   if (state == TransactionState::kCommitted) return OkStatus();
   if (state != TransactionState::kAborted) return MakeOutcomeUnknownError(state, failed_partition);
   links_ = std::move(links);

@@ -2,6 +2,7 @@
 #define TWINLEAF_TRANSACTION_CLIENT_REQUEST_BATCH_H_
 
 #include <algorithm>
+#include <memory>
 
 #include "io/fiber.h"
 #include "transaction/client/router.h"
@@ -15,6 +16,8 @@ struct StatementWaiter {
   Status interruption;
   // Of all its requests. See access::DataSession::SetFencingToken().
   uint64_t fencing_token = 0;
+  // Owned by the resolutions of the session's commits, until they have an outcome.
+  std::weak_ptr<const void> undecided_commits;
 };
 
 // The requests of one round, one per link. Destruction abandons those in flight.
@@ -64,6 +67,7 @@ class RequestBatch {
     requests_.clear();
   }
 
+  StatementWaiter& waiter() const { return *waiter_; }
   List<Request>& requests() { return requests_; }
   const List<Request>& requests() const { return requests_; }
 

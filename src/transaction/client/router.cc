@@ -327,6 +327,7 @@ void Router::HandleMapChanged() {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   for (const auto& link : links_) link->primary_count = 0;
   routes_.resize(std::max<size_t>(routes_.size(), map.partition_count()));
+  repair_map_ = nullptr;
   const bool may_route = MayRouteBy(map);
   for (PartitionId id = 0; id < map.partition_count(); ++id) {
     Route& route = routes_[id];
@@ -344,6 +345,7 @@ void Router::HandleMapChanged() {
     }
     if (route.link != link) route.previous_link = std::exchange(route.link, link);
     route.epoch = map.GetPartition(id).epoch();
+    if (map.GetPartition(id).unrepaired_epoch() != 0) repair_map_ = control_->GetMap();
     route.is_refused = map.GetPartition(id).refusal() != topology::Partition::NO_REFUSAL;
     if (link != nullptr) ++link->primary_count;
   }

@@ -135,6 +135,8 @@ class Router {
   uint32_t partition_count() const { return routes_.size(); }
   size_t link_count() const { return links_.size(); }
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
+  // The map, if it has partitions that are closed until their repair has ended, or else null.
+  const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
   Resolver& resolver() { return resolver_; }
@@ -198,6 +200,7 @@ class Router {
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
 
+  topology::ClusterMapPointer repair_map_;
   std::vector<Route> routes_;  // By partition.
   std::vector<std::unique_ptr<Link>> links_;
   absl::flat_hash_map<rpc::Endpoint, Link*> links_by_endpoint_;

@@ -16,6 +16,7 @@ constexpr int kMaxAdmissionWaitCount = 3;
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
+  state_.repair_map = router_->repair_map();
   isolation_ = isolation;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
 }
@@ -51,7 +52,8 @@ PartitionId Session::ChooseAvailablePartition() {
   const PartitionId first = (*router_->environment().random)() % count;
   for (PartitionId i = 0; i < router_->partition_count(); ++i) {
     const PartitionId partition = (first + i) % count;
-    if (router_->IsAvailable(partition) && reads_.CanRead(partition)) {
+    if (router_->IsAvailable(partition) && !state_.IsClosed(partition) &&
+        reads_.CanRead(partition)) {
       return partition;
     }
   }
@@ -67,6 +69,10 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
+  state_.is_repair = options.is_repair;
+  if (!is_in_transaction_ || router_->repair_map() != nullptr) {
+    state_.repair_map = router_->repair_map();
+  }
   deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
   if (options.restarts_after_deadlock && state_.transaction == nullptr) {
     deadlock_flag_ = Call::kRestartsAfterDeadlock;
@@ -96,6 +102,10 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     if (target.partition < router_->partition_count()) continue;
     return state_.NoteFailure(
         MakeError(errors::kRetryable, "partition {} is not in the cluster map", target.partition));
+  }
+  for (const access::Target& target : targets) {
+    if (state_.IsClosed(target.partition))
+      return state_.NoteFailure(state_.CheckIsOpen(target.partition));
   }
   const Invocation invocation{*program, shared_arguments, targets};
   if (!std::exchange(is_admitted_, true))

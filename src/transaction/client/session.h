@@ -30,6 +30,9 @@ class Session final : public access::DataSession {
   PartitionId ChooseAvailablePartition() override;
   PartitionId ChooseReferenceCopy(PartitionId preferred) override;
   void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
+  std::weak_ptr<const void> WatchUndecidedCommits() const override {
+    return state_.waiter.undecided_commits;
+  }
   void BeginStatement(const access::StatementOptions& options) override;
   StatusOr<std::unique_ptr<access::CallResult>> Call(
       const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,

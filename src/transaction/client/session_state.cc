@@ -23,7 +23,10 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
     const access::Target& target = invocation.targets[index];
     const bool has_branch =
         transaction != nullptr && transaction->FindBranchLink(target.partition) != nullptr;
-    message.targets.push_back({router->GetEpoch(target.partition), has_branch, target.arguments});
+    PartitionEpoch epoch = router->GetEpoch(target.partition);
+    // The partition can have closed during the call. Its leaf then refuses the request.
+    if (IsClosed(target.partition)) epoch.epoch = 0;
+    message.targets.push_back({epoch, has_branch, target.arguments});
   }
   const size_t argument_size = message.GetArgumentSize();
   if (IsLargeCall(invocation.program, argument_size)) [[unlikely]] {
@@ -36,8 +39,24 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
 
 Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) const {
   TL_RETURN_IF_ERROR(router->WaitBeforeRetry(partition, retry));
+  TL_RETURN_IF_ERROR(CheckIsOpen(partition));
   if (transaction != nullptr) TL_RETURN_IF_ERROR(transaction->CheckLinks());
   return waiter.interruption;
+}
+
+bool SessionState::IsClosed(PartitionId partition) const {
+  const auto is_unrepaired = [partition](const topology::ClusterMapPointer& map) {
+    return map != nullptr && map->GetPartition(partition).unrepaired_epoch() != 0;
+  };
+  return !is_repair && (is_unrepaired(router->repair_map()) || is_unrepaired(repair_map));
+}
+
+Status SessionState::CheckIsOpen(PartitionId partition) const {
+  if (!IsClosed(partition)) return OkStatus();
+  return MakeError(
+      errors::kRetryable,
+      "partition {} is unavailable: its tables are being repaired after FORCE; try again",
+      partition);
 }
 
 Status SessionState::NoteFailure(Status status) {

@@ -32,11 +32,18 @@ struct SessionState {
   // Returns OK if the statement should try `partition` again.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry) const;
 
+  // Returns whether `partition` is, or was during this transaction, closed for a repair.
+  bool IsClosed(PartitionId partition) const;
+  Status CheckIsOpen(PartitionId partition) const;
+
   // Ends the transaction if `status` says that it is over. Returns `status`.
   Status NoteFailure(Status status);
 
   Router* router = nullptr;
   StatementWaiter waiter;
+  // The router's last one in this transaction. A snapshot from that time has unrepaired entries.
+  topology::ClusterMapPointer repair_map;
+  bool is_repair = false;           // See access::StatementOptions.
   MemoryReservation output_memory;  // Of the statement's large locking reads.
   // The error that has ended the transaction during this statement.
   Status failure;

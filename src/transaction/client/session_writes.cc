@@ -261,10 +261,11 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       }
       WaitForWrites(batch).IgnoreError();
       if (IsInDoubt(*router_, request)) {
-        Resolution resolution = ResolveCommit(*router_, {.transaction = transaction,
-                                                         .clock = transaction,
-                                                         .participants = {partition},
-                                                         .missing_votes = {partition}});
+        Resolution resolution = ResolveCommit(*router_, state_.waiter,
+                                              {.transaction = transaction,
+                                               .clock = transaction,
+                                               .participants = {partition},
+                                               .missing_votes = {partition}});
         if (resolution.state == TransactionState::kCommitted) {
           *output = std::move(resolution.output);
           return OkStatus();

@@ -6,7 +6,10 @@ namespace twinleaf::transaction {
 
 void FencingBarrier::HandleMapChanged() {
   const uint64_t previous_version = failure_map_version_;
-  for (const topology::Node& node : shard_->control->GetMap()->state().nodes()) {
+  const topology::ClusterState& state = shard_->control->GetMap()->state();
+  // It covers an aggregator that has failed and left within versions that this shard has skipped.
+  failure_map_version_ = std::max(failure_map_version_, state.aggregator_restart_version());
+  for (const topology::Node& node : state.nodes()) {
     if (node.role() != topology::Node::AGGREGATOR) continue;
     failure_map_version_ = std::max(failure_map_version_, node.failure_map_version());
   }

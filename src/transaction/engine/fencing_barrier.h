@@ -29,7 +29,7 @@ class FencingBarrier {
   void DropCommittedTails();
 
   const ShardState* shard_;
-  // The last version of the map that declared an aggregator down.
+  // The last version of the map in which an aggregator went down, restarted or left.
   uint64_t failure_map_version_ = 0;
   // The records that were in flight when the shard learned of such a version.
   std::vector<LogTail> tails_;

@@ -14,6 +14,7 @@
 namespace twinleaf::transaction {
 
 // The second byte of a key. A change of a value's format needs a new kind, so it is the version.
+// replication/epoch_continuation.cc uses 'b'.
 enum class MetadataKind : char {
   kCeiling = 'c',       // A Timestamp at or above that of every record and of every snapshot read.
   kExpiry = 'x',        // A Timestamp at or above that of every outcome that has expired.

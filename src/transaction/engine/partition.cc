@@ -174,7 +174,7 @@ bool Partition::WaitUntilCanAnswer(Lsn lsn) {
 }
 
 Reply::Partition Partition::DescribePosition(std::string_view output) const {
-  const LogPosition position = is_stopped_ ? LogPosition() : log_->GetCommittedPosition(id_);
+  const LogPosition position = is_stopped_ ? final_position_ : log_->GetCommittedPosition(id_);
   return {id_, position.epoch, position.lsn, output};
 }
 
@@ -267,6 +267,7 @@ void Partition::StopWriting() {
 }
 
 void Partition::Stop() {
+  final_position_ = log_->GetCommittedPosition(id_);
   is_writable_ = false;
   is_stopped_ = true;
   for (const auto& write_set : write_sets_) {

@@ -185,6 +185,7 @@ class Partition {
   bool is_stalled_ = false;
   bool is_blocked_ = false;
 
+  LogPosition final_position_;  // What was committed at Stop().
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;
   Lsn last_immediate_lsn_ = 0;
