@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
@@ -85,6 +86,21 @@ def test_account_changes_need_a_second_node(node_directory):
 
     with run_node(node_directory, *AGGREGATOR_COMMAND):
         wait_until(is_refused_by_the_master, "an error that names the missing second node")
+
+
+def test_process_list_hides_prepared_passwords(cluster, connection):
+    def run_statements():
+        # A long statement is parsed on another thread, while the process list is served.
+        text = f"ALTER USER IF EXISTS nobody IDENTIFIED BY 'private' /* {'x' * 1_000_000} */"
+        for _ in range(30):
+            query(connection, "PREPARE alteration FROM %s", [text])
+            query(connection, "EXECUTE alteration")
+
+    with cluster.connect() as observer, ThreadPoolExecutor() as executor:
+        statements = executor.submit(run_statements)
+        while not statements.done():
+            assert "private" not in str(query(observer, "SHOW FULL PROCESSLIST"))
+        statements.result()
 
 
 def test_required_tls(node_directory):

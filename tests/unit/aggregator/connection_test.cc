@@ -58,11 +58,14 @@ TEST_F(ConnectionTest, ClosesAnIdleConnectionAndRollsBack) {
 TEST_F(ConnectionTest, IsNotIdleWhileItHasUnsentOutput) {
   Query("SET wait_timeout = 2");
   client_->SetInputPaused(true);
-  // This exceeds the network's window by less than the connection's output buffer.
-  client_->SendQuery("SELECT REPEAT('x', 400000)");
+  // The second result exceeds the network's window, and fits the connection's output buffer.
+  for (int i = 0; i < 2; ++i) {
+    client_->SendQuery("SELECT REPEAT('x', 200000)");
+    simulator_.RunFor(100ms);
+  }
   simulator_.RunFor(10s);
   client_->SetInputPaused(false);
-  EXPECT_EQ(client_->ReadAnswer().size(), 400000);
+  for (int i = 0; i < 2; ++i) EXPECT_EQ(client_->ReadAnswer().size(), 200000);
   EXPECT_EQ(Query("SELECT 1"), "1");
 }
 
