@@ -15,5 +15,8 @@ error now follows the free space: it lasts until the disk has had room for the f
 for 2 s. A range deletion is also written at once, because an idle leaf kept a dropped table's space. The scenario had
 accepted the exit, and requires the demotion again.
 
+The reserve alone failed the scenario at once. After a second failed compaction, RocksDB's error recovery returns that
+error from `Flush`, which ended the node. The monitor now hides these errors from RocksDB, which then retries each second.
+
 **Test.** `DiskSpaceTest`, `RocksDbRowStoreTest.DeletedRangeFreesItsFilesWithoutALaterWrite` and
 `test_history_keeps_the_promises[full-disks]`.

@@ -28,6 +28,13 @@ Status CompactionMonitor::GetCompactionError(MonotonicTime now,
   return compaction_error_;
 }
 
+void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
+                                          rocksdb::Status* error) {
+  if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace()) {
+    *error = rocksdb::Status::OK();
+  }
+}
+
 void CompactionMonitor::OnFlushCompleted(rocksdb::DB* database,
                                          const rocksdb::FlushJobInfo& /*flush*/) {
   MeasureLevel0Depth(*database);

@@ -32,6 +32,9 @@ class CompactionMonitor final : public rocksdb::EventListener {
   // compactions do not end it: some succeed on a nearly full disk, and an idle store runs none.
   Status GetCompactionError(MonotonicTime now, absl::FunctionRef<uint64_t()> get_free_size);
 
+  // Makes RocksDB just repeat a compaction that lacked space, after 1 s. Its own recovery fails the
+  // flushes after a second such error.
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
   void OnFlushCompleted(rocksdb::DB* database, const rocksdb::FlushJobInfo& flush) override;
   // Lowers the priority of the thread, which RocksDB itself can only do to the lowest one.
   void OnCompactionBegin(rocksdb::DB* database,

@@ -119,13 +119,7 @@ def deny_compaction_space(run: Experiment) -> None:
                 for row_id in run.random.sample(range(LARGE_ROW_COUNT), 2):
                     write_large_row(row_id)
                 time.sleep(0.05)
-            start_time = time.time()
-            hold_fault(run, 1)
-            # The failing compaction fills the disk for a moment, so a flush can end the process.
-            if cluster.find_running([leaf]):
-                expect_fast_demotion(run, leaf, "No space", start_time)
-            elif b"No space" not in log_path.read_bytes()[log_size:].partition(b"node stops")[2]:
-                run.report("unexpected exit", f"{leaf} did not stop for lack of space")
-        if not cluster.find_running([leaf]):
-            cluster.start_node(leaf)
+            expect_fast_demotion(run, leaf, "No space", time.time())
+            if not cluster.find_running([leaf]):
+                run.report("unexpected exit", f"{leaf} stopped for lack of compaction space")
     run.run_sql(f"DROP TABLE {table}")

@@ -37,8 +37,9 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces n
             ],
             marks=needs_root,
         ),
+        pytest.param(["disk-full", "disk-no-compaction-space"], marks=needs_root),
     ],
-    ids=["processes", "old-disks", "links-and-disks"],
+    ids=["processes", "old-disks", "links-and-disks", "full-disks"],
 )
 def test_history_keeps_the_promises(scenarios, tmp_path):
     results_path = tmp_path / "results.json"

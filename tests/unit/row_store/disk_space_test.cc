@@ -55,7 +55,10 @@ class DiskSpaceTest : public testing::Test {
   std::unique_ptr<rocksdb::DB> database;
 };
 
-TEST_F(DiskSpaceTest, FlushUsesTheReserve) { WriteFile(); }
+TEST_F(DiskSpaceTest, FlushUsesTheReserveAfterRepeatedFailures) {
+  ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).IsNoSpace());
+  WriteFile();
+}
 
 TEST_F(DiskSpaceTest, ErrorOutlastsASuccessfulCompaction) {
   rocksdb::CompactionJobInfo compaction;
