@@ -191,7 +191,8 @@ bool CommitParticipant::IsRefused(TransactionId id) const {
   return entry != refusal_timestamps_.end() && id.start_timestamp <= entry->second;
 }
 
-void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partition) {
+bool CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partition) {
+  bool is_readable = true;
   BranchTable::BranchList committed_branches;
   const auto recover = [&](TransactionId id, const PreparedValue& value) {
     const StagedValue staged =
@@ -200,7 +201,8 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     auto write_set = staged.part_count == 0
                          ? std::make_shared<WriteSet>(id, std::string(value.batch))
                          : staged_.RecoverWrites(*partition, id, staged.part_count);
-    if (write_set == nullptr) return;
+    is_readable &= write_set != nullptr;
+    if (!is_readable) return;
     write_set->Initialize(WriteSet::State::kPrepared, value.timestamp);
     const BranchPointer branch = shard_->branches.FindOrCreateBranch(id, partition);
     if (staged.is_committed) committed_branches.push_back(branch);
@@ -239,6 +241,7 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
   };
   VisitMetadata<TransactionId, PreparedValue>(partition->metadata(), MetadataKind::kPrepared,
                                               recover);
+  if (!is_readable) return false;
   VisitMetadata<TransactionId, StagedValue>(
       partition->metadata(), MetadataKind::kStaged,
       [&](TransactionId id, const StagedValue& staged) {
@@ -250,7 +253,10 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
       });
   for (const BranchPointer& branch : committed_branches) {
     CommitPrepared(branch, branch->write_set->timestamp());
+    // If it stayed prepared, its coordinator could withdraw the vote of a committed transaction.
+    if (!branch->is_decided()) return false;
   }
+  return true;
 }
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
@@ -492,7 +498,7 @@ void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request
     if (request.first_call_number == 0) {
       AbortBranch(branch);
     } else {
-      branch->UndoCalls(request.first_call_number);
+      shard_->branches.UndoCalls(*branch, request.first_call_number);
     }
   }
 }

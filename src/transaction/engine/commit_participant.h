@@ -36,7 +36,8 @@ class CommitParticipant {
   bool IsRefused(TransactionId id) const;
 
   // Restores the prepared branches of a partition that has just started, with their locks.
-  void RecoverBranches(const std::shared_ptr<Partition>& partition);
+  // Returns false if their rows cannot be read, and the partition must not serve.
+  bool RecoverBranches(const std::shared_ptr<Partition>& partition);
 
   void HandlePrepare(Peer& peer, const Prepare& request);
   // Executes `request` on the current fiber, and answers it through `operation`. `allows_handover`

@@ -55,9 +55,9 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   HandlePrimaryStopped(id);
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
   partition->start_time = shard_.environment.clock->GetMonotonicTime();
-  participant_.RecoverBranches(partition);
+  shard_.partitions[id] = partition;
+  if (!participant_.RecoverBranches(partition)) return HandlePrimaryStopped(id);
   reads_.histories().HandlePrimaryStarted(*partition);
-  shard_.partitions[id] = std::move(partition);
   ScheduleTick();
 }
 

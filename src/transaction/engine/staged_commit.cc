@@ -142,7 +142,6 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(Partition& partition, T
       if (!HasErrorCode(status, errors::kCorruption)) {
         shard_.environment.runtime->Terminate(status);
       }
-      partition.Stop();
       return nullptr;
     }
     if (i == 0) batch.reserve(part_count * part.size());

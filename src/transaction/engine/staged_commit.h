@@ -28,8 +28,7 @@ class StagedCommitter {
   // records. Must be called on a fiber.
   bool ApplyWrites(Branch& branch);
 
-  // Reads the staged writes of `id`, which blocks the loop. On an error it stops the partition and
-  // returns null.
+  // Reads the staged writes of `id`, which blocks the loop. Reports damage, and then returns null.
   std::shared_ptr<WriteSet> RecoverWrites(Partition& partition, TransactionId id,
                                           uint64_t part_count);
 

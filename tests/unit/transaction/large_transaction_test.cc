@@ -70,6 +70,48 @@ TEST(LargeTransactionTest, ReadersSeeAllOfAPartlyAppliedTransaction) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "kd")})), "kd=5");
 }
 
+TEST(LargeTransactionTest, MissingPartStopsOnlyItsPartitionAndIsReported) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient first(&cluster);
+  ScriptedClient second(&cluster);
+  ScriptedClient other(&cluster, 1);
+  for (ScriptedClient* writer : {&first, &second}) {
+    const std::string key = writer == &first ? "ka" : "kb";
+    writer->Begin();
+    ASSERT_EQ(Describe(writer->Run({Put(0, key, "1"), Put(1, key, "1")})), "");
+  }
+  cluster.HoldMessages(ScriptedCluster::GetAggregatorId(0), ScriptedCluster::GetLeafId(1),
+                       MessageType::kResolve);
+  const auto first_commit = first.StartCommit();
+  ASSERT_EQ(Describe(second.Commit()), "ok");
+  ASSERT_EQ(Describe(first.Wait(first_commit)), "ok");
+  const ScriptedClient::Rows parts = other.Run({Scan(1, "\xff")});
+  ASSERT_EQ(parts->size(), 2);
+  const auto part = std::ranges::find_if(
+      *parts, [](const auto& row) { return row.value.find("kb") != std::string::npos; });
+  ASSERT_EQ(Describe(other.Run({{test_support::Step::Kind::kDelete, 1, part->key}})), "");
+  cluster.simulator().RunFor(100ms);
+
+  cluster.FailOver(1, 2, PendingRecords::kKept);
+  cluster.simulator().RunFor(5s);
+  EXPECT_EQ(cluster.corruption_report_count(), 1);
+  // Another copy needs both to complete the transactions.
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 2);
+  EXPECT_EQ(Describe(other.Run({Get(1, "kb")})), "error 1213");
+  EXPECT_EQ(Describe(other.Run({Get(0, "kb"), Add(2, "kc", 1)})), "kb=1 kc=1");
+}
+
+TEST(LargeTransactionTest, FailedStatementReleasesTheMemoryOfItsRows) {
+  ScriptedCluster cluster(1, {.max_branch_size = 1 << 20});
+  ScriptedClient client(&cluster);
+  const test_support::Step put = Put(0, "a", std::string(600 << 10, 'x'));
+  client.Begin();
+  ASSERT_EQ(Describe(client.Run({put, Add(0, "b", -1)})), "error 3819");
+  EXPECT_EQ(Describe(client.Run({Get(0, "a")})), "");
+  EXPECT_EQ(Describe(client.Run({put})), "");
+  EXPECT_EQ(Describe(client.Commit()), "ok");
+}
+
 TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) {
   ScriptedCluster cluster;
   ScriptedClient client(&cluster);
