@@ -8,6 +8,7 @@
 #include "ddl/names.h"
 #include "ddl/statements.h"
 #include "ddl/table_editor.h"
+#include "ddl/view_qualifier.h"
 #include "planner/errors.h"
 #include "planner/planner.h"
 #include "sql/formatter.h"
@@ -27,35 +28,6 @@ Status PutDatabase(const std::string& name, const sql::CharacterSetOptions& opti
   entries.PutDatabase({name, std::move(collation)});
   AddEntries(entries, *builder.job().add_steps());
   return OkStatus();
-}
-
-// Replaces each `*` of the outermost select lists with its columns, so that the view keeps its
-// shape when its tables gain columns. `with` is the WITH clause in scope.
-StatusOr<sql::QueryPointer> ExpandStars(const sql::Query& query, const sql::WithClause& with,
-                                        const planner::PlanContext& context) {
-  auto expanded = std::make_shared<sql::Query>(query);
-  if (auto* operation = std::get_if<sql::SetOperation>(&expanded->body)) {
-    for (sql::QueryPointer& operand : operation->operands) {
-      if (!operand->with.tables.empty()) continue;
-      TL_ASSIGN_OR_RETURN(operand, ExpandStars(*operand, with, context));
-    }
-  }
-  auto* select = std::get_if<sql::Select>(&expanded->body);
-  if (select == nullptr) return expanded;
-  for (const sql::SelectItem& item : std::exchange(select->items, {})) {
-    if (item.expression->kind != sql::Expression::Kind::kStar) {
-      select->items.push_back(item);
-      continue;
-    }
-    const sql::Query probe{with, sql::Select{.items = {item}, .from = select->from}};
-    TL_ASSIGN_OR_RETURN(const planner::StatementPlan plan, planner::PlanQuery(probe, context));
-    for (const planner::ResultColumn& column : plan.columns) {
-      const sql::Expression reference{
-          .kind = sql::Expression::Kind::kColumn, .name = column.name, .table = column.table_alias};
-      select->items.push_back({std::make_shared<const sql::Expression>(reference), column.name});
-    }
-  }
-  return expanded;
 }
 
 std::vector<planner::TableUse> ListAllUses(const planner::StatementPlan& plan) {
@@ -160,6 +132,33 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
                                      .find_virtual_table = find_virtual_table});
 }
 
+void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step) {
+  const catalog::Catalog& catalog = builder.catalog();
+  const planner::VirtualTableFinder find_virtual_table = builder.session().find_virtual_table;
+  catalog::CatalogEditor entries(catalog);
+  const auto qualify = [&](catalog::View view) -> Status {
+    TL_RETURN_IF_ERROR(PlanView(view, catalog, find_virtual_table).status());
+    TL_ASSIGN_OR_RETURN(sql::QueryPointer query, sql::ParseQuery(view.query));
+    TL_ASSIGN_OR_RETURN(query, QualifyView(*query, {.catalog = &catalog,
+                                                    .database = view.default_database,
+                                                    .find_virtual_table = find_virtual_table}));
+    const std::string stored_text = std::exchange(view.query, sql::FormatQuery(*query));
+    if (view.query == stored_text) return OkStatus();
+    TL_RETURN_IF_ERROR(ValidateDefinitionSize(view.name, view.query.size()));
+    TL_RETURN_IF_ERROR(PlanView(view, catalog, find_virtual_table).status());
+    entries.PutView(view);
+    return OkStatus();
+  };
+  const std::string quoted_name = sql::QuoteIdentifier(table.name);
+  for (const auto& [database_name, database] : catalog.databases()) {
+    for (const auto& [name, view] : database.views) {
+      // An invalid view does not prevent the change of a table.
+      if (view.query.find(quoted_name) != std::string::npos) qualify(view).IgnoreError();
+    }
+  }
+  AddEntries(entries, step);
+}
+
 void FenceView(const sql::TableName& name, const ChangeBuilder& builder, Step& step) {
   const catalog::View* view = builder.catalog().FindView(name.database, name.name);
   if (view == nullptr) return;
@@ -198,8 +197,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
                       planner::PlanQuery(*statement.query, context));
   if (written_plan.columns.size() > kMaxColumnCount)
     return MakeError(planner::kTooManyColumns, "Too many columns");
-  TL_ASSIGN_OR_RETURN(const sql::QueryPointer expanded,
-                      ExpandStars(*statement.query, statement.query->with, context));
+  TL_ASSIGN_OR_RETURN(const sql::QueryPointer expanded, QualifyView(*statement.query, context));
   catalog::View view{name.database, name.name, statement.columns, sql::FormatQuery(*expanded),
                      session.database};
   TL_RETURN_IF_ERROR(ValidateDefinitionSize(view.name, view.query.size()));

@@ -36,6 +36,9 @@ Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder);
 // Only checks that `statement.new_name` is free: renaming is a job of its own.
 Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder);
 
+// Earlier releases stored views without QualifyView(). Applies it in `step` to those of `table`.
+void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step);
+
 }  // namespace twinleaf::ddl
 
 #endif  // TWINLEAF_DDL_STATEMENTS_H_
