@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kMaxFieldCount = 4096;
 
 bool IsName(const std::optional<std::string_view>& field, const std::string& name) {
-  return field && absl::EqualsIgnoreCase(absl::StripAsciiWhitespace(std::string(*field)), name);
+  if (!field) return false;
+  const absl::string_view text = absl::StripAsciiWhitespace({field->data(), field->size()});
+  return absl::EqualsIgnoreCase(text, name) || absl::EqualsIgnoreCase(text, '"' + name + '"');
 }
 
 }  // namespace
@@ -64,7 +66,8 @@ bool DelimitedReader::ReadPlainLine(Record* record) {
     if (has_enclosure && !is_quoted && *field == "NULL") field.reset();
   }
   const bool has_return = *position == '\r';
-  if (position[has_return] != '\n' || (!has_return && format_->line_terminator.size() > 1)) {
+  if (position[has_return] != '\n' || (has_return && keeps_carriage_returns_) ||
+      (!has_return && format_->line_terminator.size() > 1)) {
     return false;
   }
   offset_ = position + has_return + 1 - buffer_.data();
@@ -78,7 +81,7 @@ StatusOr<bool> DelimitedReader::ReadRecord(Record* record) {
     return true;
   }
   if (!std::exchange(is_preamble_read_, true)) TL_RETURN_IF_ERROR(ReadPreamble());
-  while (ConsumeLineTerminator()) {
+  while (!(field_names_.size() == 1 && IsAtKeptCarriageReturn()) && ConsumeLineTerminator()) {
     if (field_names_.size() == 1 && format_->line_prefix.empty()) ++pending_empty_line_count_;
   }
   if (pending_empty_line_count_ > 0 && !Peek(1).empty()) {
@@ -121,7 +124,17 @@ Status DelimitedReader::CheckHeader(const Record& record, bool is_ignored) const
   const auto is_in_record = [&](const std::string& name) {
     return std::ranges::any_of(record, [&](const auto& field) { return IsName(field, name); });
   };
-  if (!std::ranges::all_of(field_names_, is_in_record)) return OkStatus();
+  // The header of a variable's field can also name a column of the SET clause.
+  const auto names_assigned_column = [&](size_t index) {
+    return index < std::min(record.size(), format_->fields.size()) &&
+           format_->fields[index]->kind == sql::Expression::Kind::kUserVariable &&
+           std::ranges::any_of(format_->assignments, [&](const sql::Assignment& assignment) {
+             return IsName(record[index], assignment.column->name);
+           });
+  };
+  for (size_t i = 0; i < field_names_.size(); ++i) {
+    if (!is_in_record(field_names_[i]) && !names_assigned_column(i)) return OkStatus();
+  }
   if (!is_ignored) {
     return MakeFormatError(
         fmt::format("it holds the column names; add IGNORE {} LINES", record_line_number_));
@@ -164,10 +177,14 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
                                                                std::optional<std::string>* field) {
   std::string& text = *field ? **field : field->emplace();
   text.clear();
+  has_null_marker_ = false;
   const std::string& enclosure = format_->enclosure;
   if (!enclosure.empty() && Consume(enclosure)) {
     TL_RETURN_IF_ERROR(ReadEnclosedText(&text));
-    if (const std::optional<FieldEnd> end = ConsumeFieldEnd()) return *end;
+    if (const std::optional<FieldEnd> end = ConsumeFieldEnd()) {
+      if (has_null_marker_ && text == "N") field->reset();
+      return *end;
+    }
     if (!is_ignored) {
       return MakeFormatError(fmt::format(
           "{:?} follows a closing {}; check the terminators, and double a {} inside a field",
@@ -175,11 +192,12 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
     }
   }
   const bool has_escape = !is_ignored && !format_->escape.empty() && format_->escape != enclosure;
-  size_t null_marker_count = 0;
   std::optional<FieldEnd> end;
-  while (!(end = ConsumeFieldEnd())) {
+  while (true) {
+    if (!is_ignored && IsAtKeptCarriageReturn()) AppendOrdinaryBytes(&text);
+    end = ConsumeFieldEnd();
+    if (end) break;
     if (has_escape && Consume(format_->escape)) {
-      null_marker_count += Peek(1).starts_with('N');
       TL_RETURN_IF_ERROR(ReadEscapeSequence(&text));
       continue;
     }
@@ -196,7 +214,7 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
   if (enclosure.empty() && format_->field_terminator != "\t" && text.starts_with('"')) {
     return MakeFormatError("a field starts with a quotation mark; add ENCLOSED BY '\"'");
   }
-  if ((null_marker_count == 1 && text == "N") || (!enclosure.empty() && text == "NULL")) {
+  if ((has_null_marker_ && text == "N") || (!enclosure.empty() && text == "NULL")) {
     field->reset();
   }
   return *end;
@@ -230,6 +248,7 @@ Status DelimitedReader::ReadEscapeSequence(std::string* text) {
         format_->escape, input.substr(0, 1)));
   }
   text->push_back(index == kLetters.npos ? input.front() : kBytes[index]);
+  has_null_marker_ |= input.front() == 'N';
   current_line_number_ += input.front() == '\n';
   ++offset_;
   ++record_size_;

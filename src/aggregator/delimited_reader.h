@@ -34,6 +34,9 @@ class DelimitedReader {
   DelimitedReader(const sql::LoadDataStatement* format, std::vector<std::string> field_names,
                   size_t max_record_size, Source source);
 
+  // Makes a carriage return before the terminator "\n" part of an unenclosed last field.
+  void KeepCarriageReturns() { keeps_carriage_returns_ = format_->line_terminator == "\n"; }
+
   // Replaces `*record` with the next record. Returns false at the end of the file.
   StatusOr<bool> ReadRecord(Record* record);
 
@@ -54,6 +57,7 @@ class DelimitedReader {
   Status ReadEscapeSequence(std::string* text);
   void AppendOrdinaryBytes(std::string* text);
   std::optional<FieldEnd> ConsumeFieldEnd();
+  bool IsAtKeptCarriageReturn() { return keeps_carriage_returns_ && Peek(2).starts_with("\r\n"); }
   bool ConsumeLineTerminator();
   bool Consume(std::string_view text);
   // Returns the unread input, which is shorter than `size` only at the end of the file.
@@ -68,6 +72,8 @@ class DelimitedReader {
   bool is_source_finished_ = false;
   bool is_preamble_read_ = false;
   bool is_first_record_ = true;
+  bool keeps_carriage_returns_ = false;
+  bool has_null_marker_ = false;  // The current field has the escape sequence N.
   // By byte value: whether it can start a terminator, an enclosure or an escape sequence.
   std::array<bool, 256> is_special_{};
   bool has_plain_format_ = false;                   // Whether ReadPlainLine() can handle it.

@@ -79,18 +79,42 @@ std::vector<std::string> GetFieldNames(const sql::LoadDataStatement& statement,
   return names;
 }
 
-std::vector<DateField> FindDateFields(const sql::LoadDataStatement& statement,
+// Returns null if `field` is a variable or names no column.
+const DataType* FindFieldType(const sql::Expression& field, const catalog::Table& table) {
+  const std::optional<uint32_t> position = table.FindColumn(field.name);
+  if (field.kind != sql::Expression::Kind::kColumn || !position) return nullptr;
+  return &table.columns[*position].type;
+}
+
+std::vector<DateField> FindDateFields(const sql::ExpressionList& fields,
                                       const catalog::Table& table) {
-  const std::vector<std::string> names = GetFieldNames(statement, table);
-  std::vector<DateField> fields;
-  for (size_t i = 0; i < names.size(); ++i) {
-    const bool is_column =
-        statement.fields.empty() || statement.fields[i]->kind == sql::Expression::Kind::kColumn;
-    const std::optional<uint32_t> position = table.FindColumn(names[i]);
-    if (is_column && position && table.columns[*position].type.HasDate())
-      fields.push_back({i, names[i]});
+  std::vector<DateField> date_fields;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    const DataType* type = FindFieldType(*fields[i], table);
+    if (type != nullptr && type->HasDate()) date_fields.push_back({i, fields[i]->name});
   }
-  return fields;
+  return date_fields;
+}
+
+std::vector<bool> FindBinaryFields(const sql::LoadDataStatement& statement,
+                                   const catalog::Table& table) {
+  std::vector<bool> is_binary;
+  for (const sql::ExpressionPointer& field : statement.fields) {
+    const DataType* type = FindFieldType(*field, table);
+    is_binary.push_back(
+        (statement.character_set == "binary" && (type == nullptr || type->IsString())) ||
+        (type != nullptr && (type->IsBinaryString() || type->id == TypeId::kBit)));
+  }
+  return is_binary;
+}
+
+// `current` has the name of `table` in a later catalog, or is null.
+Status CheckColumnNames(const catalog::Table& table, const catalog::TablePointer& current) {
+  if (current == nullptr || current->id != table.id || !HasReassignedColumnName(table, *current)) {
+    return OkStatus();
+  }
+  return MakeError(errors::kRetryable, "Columns of table '{}' were renamed during LOAD DATA",
+                   table.name);
 }
 
 // Returns `statement` with a column list, so that later versions of `table` map the fields alike.
@@ -113,11 +137,8 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
     const Status status = session.RunWithCurrentMetadata([&]() -> Status {
-      const catalog::TablePointer current = session.metadata().catalog->FindTable(table.id);
-      if (current != nullptr && HasReassignedColumnName(table, *current)) {
-        return MakeError(errors::kRetryable, "Columns of table '{}' were renamed during LOAD DATA",
-                         table.name);
-      }
+      TL_RETURN_IF_ERROR(CheckColumnNames(
+          table, session.metadata().catalog->FindTable(table.database, table.name)));
       TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                           BuildPlan(statement, MakePlanContext(session, request.parameters)));
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
@@ -129,19 +150,39 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
   }
 }
 
+// Returns nothing if the file must be loaded in one transaction.
+StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Statement& statement,
+                                                              const catalog::TablePointer& table,
+                                                              RecordBatchReader& batches,
+                                                              const Request& request) {
+  Session& session = request.session;
+  const auto& load = std::get<sql::LoadDataStatement>(statement.node);
+  const auto run_job = load.is_ignore || load.is_replace ? LoadThroughStaging : LoadThroughRuns;
+  for (catalog::TablePointer current = table;
+       !session.transaction().IsOpen() &&
+       (current->foreign_keys.empty() || !session.settings().checks_foreign_keys);) {
+    TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinJobBatchCount));
+    if (!is_large) break;
+    TL_ASSIGN_OR_RETURN(const auto total, run_job(statement, current, batches, request));
+    if (total) return total;
+    // The job may have waited for a schema change.
+    session.SynchronizeMetadata();
+    const catalog::TablePointer previous =
+        std::exchange(current, session.metadata().catalog->FindTable(table->database, table->name));
+    if (current == nullptr ||
+        (current->id == previous->id && current->version == previous->version)) {
+      break;
+    }
+    TL_RETURN_IF_ERROR(CheckColumnNames(*table, current));
+  }
+  return std::nullopt;
+}
+
 Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer& table,
                    RecordBatchReader& batches, const Request& request) {
   Session& session = request.session;
-  std::optional<execution::StatementResult> total;
   const auto& load = std::get<sql::LoadDataStatement>(statement.node);
-  if (!session.transaction().IsOpen() &&
-      (table->foreign_keys.empty() || !session.settings().checks_foreign_keys)) {
-    TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinJobBatchCount));
-    const auto run_job = load.is_ignore || load.is_replace ? LoadThroughStaging : LoadThroughRuns;
-    if (is_large) {
-      TL_ASSIGN_OR_RETURN(total, run_job(statement, table, batches, request));
-    }
-  }
+  TL_ASSIGN_OR_RETURN(auto total, LoadAsJob(statement, table, batches, request));
   if (!total) {
     TL_RETURN_IF_ERROR(session.transaction().RunAtomically(
         [&] { return WriteBatches(statement, *table, batches, request, total.emplace()); }));
@@ -175,10 +216,14 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   DelimitedReader reader(&statement, GetFieldNames(statement, *table),
                          session.thread().options().max_allowed_packet,
                          [&file] { return file.ReadPart(); });
+  const sql::LoadDataStatement resolved = AddColumnList(statement, *table);
   RecordBatchReader batches(
-      &reader, FindDateFields(statement, *table),
+      &reader, FindDateFields(resolved.fields, *table),
       ChooseBatchSize(*table, session.thread().data_client().GetPartitionCount()), &session);
-  Status status = LoadRecords({AddColumnList(statement, *table)}, table, batches, request);
+  const std::vector<bool> is_binary_field = FindBinaryFields(resolved, *table);
+  if (is_binary_field.back()) reader.KeepCarriageReturns();
+  if (statement.character_set == "latin1") batches.RestoreLatin1Fields(is_binary_field);
+  Status status = LoadRecords({resolved}, table, batches, request);
   file.DiscardRest();
   return status;
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "types/errors.h"
+#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -14,8 +15,15 @@ namespace {
 // MySQL would read 01/02/27 as 2001-02-27, which is hardly ever what the file means.
 Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t line_number) {
   constexpr size_t kYearSize = 4;
-  const size_t digit_count = std::ranges::find_if_not(text, absl::ascii_isdigit) - text.begin();
-  if (digit_count == 0 || digit_count >= std::min(kYearSize, text.size())) return OkStatus();
+  constexpr size_t kDateSize = 8;
+  constexpr size_t kDateTimeSize = 14;
+  const auto* const begin = std::ranges::find_if_not(text, absl::ascii_isspace);
+  const size_t digit_count = std::find_if_not(begin, text.end(), absl::ascii_isdigit) - begin;
+  if (digit_count == 0 || (digit_count == kYearSize && begin + digit_count != text.end()) ||
+      digit_count == kDateSize || digit_count >= kDateTimeSize ||
+      text.find_first_not_of('0') == text.npos) {
+    return OkStatus();
+  }
   return MakeError(
       errors::kIncorrectValue,
       "Incorrect date value: '{:.64}' for column '{}' at line {}; it must start with a "
@@ -75,6 +83,7 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
   batch.text_.clear();
   batch.field_sizes_.clear();
   batch.line_numbers_.clear();
+  std::string file_bytes;
   while (batch.text_.size() + batch.field_sizes_.size() * sizeof(Value) < batch_size_) {
     TL_ASSIGN_OR_RETURN(const bool has_record, reader_->ReadRecord(&record_));
     if (!has_record) break;
@@ -83,7 +92,11 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
       const std::optional<std::string_view>& text = record_[field.index];
       if (text) TL_RETURN_IF_ERROR(CheckDateOrder(field, *text, reader_->line_number()));
     }
-    for (const std::optional<std::string_view>& field : record_) {
+    for (size_t i = 0; i < record_.size(); ++i) {
+      std::optional<std::string_view> field = record_[i];
+      if (field && !is_latin1_restored_.empty() && is_latin1_restored_[i]) {
+        field = file_bytes = EncodeLatin1(*field);
+      }
       batch.field_sizes_.push_back(field ? field->size() : RecordBatch::kNullSize);
       if (field) batch.text_.append(*field);
     }

@@ -57,6 +57,11 @@ class RecordBatchReader {
   size_t batch_size() const { return batch_size_; }
   void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
 
+  // For a file that is converted from latin1: says which fields get their original bytes back.
+  void RestoreLatin1Fields(std::vector<bool> is_restored) {
+    is_latin1_restored_ = std::move(is_restored);
+  }
+
   // Replaces `batch`. It is empty at the end of the file.
   Status ReadBatch(RecordBatch& batch);
 
@@ -65,6 +70,7 @@ class RecordBatchReader {
 
   DelimitedReader* reader_;
   std::vector<DateField> date_fields_;
+  std::vector<bool> is_latin1_restored_;
   size_t batch_size_;
   Session* session_;
   DelimitedReader::Record record_;

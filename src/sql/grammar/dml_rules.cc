@@ -52,6 +52,7 @@ bool IsTargetList(const TokenStream& tokens) {
 }
 
 void ReadFileFormat(TokenStream& tokens, LoadDataStatement& load) {
+  if (tokens.dialect().no_backslash_escapes) load.escape.clear();
   if (tokens.AcceptAny({"FIELDS", "COLUMNS"})) {
     while (true) {
       if (tokens.Accept("TERMINATED BY")) {
