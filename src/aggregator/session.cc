@@ -81,6 +81,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
   KeepSideEffects();
+  transaction_.RecordSnapshot(*metadata_->catalog);
   EndCommand(status);
 }
 

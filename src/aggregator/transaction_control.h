@@ -41,6 +41,10 @@ class TransactionControl {
   // As in TransactionTables, for the open transaction if there is one. Under READ COMMITTED, plain
   // reads are not recorded.
   void AddTables(std::span<const catalog::TablePointer> tables, bool is_write);
+  // Call it after each statement, with the catalog that it has used.
+  void RecordSnapshot(const catalog::Catalog& catalog) {
+    if (IsOpen() && data_->IsSnapshotPinned()) tables_.RecordSnapshot(catalog);
+  }
   Status CheckTables(std::span<const catalog::TablePointer> tables, bool is_write) const {
     return IsOpen() ? tables_.Check(tables, is_write) : OkStatus();
   }

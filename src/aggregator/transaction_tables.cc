@@ -69,6 +69,11 @@ void TransactionTables::Add(std::span<const catalog::TablePointer> tables, bool 
 
 Status TransactionTables::Check(std::span<const catalog::TablePointer> tables,
                                 bool is_write) const {
+  for (const catalog::TablePointer& table : tables) {
+    if (is_write || !snapshot_next_id_ || table->GetPrimaryIndex().id < *snapshot_next_id_)
+      continue;
+    return MakeError(kDefinitionChanged, "Table definition has changed, please retry transaction");
+  }
   for (const auto& [earlier, is_written] : entries_) {
     for (const catalog::TablePointer& later : tables) {
       if (later == earlier) continue;

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
 #define TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,11 +16,19 @@ namespace twinleaf::aggregator {
 class TransactionTables {
  public:
   void Add(std::span<const catalog::TablePointer> tables, bool is_write);
-  void Clear() { entries_.clear(); }
+  // The first call gives the catalog that was known before the transaction took its snapshot.
+  void RecordSnapshot(const catalog::Catalog& catalog) {
+    if (!snapshot_next_id_) snapshot_next_id_ = catalog.next_id();
+  }
+  void Clear() {
+    entries_.clear();
+    snapshot_next_id_.reset();
+  }
 
   // Fails if one of `tables` has replaced a recorded table, or is one whose name, rows or column
   // order has been replaced. The error is 1412 if both uses are plain reads, else
   // errors::kRetryable.
+  // A plain read also gets 1412 for a table that was created after the snapshot.
   Status Check(std::span<const catalog::TablePointer> tables, bool is_write) const;
   // The same for all written tables, which also fails if `catalog` lacks one.
   Status CheckWrittenTables(const catalog::Catalog& catalog) const;
@@ -31,6 +40,7 @@ class TransactionTables {
   };
 
   std::vector<Entry> entries_;
+  std::optional<catalog::StorageId> snapshot_next_id_;
 };
 
 // Returns whether a name has passed from one column to another between two versions of a table.

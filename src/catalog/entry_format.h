@@ -11,8 +11,9 @@
 // A catalog entry is a Protobuf message with a `format_version` field.
 namespace twinleaf::catalog {
 
-// Each version only adds to the previous one. Version 2 has further collations.
-inline constexpr uint32_t kFormatVersion = 2;
+// Each version only adds to the previous one. Version 2 has further collations, and version 3
+// further fields of running schema changes.
+inline constexpr uint32_t kFormatVersion = 3;
 
 template <typename Message>
 std::string SerializeEntry(Message& message) {

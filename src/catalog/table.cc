@@ -227,12 +227,15 @@ std::string EncodeTable(const Table& table) {
     output.set_lock_storage_id(table.lock->storage_id);
     output.set_is_lock_of_load(table.lock->is_load);
   }
+  output.set_pending_switch(static_cast<uint32_t>(table.pending_switch));
   output.set_load_state(static_cast<uint32_t>(table.load_state));
   if (const std::optional<ChangeSettings>& settings = table.change_settings) {
     stored::ChangeSettings& stored_settings = *output.mutable_change_settings();
     stored_settings.set_time_zone(std::string(settings->time_zone.GetName()));
     stored_settings.set_statement_time_nanoseconds(
         settings->statement_time.time_since_epoch().count());
+    stored_settings.set_refuses_zero_dates(settings->refuses_zero_dates);
+    stored_settings.set_refuses_zero_date_parts(settings->refuses_zero_date_parts);
   }
   return SerializeEntry(output);
 }
@@ -265,11 +268,13 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   if (input.lock_storage_id() != 0) {
     table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
   }
+  table->pending_switch = static_cast<PendingSwitch>(input.pending_switch());
   table->load_state = static_cast<LoadState>(input.load_state());
   if (input.has_change_settings()) {
     const stored::ChangeSettings& settings = input.change_settings();
     TL_ASSIGN_OR_RETURN(const TimeZone time_zone, TimeZone::Find(settings.time_zone()));
-    table->change_settings = {time_zone, WallTime(Duration(settings.statement_time_nanoseconds()))};
+    table->change_settings = {time_zone, WallTime(Duration(settings.statement_time_nanoseconds())),
+                              settings.refuses_zero_dates(), settings.refuses_zero_date_parts()};
   }
   if (!HasValidPositions(*table)) {
     return MakeError(errors::kCorruption, "Table '{}' has an invalid key definition", table->name);

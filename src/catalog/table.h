@@ -123,6 +123,10 @@ struct ForeignKey {
   SchemaState state = SchemaState::kPublic;
 };
 
+// The name of a schema job's check that refuses rows which the old or the new definition stores,
+// until the job ends.
+inline constexpr std::string_view kTransitionCheckName = "schema change ";
+
 struct CheckConstraint {
   std::string name;
   std::string expression;
@@ -130,7 +134,7 @@ struct CheckConstraint {
   SchemaState state = SchemaState::kPublic;
 };
 
-// Statements wait that the state does not permit. Only load jobs that 0.2.0 has started set it.
+// Statements wait that the state does not permit. Only jobs of earlier releases set it.
 enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
 // Internal: plan and run the statement again after a short delay.
 inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
@@ -140,6 +144,17 @@ inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
 struct ChangeSettings {
   TimeZone time_zone;
   WallTime statement_time;
+  bool refuses_zero_dates = false;
+  bool refuses_zero_date_parts = false;
+};
+
+// What a version replaces, if that keeps it from being used beside the previous version. The job
+// publishes it under the table lock, but a failure can release that lock before the job's fence. So
+// statements complete the switch before they use the version; see ddl/switch_completer.h.
+enum class PendingSwitch : uint8_t {
+  kNone,
+  kSequence,    // It concerns insertions.
+  kPrimaryKey,  // It concerns all statements that lock rows, and can include a sequence.
 };
 
 struct Table {
@@ -188,6 +203,7 @@ struct Table {
   std::string collation;
   std::string comment;
   std::optional<TableLock> lock;
+  PendingSwitch pending_switch = PendingSwitch::kNone;
   LoadState load_state = LoadState::kOpen;
   // Set in the intermediate versions of a schema change.
   std::optional<ChangeSettings> change_settings;

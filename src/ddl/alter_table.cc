@@ -12,6 +12,7 @@
 #include "ddl/table_editor.h"
 #include "ddl/transition.h"
 #include "planner/errors.h"
+#include "sql/formatter.h"
 #include "types/errors.h"
 #include "types/format.h"
 
@@ -146,6 +147,16 @@ class Alteration {
     transition_.failure_unless_empty = MakeError(
         errors::kIncorrectValue, "Incorrect {} value: '{}' for column '{}' at row 1",
         GetTypeName(column.type), FormatValue(GetZeroValue(column.type), column.type), column.name);
+  }
+
+  // MySQL generates ids for these rows of a `column` that becomes AUTO_INCREMENT, in an order that
+  // decides which ids collide.
+  void RefuseUnnumberedRows(const Column& column) {
+    if (!builder_.session().generates_id_for_zero) return;
+    transition_.conditions.push_back(
+        {fmt::format("{} is not 0 ", column.name), sql::QuoteIdentifier(column.name) + " <> 0",
+         MakeUnsupportedError("adding AUTO_INCREMENT to a column that contains 0; update those "
+                              "rows first, or keep them with NO_AUTO_VALUE_ON_ZERO")});
   }
 
   Status ApplyOptions() {
@@ -397,6 +408,7 @@ class Alteration {
         continue;
       }
       const Column& old_column = old_.columns[*old_position];
+      if (column.sequence_id != 0 && old_column.sequence_id == 0) RefuseUnnumberedRows(old_column);
       // A writer with the old definition could not compute the key of a new member.
       const bool has_new_key_members =
           column.type.HasMembers() && IsIndexed(position) &&
@@ -481,6 +493,8 @@ Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
   if (steps.size() == 1 && steps[0].tables_size() == 1 &&
       steps[0].tables(0).definition() == catalog::EncodeTable(*table)) {
     builder.job().clear_steps();
+  } else {
+    QualifyViewsOf(*table, builder, *builder.job().mutable_steps(0));
   }
   return OkStatus();
 }

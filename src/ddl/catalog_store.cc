@@ -53,6 +53,21 @@ Status CatalogStore::Submit(const catalog::CatalogEditor& editor) {
   });
 }
 
+Status CatalogStore::WaitForDistribution() {
+  topology::ControlClient& control = *resources_.control_client;
+  const topology::ClusterMapPointer map = control.GetMap();
+  if (map->state().master_id() != control.GetNodeId()) return OkStatus();
+  // The poll does not wait for the master's own answer.
+  const uint64_t version = map->state().voter_ids_size() > 1 ? map->version() : 0;
+  return AwaitStatus([&](StatusCallback callback) {
+    control.FetchMapFromPeers([version, callback = std::move(callback)](uint64_t reported) mutable {
+      callback(reported >= version
+                   ? OkStatus()
+                   : MakeError(errors::kRetryable, "Most voters lack map version {}", version));
+    });
+  });
+}
+
 void CatalogStore::WaitForChange(uint64_t version, Duration timeout) {
   if (resources_.control_client->GetMap()->state().catalog().version() > version) return;
   const auto event = std::make_shared<io::FiberEvent>();

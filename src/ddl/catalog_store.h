@@ -35,6 +35,10 @@ class CatalogStore {
   // after a conflict with another change.
   Status UpdateJob(uint64_t job_id, absl::FunctionRef<Status(const Job&, JobEditor&)> edit);
 
+  // Call it before a fence. On the master, it succeeds once a majority of the voters knows that the
+  // current map is committed, so that aggregators can fetch the required definitions without it.
+  Status WaitForDistribution();
+
  private:
   const Resources& resources_;
   SnapshotPointer snapshot_;

@@ -14,7 +14,8 @@ ChangeBuilder::ChangeBuilder(const CatalogSnapshot& snapshot, const SessionConte
   evaluation_.time_zone = session.time_zone;
   evaluation_.statement_time = session.timestamp != WallTime() ? session.timestamp : now;
   evaluation_.strict = true;
-  evaluation_.allow_zero_dates = evaluation_.allow_zero_date_parts = session.allow_zero_dates;
+  evaluation_.allow_zero_dates = session.allow_zero_dates;
+  evaluation_.allow_zero_date_parts = session.allow_zero_date_parts;
 }
 
 void ChangeBuilder::DescribeJob(std::string_view operation, const sql::TableName& object) {

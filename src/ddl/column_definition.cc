@@ -1,5 +1,7 @@
 #include "ddl/column_definition.h"
 
+#include <cstdlib>
+
 #include "catalog/timestamp_default.h"
 #include "ddl/names.h"
 #include "expression/call_coercion.h"
@@ -103,7 +105,14 @@ Status SetDefault(const sql::Expression* value, catalog::Column& column,
     column.default_expression = std::to_string(converted->GetUint());
     return OkStatus();
   }
-  const std::string text = FormatValue(*converted, column.type, TimeZone());
+  std::string text = FormatValue(*converted, column.type, TimeZone());
+  if (column.type.id == TypeId::kFloat) {
+    // A FLOAT is shown with six digits, but has more.
+    const auto number = static_cast<float>(converted->GetDouble());
+    if (static_cast<float>(std::strtod(text.c_str(), nullptr)) != number) {
+      text = fmt::format("{}", number);
+    }
+  }
   column.default_expression = column.type.IsNumeric() ? text : QuoteString(text);
   return OkStatus();
 }

@@ -37,6 +37,8 @@ struct SessionContext {
   std::string database;  // Empty if none is selected.
   bool foreign_key_checks = true;
   bool allow_zero_dates = false;
+  bool allow_zero_date_parts = false;
+  bool generates_id_for_zero = true;
   TimeZone time_zone;
   WallTime timestamp;  // Replaces the time of the statement in defaults, unless it is zero.
   // For the query of a view.

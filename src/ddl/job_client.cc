@@ -1,5 +1,7 @@
 #include "ddl/job_client.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 
 namespace twinleaf::ddl {
@@ -11,6 +13,19 @@ constexpr Duration kPollInterval = 100ms;
 // How long a waiting statement sees no change before it asks whether there is a master.
 constexpr Duration kMasterCheckInterval = 3s;
 constexpr Duration kElectionTimeout = 20s;
+
+// A table's owner relies on its version, which a change of a view or of a child table raises too.
+Status LockChangedTables(ChangeBuilder& builder) {
+  const Job& job = builder.job();
+  for (const Step& step : job.steps()) {
+    for (const TableChange& change : step.tables()) {
+      const catalog::TablePointer table = builder.catalog().FindTable(change.table_id());
+      if (table == nullptr || std::ranges::count(job.locked_table_ids(), table->id) != 0) continue;
+      TL_RETURN_IF_ERROR(builder.LockTable(*table));
+    }
+  }
+  return OkStatus();
+}
 
 }  // namespace
 
@@ -46,6 +61,7 @@ StatusOr<uint64_t> JobClient::StartJob(Planner plan, StatementResult* result) {
     const WallTime now = resources_.environment.clock->GetWallTime();
     ChangeBuilder builder(*snapshot, session_, now);
     Status status = plan(builder);
+    if (status.ok()) status = LockChangedTables(builder);
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
       store_.WaitForChange(snapshot->catalog->version(), kPollInterval);
       continue;

@@ -104,6 +104,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     failure =
         MakeError(errors::kInterrupted, "The aggregator that ran {} stopped", job.operation());
   } else {
+    if (job.cursors().empty()) TL_RETURN_IF_ERROR(store_.WaitForDistribution());
     if (step.fences_views()) {
       TL_RETURN_IF_ERROR(
           resources_.data_client->FenceTable({execution::kViewFenceId, job.id()}, {}));
@@ -126,6 +127,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
 
   TL_ASSIGN_OR_RETURN(const execution::ExclusiveTableLock lock, LockTable(job, *table));
   TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), store_progress));
+  TL_RETURN_IF_ERROR(store_.WaitForDistribution());
   return resources_.data_client->FenceTable({table->id, table->version + 1}, {});
 }
 
@@ -194,9 +196,11 @@ Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadli
       return MakeError(errors::kCorruption, "The table of schema job {} is missing", job.id());
     }
     const MonotonicTime start_time = clock.GetMonotonicTime();
-    const Status status = RunTaskBatch(resources_, *session, *snapshot->catalog, table,
-                                       job.steps(0).tasks(0), cursor);
-    if (IsTransient(status)) {
+    const RowTask& task = job.steps(0).tasks(0);
+    const Status status =
+        RunTaskBatch(resources_, *session, *snapshot->catalog, table, task, cursor);
+    // A task's own failure is final, also if it tells the client to retry.
+    if (IsTransient(status) && EncodeStatus(status) != task.failure()) {
       io::SleepFiber(kRetryDelay);
     } else if (!status.ok()) {
       return status;

@@ -25,6 +25,7 @@ namespace {
 // A batch holds its row locks for a few milliseconds. See journal/online-schema-changes.md.
 constexpr uint32_t kMaxBatchRowCount = 1024;
 constexpr uint32_t kMaxBatchSizeShift = std::countr_zero(kMaxBatchRowCount);
+constexpr uint32_t kMaxTimeoutShift = 8;
 
 struct ValueSink final : execution::ResultSink {
   Status AddRow(const execution::ResultRow& row) override {
@@ -112,8 +113,11 @@ class Batch {
           continue;
         }
         const DataType& type = column.sequence_id == 0 ? value->type() : sequence_type;
-        TL_RETURN_IF_ERROR(AssignToColumn(type, column.type, {GetDeclaredName(column), row_number},
-                                          evaluation_, &row[position]));
+        const auto assign = value->kind() == expression::ExpressionKind::kColumn
+                                ? execution::ConvertStoredValue
+                                : AssignToColumn;
+        TL_RETURN_IF_ERROR(assign(type, column.type, {GetDeclaredName(column), row_number},
+                                  evaluation_, &row[position]));
       }
       return OkStatus();
     };
@@ -235,9 +239,11 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
     return OkStatus();
   }
   execution::TablePosition position{cursor.partition(), cursor.key(), cursor.row_count()};
-  const uint32_t shift = std::min(cursor.batch_size_shift(), kMaxBatchSizeShift);
+  const uint32_t shift = std::min(cursor.batch_size_shift(), kMaxBatchSizeShift + kMaxTimeoutShift);
+  position.timeout_shift = shift - std::min(shift, kMaxBatchSizeShift);
+  const uint32_t max_row_count = std::max(kMaxBatchRowCount >> shift, 1U);
   const Status status =
-      Batch(resources, session, table, task, kMaxBatchRowCount >> shift, position).Run(catalog);
+      Batch(resources, session, table, task, max_row_count, position).Run(catalog);
   if (HasErrorCode(status, errors::kLockWaitTimeout) ||
       HasErrorCode(status, errors::kStatementTimeout)) {
     cursor.set_batch_size_shift(shift + 2);

@@ -9,6 +9,8 @@
 #include "ddl/job_client.h"
 #include "ddl/job_runner.h"
 #include "ddl/statements.h"
+#include "ddl/switch_completer.h"
+#include "io/await_callback.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -57,14 +59,23 @@ SchemaService::SchemaService(Resources resources, bool runs_jobs)
     : resources_(std::move(resources)),
       store_(std::make_unique<CatalogStore>(resources_)),
       job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr),
-      task_service_(std::make_unique<TaskService>(resources_, *store_)) {}
+      task_service_(std::make_unique<TaskService>(resources_, *store_)),
+      switch_completer_(std::make_unique<SwitchCompleter>(resources_, *store_)) {}
 
 SchemaService::~SchemaService() = default;
 
 StatusOr<StatementResult> SchemaService::Execute(const sql::DdlStatement& statement,
                                                  const SessionContext& session) {
   JobClient client(resources_, *store_, session);
-  return std::visit(CommandRunner{client, session}, statement.command);
+  TL_ASSIGN_OR_RETURN(StatementResult result,
+                      std::visit(CommandRunner{client, session}, statement.command));
+  // No fence announces a new table, and an aggregator refuses it to the snapshots that it has taken
+  // before it knew of it. So the statement waits for an answer from each aggregator.
+  if (std::holds_alternative<sql::CreateTable>(statement.command)) {
+    io::AwaitCallback<uint64_t>(
+        [&](auto callback) { resources_.control_client->FetchMapFromPeers(callback); });
+  }
+  return result;
 }
 
 StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& statement,

@@ -13,6 +13,7 @@ namespace twinleaf::ddl {
 
 class CatalogStore;
 class JobRunner;
+class SwitchCompleter;
 class TaskService;
 
 // One SQL thread's entry point for schema changes, backups and restores. Create and use it on
@@ -34,6 +35,8 @@ class SchemaService {
 
   const Resources& resources() const { return resources_; }
 
+  SwitchCompleter& switch_completer() { return *switch_completer_; }
+
   // See ddl/bulk_load.h.
   StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,
                                 const SessionContext& session);
@@ -46,6 +49,7 @@ class SchemaService {
   std::unique_ptr<CatalogStore> store_;
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
+  std::unique_ptr<SwitchCompleter> switch_completer_;
 };
 
 }  // namespace twinleaf::ddl

@@ -90,6 +90,11 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   TL_ASSIGN_OR_RETURN(const TablePointer source, builder.LockExistingTable(source_name));
   Table table = *source;
   table.foreign_keys.clear();
+  for (catalog::Column& column : table.columns) {
+    // The name of a legacy collation denotes its successor.
+    TL_ASSIGN_OR_RETURN(column.type.collation,
+                        FindCollation(GetCollationInfo(column.type.collation).name));
+  }
   table.auto_increment_start = 1;
   SetTableName(name, table);
   ReplaceStorage(table, builder);

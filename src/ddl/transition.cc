@@ -144,6 +144,13 @@ Step& AddEmptinessCheck(const Status& failure, Job& job) {
   return step;
 }
 
+catalog::ChangeSettings MakeChangeSettings(ChangeBuilder& builder) {
+  const SessionContext& session = builder.session();
+  const bool is_strict = session.plan_settings.is_strict;
+  return {session.time_zone, builder.evaluation().statement_time,
+          is_strict && !session.allow_zero_dates, is_strict && !session.allow_zero_date_parts};
+}
+
 // The versions, of which those that would change nothing are skipped:
 //   1. The old definition, with new columns hidden and new indexes delete-only. Rows are rewritten.
 //   2. New indexes and constraints are write-only. They are backfilled and validated.
@@ -159,7 +166,7 @@ class TransitionPlanner {
         new_(transition.new_table),
         builder_(builder),
         job_(builder.job()),
-        settings_{builder.evaluation().time_zone, builder.evaluation().statement_time} {}
+        settings_(MakeChangeSettings(builder)) {}
 
   Status Plan() {
     if (!transition_.failure_unless_empty.ok())
@@ -191,7 +198,10 @@ class TransitionPlanner {
       const Column& column = new_.columns[*new_.FindColumnById(id)];
       Column& hidden = GetColumn(merged, id);
       hidden.sequence_id = column.sequence_id;
-      if (column.sequence_id != 0) continue;
+      if (column.sequence_id != 0) {
+        if (!column.is_hidden) merged.auto_increment_start = new_.auto_increment_start;
+        continue;
+      }
       TL_ASSIGN_OR_RETURN(const std::string value,
                           TranslateExpression(*column.default_expression, merged));
       hidden.generation_expression =
@@ -265,8 +275,6 @@ class TransitionPlanner {
           name = GetColumn(merged, new_.columns[*new_.FindColumn(name)].id).name;
         }
       }
-      // A key that can still be rolled back must not delete or change rows.
-      key.on_delete = key.on_update = catalog::ReferentialAction::kRestrict;
       key.state = SchemaState::kWriteOnly;
       if (std::ranges::count(old_.foreign_keys, key.name, &catalog::ForeignKey::name) != 0) {
         key.name =
@@ -307,28 +315,26 @@ class TransitionPlanner {
       AddParentVersions(step);
       *job_.add_steps() = std::move(step);
     }
-    if (transition_.restarts_sequence) AddSequenceRestartStep(std::move(merged));
     return OkStatus();
   }
 
-  // Writes wait during this step, or the two sequences could generate the same value.
-  void AddSequenceRestartStep(Table merged) {
-    merged.load_state = catalog::LoadState::kReadOnly;
-    Step& step = *job_.add_steps();
-    step.set_is_reversible(true);
-    AddDefinition(merged, step);
-    AddParentVersions(step);
-    AddTask(RowTask::RESTART_SEQUENCE, old_.columns[*old_.FindAutoIncrementColumn()].name, step)
-        .set_storage_id(new_.columns[*new_.FindAutoIncrementColumn()].sequence_id);
+  // Definitions with different primary keys have row locks that do not exclude each other, and
+  // their writers would lock a row's two entries in opposite orders. Two sequences of one column
+  // could generate the same value.
+  catalog::PendingSwitch GetSwitch() const {
+    if (!HaveSamePrimaryIndex(old_, new_)) return catalog::PendingSwitch::kPrimaryKey;
+    return transition_.restarts_sequence ? catalog::PendingSwitch::kSequence
+                                         : catalog::PendingSwitch::kNone;
   }
 
-  // The definitions identify a row by different keys, so their row locks do not exclude each other,
-  // and their writers would lock the row's two entries in opposite orders.
   Status AddLockStep() {
-    if (HaveSamePrimaryIndex(old_, new_)) return OkStatus();
-    TL_ASSIGN_OR_RETURN(const catalog::TablePointer validated,
-                        catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
-    Table lockable = *validated;
+    if (GetSwitch() == catalog::PendingSwitch::kNone) return OkStatus();
+    Table lockable = old_;
+    if (!job_.steps().empty() && !job_.steps().rbegin()->tables().empty()) {
+      TL_ASSIGN_OR_RETURN(const catalog::TablePointer validated,
+                          catalog::DecodeTable(job_.steps().rbegin()->tables(0).definition()));
+      lockable = *validated;
+    }
     lockable.lock = {.table_id = old_.id, .storage_id = builder_.AllocateId()};
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);
@@ -383,7 +389,7 @@ class TransitionPlanner {
       const std::optional<uint32_t> position = old_.FindColumnById(column.id);
       if (!position.has_value() || column.is_hidden) continue;
       for (std::string& condition : ListReadableConditions(old_.columns[*position].type, column)) {
-        table.checks.push_back({fmt::format("old type of {} ", column.name), std::move(condition),
+        table.checks.push_back({std::string(catalog::kTransitionCheckName), std::move(condition),
                                 true, SchemaState::kWriteOnly});
       }
     }
@@ -403,17 +409,22 @@ class TransitionPlanner {
     };
     Table merged = merge_old_parts(SchemaState::kWriteOnly);
     RestrictToReadableValues(merged);
+    merged.pending_switch = GetSwitch();
     Step* step = job_.add_steps();
     AddDefinition(merged, *step);
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
     AddParentVersions(*step);
     AddSequenceTask(*step);
+    if (transition_.restarts_sequence) {
+      const Column& column = new_.columns[*new_.FindAutoIncrementColumn()];
+      AddTask(RowTask::RESTART_SEQUENCE, column.name, *step).set_storage_id(column.sequence_id);
+    }
     if (NeedsDeleteOnlyStep(new_, old_)) {
       AddDefinition(merge_old_parts(SchemaState::kDeleteOnly), *job_.add_steps());
     }
     if (merged.columns.size() != new_.columns.size() ||
         merged.indexes.size() != new_.indexes.size() ||
-        merged.checks.size() != new_.checks.size()) {
+        merged.checks.size() != new_.checks.size() || transition_.restarts_sequence) {
       step = job_.add_steps();
     }
     AddObsoleteStorage(old_, new_, AddDefinition(new_, *step));
@@ -483,7 +494,8 @@ void PlanReplacement(const TableTransition& transition, const Status& failure,
     Step& step = AddEmptinessCheck(failure, job);
     if (!refuses_rows) continue;
     Table closed = old_table;
-    closed.checks.push_back({"table is being replaced ", "false", true, SchemaState::kWriteOnly});
+    closed.checks.push_back(
+        {std::string(catalog::kTransitionCheckName), "false", true, SchemaState::kWriteOnly});
     AddDefinition(closed, step);
   }
   AddDefinition(old_table, *job.add_rollback_steps());

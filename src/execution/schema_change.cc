@@ -18,6 +18,7 @@ constexpr size_t kMaxBatchSize = size_t{1} << 20;
 // also the one that ends a deadlock.
 constexpr access::StatementOptions kRowBatchOptions{
     .timeout = std::chrono::milliseconds(300), .lock_wait_timeout = std::chrono::milliseconds(30)};
+constexpr Duration kMaxLockWaitTimeout = std::chrono::milliseconds(120);
 
 // Locks the next rows of a partition. It adds their entries to a local index if the code names one,
 // and otherwise outputs them. The last output record is the row count and the next key.
@@ -139,7 +140,11 @@ StatusOr<bool> RunRowBatch(const RowBatch& batch, access::DataClient& client,
   TablePosition next = position;
   // The first copy of a reference table stands for all, except that each has its own index entries.
   if (!batch.table->is_reference || batch.local_index != 0 || position.partition == 0) {
-    CallChannel channel(&session, partition_count, kRowBatchOptions);
+    access::StatementOptions options = kRowBatchOptions;
+    options.timeout *= 1 << position.timeout_shift;
+    options.lock_wait_timeout =
+        std::min(options.lock_wait_timeout * (1 << position.timeout_shift), kMaxLockWaitTimeout);
+    CallChannel channel(&session, partition_count, options);
     TL_RETURN_IF_ERROR(channel.Finish(CallRowBatch(batch, channel, visit, next)));
   }
   if (next.key.empty()) ++next.partition;
@@ -212,7 +217,7 @@ StatusOr<bool> ValidateForeignKeyBatch(access::DataClient& client, access::DataS
                                        TablePosition& position) {
   WriteGraph graph;
   TL_ASSIGN_OR_RETURN(const WritableTable* child,
-                      graph.AddTarget(table, /*changes_rows=*/false, catalog));
+                      graph.AddTarget({.table = table}, /*changes_rows=*/false, catalog));
   const auto link = std::ranges::find(child->parents, key.name,
                                       [](const ParentLink& parent) { return parent.key->name; });
   if (link == child->parents.end()) {

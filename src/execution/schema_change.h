@@ -41,6 +41,8 @@ struct TablePosition {
   PartitionId partition = 0;  // Equals the partition count at the end.
   std::string key;            // Where the next batch starts in `partition`; empty at its start.
   uint64_t row_count = 0;     // The rows of all batches so far.
+  // How often the timeouts are doubled, because the next row alone has exceeded them.
+  uint32_t timeout_shift = 0;
 };
 
 // Adds the entries of `index`, an index of `table` in state kWriteOnly, for the next rows, at most

@@ -43,6 +43,9 @@ struct WriteTarget {
   // Applied in order to every new row image, before `checks`.
   std::vector<Assignment> generated_columns;
   std::vector<Check> checks;
+  // The tables with a running schema change that foreign key actions can reach from this one. Each
+  // has the `generated_columns` and `checks` of its change, and column `i` in slot `i` of its own.
+  std::vector<WriteTarget> cascade_targets = {};
 };
 
 struct Insert {

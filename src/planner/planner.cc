@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "planner/cascade_targets.h"
 #include "planner/explain.h"
 #include "planner/statement_planner.h"
 
@@ -61,7 +62,11 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   }
   StatementPlanner planner(context);
   TL_RETURN_IF_ERROR(PlanWith(statement, planner));
-  return planner.TakePlan();
+  StatementPlan plan = planner.TakePlan();
+  if (context.catalog != nullptr) {
+    TL_RETURN_IF_ERROR(BindCascadeTargets(*context.catalog, plan.statement));
+  }
+  return plan;
 }
 
 StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context) {

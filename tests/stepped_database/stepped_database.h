@@ -45,9 +45,9 @@ class SteppedDatabase {
   // Requires a running, reversible job.
   void RollBackJob(const Status& reason);
   Status GetJobOutcome() const;
+  void Apply(const catalog::CatalogEditor& editor);
 
  private:
-  void Apply(const catalog::CatalogEditor& editor);
   Status StartJob(const sql::DdlStatement& statement);
 
   std::mt19937_64 random_{1};

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "aggregator/statements/generated_tables.h"
+#include "ddl/switch_completer.h"
 #include "execution/fence_probe.h"
 #include "planner/errors.h"
 #include "sql/parser.h"
@@ -141,9 +142,13 @@ bool NeedsFenceProbe(const ExecutablePlan& plan,
 }
 
 StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& plan,
-                                                        const Session& session,
+                                                        Session& session,
                                                         execution::StatementContext& context,
                                                         execution::ResultSink* sink) {
+  if (!plan.is_query || plan.has_locking_read || session.transaction().LocksAllReads()) {
+    TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
+        *session.metadata().catalog, plan.tables, plan.is_insert));
+  }
   if (plan.has_view_without_tables) {
     TL_RETURN_IF_ERROR(execution::ProbeFences(
         *context.client, {{execution::kViewFenceId, session.metadata().catalog->version()}}));

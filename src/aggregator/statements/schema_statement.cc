@@ -107,6 +107,8 @@ StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Se
       .database = std::string(session.GetDatabase()),
       .foreign_key_checks = settings.checks_foreign_keys,
       .allow_zero_dates = settings.allows_zero_dates,
+      .allow_zero_date_parts = settings.allows_zero_date_parts,
+      .generates_id_for_zero = settings.generates_id_for_zero,
       .time_zone = settings.time_zone,
       .timestamp = settings.timestamp,
       .plan_settings = settings.plan,

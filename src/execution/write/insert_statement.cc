@@ -348,7 +348,7 @@ StatusOr<StatementBodyPointer> MakeBody(const plan::Insert& node, const catalog:
   WriteGraph graph;
   TL_ASSIGN_OR_RETURN(
       const WritableTable* table,
-      graph.AddTarget(node.target.table, node.on_duplicate != OnDuplicate::kFail, catalog));
+      graph.AddTarget(node.target, node.on_duplicate != OnDuplicate::kFail, catalog));
   return std::make_unique<InsertBody>(node, std::move(graph), *table, builder);
 }
 

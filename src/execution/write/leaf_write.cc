@@ -24,7 +24,7 @@ std::vector<bool> FindNonLocalColumns(const WritableTable& table) {
   for (const ChildLink& link : table.children) mark(link.parent_columns);
   if (const auto column = table.writer.auto_increment_column()) mark({*column});
   for (const IndexCodec& codec : table.writer.codecs()) {
-    if (codec.is_primary() && !table.parents.empty()) {
+    if (codec.is_primary() && (!table.parents.empty() || table.writer.unnumbered_column())) {
       for (const catalog::IndexColumn& column : codec.index().columns) mark({column.position});
     }
     if (!codec.index().is_global) continue;

@@ -89,7 +89,7 @@ StatusOr<StatementBodyPointer> MakeBody(const plan::Modify& node, const catalog:
   std::vector<const WritableTable*> tables;
   for (const plan::WriteTarget& target : node.targets) {
     TL_ASSIGN_OR_RETURN(tables.emplace_back(),
-                        graph.AddTarget(target.table, /*changes_rows=*/true, catalog));
+                        graph.AddTarget(target, /*changes_rows=*/true, catalog));
   }
   const auto* remote = std::get_if<plan::Remote>(&node.source->operation);
   if (remote != nullptr && tables.size() == 1 &&

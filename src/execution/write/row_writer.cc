@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "execution/errors.h"
+#include "execution/statement.h"
+#include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
 #include "types/key_encoding.h"
 
@@ -59,6 +61,15 @@ std::optional<PartitionId> LocateParent(const ParentLink& link, const IndexCodec
   return partition == kEveryPartition ? partition : entries.ChooseReferenceCopy(partition);
 }
 
+StatusOr<Value> GenerateValue(const Sequence& sequence, Frame& frame) {
+  const StatementContext& statement = *frame.statement();
+  TL_ASSIGN_OR_RETURN(const uint64_t number,
+                      statement.sequences->Generate(*statement.client, sequence, 1));
+  return sequence.table.columns[sequence.position].type.is_unsigned
+             ? Value::Uint(number)
+             : Value::Int(static_cast<int64_t>(number));
+}
+
 }  // namespace
 
 Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
@@ -92,6 +103,14 @@ Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView 
   } else if (new_row.empty()) {
     TL_RETURN_IF_ERROR(table.writer.DeleteRow(old_row, entries_));
   } else {
+    // The row could move behind the job that numbers the rows.
+    const std::optional<uint32_t> position = table.writer.unnumbered_column();
+    if (position && new_row[*position].is_null() && table.writer.IsRelocated(old_row, new_row)) {
+      Row numbered_row(new_row.begin(), new_row.end());
+      TL_ASSIGN_OR_RETURN(numbered_row[*position],
+                          GenerateValue({table.writer.table(), *position}, frame_));
+      return WriteRow(table, old_row, numbered_row);
+    }
     TL_RETURN_IF_ERROR(table.writer.UpdateRow(old_row, new_row, entries_));
   }
   if (!checks_foreign_keys_) return OkStatus();
@@ -117,8 +136,13 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
         ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row)) {
       continue;
     }
-    TL_RETURN_IF_ERROR(RequireParent(link, table.writer.codecs().front(), new_row,
-                                     is_unchanged ? ParentCheck::kLockOnly : check, entries_));
+    const Status status = RequireParent(link, table.writer.codecs().front(), new_row,
+                                        is_unchanged ? ParentCheck::kLockOnly : check, entries_);
+    if (check == ParentCheck::kImmediate && link.key->state != catalog::SchemaState::kPublic &&
+        HasErrorCode(status, kNoReferencedRow)) {
+      return MakeUnfinishedChangeError(table.writer.table(), GetMessage(status));
+    }
+    TL_RETURN_IF_ERROR(status);
   }
   return OkStatus();
 }
@@ -127,8 +151,16 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
                                bool only_restricts) {
   if (old_row.empty()) return OkStatus();
   for (const ChildLink& link : table.children) {
-    const bool is_cascading =
+    // A key that can still be rolled back must not change rows, or make IGNORE skip one.
+    const bool is_public = link.key->state == catalog::SchemaState::kPublic;
+    const bool has_action =
         IsCascading(new_row.empty() ? link.key->on_delete : link.key->on_update);
+    const bool is_cascading = is_public && has_action;
+    const auto make_error = [&] {
+      return is_public || !(has_action || only_restricts)
+                 ? MakeErrorFromText(kRowIsReferenced, link.violation_message)
+                 : MakeUnfinishedChangeError(link.child->writer.table(), link.violation_message);
+    };
     if ((is_cascading && only_restricts) || HasNull(link.parent_columns, old_row) ||
         (!new_row.empty() && AreColumnsEqual(link.parent_columns, old_row, new_row))) {
       continue;
@@ -136,7 +168,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     // InnoDB counts the deleted row among its own children.
     if (!is_cascading && new_row.empty() && link.child == &table &&
         ReferencesItself(table.writer.table(), *link.key, link.parent_columns, old_row)) {
-      return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+      return make_error();
     }
     Row old_key;
     for (const uint32_t position : link.parent_columns) old_key.push_back(old_row[position]);
@@ -147,7 +179,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     }
     MemoryCharge charge(frame_.memory());
     TL_ASSIGN_OR_RETURN(const std::vector<Row> rows, link.probe->FindRows(old_key, frame_, charge));
-    if (!rows.empty()) return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+    if (!rows.empty()) return make_error();
   }
   return OkStatus();
 }
@@ -191,6 +223,12 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     Row changed_row;
     if (!new_key.empty()) changed_row = row;
     for (size_t i = 0; i < new_key.size(); ++i) changed_row[link.key->columns[i]] = new_key[i];
+    // The statement is not at fault for a child that violates a new check, so it can be retried.
+    if (child.change_rules && !changed_row.empty()) {
+      TL_RETURN_IF_ERROR(ApplySchemaChange(*child.change_rules, /*is_insertion=*/false,
+                                           /*is_retryable=*/true, /*row_number=*/1,
+                                           frame_.evaluation(), changed_row));
+    }
     TL_RETURN_IF_ERROR(WriteRow(child, row, changed_row));
   }
   --cascade_depth_;

@@ -40,6 +40,7 @@ class RowWriter {
                   bool has_generated_value = false);
 
   // Returns the foreign key error that WriteRow() would cause directly, before anything is written.
+  // For a key that is not public, it is errors::kRetryable.
   Status CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row);
 
  private:

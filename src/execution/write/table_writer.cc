@@ -4,6 +4,8 @@
 #include <string>
 #include <tuple>
 
+#include "execution/write/transitional_columns.h"
+
 namespace twinleaf::execution {
 namespace {
 
@@ -66,6 +68,13 @@ bool LacksShadowKey(const catalog::Index& index, RowView row) {
 
 TableWriter::TableWriter(catalog::TablePointer table)
     : table_(std::move(table)), auto_increment_column_(table_->FindAutoIncrementColumn()) {
+  for (uint32_t position = 0; position < table_->columns.size(); ++position) {
+    const catalog::Column& column = table_->columns[position];
+    if (column.is_hidden && column.sequence_id != 0 &&
+        position != table_->GetPrimaryIndex().columns[0].position) {
+      unnumbered_column_ = position;
+    }
+  }
   codecs_.reserve(table_->indexes.size());
   for (const catalog::Index& index : table_->indexes) codecs_.emplace_back(*table_, index);
   for (size_t i = 0; i < codecs_.size(); ++i) {
@@ -76,7 +85,8 @@ TableWriter::TableWriter(catalog::TablePointer table)
     }
   }
   std::ranges::stable_sort(unique_indexes_, {}, [this](size_t i) {
-    return RankUniqueIndex(*table_, table_->indexes[i]);
+    const catalog::Index& index = table_->indexes[i];
+    return std::pair(index.state != SchemaState::kPublic, RankUniqueIndex(*table_, index));
   });
 }
 
@@ -159,7 +169,9 @@ StatusOr<const IndexCodec*> TableWriter::FindDuplicate(RowView row, RowView old_
       if (old_key == entries.key_buffer()) continue;
     }
     TL_ASSIGN_OR_RETURN(const bool exists, LockEntry(codec, row, entries, locator));
-    if (exists) return &codec;
+    if (!exists) continue;
+    if (codec.index().state == SchemaState::kPublic) return &codec;
+    return MakeUnfinishedChangeError(*table_, codec.FormatDuplicateMessage(row));
   }
   return nullptr;
 }

@@ -23,6 +23,8 @@ class TableWriter {
   // In the order of Table::indexes.
   const std::vector<IndexCodec>& codecs() const { return codecs_; }
   std::optional<uint32_t> auto_increment_column() const { return auto_increment_column_; }
+  // A column with a sequence that a schema change has hidden. Older rows can lack its value.
+  std::optional<uint32_t> unnumbered_column() const { return unnumbered_column_; }
 
   // With `has_generated_value`, a duplicate in a key that has the AUTO_INCREMENT column is reported
   // as kGeneratedValueExists.
@@ -42,7 +44,8 @@ class TableWriter {
 
   // Locks the unique keys of `row`, until it finds one that exists. Returns that index, or null,
   // and puts the columns of its entry in `*locator`. Keys that `old_row` shares are skipped; it is
-  // empty for a new row.
+  // empty for a new row. An index that is not public must not make a statement skip or replace a
+  // row, so a duplicate in it alone fails with errors::kRetryable.
   StatusOr<const IndexCodec*> FindDuplicate(RowView row, RowView old_row, EntryWriter& entries,
                                             Row* locator) const;
 
@@ -57,6 +60,7 @@ class TableWriter {
   std::vector<IndexCodec> codecs_;
   std::vector<size_t> unique_indexes_;  // In the order in which duplicates are looked for.
   std::optional<uint32_t> auto_increment_column_;
+  std::optional<uint32_t> unnumbered_column_;
 };
 
 }  // namespace twinleaf::execution

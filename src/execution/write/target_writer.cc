@@ -53,28 +53,18 @@ Status TargetWriter::Assign(std::span<const plan::Assignment> assignments, uint6
 StatusOr<bool> TargetWriter::CompleteRow(uint64_t row_number, bool is_insertion) {
   const std::span<const plan::Check> checks = target_.checks;
   // The conditions of a schema change follow the public constraints.
-  const auto condition_count = std::min<size_t>(
-      checks.size(), std::ranges::count(target_.table->checks, catalog::SchemaState::kWriteOnly,
-                                        &catalog::CheckConstraint::state));
-  TL_ASSIGN_OR_RETURN(const bool is_valid, TestChecks(checks.first(checks.size() - condition_count),
-                                                      frame_.evaluation()));
-  if (!is_valid || (condition_count == 0 && target_.generated_columns.empty())) return is_valid;
-
-  expression::EvaluationContext& session = frame_.evaluation();
-  expression::EvaluationContext context =
-      MakeChangeContext(*target_.table, session.statement_time, session.random_state);
-  TL_RETURN_IF_ERROR(
-      ComputeTransitionalColumns(target_, is_insertion, row_number, context, frame_));
-  session.random_state = context.random_state;
-  context.strict = false;
-  return TestChecks(checks.last(condition_count), context);
+  TL_ASSIGN_OR_RETURN(const bool is_valid,
+                      TestChecks(checks.first(checks.size() - CountChangeConditions(target_))));
+  if (!is_valid) return false;
+  TL_RETURN_IF_ERROR(ApplySchemaChange(target_, is_insertion, is_ignore_, row_number,
+                                       frame_.evaluation(), frame_.slots()));
+  return true;
 }
 
-StatusOr<bool> TargetWriter::TestChecks(std::span<const plan::Check> checks,
-                                        expression::EvaluationContext& context) {
+StatusOr<bool> TargetWriter::TestChecks(std::span<const plan::Check> checks) {
   for (const plan::Check& check : checks) {
     Value truth;
-    TL_RETURN_IF_ERROR(check.condition->Evaluate(frame_.slots(), context, &truth));
+    TL_RETURN_IF_ERROR(check.condition->Evaluate(frame_.slots(), frame_.evaluation(), &truth));
     if (!truth.is_null() && ConvertToDouble(truth) == 0) {
       return IgnoreViolation(
           MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name));

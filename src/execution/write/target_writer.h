@@ -67,8 +67,7 @@ class TargetWriter {
  private:
   Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
   // Returns false if IGNORE skips the row.
-  StatusOr<bool> TestChecks(std::span<const plan::Check> checks,
-                            expression::EvaluationContext& context);
+  StatusOr<bool> TestChecks(std::span<const plan::Check> checks);
   bool IsRowInSlots(RowView row);
 
   // Under IGNORE, turns a constraint violation into a warning and returns false.

@@ -1,12 +1,34 @@
 #include "execution/write/transitional_columns.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
+#include "execution/errors.h"
 #include "types/conversion.h"
 
 namespace twinleaf::execution {
 namespace {
 
 using catalog::GenerationMode;
+
+// Returns the type through which ALTER TABLE converts, or `old_type` if it converts as INSERT does.
+DataType GetIntermediateType(const DataType& old_type, const DataType& new_type) {
+  if (old_type.id == TypeId::kBit) return DataType::BigInt(/*is_unsigned=*/true).WithNullable(true);
+  if (new_type.id == TypeId::kBit || (new_type.id == TypeId::kYear && old_type.IsNumeric())) {
+    return DataType::BigInt(old_type.is_unsigned).WithNullable(true);
+  }
+  return new_type.HasMembers() && old_type.IsNumeric() ? DataType::Text().WithNullable(true)
+                                                       : old_type;
+}
+
+Status ConvertThrough(const DataType& source_type, const DataType& intermediate_type,
+                      const DataType& type, const AssignmentTarget& target,
+                      ConversionContext& context, Value* value) {
+  if (intermediate_type != source_type) {
+    TL_RETURN_IF_ERROR(AssignToColumn(source_type, intermediate_type, target, context, value));
+  }
+  return AssignToColumn(intermediate_type, type, target, context, value);
+}
 
 // Makes `value`, of the replaced `column`, follow `successor`. Returns whether converting it gives
 // the value of `successor` again.
@@ -17,20 +39,61 @@ StatusOr<bool> InvertConversion(const catalog::Column& column,
   TL_RETURN_IF_ERROR(successor.Evaluate(slots, context, &expected));
   const auto is_exact = [&] {
     Value converted = value;
-    return AssignToColumn(column.type, successor.type(), {column.name}, context, &converted).ok() &&
+    return ConvertStoredValue(column.type, successor.type(), {column.name}, context, &converted)
+               .ok() &&
            converted == expected;
   };
   if (is_exact()) return true;
   ConversionContext lenient_context = context;
   lenient_context.strict = false;
-  value = expected;
-  if (!AssignToColumn(successor.type(), column.type, {column.name}, lenient_context, &value).ok()) {
-    value = GetZeroValue(column.type);
+  for (const DataType& intermediate_type :
+       {GetIntermediateType(column.type, successor.type()), successor.type()}) {
+    value = expected;
+    if (!ConvertThrough(successor.type(), intermediate_type, column.type, {column.name},
+                        lenient_context, &value)
+             .ok()) {
+      value = GetZeroValue(column.type);
+    }
+    if (is_exact()) return true;
   }
-  return is_exact();
+  return false;
+}
+
+Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_insertion,
+                                  uint64_t row_number, expression::EvaluationContext& context,
+                                  std::span<Value> slots) {
+  for (const plan::Assignment& assignment : target.generated_columns) {
+    const catalog::Column& column = target.table->columns[assignment.column];
+    const GenerationMode mode = column.generation_mode;
+    Value& value = slots[target.row[assignment.column]];
+    if (mode == GenerationMode::kInverse || mode == GenerationMode::kExactInverse) {
+      TL_ASSIGN_OR_RETURN(const bool is_exact,
+                          InvertConversion(column, *assignment.value, slots, context, value));
+      if (is_exact || mode == GenerationMode::kInverse) continue;
+      return MakeUnfinishedChangeError(*target.table,
+                                       "a value does not fit the old type of its column");
+    }
+    if (mode == GenerationMode::kInsertion && !is_insertion) continue;
+    if (assignment.value->kind() == expression::ExpressionKind::kColumn) {
+      TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &value));
+      TL_RETURN_IF_ERROR(ConvertStoredValue(assignment.value->type(), column.type,
+                                            {column.name, row_number}, context, &value));
+      continue;
+    }
+    TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
+        slots, column.type, {column.name, row_number}, context, &value));
+  }
+  return OkStatus();
 }
 
 }  // namespace
+
+Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
+                          const AssignmentTarget& target, ConversionContext& context,
+                          Value* value) {
+  return ConvertThrough(old_type, GetIntermediateType(old_type, new_type), new_type, target,
+                        context, value);
+}
 
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,
                                                 uint64_t random_state) {
@@ -40,32 +103,46 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
   context.time_zone = settings.time_zone;
   context.statement_time = settings.statement_time;
   context.strict = true;
-  context.allow_zero_dates = context.allow_zero_date_parts = true;
+  context.allow_zero_dates = !settings.refuses_zero_dates;
+  context.allow_zero_date_parts = !settings.refuses_zero_date_parts;
   context.random_state = random_state;
   return context;
 }
 
-Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_insertion,
-                                  uint64_t row_number, expression::EvaluationContext& context,
-                                  Frame& frame) {
-  for (const plan::Assignment& assignment : target.generated_columns) {
-    const catalog::Column& column = target.table->columns[assignment.column];
-    const GenerationMode mode = column.generation_mode;
-    Value& value = frame[target.row[assignment.column]];
-    if (mode == GenerationMode::kInverse || mode == GenerationMode::kExactInverse) {
-      TL_ASSIGN_OR_RETURN(const bool is_exact, InvertConversion(column, *assignment.value,
-                                                                frame.slots(), context, value));
-      if (is_exact || mode == GenerationMode::kInverse) continue;
-      return MakeError(errors::kRetryable,
-                       "ALTER TABLE '{}' has not finished, and a value does not fit the old type "
-                       "of its column",
-                       target.table->name);
+size_t CountChangeConditions(const plan::WriteTarget& target) {
+  return std::min<size_t>(target.checks.size(),
+                          std::ranges::count(target.table->checks, catalog::SchemaState::kWriteOnly,
+                                             &catalog::CheckConstraint::state));
+}
+
+Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, bool is_retryable,
+                         uint64_t row_number, expression::EvaluationContext& session,
+                         std::span<Value> slots) {
+  const size_t condition_count = CountChangeConditions(target);
+  if (condition_count == 0 && target.generated_columns.empty()) return OkStatus();
+  expression::EvaluationContext context =
+      MakeChangeContext(*target.table, session.statement_time, session.random_state);
+  TL_RETURN_IF_ERROR(ComputeTransitionalColumns(target, is_insertion, row_number, context, slots));
+  session.random_state = context.random_state;
+  context.strict = false;
+  for (const plan::Check& check : std::span(target.checks).last(condition_count)) {
+    Value truth;
+    TL_RETURN_IF_ERROR(check.condition->Evaluate(slots, context, &truth));
+    if (truth.is_null() || ConvertToDouble(truth) != 0) continue;
+    if (check.name == catalog::kTransitionCheckName) {
+      return MakeUnfinishedChangeError(*target.table, "the row does not fit both definitions");
     }
-    if (mode == GenerationMode::kInsertion && !is_insertion) continue;
-    TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
-        frame.slots(), column.type, {column.name, row_number}, context, &value));
+    const Status violation =
+        MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name);
+    return is_retryable ? MakeUnfinishedChangeError(*target.table, GetMessage(violation))
+                        : violation;
   }
   return OkStatus();
+}
+
+Status MakeUnfinishedChangeError(const catalog::Table& table, std::string_view cause) {
+  return MakeError(errors::kRetryable, "Try again when ALTER TABLE '{}' has finished: {}",
+                   table.name, cause);
 }
 
 }  // namespace twinleaf::execution

@@ -2,10 +2,11 @@
 #define TWINLEAF_EXECUTION_WRITE_TRANSITIONAL_COLUMNS_H_
 
 #include <cstdint>
+#include <span>
+#include <string_view>
 
 #include "base/status.h"
 #include "catalog/table.h"
-#include "execution/frame.h"
 #include "expression/evaluation_context.h"
 #include "plan/statement.h"
 
@@ -17,11 +18,21 @@ namespace twinleaf::execution {
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,
                                                 uint64_t random_state);
 
-// Computes `target.generated_columns` for the row in the slots of `frame`. Fails with
-// errors::kRetryable if a column in mode kExactInverse cannot represent the new value.
-Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_insertion,
-                                  uint64_t row_number, expression::EvaluationContext& context,
-                                  Frame& frame);
+// Like AssignToColumn(), with the rules by which MySQL's ALTER TABLE converts a stored value.
+Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
+                          const AssignmentTarget& target, ConversionContext& context, Value* value);
+
+// Every changed row passes through this function. It computes `target.generated_columns` for the
+// row in `slots`, and tests the last CountChangeConditions() of `target.checks`. The job can still
+// be rolled back, so a violation always fails the statement: with errors::kRetryable if
+// `is_retryable`.
+Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, bool is_retryable,
+                         uint64_t row_number, expression::EvaluationContext& session,
+                         std::span<Value> slots);
+size_t CountChangeConditions(const plan::WriteTarget& target);
+
+// Returns errors::kRetryable, for a write whose effect depends on how the job of `table` ends.
+Status MakeUnfinishedChangeError(const catalog::Table& table, std::string_view cause);
 
 }  // namespace twinleaf::execution
 

@@ -64,13 +64,17 @@ const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<u
 
 }  // namespace
 
-StatusOr<const WritableTable*> WriteGraph::AddTarget(const catalog::TablePointer& table,
+StatusOr<const WritableTable*> WriteGraph::AddTarget(const plan::WriteTarget& written,
                                                      bool changes_rows,
                                                      const catalog::Catalog& catalog) {
-  Vertex& target = GetVertex(table);
+  Vertex& target = GetVertex(written.table);
   for (std::deque<Vertex*> pending = {&target}; !pending.empty(); pending.pop_front()) {
     LinkParents(*pending.front(), catalog);
     if (changes_rows) TL_RETURN_IF_ERROR(LinkChildren(*pending.front(), catalog, pending));
+  }
+  for (const plan::WriteTarget& rules : written.cascade_targets) {
+    const auto entry = vertices_.find(rules.table->id);
+    if (entry != vertices_.end()) entry->second.table.change_rules = rules;
   }
   for (const auto& [id, vertex] : vertices_) {
     TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckLoadState(
@@ -129,13 +133,14 @@ Status WriteGraph::LinkChildren(Vertex& vertex, const catalog::Catalog& catalog,
     for (const uint32_t position : link.parent_columns) {
       key_types.push_back(parent.columns[position].type);
     }
-    if (IsCascading(key.on_delete) || IsCascading(key.on_update)) {
+    const bool is_public = key.state == catalog::SchemaState::kPublic;
+    if (is_public && (IsCascading(key.on_delete) || IsCascading(key.on_update))) {
       TL_ASSIGN_OR_RETURN(link.lookup,
                           ChildLookup::Create(reference.child, key, key_types, /*is_probe=*/false));
       child.table.is_cascade_target = true;
       cascade_targets.push_back(&child);
     }
-    if (!IsCascading(key.on_delete) || !IsCascading(key.on_update)) {
+    if (!is_public || !IsCascading(key.on_delete) || !IsCascading(key.on_update)) {
       TL_ASSIGN_OR_RETURN(link.probe,
                           ChildLookup::Create(reference.child, key, key_types, /*is_probe=*/true));
     }

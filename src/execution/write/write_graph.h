@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "catalog/catalog.h"
 #include "execution/write/child_lookup.h"
 #include "execution/write/table_writer.h"
+#include "plan/statement.h"
 
 namespace twinleaf::execution {
 
@@ -37,7 +39,7 @@ struct ChildLink {
   std::string violation_message;
 };
 
-// Returns whether `action` changes the rows of the child.
+// Returns whether `action` changes the rows of the child, once its key is public.
 inline bool IsCascading(catalog::ReferentialAction action) {
   return action == catalog::ReferentialAction::kCascade ||
          action == catalog::ReferentialAction::kSetNull;
@@ -51,13 +53,15 @@ struct WritableTable {
   std::vector<ChildLink> children;
   // Whether a foreign key action of the statement can change or delete its rows.
   bool is_cascade_target = false;
+  // From plan::WriteTarget::cascade_targets.
+  std::optional<plan::WriteTarget> change_rules;
 };
 
 // The tables that one statement writes, and those that it reaches through foreign keys.
 class WriteGraph {
  public:
   // Adds a table that the statement writes. With `changes_rows`, it updates or deletes there.
-  StatusOr<const WritableTable*> AddTarget(const catalog::TablePointer& table, bool changes_rows,
+  StatusOr<const WritableTable*> AddTarget(const plan::WriteTarget& written, bool changes_rows,
                                            const catalog::Catalog& catalog);
 
   // Returns the program for the RemoteEntryWriter of the statement.

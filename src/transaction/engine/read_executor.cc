@@ -70,6 +70,18 @@ bool IsExpectedToBeLong(const CachedProgram& program) {
          program.long_run_count >= (program.kind == Program::Kind::kScan ? 1 : kMaxLongRunCount);
 }
 
+// A later fence does not concern a snapshot, which has no row of the newer version. So a statement
+// that has begun to send its result can finish.
+Status CheckSnapshotFences(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
+  const auto is_fenced = [&](const access::TableVersion& table) {
+    const auto fence = pinned.sealed_fences->find(table.table_id);
+    return fence != pinned.sealed_fences->end() && table.version < fence->second;
+  };
+  return std::ranges::any_of(program.tables, is_fenced)
+             ? pinned.partition->CheckFences(program.tables)
+             : OkStatus();
+}
+
 // A snapshot that is older than a table's schema may lack the entries of a new index.
 Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
   if (pinned.partition->is_stopped()) {
@@ -285,7 +297,7 @@ class ReadExecutor::Read final : public Operation {
           !pinned->second.partition->WaitForCeiling(snapshot_->timestamp())) {
         return Refuse(target.partition.id);
       }
-      TL_RETURN_IF_ERROR(pinned->second.partition->CheckFences(program_->tables));
+      TL_RETURN_IF_ERROR(CheckSnapshotFences(pinned->second, *program_));
       if (call_->HasFlag(Call::kHasNewerCatalog)) {
         TL_RETURN_IF_ERROR(CheckSchemaAge(pinned->second, *program_));
       }

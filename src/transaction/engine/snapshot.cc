@@ -76,6 +76,7 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
+    pinned.sealed_fences = pinned.partition->fences();
     // The pinned rows cannot be hidden. The inherited ceiling only bounds their timestamps.
     TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot ||
                  pinned.max_applied_timestamp <=

@@ -21,6 +21,7 @@ class Snapshot {
     std::shared_ptr<Partition> partition;
     std::shared_ptr<storage::RowReader> past_rows;  // Set by PinPast().
     std::shared_ptr<const Fences> fences;           // As of Pin().
+    std::shared_ptr<const Fences> sealed_fences;    // As of Seal().
     Timestamp max_applied_timestamp = 0;            // As of Pin().
     std::vector<std::shared_ptr<WriteSet>> write_sets;
     // The members of `write_sets` that a client may have seen committed before the reader began,

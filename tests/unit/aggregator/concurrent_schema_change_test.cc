@@ -148,17 +148,80 @@ TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorAppliesNoReplacedDefinition) 
            {"ALTER TABLE t DROP CHECK c", "INSERT IGNORE INTO t VALUES (-5)", "-5"},
            {"ALTER TABLE t DROP CHECK c", "INSERT INTO t VALUES (-5)", "-5"},
            {"ALTER TABLE t DROP CHECK c", "INSERT IGNORE INTO t SELECT COUNT(*) FROM items", "0"},
-           {"ALTER TABLE t MODIFY a INT", "INSERT INTO t VALUES (500)", "500"},
+           {"ALTER TABLE t MODIFY a VARCHAR(3)", "INSERT INTO t VALUES (500)", "500"},
            {"ALTER VIEW rate AS SELECT 20 AS a", "INSERT INTO t SELECT a FROM rate", "20"}}) {
     SCOPED_TRACE(test.statement);
     for (const char* text :
          {"DROP TABLE IF EXISTS t", "CREATE OR REPLACE VIEW rate AS SELECT 19 AS a",
-          "CREATE TABLE t (a TINYINT PRIMARY KEY, CONSTRAINT c CHECK (a > 0))"}) {
+          "CREATE TABLE t (a VARCHAR(2) PRIMARY KEY, CONSTRAINT c CHECK (a > 0))"}) {
       ASSERT_EQ(Query(text), "OK");
     }
     ChangeSchemaUnnoticed(test.change);
     EXPECT_EQ(other_->Query(test.statement), "OK 1");
     EXPECT_EQ(Query("SELECT a FROM t"), test.expected);
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AQueryThatHasSentRowsFinishes) {
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  ASSERT_EQ(Query("INSERT INTO ledger VALUES (1, 5, 7)"), "OK 1");
+  other_->SendQuery(
+      "SELECT id FROM items UNION ALL SELECT SLEEP(1) UNION ALL SELECT credit FROM ledger");
+  simulator_.RunFor(100ms);
+  ASSERT_EQ(Query("ALTER TABLE ledger MODIFY id CHAR(3), DROP credit"), "OK");
+  EXPECT_EQ(other_->ReadAnswer(), "1;0;7");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AChangeOfAViewOrChildWaitsForTheJobOfItsTable) {
+  ASSERT_EQ(Query("CREATE VIEW debits AS SELECT debit FROM ledger"), "OK");
+  ASSERT_EQ(Query("CREATE TABLE notes (id INT REFERENCES ledger (id))"), "OK");
+  std::string file;
+  for (int id = 1; id <= 17; ++id) file += fmt::format("{}\t{: >{}}\n", id, 2, 1 << 20);
+  other_->SetLocalFile(file);
+  for (const char* change : {"ALTER VIEW debits AS SELECT id FROM ledger", "DROP TABLE notes"}) {
+    SCOPED_TRACE(change);
+    io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+    fibers.Start([&] {
+      EXPECT_EQ(other_->Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE ledger (id, debit) "
+                              "SET credit = SLEEP(0.2)"),
+                "OK 17");
+    });
+    simulator_.RunFor(1s);
+    ASSERT_EQ(Query(change), "OK");
+    ASSERT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+    EXPECT_EQ(Query("DELETE FROM ledger"), "OK 17");
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ALargeLoadThatHasWaitedForAChangeIsStillAJob) {
+  const auto blocker = ConnectAs(0, "root");
+  ASSERT_EQ(blocker->Query("BEGIN"), "OK");
+  ASSERT_EQ(blocker->Query("INSERT INTO ledger VALUES (0, 0, 0)"), "OK 1");
+  client_->SendQuery("CREATE INDEX by_debit ON ledger (debit)");
+  std::string file;
+  for (int id = 1; id <= 17; ++id) file += fmt::format("{}\t1\t{: >{}}\n", id, 2, 1 << 20);
+  other_->SetLocalFile(file);
+  io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+  fibers.Start([&] {
+    EXPECT_EQ(other_->Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE ledger"), "OK 17");
+  });
+  simulator_.RunFor(2s);
+  ASSERT_EQ(blocker->Query("COMMIT"), "OK");
+  ASSERT_EQ(client_->ReadAnswer(), "OK");
+  ASSERT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+  EXPECT_THAT(Query("SHOW SCHEMA JOBS"), testing::HasSubstr("LOAD DATA"));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM ledger FORCE INDEX (by_debit) WHERE debit = 1"), "17");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ASnapshotDoesNotReadARecreatedTable) {
+  ASSERT_EQ(other_->Query("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"), "OK");
+  for (const char* start :
+       {"BEGIN", "START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES ledger READ"}) {
+    SCOPED_TRACE(start);
+    ASSERT_EQ(other_->Query(start), "OK");
+    if (std::string_view(start) == "BEGIN") other_->Query("SELECT * FROM items");
+    CreateLedger();
+    EXPECT_THAT(other_->Query("SELECT * FROM ledger"), IsError(1412));
   }
 }
 

@@ -220,5 +220,73 @@ TEST(PrimaryKeyChangeTest, WritersDoNotQueueBehindAnIdleTransaction) {
   EXPECT_EQ(writer->Query("SELECT COUNT(*) FROM t"), "101");
 }
 
+// Calls `check` after the master has died at each of some moments of `change`.
+void KillMasterDuring(std::string_view change, absl::FunctionRef<void(TableCluster&)> check) {
+  bool is_finished = false;
+  for (Duration delay = 0ms; !is_finished && !testing::Test::HasFailure(); delay += 2ms) {
+    SCOPED_TRACE(delay.count());
+    TableCluster test;
+    for (const char* sql :
+         {"CREATE TABLE events (id INT AUTO_INCREMENT, KEY (id))",
+          "INSERT INTO events VALUES (1), (2), (500)", "DELETE FROM events WHERE id = 500"}) {
+      ASSERT_THAT(test.client->Query(sql), testing::StartsWith("OK"));
+    }
+    const std::unique_ptr<TestClient> administrator = test.Connect(0);
+    administrator->SendQuery(change);
+    test.cluster.RunFor(delay);
+    test.cluster.GetMaster().Kill();
+    is_finished = administrator->ReadAnswer() == "OK";
+    check(test);
+  }
+}
+
+TEST(SequenceRestartTest, InsertsContinueWithDistinctIdsIfTheMasterDies) {
+  KillMasterDuring("ALTER TABLE events AUTO_INCREMENT = 1", [](TableCluster& test) {
+    EXPECT_EQ(test.client->Query("INSERT INTO events VALUES ()"), "OK 1");
+    EXPECT_EQ(test.Connect(2)->Query("INSERT INTO events VALUES ()"), "OK 1");
+    EXPECT_EQ(test.client->Query("SELECT COUNT(DISTINCT id) FROM events"), "4");
+  });
+}
+
+TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence) {
+  constexpr std::string_view kLockingRead = "SELECT id FROM t WHERE id = 1 FOR UPDATE";
+  TableCluster test;
+  simulation::SimulatedCluster& cluster = test.cluster;
+  const std::unique_ptr<TestClient> stale = test.Connect(2);
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+  ASSERT_EQ(test.client->Query("INSERT INTO t VALUES (1, 0, '')"), "OK 1");
+  administrator->SendQuery(kKeyChange);
+  ASSERT_EQ(test.client->Query("BEGIN"), "OK");
+  test.WaitForTableLock();
+  cluster.GetMaster().SetPaused(true);
+  cluster.RunFor(5ms);
+  ASSERT_EQ(test.client->Query(kLockingRead), "1");
+  cluster.GetMaster().SetPaused(false);
+  cluster.RunFor(50ms);
+  // The master dies once it has sent the new key, which the third aggregator does not receive.
+  const std::string stale_name = cluster.GetAggregator(2).name();
+  for (const int index : {0, 1}) {
+    cluster.fabric().SetBlocked(cluster.GetAggregator(index).name(), stale_name, true);
+  }
+  const uint64_t version = cluster.GetMap().state().catalog().version();
+  test.client->SendQuery("COMMIT");
+  while (cluster.GetMap().state().catalog().version() == version) cluster.RunFor(10us);
+  for (const simulation::SimulatedNode* leaf : cluster.leaves()) {
+    cluster.fabric().SetBlocked(cluster.GetMaster().name(), leaf->name(), true);
+    cluster.fabric().BreakConnections(cluster.GetMaster().name(), leaf->name());
+    cluster.fabric().SetBlocked(cluster.GetAggregator(1).name(), leaf->name(), true);
+  }
+  cluster.RunFor(1ms);
+  cluster.GetMaster().Kill();
+  ASSERT_EQ(test.client->ReadAnswer(), "OK");
+
+  ASSERT_EQ(stale->Query("BEGIN"), "OK");
+  ASSERT_EQ(stale->Query(kLockingRead), "1");
+  cluster.fabric().Heal();
+  EXPECT_THAT(test.client->Query(kLockingRead), testing::StartsWith("ERROR 1213"));
+  ASSERT_EQ(stale->Query("COMMIT"), "OK");
+  EXPECT_EQ(test.client->Query(kLockingRead), "1");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -124,5 +124,47 @@ TEST_F(ConversionTest, AnUpdateOfAnotherColumnNeedsNoInverseConversion) {
   EXPECT_THAT(Execute("SELECT a FROM t"), ElementsAre("1000.0000"));
 }
 
+// The expected values are those of MySQL 8.4.
+TEST_F(ConversionTest, FollowsTheRulesOfAlterTableInsteadOfThoseOfInsert) {
+  struct Case {
+    std::string old_type, value, new_type, expression, expected;
+  };
+  for (const Case& test : std::vector<Case>{{"TINYINT", "1", "ENUM('0', '1', '2')", "a", "1"},
+                                            {"INT", "2", "SET('2', '1')", "a", "2"},
+                                            {"BIT(1)", "1", "CHAR(1)", "a", "1"},
+                                            {"VARCHAR(2)", "'12'", "BIT(16)", "a + 0", "12"},
+                                            {"DOUBLE", "1.6", "BIT(8)", "a + 0", "2"},
+                                            {"ENUM('x', 'y')", "'y'", "BIT(8)", "a + 0", "2"}}) {
+    SCOPED_TRACE(test.new_type);
+    CreateTable(test.old_type, test.value);
+    Execute("INSERT INTO t (id, a) SELECT 1, a FROM t");
+    AlterTable("MODIFY a " + test.new_type, [&](const catalog::Catalog& previous) {
+      Execute("UPDATE t SET b = b + 1 WHERE id = 1");
+      Execute("REPLACE INTO t (id, a) SELECT 2, a FROM t WHERE id = 0");
+      database_.RunWith(previous, "UPDATE t SET b = b + 1 WHERE id = 2").IgnoreError();
+    });
+    EXPECT_THAT(Execute(fmt::format("SELECT DISTINCT CONCAT({}) FROM t", test.expression)),
+                ElementsAre(test.expected));
+  }
+}
+
+TEST_F(ConversionTest, RefusesZeroDatesInStrictMode) {
+  CreateTable("VARCHAR(10)", "'2024-00-00'");
+  EXPECT_EQ(GetErrorCode(database_.Run("ALTER TABLE t MODIFY a DATE").status()).number, 1292);
+}
+
+TEST_F(ConversionTest, KeepsAllDigitsOfAFloatDefault) {
+  CreateTable("INT", "1");
+  Execute("ALTER TABLE t ADD c FLOAT DEFAULT 1234567");
+  Execute("INSERT INTO t (id) VALUES (1)");
+  EXPECT_THAT(Execute("SELECT DISTINCT CAST(c AS SIGNED) FROM t"), ElementsAre("1234567"));
+}
+
+TEST_F(ConversionTest, LeavesNoZeroInAColumnThatBecomesAutoIncrement) {
+  CreateTable("INT", "1");
+  EXPECT_TRUE(HasErrorCode(database_.Run("ALTER TABLE t MODIFY id INT AUTO_INCREMENT").status(),
+                           errors::kUnsupported));
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl

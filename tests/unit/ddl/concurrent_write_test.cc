@@ -1,0 +1,150 @@
+// Runs random statements of every kind between the actions of a schema job. Each one that succeeds
+// also runs in a second database, which has the published definition and no job. Their rows must
+// agree.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/errors.h"
+#include "tests/stepped_database/stepped_database.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using test_support::SteppedDatabase;
+
+constexpr int kSeedCount = 8;
+constexpr int kWritesPerAction = 8;
+
+// {0} and {1} are keys of `parent`, {2} is an id of `t`, and {3} is a value.
+constexpr const char* kWrites[] = {
+    "INSERT IGNORE INTO parent VALUES ({0}), ({1})",
+    "INSERT IGNORE INTO owner VALUES ({0}), ({1})",
+    "UPDATE IGNORE parent SET id = {1} WHERE id = {0}",
+    "UPDATE IGNORE parent SET id = {0} WHERE id = {1}",
+    "REPLACE INTO owner VALUES ({0})",
+    "DELETE IGNORE FROM parent WHERE id = {0}",
+    "DELETE IGNORE FROM amount WHERE id = {3}",
+    "INSERT IGNORE INTO t (parent_id, id, owner_id, a) VALUES ({0}, {2}, {1}, {3})",
+    "INSERT IGNORE INTO t (parent_id, id, a) SELECT id, {2}, {3} + id FROM parent WHERE id >= {0}",
+    "REPLACE INTO t (parent_id, id, a) VALUES ({0}, {2}, {3})",
+    "INSERT INTO t (parent_id, id, a) VALUES ({0}, {2}, {3}) ON DUPLICATE KEY UPDATE a = a + 1",
+    "UPDATE IGNORE t SET a = {3} WHERE parent_id = {0} AND id = {2}",
+    "UPDATE IGNORE t SET id = 1 - id WHERE parent_id = {0} AND id = {2}",
+};
+
+class Scenario {
+ public:
+  explicit Scenario(uint64_t seed) : random_(seed) {
+    for (const char* text :
+         {"CREATE TABLE parent (id INT PRIMARY KEY)", "CREATE TABLE owner LIKE parent",
+          "CREATE TABLE amount LIKE parent",
+          "CREATE TABLE t (parent_id INT, id INT, owner_id INT, a SMALLINT NOT NULL, "
+          "PRIMARY KEY (parent_id, id), SHARD KEY (parent_id), "
+          "FOREIGN KEY (parent_id) REFERENCES parent (id) ON UPDATE CASCADE, "
+          "CONSTRAINT owned FOREIGN KEY (owner_id) REFERENCES owner (id) ON DELETE SET NULL)",
+          "INSERT INTO amount WITH RECURSIVE n (i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n "
+          "WHERE i < 50) SELECT * FROM n",
+          "INSERT INTO parent VALUES (0), (2), (4), (6)", "INSERT INTO owner SELECT * FROM parent",
+          "INSERT INTO t SELECT id, 0, id, id FROM parent"}) {
+      EXPECT_EQ(database_.Run(text).status(), OkStatus()) << text;
+      EXPECT_EQ(reference_.Run(text).status(), OkStatus()) << text;
+    }
+  }
+
+  void Run(const std::string& change, int cancelled_action) {
+    ASSERT_EQ(database_.StartJob(change), OkStatus());
+    bool is_published = false;
+    for (int action = 0; const Job* job = database_.FindRunningJob(); ++action) {
+      if (job->state() == Job::RUNNING && !IsReversible(*job) &&
+          !std::exchange(is_published, true)) {
+        ASSERT_EQ(reference_.Run(change).status(), OkStatus());
+      }
+      for (int i = 0; i < kWritesPerAction; ++i) ASSERT_NO_FATAL_FAILURE(WriteRandomly());
+      if (action == cancelled_action && IsReversible(*job)) {
+        database_.RollBackJob(MakeError(errors::kInterrupted, "cancelled"));
+      } else {
+        database_.AdvanceJob();
+      }
+    }
+    EXPECT_FALSE(HasErrorCode(database_.GetJobOutcome(), errors::kRetryable));
+    CompareRows();
+    EXPECT_EQ(database_.data().RunOnFiber([&] {
+      return simulation::CheckStoredEntries(database_.data().client(), *database_.catalog());
+    }),
+              OkStatus());
+  }
+
+ private:
+  void WriteRandomly() {
+    const uint64_t values[] = {random_() % 8, random_() % 8, random_() % 2, random_() % 48};
+    const std::string text = fmt::format(fmt::runtime(kWrites[random_() % std::size(kWrites)]),
+                                         values[0], values[1], values[2], values[3]);
+    SCOPED_TRACE(text);
+    const Status status = database_.Run(text).status();
+    if (status.ok()) {
+      ASSERT_EQ(reference_.Run(text).status(), OkStatus());
+    } else if (text.find("IGNORE") != std::string::npos) {
+      ASSERT_TRUE(HasErrorCode(status, errors::kRetryable)) << status;
+    }
+    CompareRows();
+  }
+
+  void CompareRows() {
+    constexpr std::string_view kQuery =
+        "SELECT parent_id + 0, id + 0, owner_id, a + 0, (SELECT COUNT(*) FROM amount) FROM t "
+        "ORDER BY 1, 2";
+    ASSERT_EQ(database_.Run(kQuery).value(), reference_.Run(kQuery).value());
+  }
+
+  std::mt19937_64 random_;
+  SteppedDatabase database_{3};
+  SteppedDatabase reference_{1};
+};
+
+class ConcurrentWriteTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(ConcurrentWriteTest, HasTheEffectOfThePublishedDefinitionOrFails) {
+  for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scenario(seed).Run(fmt::format("ALTER TABLE t {}", GetParam()), seed % 3 == 2 ? seed : -1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Changes, ConcurrentWriteTest,
+    testing::Values("MODIFY a DECIMAL(9) NOT NULL", "MODIFY id BIGINT UNSIGNED",
+                    "DROP FOREIGN KEY owned, MODIFY owner_id BIGINT UNSIGNED",
+                    "ADD n INT AUTO_INCREMENT UNIQUE", "ADD UNIQUE (a)",
+                    "ADD UNIQUE (parent_id, a)", "ADD CHECK (a < 46)",
+                    "ADD FOREIGN KEY (owner_id) REFERENCES amount (id) ON DELETE CASCADE",
+                    "MODIFY a INT NOT NULL, ADD FOREIGN KEY (a) REFERENCES amount (id)"));
+
+TEST(UnfinishedChangeTest, RefusesWithARetryableErrorWhatTheNewDefinitionAllows) {
+  struct Case {
+    std::string clause, write;
+  };
+  for (const Case& test :
+       std::vector<Case>{{"MODIFY a BIGINT", "INSERT INTO t VALUES (2, 3000000000)"},
+                         {"MODIFY a BIGINT", "INSERT IGNORE INTO t VALUES (2, 3000000000)"},
+                         {"ADD FOREIGN KEY (a) REFERENCES parent (id) ON DELETE CASCADE",
+                          "DELETE FROM parent"}}) {
+    SCOPED_TRACE(test.write);
+    SteppedDatabase database(2);
+    for (const char* text : {"CREATE TABLE parent (id INT PRIMARY KEY)",
+                             "CREATE TABLE t (id INT PRIMARY KEY, a INT, KEY (a))",
+                             "INSERT INTO parent VALUES (1)", "INSERT INTO t VALUES (1, 1)"}) {
+      ASSERT_EQ(database.Run(text).status(), OkStatus());
+    }
+    ASSERT_EQ(database.StartJob("ALTER TABLE t " + test.clause), OkStatus());
+    EXPECT_TRUE(HasErrorCode(database.Run(test.write).status(), errors::kRetryable));
+    while (database.FindRunningJob() != nullptr) database.AdvanceJob();
+    EXPECT_EQ(database.Run(test.write).status(), OkStatus());
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::ddl

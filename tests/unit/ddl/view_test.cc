@@ -1,0 +1,73 @@
+// A view keeps its meaning when its tables change.
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "sql/formatter.h"
+#include "sql/parser.h"
+#include "tests/stepped_database/stepped_database.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+constexpr const char* kQueries[] = {
+    "SELECT id FROM users WHERE EXISTS (SELECT * FROM orders WHERE user_id = users.id AND status)",
+    "SELECT id, total FROM users NATURAL JOIN orders",
+    "SELECT * FROM orders NATURAL RIGHT JOIN users",
+    "SELECT * FROM (SELECT name FROM users) AS named NATURAL LEFT JOIN orders",
+    "SELECT name, total FROM users JOIN orders ON user_id = users.id AND status < total",
+    "SELECT COUNT(*) FROM (SELECT * FROM users UNION ALL SELECT * FROM orders) AS united",
+    "SELECT * FROM (SELECT o.* FROM users u JOIN orders o USING (id)) AS d (a, b, c)",
+    "SELECT total DIV 100 AS status, COUNT(*) FROM orders GROUP BY status",
+    "SELECT name FROM users, orders GROUP BY name HAVING MAX(status) > 0 AND name <> ''",
+    "SELECT total AS status FROM orders ORDER BY status DESC LIMIT 1",
+    "SELECT total FROM users JOIN orders USING (id) ORDER BY status LIMIT 1",
+    "SELECT total, RANK() OVER (ORDER BY status) FROM users JOIN orders USING (id)",
+    "WITH RECURSIVE c AS (SELECT * FROM orders UNION ALL SELECT id + 2, user_id, total FROM c "
+    "WHERE id < 5) SELECT name, total FROM c JOIN users ON user_id = users.id",
+};
+
+class ViewTest : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    Execute("CREATE TABLE users (id INT PRIMARY KEY, name VARCHAR(10), status INT)");
+    Execute("CREATE TABLE orders (id INT PRIMARY KEY, user_id INT, total INT)");
+    Execute("INSERT INTO users VALUES (1, 'ann', 1), (2, 'bob', 0), (3, 'eve', 1)");
+    Execute("INSERT INTO orders VALUES (1, 1, 10), (2, 2, 20)");
+  }
+
+  std::vector<std::string> Execute(const std::string& text) {
+    StatusOr<std::vector<std::string>> rows = database_.Run(text);
+    EXPECT_TRUE(rows.ok()) << text << ": " << rows.status();
+    return rows.value_or(std::vector<std::string>());
+  }
+
+  void ExpectSameRowsAfterNewColumns() {
+    const std::vector<std::string> expected = Execute(GetParam());
+    Execute("ALTER TABLE orders ADD name VARCHAR(10) FIRST, ADD status INT DEFAULT 0");
+    EXPECT_THAT(Execute("SELECT * FROM v"), testing::UnorderedElementsAreArray(expected));
+  }
+
+  test_support::SteppedDatabase database_{2};
+};
+
+TEST_P(ViewTest, IgnoresNewColumns) {
+  Execute(fmt::format("CREATE VIEW v AS {}", GetParam()));
+  ExpectSameRowsAfterNewColumns();
+}
+
+TEST_P(ViewTest, OfAnEarlierReleaseIgnoresNewColumns) {
+  catalog::CatalogEditor editor(*database_.catalog());
+  editor.PutView({.database = "test",
+                  .name = "v",
+                  .query = sql::FormatQuery(**sql::ParseQuery(GetParam())),
+                  .default_database = "test"});
+  database_.Apply(editor);
+  ExpectSameRowsAfterNewColumns();
+}
+
+INSTANTIATE_TEST_SUITE_P(Queries, ViewTest, testing::ValuesIn(kQueries));
+
+}  // namespace
+}  // namespace twinleaf::ddl
