@@ -16,8 +16,7 @@ constexpr Duration kInterruptionTimeout = std::chrono::seconds(25);
 // Returns whether an aggregator that its map does not list may have to be made the master.
 bool NeedsOperatorToJoin(const topology::ControlClient& control) {
   const topology::ClusterState& state = control.GetMap()->state();
-  return state.version() != 0 && !control.HasMaster() &&
-         std::ranges::count(state.removed_nodes(), control.GetNodeId(), &topology::Node::id) == 0;
+  return state.version() != 0 && !control.HasMaster() && !WasRemoved(state, control.GetNodeId());
 }
 
 }  // namespace

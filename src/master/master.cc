@@ -55,7 +55,7 @@ void SkipLostVersions(uint64_t gap, topology::ClusterState& state) {
   state.mutable_catalog()->set_version(state.catalog().version() + gap);
   catalog::SkipIds(gap, *state.mutable_catalog());
   for (topology::Partition& partition : *state.mutable_partitions()) {
-    if (partition.epoch() != 0) partition.set_epoch(partition.epoch() + gap);
+    SkipLostEpochs(gap, &partition);
   }
 }
 
@@ -187,10 +187,14 @@ bool Master::HasQuorum() const {
   return committed_version_ != 0 && leader_->GetQuorumAge() < consensus::kLeaderTimeout;
 }
 
-// A new node would also confirm the initial disk of a cluster that has long been in use.
+// A new node would also confirm the initial disk of a cluster that has long been in use. So it
+// counts only if the map neither has nor announces leaves with partitions.
 bool Master::IsStateConfirmed() const {
-  return is_forced_ || std::ranges::any_of(state_.home_leaf_ids(), [this](NodeId leaf_id) {
-           return confirming_node_ids_.contains(leaf_id);
+  const bool expects_leaves =
+      !state_.home_leaf_ids().empty() || state_.settings().initial_leaf_count() != 0;
+  return is_forced_ || std::ranges::any_of(confirming_node_ids_, [&](NodeId id) {
+           return expects_leaves ? std::ranges::count(state_.home_leaf_ids(), id) != 0
+                                 : id != state_.master_id();
          });
 }
 

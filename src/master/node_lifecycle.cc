@@ -35,6 +35,19 @@ uint32_t FindFreeOrdinal(const ClusterState& state) {
   return ordinal;
 }
 
+// ADD LEAF needs the description of a leaf that was running. One aggregator stays too, because
+// AggregatorPoller::PollRouting() must know that any was removed.
+void ForgetOldestRemovedNode(ClusterState& state) {
+  auto& nodes = *state.mutable_removed_nodes();
+  if (std::ranges::count_if(nodes, &Node::is_down) <= kMaxRemovedNodeCount) return;
+  const bool has_other_aggregator = std::ranges::count(nodes, Node::AGGREGATOR, &Node::role) > 1;
+  const auto oldest = std::ranges::find_if(nodes, [&](const Node& node) {
+    return node.is_down() && (node.role() == Node::LEAF || has_other_aggregator);
+  });
+  state.add_forgotten_node_ids(oldest->id());
+  nodes.erase(oldest);
+}
+
 // A partition needs the leaf while the leaf is its primary, and until its next primary has started.
 bool IsLeafNeeded(const ClusterState& state, NodeId leaf_id) {
   return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
@@ -56,8 +69,9 @@ Status CheckRegistration(const ClusterState& state, const Node& description) {
     return MakeError(errors::kInvalidArgument, "the node at {} already has the name '{}'",
                      namesake->address(), namesake->name());
   }
-  if (namesake == nullptr &&
-      std::ranges::count(state.removed_nodes(), description.id(), &Node::id) != 0) {
+  // A machine that was started with an empty data directory by mistake can return to its own.
+  if (WasRemoved(state, description.id()) &&
+      (namesake == nullptr || namesake->address() != description.address())) {
     return MakeError(errors::kInvalidArgument,
                      "'{}' was removed from the cluster; to use it again, add it with ADD LEAF or "
                      "start it with an empty data directory",
@@ -67,8 +81,7 @@ Status CheckRegistration(const ClusterState& state, const Node& description) {
 }
 
 const Node* FindPredecessor(const ClusterState& state, const Node& description) {
-  if (FindNode(state, description.id()) != nullptr ||
-      std::ranges::count(state.removed_nodes(), description.id(), &Node::id) != 0) {
+  if (FindNode(state, description.id()) != nullptr || WasRemoved(state, description.id())) {
     return nullptr;
   }
   const Node* namesake = FindNamesake(state, description);
@@ -89,6 +102,9 @@ void RegisterNode(MapEditor& editor, const Node& description) {
     auto& removed_nodes = *state.mutable_removed_nodes();
     const auto removed = std::ranges::find(removed_nodes, description.id(), &Node::id);
     if (removed != removed_nodes.end()) removed_nodes.erase(removed);
+    auto& forgotten_ids = *state.mutable_forgotten_node_ids();
+    forgotten_ids.erase(std::remove(forgotten_ids.begin(), forgotten_ids.end(), description.id()),
+                        forgotten_ids.end());
     editor.AddEvent("node_joined", description.name(), description.address());
   }
   Node& node = *editor.FindNode(description.id());
@@ -107,6 +123,7 @@ void RegisterNode(MapEditor& editor, const Node& description) {
 
   const Node* namesake = FindNamesake(state, description);
   if (namesake == nullptr || !namesake->is_down()) return;
+  if (node.assignment() == Node::REMOVING && namesake->address() != node.address()) return;
   Node& predecessor = *editor.FindNode(namesake->id());
   if (node.role() == Node::LEAF && node.partner_id() == 0) editor.ReplaceLeaf(predecessor, node);
   if (node.partner_id() == 0) node.set_assignment(predecessor.assignment());
@@ -155,13 +172,7 @@ void DeleteRemovedNodes(MapEditor& editor) {
     editor.AddEvent("node_removed", node.name());
     editor.RecordEndOfBoot(node);
     *state.add_removed_nodes() = node;
-    if (state.removed_nodes_size() > kMaxRemovedNodeCount) {
-      // The list must go on showing whether a removed aggregator can exist.
-      const bool keeps_oldest =
-          state.removed_nodes(0).role() == Node::AGGREGATOR &&
-          std::ranges::count(state.removed_nodes(), Node::AGGREGATOR, &Node::role) == 1;
-      state.mutable_removed_nodes()->DeleteSubrange(keeps_oldest ? 1 : 0, 1);
-    }
+    ForgetOldestRemovedNode(state);
     state.mutable_nodes()->DeleteSubrange(index, 1);
   }
 }

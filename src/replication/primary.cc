@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/divergence.h"
 #include "replication/epoch_continuation.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
@@ -286,6 +287,7 @@ void Primary::AdvanceVerification(topology::PartitionChanges* request) {
     }
     case Verdict::kCurrent:
       verifier_.reset();
+      start_position_ = log_.last();
       for (const auto& stream : streams_) stream->CloseSession();
       phase_ = Phase::kAwaitingLeases;
   }
@@ -298,6 +300,7 @@ void Primary::AdvanceStart() {
       return lease_timer_.Start(expiry - now, [this] { context_->schedule_advance(); });
     }
     phase_ = Phase::kCommittingTail;
+    CutSupersededTail();
     if (!is_boot_confirmed_) {
       Append(EncodeContinuation(*context_->store, log_, context_->boot_id), Urgency::kImmediate);
     }
@@ -317,6 +320,31 @@ void Primary::AdvanceStart() {
     context_->observer->HandlePrimaryStarted(log_.id(), epoch_);
     context_->RecordStart(start_time);
   }
+}
+
+// Empty if the log has grown past that point since before this object existed.
+topology::RestartPoint Primary::GetPromotionPoint() const {
+  topology::RestartPoint point;
+  if (start_position_.epoch >= primary_epoch_) return point;
+  point.set_new_epoch(primary_epoch_);
+  point.set_last_epoch(start_position_.epoch);
+  point.set_last_lsn(start_position_.lsn);
+  return point;
+}
+
+// FORCE can promote a former primary. Its successor has told clients that the records which only
+// this copy had were not applied.
+void Primary::CutSupersededTail() {
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  const topology::RestartPoint& point =
+      topology::FindCopy(partition, context_->local.node_id)->missed_promotion();
+  const LogPosition last = log_.last();
+  if (last.epoch >= point.new_epoch() || last.lsn <= point.last_lsn() ||
+      !CanTruncateLog(partition, log_.committed(), last, point.last_lsn())) {
+    return;
+  }
+  for (const auto& stream : streams_) stream->CloseSession();
+  log_.Append({epoch_, point.last_lsn() + 1}, {}, *context_->log_writer, Urgency::kImmediate);
 }
 
 MonotonicTime Primary::GetGrantExpiry() const {
@@ -360,7 +388,8 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
   const topology::Copy& copy = *topology::FindCopy(context_->GetPartition(log_.id()), node_id);
   if (stream.is_required() &&
       (is_down || stream.IsObstructing() || (stream.is_ingesting() && !copy.in_sync()))) {
-    AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, node_id, request);
+    *AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, node_id, request)
+         ->mutable_restart_point() = GetPromotionPoint();
     return;
   }
   if (!IsStarted() || is_down || !stream.IsNearlyCaughtUp() || stream.IsObstructing()) return;

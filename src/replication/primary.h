@@ -71,6 +71,8 @@ class Primary {
   void ReportRefusal(topology::Partition::Refusal refusal, topology::PartitionChanges* request);
   void AdvanceVerification(topology::PartitionChanges* request);
   void AdvanceStart();
+  topology::RestartPoint GetPromotionPoint() const;
+  void CutSupersededTail();
   void PublishPosition(LogPosition position);
   Lsn WitnessStoredRecords(Lsn stored_lsn);
   void AdvanceWitnesses(topology::PartitionChanges* request);
@@ -90,6 +92,8 @@ class Primary {
   // When this role began, and with which map.
   const MonotonicTime start_time_;
   const uint64_t start_map_version_;
+  // The end of the verified log before this object appended to it.
+  LogPosition start_position_ = log_.last();
   Epoch epoch_ = 0;
   bool is_boot_confirmed_ = false;  // The map names this boot of the leaf.
   bool is_only_copy_ = false;       // No replica is in sync.

@@ -279,7 +279,7 @@ void ShardReplicator::Advance() {
   for (auto& [id, copy] : copies_) {
     AssignRole(copy);
     AdvanceCopy(copy, &request);
-    if (!copy.primary && !copy.replica) DeleteIfRemoved(copy);
+    if (!copy.primary && !copy.replica) DeleteIfRemoved(copy, &request);
   }
   log_catch_up_.Advance();
   if (!request.changes().empty()) SubmitChanges(std::move(request));
@@ -318,7 +318,7 @@ void ShardReplicator::AdvanceCopy(LocalCopy& copy, topology::PartitionChanges* r
   }
 }
 
-void ShardReplicator::DeleteIfRemoved(LocalCopy& copy) {
+void ShardReplicator::DeleteIfRemoved(LocalCopy& copy, topology::PartitionChanges* request) {
   const PartitionId id = copy.state.log.id();
   // A removal begins an epoch. A map without that epoch can be older than the copy.
   if (FindAssignedCopy(id) != nullptr || id >= context_.control->GetMap()->partition_count() ||
@@ -327,7 +327,14 @@ void ShardReplicator::DeleteIfRemoved(LocalCopy& copy) {
   }
   const PartitionLog& log = copy.state.log;
   const topology::Partition& partition = context_.GetPartition(id);
-  if (log.last().lsn == 0 || log.committed().epoch >= partition.loss_epoch()) {
+  // A forced election has lost the version that placed the copy here, and it may be the only one.
+  const bool is_unlisted = IsSkippedEpoch(partition, log.last().epoch);
+  if (is_unlisted && !IsServing(partition, MakeLeafLookup(context_.control->GetMap()->state()))) {
+    AddChange(context_, id, topology::PartitionChange::REPORT_UNLISTED_COPY, 0, request)
+        ->set_shard(context_.local.shard);
+    return;
+  }
+  if (log.last().lsn == 0 || (log.committed().epoch >= partition.loss_epoch() && !is_unlisted)) {
     // The copy of a leaf that was removed while it was down may have no replacement yet.
     copy.is_being_deleted =
         log.last().lsn == 0 ||

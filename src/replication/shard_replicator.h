@@ -76,7 +76,7 @@ class ShardReplicator final : public ReplicatedLog {
   void Advance();
   void AssignRole(LocalCopy& copy);
   void AdvanceCopy(LocalCopy& copy, topology::PartitionChanges* request);
-  void DeleteIfRemoved(LocalCopy& copy);
+  void DeleteIfRemoved(LocalCopy& copy, topology::PartitionChanges* request);
   void DeleteCopy(LocalCopy& copy);
   void SubmitChanges(topology::PartitionChanges request);
   void ForgetRepairedLoss();

@@ -26,6 +26,11 @@ void PutNode(ClusterState& state, Node node) {
   }
 }
 
+bool WasRemoved(const ClusterState& state, NodeId node_id) {
+  return std::ranges::count(state.removed_nodes(), node_id, &Node::id) != 0 ||
+         std::ranges::count(state.forgotten_node_ids(), node_id) != 0;
+}
+
 uint64_t SumLossEpochs(const ClusterState& state) {
   uint64_t sum = 0;
   for (const Partition& partition : state.partitions()) sum += partition.loss_epoch();

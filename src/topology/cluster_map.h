@@ -16,6 +16,9 @@ namespace twinleaf::topology {
 const Node* FindNode(const ClusterState& state, NodeId node_id);
 Node* FindMutableNode(ClusterState& state, NodeId node_id);
 
+// Returns whether the node `node_id` has left the cluster.
+bool WasRemoved(const ClusterState& state, NodeId node_id);
+
 // Adds `node` to `state`, or replaces the node with its id.
 void PutNode(ClusterState& state, Node node);
 

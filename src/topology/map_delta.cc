@@ -26,7 +26,6 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   target.mutable_catalog()->set_version(source.catalog().version());
   *target.mutable_settings() = source.settings();
   *target.mutable_voter_ids() = source.voter_ids();
-  *target.mutable_removed_nodes() = source.removed_nodes();
   *target.mutable_term_starts() = source.term_starts();
 }
 
@@ -66,6 +65,12 @@ MapDelta ComputeDelta(const ClusterState& base, const ClusterState& target) {
   if (!std::ranges::equal(base.home_leaf_ids(), target.home_leaf_ids())) {
     *changes.mutable_home_leaf_ids() = target.home_leaf_ids();
   }
+  if (!std::ranges::equal(base.removed_nodes(), target.removed_nodes(), AreEqual) ||
+      !std::ranges::equal(base.forgotten_node_ids(), target.forgotten_node_ids())) {
+    delta.set_changes_removed_nodes(true);
+    *changes.mutable_removed_nodes() = target.removed_nodes();
+    *changes.mutable_forgotten_node_ids() = target.forgotten_node_ids();
+  }
   AddCatalogChanges(base.catalog(), target.catalog(), delta);
   for (const ClusterEvent& event : target.events()) {
     if (event.map_version() > base.version()) *changes.add_events() = event;
@@ -96,6 +101,10 @@ Status ApplyDelta(const MapDelta& delta, ClusterState& state) {
     *state.mutable_partitions(static_cast<int>(changed.id())) = changed.partition();
   }
   if (!changes.home_leaf_ids().empty()) *state.mutable_home_leaf_ids() = changes.home_leaf_ids();
+  if (delta.changes_removed_nodes()) {
+    *state.mutable_removed_nodes() = changes.removed_nodes();
+    *state.mutable_forgotten_node_ids() = changes.forgotten_node_ids();
+  }
   auto& entries = *state.mutable_catalog()->mutable_entries();
   for (const std::string& key : delta.deleted_catalog_keys()) entries.erase(key);
   for (const auto& [key, value] : changes.catalog().entries()) entries[key] = value;

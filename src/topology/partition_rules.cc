@@ -149,11 +149,13 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
       copy->set_in_sync(true);
       copy->set_boot_id(change.boot_id());
       copy->clear_missed_restart();
+      copy->clear_missed_promotion();
       return true;
     case PartitionChange::DROP_COPY:
       // If the requester has restarted since, the copy may be the only one with a current disk.
-      return is_latest_boot && (names_replica || copy == requester) &&
-             DropCopy(get_leaf, copy, partition);
+      if (!is_latest_boot || (!names_replica && copy != requester)) return false;
+      if (copy->in_sync()) *copy->mutable_missed_promotion() = change.restart_point();
+      return DropCopy(get_leaf, copy, partition);
     case PartitionChange::HAND_OVER:
       if (!names_replica || copy->node_id() != partition->move_target_node_id()) return false;
       if (!IsCopyAvailable(*copy, get_leaf)) return false;
@@ -175,6 +177,20 @@ Copy* AppendCopy(rpc::Endpoint endpoint, Partition* partition) {
   return copy;
 }
 
+// The primary then compares that copy with its own, and an operator can choose it.
+bool ListCopy(const PartitionChanges& request, const PartitionChange& change, LeafLookup get_leaf,
+              Partition* partition) {
+  const NodeId node_id = request.requester_node_id();
+  if (change.epoch() != partition->epoch() || get_leaf(node_id).is_down ||
+      !AddCopy({node_id, static_cast<ShardIndex>(change.shard())}, partition)) {
+    return false;
+  }
+  Copy& copy = *FindMutableCopy(node_id, partition);
+  copy.set_boot_id(request.requester_boot_id());
+  copy.set_drop_epoch(partition->forced_epoch());
+  return true;
+}
+
 }  // namespace
 
 const Copy* FindCopy(const Partition& partition, NodeId node_id) {
@@ -190,6 +206,12 @@ bool IsCopyAvailable(const Copy& copy, LeafLookup get_leaf) {
 int CountAvailableCopies(const Partition& partition, LeafLookup get_leaf) {
   return static_cast<int>(std::ranges::count_if(
       partition.copies(), [&](const Copy& copy) { return IsCopyAvailable(copy, get_leaf); }));
+}
+
+bool HasStaleCopy(const Partition& partition, Epoch max_drop_epoch) {
+  return std::ranges::any_of(partition.copies(), [&](const Copy& copy) {
+    return !copy.in_sync() && copy.boot_id() != 0 && copy.drop_epoch() <= max_drop_epoch;
+  });
 }
 
 bool IsServing(const Partition& partition, LeafLookup get_leaf) {
@@ -254,7 +276,9 @@ bool ApplyPartitionChanges(const PartitionChanges& request, LeafLookup get_leaf,
   for (const PartitionChange& change : request.changes()) {
     if (change.partition_id() >= static_cast<uint32_t>(partitions->size())) continue;
     Partition* partition = partitions->Mutable(static_cast<int>(change.partition_id()));
-    is_changed |= ApplyPartitionChange(request, change, get_leaf, partition);
+    is_changed |= change.kind() == PartitionChange::REPORT_UNLISTED_COPY
+                      ? ListCopy(request, change, get_leaf, partition)
+                      : ApplyPartitionChange(request, change, get_leaf, partition);
   }
   return is_changed;
 }
@@ -300,6 +324,18 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   partition->clear_drop_epoch();
   partition->clear_refusal();
   return true;
+}
+
+void SkipLostEpochs(uint64_t count, Partition* partition) {
+  if (partition->epoch() == 0) return;
+  if (partition->forced_epoch() == 0) partition->set_first_skipped_epoch(partition->epoch() + 1);
+  partition->set_epoch(partition->epoch() + count);
+  partition->set_forced_epoch(partition->epoch());
+  partition->clear_is_primary_started();
+}
+
+bool IsSkippedEpoch(const Partition& partition, Epoch epoch) {
+  return epoch >= partition.first_skipped_epoch() && epoch < partition.forced_epoch();
 }
 
 bool EndRepair(Partition* partition) {

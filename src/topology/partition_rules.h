@@ -29,6 +29,10 @@ const Copy* FindCopy(const Partition& partition, NodeId node_id);
 bool IsCopyAvailable(const Copy& copy, LeafLookup get_leaf);
 int CountAvailableCopies(const Partition& partition, LeafLookup get_leaf);
 
+// Returns whether a copy has left the in-sync set, in `max_drop_epoch` or earlier, and has not
+// caught up.
+bool HasStaleCopy(const Partition& partition, Epoch max_drop_epoch = UINT64_MAX);
+
 // Returns whether the primary is available, has completed its promotion and reports no refusal.
 bool IsServing(const Partition& partition, LeafLookup get_leaf);
 
@@ -70,6 +74,12 @@ bool RequestMove(NodeId node_id, LeafLookup get_leaf, Partition* partition);
 // holds. Only for an operator's explicit command, once the former primary cannot serve any
 // aggregator: writes that the copy lacks are lost.
 bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition);
+
+// After a forced election: skips `count` epochs, and makes the primary report again that it serves.
+void SkipLostEpochs(uint64_t count, Partition* partition);
+
+// Returns whether a record of `epoch` can stem from a version of the map that is lost.
+bool IsSkippedEpoch(const Partition& partition, Epoch epoch);
 
 // Lets clients use the partition again after AcceptDataLoss().
 bool EndRepair(Partition* partition);

@@ -399,7 +399,9 @@ struct ResolveReply {
   TransactionState state = TransactionState::kUnavailable;
   Timestamp timestamp = 0;
   Reply::Partition partition;
-  TL_ENCODED_FIELDS(operation_id, state, timestamp, partition)
+  // For Action::kCommit: a dropped copy, which FORCE can promote, may have only the prepare record.
+  bool is_outcome_needed = false;
+  TL_ENCODED_FIELDS(operation_id, state, timestamp, partition, is_outcome_needed)
 };
 
 // Nobody will ask the partition about the transaction again.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -21,9 +22,10 @@ bool IsQuery(Resolve::Action action) {
 }  // namespace
 
 Resolver::Resolver(const io::Environment& environment, topology::ControlClient* control,
-                   Sender send)
+                   Sender send, LinkCloser close_link)
     : control_(control),
       send_(std::move(send)),
+      close_link_(std::move(close_link)),
       next_operation_id_((*environment.random)() >> 16),
       timer_(environment.loop) {}
 
@@ -77,6 +79,8 @@ void Resolver::HandleReply(const ResolveReply& reply) {
   Operation& operation = entry->second;
   const auto partition = std::ranges::lower_bound(operation.partitions, reply.partition.id);
   if (partition == operation.partitions.end() || *partition != reply.partition.id) return;
+  operation.is_silent = false;
+  operation.is_outcome_needed |= reply.is_outcome_needed;
   if (reply.state == TransactionState::kUnavailable) {
     operation.ticks_until_retry = 1;
     return;
@@ -99,10 +103,27 @@ void Resolver::HandleMapChanged() {
 void Resolver::Finish(Operations::iterator entry, Resolution resolution) {
   Operation operation = std::move(entry->second);
   operations_.erase(entry);
+  resolution.is_outcome_needed = operation.is_outcome_needed;
   operation.callback(std::move(resolution), operation.partitions);
 }
 
+void Resolver::CloseSilentLinks() {
+  ticks_until_link_check_ = CountTicks(2s);
+  const topology::ClusterMap& map = *control_->GetMap();
+  std::set<rpc::Endpoint> endpoints;
+  for (auto& [id, operation] : operations_) {
+    if (!IsQuery(operation.action) || !std::exchange(operation.is_silent, true)) continue;
+    for (size_t i = 0; i < operation.partitions.size(); ++i) {
+      const PartitionId partition = operation.partitions[i];
+      if (operation.sent_epochs[i] == kAnswered || partition >= map.partition_count()) continue;
+      if (const auto primary = map.FindPrimary(partition)) endpoints.insert(*primary);
+    }
+  }
+  for (const rpc::Endpoint endpoint : endpoints) close_link_(endpoint);
+}
+
 void Resolver::Tick() {
+  if (close_link_ && --ticks_until_link_check_ <= 0) CloseSilentLinks();
   std::vector<uint64_t> expired_ids;
   for (auto& [id, operation] : operations_) {
     if (--operation.ticks_until_timeout <= 0) {

@@ -27,6 +27,8 @@ struct Resolution {
   Timestamp timestamp = 0;
   // Of a committed autocommit write.
   std::string output;
+  // A partition has said so; see ResolveReply.
+  bool is_outcome_needed = false;
 };
 
 // Repeats Resolve messages to the current primaries of a set of partitions until they have
@@ -38,7 +40,12 @@ class Resolver {
 
   static constexpr Duration kNoTimeout = std::chrono::years(1);
 
-  Resolver(const io::Environment& environment, topology::ControlClient* control, Sender send);
+  using LinkCloser = absl::AnyInvocable<void(rpc::Endpoint)>;
+
+  // The optional `close_link` gets the receivers of unanswered queries, so that TCP's backoff does
+  // not outlast a network cut.
+  Resolver(const io::Environment& environment, topology::ControlClient* control, Sender send,
+           LinkCloser close_link = nullptr);
 
   // Runs `callback` with `partitions`, later and once: when all of them have answered, when one
   // knows the outcome that a query asks for, or after `timeout`.
@@ -62,6 +69,8 @@ class Resolver {
     Timestamp highest_timestamp = 0;
     int ticks_until_retry = 0;
     int ticks_until_timeout = 0;
+    bool is_outcome_needed = false;
+    bool is_silent = false;  // It has had no reply since the last check of the links.
     Callback callback;
   };
   using Operations = absl::btree_map<uint64_t, Operation>;
@@ -69,9 +78,12 @@ class Resolver {
   void SendMessages(uint64_t id, Operation& operation, bool only_new_epochs);
   void Finish(Operations::iterator entry, Resolution resolution);
   void Tick();
+  void CloseSilentLinks();
 
   topology::ControlClient* control_;
   Sender send_;
+  LinkCloser close_link_;
+  int ticks_until_link_check_ = 0;
   Operations operations_;
   // Starts at a random value, because a reply can outlive the boot that asked for it.
   uint64_t next_operation_id_;

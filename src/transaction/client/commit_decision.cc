@@ -95,6 +95,7 @@ void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_time
                           [&router, transaction](const Resolution& resolution,
                                                  std::span<const PartitionId> partitions) {
                             if (resolution.state != TransactionState::kCommitted) return;
+                            if (resolution.is_outcome_needed) return;
                             for (const PartitionId id : partitions) {
                               ForgetOutcome(router, transaction, id);
                             }

@@ -37,7 +37,7 @@ void OutcomeSweeper::SweepOutcomes(const std::shared_ptr<Partition>& partition) 
     const auto delete_if_logged = [partition, key, is_anchor](const Resolution& resolution, auto) {
       const bool is_logged =
           is_anchor ? resolution.state == TransactionState::kCommitted : IsAbsent(resolution.state);
-      if (!is_logged || !partition->is_writable()) return;
+      if (!is_logged || resolution.is_outcome_needed || !partition->is_writable()) return;
       std::string deletion;
       DeleteMetadata(key, &deletion);
       partition->Append({}, deletion, 0, Urgency::kLazy);

@@ -48,6 +48,11 @@ class Partition {
   // term is refused, because a later primary may have declared that it will never be applied.
   bool AcceptsEpoch(Epoch epoch) const { return is_writable_ && epoch >= start_epoch_; }
 
+  // At or above the timestamps of all records of earlier epochs.
+  Timestamp epoch_timestamp() const {
+    return std::max(epoch_change_timestamp_, inherited_ceiling());
+  }
+
   // Returns false once `reserve_size` bytes have been appended during a write stall of the row
   // store. The reserve carries small writes over the short stalls that replicating large ones
   // causes.
@@ -185,6 +190,7 @@ class Partition {
   bool is_stalled_ = false;
   bool is_blocked_ = false;
 
+  Timestamp epoch_change_timestamp_ = 0;
   LogPosition final_position_;  // What was committed at Stop().
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;

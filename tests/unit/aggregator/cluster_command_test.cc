@@ -1,6 +1,10 @@
 // The operator's commands for nodes.
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <span>
+#include <string>
+#include <vector>
 
 #include "tests/unit/aggregator/cluster_fixture.h"
 #include "tests/unit/aggregator/server_fixture.h"
@@ -36,6 +40,38 @@ TEST_F(ClusterCommandTest, RemovalNeedsANodeOfTheNamedRole) {
   EXPECT_THAT(Query("REMOVE AGGREGATOR 'leaf-0'"), HasSubstr("'leaf-0' is not an aggregator"));
   EXPECT_THAT(Query("REMOVE LEAF 'aggregator-1'"), HasSubstr("'aggregator-1' is not a leaf"));
   EXPECT_EQ(CountEvents("removal_started"), 0);
+}
+
+TEST_F(ClusterCommandTest, NoneOfManyRemovedLeavesJoinsAgain) {
+  for (const bool are_stopped : {false, true}) {
+    StartSqlCluster({.leaf_count = 2, .spare_count = 36});
+    std::vector<std::string> names;
+    for (SimulatedNode* spare : std::span(cluster_->leaves()).subspan(2)) {
+      names.push_back(spare->name());
+      if (are_stopped) spare->Kill();
+    }
+    cluster_->RunFor(5s);
+    Execute(fmt::format("REMOVE LEAF '{}'", fmt::join(names, "', '")));
+    cluster_->RunFor(1s);
+    for (SimulatedNode* leaf : cluster_->leaves()) cluster_->StartNode(*leaf);
+    cluster_->RunFor(3s);
+    EXPECT_EQ(GetState().nodes_size(), 5);
+    if (!are_stopped) Execute(fmt::format("ADD LEAF '{}'", fmt::join(names, "', '")));
+  }
+}
+
+TEST_F(ClusterCommandTest, RemovedLeafDoesNotReplaceAnotherMachineWithItsName) {
+  StartSqlCluster({.leaf_count = 2, .spare_count = 1});
+  Execute("REMOVE LEAF 'leaf-2'");
+  cluster_->RunFor(2s);
+  SimulatedNode& successor = cluster_->AddLeaf(/*is_spare=*/true);
+  successor.options().agent.name = "leaf-2";
+  cluster_->StartNode(successor);
+  cluster_->RunFor(2s);
+  successor.Kill();
+  cluster_->RunFor(5s);
+  EXPECT_NE(cluster_->GetMap().FindNode(successor.id()), nullptr);
+  EXPECT_EQ(cluster_->GetMap().FindNode(cluster_->GetLeaf(2).id()), nullptr);
 }
 
 TEST_F(ClusterCommandTest, RestoreRedundancyKeepsADetachedLeaf) {
