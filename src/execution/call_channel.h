@@ -73,8 +73,13 @@ class CallChannel {
 
   // Returns whether a later call can fail with errors::kRestartStatement in ordinary operation.
   bool MayRestart() const {
-    return has_begun_ && options_.is_restartable && !options_.is_single_call &&
-           !session_->IsSnapshotPinned();
+    return options_.is_restartable && !options_.is_single_call && !session_->IsSnapshotPinned();
+  }
+
+  // Makes MayRestart() false. Returns false if that is too late, because a call has been made.
+  bool TryPreventRestart() {
+    if (!has_begun_) options_.is_restartable = options_.restarts_after_deadlock = false;
+    return !has_begun_;
   }
 
   // Ends the statement, as DataSession::EndStatement() does.

@@ -24,22 +24,35 @@ class QueryBody : public StatementBody {
     StatementResult result;
     // Rows are held back while the statement may have to start again.
     std::vector<Row> held_rows;
+    size_t held_size = 0;
     const auto send_row = [&](RowView row) {
       ++result.affected_rows;
       return sink->AddRow({row, outputs_});
     };
-    Status status = root_->Run(frame, [&] {
-      if (result.affected_rows > 0 || (held_rows.empty() && !frame.channel()->MayRestart())) {
+    const auto send_held_rows = [&]() -> Status {
+      for (const Row& row : std::exchange(held_rows, {})) TL_RETURN_IF_ERROR(send_row(row));
+      return OkStatus();
+    };
+    Status status = root_->Run(frame, [&]() -> Status {
+      if (result.affected_rows > 0 || !frame.channel()->MayRestart()) {
+        if (!held_rows.empty()) TL_RETURN_IF_ERROR(send_held_rows());
         return send_row(frame.slots());
       }
-      if (held_rows.size() == kMaxHeldRowCount) {
-        return MakeError(errors::kRestartStatement, "a long result needs a pinned snapshot");
+      held_size += SumHeapSizes(frame.slots(), outputs_);
+      const bool has_called = frame.channel()->call_count() != 0;
+      if (held_rows.size() == kMaxHeldRowCount ||
+          (!has_called && held_size > kMaxUnreservedRowSize)) {
+        if (!frame.channel()->TryPreventRestart()) {
+          return MakeError(errors::kRestartStatement, "a long result needs a pinned snapshot");
+        }
+        TL_RETURN_IF_ERROR(send_held_rows());
+        return send_row(frame.slots());
       }
       Row& row = held_rows.emplace_back(frame.slots().size());
       for (const plan::Slot slot : outputs_) row[slot] = frame.slots()[slot];
       return OkStatus();
     });
-    for (size_t i = 0; i < held_rows.size() && status.ok(); ++i) status = send_row(held_rows[i]);
+    if (status.ok()) status = send_held_rows();
     if (found_row_count_) result.matched_rows = frame[*found_row_count_].GetUint();
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||

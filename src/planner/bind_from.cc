@@ -334,6 +334,7 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
   }
   if (is_merged) {
     from.group = std::move(query->from);
+    for (const SourcePointer& source : from.group.sources) source->is_merged = true;
   } else {
     from.group.sources.push_back(MakeDerivedSource(std::move(query)));
     from.group.sources[0]->alias = alias;

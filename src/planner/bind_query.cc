@@ -23,18 +23,47 @@ ResultColumn DescribeColumn(const ScopeColumn& column, const std::string& name) 
   return {name, column.value->type(), column.table_alias, column.table, column.position};
 }
 
+// Where a group of tables is, relative to the query block that has the locking clause.
+struct LockContext {
+  bool is_in_derived_table = false;
+  bool is_joined = false;
+  bool is_nullable = false;  // On the inner side of an outer join.
+};
+
+// Returns whether skipping an input row of `query`, which is in a derived table, only removes the
+// result rows that are made of it, and leaves a LIMIT to select the next candidate.
+bool CanSkipInputRows(const BoundQuery& query, LockContext context) {
+  return !context.is_nullable && !query.is_grouped && !query.is_distinct && query.windows.empty() &&
+         !(query.limit && context.is_joined);
+}
+
 // Locks the tables in `group` that `names` lists, or all if it is empty, and returns the number of
 // names that were found.
-size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan::RowLock lock) {
+size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan::RowLock lock,
+                  LockContext context = {}) {
   size_t found_count = 0;
+  context.is_joined |= group.sources.size() > 1;
   for (const SourcePointer& source : group.sources) {
     if (source->is_subquery) continue;
-    found_count += LockTables(source->group, names, lock);
+    LockContext outer_join = context;
+    outer_join.is_nullable = true;
+    found_count += LockTables(source->group, names, lock, outer_join);
     if (!names.empty() && std::ranges::find(names, source->alias) == names.end()) continue;
     ++found_count;
+    const bool skips_rows = lock.wait == plan::RowLock::Wait::kSkipLocked;
+    if (skips_rows && source->is_merged && context.is_nullable) continue;
     source->lock = lock;
-    if (source->query != nullptr) LockTables(source->query->from, {}, lock);
-    for (const Branch& branch : source->branches) LockTables(branch.query->from, {}, lock);
+    // A parenthesized query or a set operation has no alias.
+    LockContext inner = context;
+    inner.is_in_derived_table |= !source->alias.empty();
+    const auto lock_query = [&](BoundQuery& query) {
+      if (!skips_rows || !inner.is_in_derived_table ||
+          (source->steps.empty() && CanSkipInputRows(query, inner))) {
+        LockTables(query.from, {}, lock, inner);
+      }
+    };
+    if (source->query != nullptr) lock_query(*source->query);
+    for (const Branch& branch : source->branches) lock_query(*branch.query);
   }
   return found_count;
 }

@@ -141,7 +141,14 @@ def test_cascade_finds_children_whose_index_entries_move(sessions, executor, ind
     assert query(writer, "SELECT COUNT(*) FROM item") == [(0,)]
 
 
-def test_locked_row_of_reference_table_blocks_new_children(sessions, executor):
+@pytest.mark.parametrize(
+    "lock",
+    [
+        "SELECT * FROM category WHERE id = 1 FOR UPDATE",
+        "INSERT INTO category VALUES (1) ON DUPLICATE KEY UPDATE id = id",
+    ],
+)
+def test_locked_row_of_reference_table_blocks_new_children(sessions, executor, lock):
     holder, *writers = sessions
     run_statements(
         holder,
@@ -150,7 +157,7 @@ def test_locked_row_of_reference_table_blocks_new_children(sessions, executor):
         "FOREIGN KEY (category_id) REFERENCES category (id))",
         "INSERT INTO category VALUES (1), (2)",
         "BEGIN",
-        "SELECT * FROM category WHERE id = 1 FOR UPDATE",
+        lock,
     )
     query(writers[0], "INSERT INTO item VALUES (-1, 2)")
     insertions = [
@@ -308,6 +315,29 @@ def test_skip_locked_returns_every_unlocked_row_of_a_hash_join(connection, selec
     sql = f"SELECT * FROM {selection}"
     actual = query(connection, f"{sql} FOR UPDATE OF job SKIP LOCKED")
     assert sorted(actual) == sorted(query(connection, sql))
+
+
+@pytest.mark.parametrize(
+    ("selection", "expected_keys"),
+    [
+        ("JOIN (SELECT MIN(id) AS id FROM job GROUP BY id > 3) oldest USING (id)", [4]),
+        ("JOIN (SELECT id FROM job ORDER BY id LIMIT 2) oldest USING (id)", [2]),
+        (
+            "LEFT JOIN (SELECT id FROM job) earlier ON earlier.id = job.id - 3 "
+            "WHERE earlier.id IS NULL",
+            [2, 3],
+        ),
+    ],
+)
+def test_skip_locked_does_not_change_the_values_of_a_derived_table(
+    sessions, selection, expected_keys
+):
+    holder, worker, observer, *_ = sessions
+    create_jobs(observer, 6)
+    run_statements(holder, "BEGIN", "SELECT id FROM job WHERE id = 1 FOR UPDATE")
+    claim = f"SELECT job.id FROM job {selection} ORDER BY job.id FOR UPDATE SKIP LOCKED"
+    assert run_statements(worker, "BEGIN", claim) == [(key,) for key in expected_keys]
+    assert list_locked_jobs(observer) == [1, *expected_keys]
 
 
 @pytest.mark.parametrize("kind", ["TABLE", "REFERENCE TABLE"])

@@ -34,7 +34,7 @@ StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation&
     const LockMode mode = kind >= Kind::kRequire ? LockMode::kShared : LockMode::kExclusive;
     TL_ASSIGN_OR_RETURN(const bool exists, partition.LockAndGet(key, mode, access::LockWait::kWait,
                                                                 retention, stored_value));
-    if (kind >= Kind::kLockAndGet) return exists || kind == Kind::kShare;
+    if (kind >= Kind::kLockAndGet) return exists || kind == Kind::kLock || kind == Kind::kShare;
     const bool is_equal = exists && *stored_value == value;
     if (kind == Kind::kDeleteIfEqual && !is_equal) return true;
     if (kind != Kind::kDeleteIfEqual && exists) return kind == Kind::kInsertOrMatch && is_equal;
@@ -163,8 +163,10 @@ Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,
   size_t copy_count = 1;
   if (partition == kEveryPartition) {
     partition = 0;
-    if (mutation.kind < Kind::kLockAndGet && partition_count() > 1) {
-      WriteMutation(mutation, index, &copy_batch_);
+    if (mutation.kind <= Kind::kLockAndGet && partition_count() > 1) {
+      // Shared locks can be on any copy.
+      WriteMutation(IsRead(mutation) ? Mutation{Kind::kLock, mutation.key} : mutation, index,
+                    &copy_batch_);
       copy_count = 2;
     }
   }

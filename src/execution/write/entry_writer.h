@@ -34,6 +34,7 @@ struct Mutation {
     kInsert,         // Rejected if the entry exists.
     kInsertOrMatch,  // Rejected if the entry exists with another value.
     kLockAndGet,
+    kLock,
     // These take a shared lock on `key`.
     kRequire,  // Rejected unless the entry exists.
     kShare,

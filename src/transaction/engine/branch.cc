@@ -43,6 +43,13 @@ std::string EncodeWrites(const WriteBuffer& writes) {
 }  // namespace
 namespace {
 
+bool HasUnwrittenLocks(const Branch& branch) {
+  return !branch.held_ranges.empty() ||
+         std::ranges::any_of(branch.held_locks, [&](const Lock* lock) {
+           return !branch.HasWritten(lock->key) && !branch.escrow.HasIncrements(lock->key);
+         });
+}
+
 bool IsValidTransition(Branch::State from, Branch::State to) {
   using enum Branch::State;
   switch (to) {
@@ -178,6 +185,11 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
                                  : reason);
   }
   branch.SetState(Branch::State::kEnded);
+  if (const WriteSetList& sets = branch.partition->write_sets();
+      !sets.empty() && sets.back()->transaction == branch.id &&
+      sets.back()->state() == WriteSet::State::kPending && HasUnwrittenLocks(branch)) {
+    branch.partition->locks().set_early_release_lsn(sets.back()->lsn);
+  }
   branch.partition->escrow().ReleaseAll(branch.escrow);
   branch.partition->locks().ReleaseAll(branch);
   TL_CHECK(total_memory_size_ >= branch.memory_size);

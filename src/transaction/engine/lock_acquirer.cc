@@ -149,10 +149,18 @@ Status LockAcquirer::WaitForCommittingHolder() {
   const auto is_over = [&] {
     return branch_.awaited_lock == nullptr || !branch_.interruption.ok();
   };
-  if (!is_next || now >= *commit_wait_deadline_ ||
-      !WaitUntil(shard_.environment.loop, branch_.event, *commit_wait_deadline_ - now, is_over)) {
-    return MakeLockNotAvailableError();
+  if (!is_next) return MakeLockNotAvailableError();
+  if (now < *commit_wait_deadline_) {
+    WaitUntil(shard_.environment.loop, branch_.event, *commit_wait_deadline_ - now, is_over);
   }
+  // A large branch can need longer to apply an outcome that its client already knows.
+  const auto is_decided = [&](const LockOwner* holder) {
+    return holder == &branch_ || static_cast<const Branch*>(holder)->is_decided();
+  };
+  if (!is_over() && std::ranges::all_of(branch_.awaited_lock->holders, is_decided)) {
+    WaitUntil(shard_.environment.loop, branch_.event, GetWaitTimeout(), is_over);
+  }
+  if (!is_over()) return MakeLockNotAvailableError();
   return branch_.interruption;
 }
 

@@ -126,6 +126,11 @@ class LockTable {
   // Changes whenever a commit may have changed an unlocked key.
   uint64_t release_count() const { return release_count_; }
 
+  // The latest commit record whose transaction freed, as it was appended, a lock on something that
+  // it had not written. The next holder finds no pending version there that would make it wait.
+  Lsn early_release_lsn() const { return early_release_lsn_; }
+  void set_early_release_lsn(Lsn lsn) { early_release_lsn_ = lsn; }
+
  private:
   // These return an owner that a request must wait for, or null.
   LockOwner* FindRangeBlocker(LockOwner& owner, const KeyRange& range, access::LockMode mode) const;
@@ -148,6 +153,7 @@ class LockTable {
   RangeMap blocked_ranges_;
   uint64_t blocked_request_count_ = 0;
   uint64_t release_count_ = 0;
+  Lsn early_release_lsn_ = 0;
 };
 
 }  // namespace twinleaf::transaction

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_WRITE_RUN_H_
 #define TWINLEAF_TRANSACTION_ENGINE_WRITE_RUN_H_
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,7 +31,11 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
         locks_(*shard, *branch, call) {}
 
   // The record that must be committed before the run's result is revealed, or zero.
-  Lsn dependency_lsn() const { return dependency_lsn_; }
+  // A plain read that follows must see the commits of the previous holders of its locks.
+  Lsn dependency_lsn() const {
+    if (call_.HasFlag(Call::kPrepares)) return dependency_lsn_;
+    return std::max(dependency_lsn_, partition_.locks().early_release_lsn());
+  }
   MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
   // Runs `program`, or does what Call::kSettlesLocks asks for.

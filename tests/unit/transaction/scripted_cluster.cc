@@ -312,6 +312,7 @@ void ScriptedCluster::PublishMap() {
   for (const PartitionLog& log : logs_) {
     topology::Partition& partition = *state_.add_partitions();
     partition.set_epoch(log.epoch);
+    if (log.is_refused) partition.set_refusal(topology::Partition::OLD_DISK);
     partition.set_primary_node_id(GetLeafId(log.primary));
     partition.add_copies()->set_node_id(GetLeafId(log.primary));
   }
@@ -326,6 +327,13 @@ void ScriptedCluster::PublishMap() {
       for (Task& listener : node.control.listeners) listener();
     });
   }
+}
+
+void ScriptedCluster::RefuseService(PartitionId partition) {
+  logs_[partition].is_refused = true;
+  Node& node = GetNode(GetLeafId(GetPrimary(partition)));
+  node.environment.loop->Post([&node, partition] { node.engine->HandlePrimaryStopped(partition); });
+  PublishMap();
 }
 
 void ScriptedCluster::SetMapWithheld(NodeId node_id, bool is_withheld) {

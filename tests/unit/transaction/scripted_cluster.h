@@ -38,6 +38,8 @@ class ScriptedCluster {
   // While a log is paused, it commits nothing.
   void SetLogPaused(PartitionId partition, bool is_paused);
   void SetLease(PartitionId partition, bool has_lease);
+  // Stops the primary, whose leaf keeps running, and records that in the map.
+  void RefuseService(PartitionId partition);
   void SetCatchUpTooSlow(bool is_too_slow) { is_catch_up_too_slow_ = is_too_slow; }
 
   // Promotes `leaf`. The old primary loses its lease at once, and stops when it gets the map.
@@ -92,6 +94,7 @@ class ScriptedCluster {
     size_t committed_count = 0;
     bool is_paused = false;
     bool has_lease = true;
+    bool is_refused = false;
     bool is_commit_scheduled = false;
     std::optional<int> former_primary_with_lease;
   };

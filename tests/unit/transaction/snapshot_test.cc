@@ -251,6 +251,13 @@ TEST_F(SnapshotTest, ShortReadSeesAcknowledgedWriteWithLaterTimestamp) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "b=1");
 }
 
+TEST_F(SnapshotTest, PartitionThatRefusesServiceDelaysNoSnapshot) {
+  cluster.RefuseService(1);
+  reader.Begin(access::Isolation::kRepeatableRead);
+  EXPECT_EQ(Describe(reader.Wait(reader.Start({Get(0, "a")}), 100ms)), "");
+  EXPECT_EQ(Describe(writer.Wait(writer.Start({Get(1, "a")}), 100ms)), "error 1213");
+}
+
 TEST_F(SnapshotTest, CommitsKeepTheirRealTimeOrderAfterACorrectedClockJump) {
   cluster.GetHost(kReader).ShiftWallClock(24h);
   ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "");

@@ -223,6 +223,42 @@ TEST_F(StatementTest, StatementThatCanRestartLosesAnUpgradeDeadlockAlthoughItIsO
   EXPECT_EQ(Describe(second.Wait(younger)), "parent=1");
 }
 
+TEST_F(StatementTest, NextHolderOfALockReadsWhatThePreviousOneHasCommitted) {
+  using enum test_support::Step::Kind;
+  int commit_count = 0;
+  for (const auto kind : {kGetForUpdate, kGetShared, kScanForUpdate}) {
+    first.Begin();
+    ASSERT_TRUE(first.Run({{kind, 0, "mutex"}, Add(0, "balance", 1)}).ok());
+    cluster.SetLogPaused(0, true);
+    const auto commit = first.StartCommit();
+    second.Begin();
+    const auto read = second.StartTask([](access::DataSession& session) {
+      EXPECT_TRUE(test_support::RunScript(session, {{kGetForUpdate, 0, "mutex"}}).ok());
+      return test_support::RunScript(session, {Get(0, "balance")});
+    });
+    cluster.simulator().RunFor(20ms);
+    cluster.SetLogPaused(0, false);
+    ASSERT_EQ(Describe(first.Wait(commit)), "ok");
+    EXPECT_EQ(Describe(second.Wait(read)), "balance=" + std::to_string(++commit_count));
+    ASSERT_EQ(Describe(second.Commit()), "ok");
+  }
+}
+
+TEST(NoWaitTest, OutlastsTheApplicationOfALargeAcknowledgedCommit) {
+  ScriptedCluster cluster(
+      1, {.max_small_branch_size = 0, .max_unstaged_size = 0, .staged_part_size = 16});
+  ScriptedClient writer(&cluster);
+  ScriptedClient reader(&cluster, 1);
+  ASSERT_EQ(
+      Describe(writer.Run({Put(0, "a", "1"), Put(0, "b", std::string(40, '2')), Put(1, "c", "3")})),
+      "");
+  cluster.SetLogPaused(0, true);
+  const auto read = reader.Start({{test_support::Step::Kind::kGetForUpdateNoWait, 0, "a"}});
+  cluster.simulator().RunFor(1s);
+  cluster.SetLogPaused(0, false);
+  EXPECT_EQ(Describe(reader.Wait(read)), "a=1");
+}
+
 TEST_F(StatementTest, QueueOnHotRowAbortsNobody) {
   std::deque<ScriptedClient> clients;
   std::vector<Future<Status>> results;
