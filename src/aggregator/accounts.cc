@@ -5,12 +5,14 @@
 #include <algorithm>
 
 #include "catalog/entry_format.h"
+#include "planner/errors.h"
 #include "sql/formatter.h"
 #include "types/collation.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
+constexpr ErrorCode kUnknownDefiner{1449, "HY000"};
 constexpr std::string_view kAccountPrefix = "account/";
 
 constexpr std::pair<Privileges, std::string_view> kPrivilegeNames[] = {
@@ -145,6 +147,25 @@ StatusOr<AccountDirectory> AccountDirectory::Decode(const topology::CatalogState
 const Account* AccountDirectory::Find(std::string_view name, std::string_view host) const {
   const auto found = accounts_.find(MakeAccountKey(name, host));
   return found == accounts_.end() ? nullptr : &found->second;
+}
+
+Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const {
+  if (view.sources.empty()) return OkStatus();
+  const Account* creator = Find(view.creator_name, view.creator_host);
+  if (creator == nullptr) {
+    return MakeError(
+        kUnknownDefiner,
+        "The definer '{}'@'{}' of view '{}.{}' does not exist; ALTER VIEW gives it another",
+        view.creator_name, view.creator_host, view.database, view.name);
+  }
+  for (const auto& [database, name] : view.sources) {
+    if (GetPrivileges(*creator, database, name) & privilege::kSelect) continue;
+    return MakeError(
+        planner::kInvalidView,
+        "The definer '{}'@'{}' of view '{}.{}' lacks the SELECT privilege on one of its tables",
+        view.creator_name, view.creator_host, view.database, view.name);
+  }
+  return OkStatus();
 }
 
 const Account* AccountDirectory::FindForLogin(std::string_view name,

@@ -9,6 +9,7 @@
 
 #include "aggregator/catalog_entries.pb.h"
 #include "base/status.h"
+#include "catalog/catalog.h"
 #include "topology/cluster_map.pb.h"
 
 // Accounts and their privileges.
@@ -81,6 +82,9 @@ class AccountDirectory {
 
   // Returns the most specific account that admits `name` from the IP address `client_host`.
   const Account* FindForLogin(std::string_view name, std::string_view client_host) const;
+
+  // Fails unless the account that created `view` may still read its sources.
+  Status CheckCreatorPrivileges(const catalog::View& view) const;
 
   const std::map<std::string, Account>& accounts() const { return accounts_; }
 

@@ -25,6 +25,7 @@ struct ExecutablePlan {
   ResultColumns columns;
   std::vector<planner::TableUse> table_uses;
   std::vector<catalog::TablePointer> tables;  // Distinct.
+  std::vector<planner::TableUse> view_uses;   // Also those under other views.
   std::vector<std::string> into_variables;
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;

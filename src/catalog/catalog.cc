@@ -62,12 +62,17 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
       if (database == catalog->databases_.end()) {
         return MakeMissingDatabaseError(view.database(), view.name());
       }
-      database->second.views[view.name()] = {
-          view.database(),
-          view.name(),
-          {view.column_names().begin(), view.column_names().end()},
-          view.query(),
-          view.default_database()};
+      View& decoded = database->second.views[view.name()];
+      decoded = {view.database(),
+                 view.name(),
+                 {view.column_names().begin(), view.column_names().end()},
+                 view.query(),
+                 view.default_database(),
+                 view.creator_name(),
+                 view.creator_host()};
+      for (const stored::View::Source& source : view.sources()) {
+        decoded.sources.emplace_back(source.database(), source.name());
+      }
     } else if (key == kNextIdKey) {
       TL_ASSIGN_OR_RETURN(const auto allocator, ParseEntry<stored::IdAllocator>(bytes));
       catalog->next_id_ = allocator.next_id();
@@ -164,6 +169,13 @@ void CatalogEditor::PutView(const View& view) {
   output.mutable_column_names()->Assign(view.column_names.begin(), view.column_names.end());
   output.set_query(view.query);
   output.set_default_database(view.default_database);
+  output.set_creator_name(view.creator_name);
+  output.set_creator_host(view.creator_host);
+  for (const auto& [database, name] : view.sources) {
+    stored::View::Source& source = *output.add_sources();
+    source.set_database(database);
+    source.set_name(name);
+  }
   PutEntry(MakeViewKey(view.database, view.name), SerializeEntry(output));
 }
 

@@ -27,6 +27,11 @@ struct View {
   // A SELECT statement, and the database against which its unqualified names resolve.
   std::string query;
   std::string default_database;
+  // The account that created the view. Empty in a view of format version 1 or 2.
+  std::string creator_name;
+  std::string creator_host;
+  // The databases and names of the tables and views on which that account needs SELECT.
+  std::vector<std::pair<std::string, std::string>> sources;
 };
 
 // Names of databases, tables and views are case-sensitive.

@@ -44,6 +44,9 @@ struct SessionContext {
   // For the query of a view.
   planner::PlanSettings plan_settings;
   planner::VirtualTableFinder find_virtual_table = nullptr;
+  const planner::TableVisibility* visibility = nullptr;
+  std::string account_name;
+  std::string account_host;
   // Optional. Fails unless the user may read a table. Readers of a view need no privilege on its
   // tables, so its creator does.
   std::function<Status(const sql::TableName&)> check_select_privilege;

@@ -192,7 +192,8 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   const planner::PlanContext context{.catalog = &builder.catalog(),
                                      .database = session.database,
                                      .settings = session.plan_settings,
-                                     .find_virtual_table = session.find_virtual_table};
+                                     .find_virtual_table = session.find_virtual_table,
+                                     .visibility = session.visibility};
   TL_ASSIGN_OR_RETURN(const planner::StatementPlan written_plan,
                       planner::PlanQuery(*statement.query, context));
   if (written_plan.columns.size() > kMaxColumnCount)
@@ -206,9 +207,12 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const planner::StatementPlan plan,
                       PlanView(view, builder.catalog(), session.find_virtual_table));
   for (const planner::TableUse& use : plan.table_uses) {
-    if (session.check_select_privilege)
-      TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));
+    if (!session.check_select_privilege) break;
+    TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));
+    view.sources.emplace_back(use.database, use.name);
   }
+  view.creator_name = session.account_name;
+  view.creator_host = session.account_host;
   if (std::ranges::count(ListAllUses(plan), planner::TableUse{name.database, name.name}) != 0) {
     return MakeError(kRecursiveView, "`{}`.`{}` contains view recursion", name.database, name.name);
   }

@@ -170,6 +170,11 @@ const CollationInfo& GetNamedCollation(std::string_view name) {
   return GetCollationInfo(FindCollation(name).value_or(kDefaultCollation));
 }
 
+std::pair<std::string, std::string> GetDefiner(const catalog::View& view) {
+  if (view.creator_name.empty()) return {"root", "%"};
+  return {view.creator_name, view.creator_host};
+}
+
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists) {
   const CollationInfo& collation = GetNamedCollation(database.collation);
   return fmt::format(
@@ -223,9 +228,11 @@ std::string FormatCreateTable(const Table& table, TimeZone time_zone) {
 }
 
 std::string FormatCreateView(const catalog::View& view) {
+  const auto [user, host] = GetDefiner(view);
   return fmt::format(
-      "CREATE ALGORITHM=UNDEFINED DEFINER=`root`@`%` SQL SECURITY DEFINER VIEW {} {} AS {}",
-      QuoteIdentifier(view.name), FormatNames(view.column_names, ","), view.query);
+      "CREATE ALGORITHM=UNDEFINED DEFINER={}@{} SQL SECURITY DEFINER VIEW {} {} AS {}",
+      QuoteIdentifier(user), QuoteIdentifier(host), QuoteIdentifier(view.name),
+      FormatNames(view.column_names, ","), view.query);
 }
 
 }  // namespace twinleaf::introspection

@@ -33,6 +33,9 @@ std::vector<const catalog::Index*> ListIndexes(const catalog::Table& table);
 // Returns the entry for the collation that a table or database names.
 const CollationInfo& GetNamedCollation(std::string_view name);
 
+// Returns the user name and host of the creator of `view`, or of root if it has none.
+std::pair<std::string, std::string> GetDefiner(const catalog::View& view);
+
 std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_exists);
 std::string FormatColumn(const catalog::Table& table, const catalog::Column& column,
                          TimeZone time_zone);

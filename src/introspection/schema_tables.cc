@@ -266,8 +266,10 @@ void GenerateCheckConstraints(MetadataSource& source, RowWriter& writer) {
 void GenerateViews(MetadataSource& source, RowWriter& writer) {
   const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
   for (const catalog::View* view : source.ListViews()) {
-    writer.AddRow({kCatalog, view->database, view->name, view->query, "NONE", "NO", "root@%",
-                   "DEFINER", collation.character_set_name, collation.name});
+    const auto [user, host] = GetDefiner(*view);
+    writer.AddRow({kCatalog, view->database, view->name, view->query, "NONE", "NO",
+                   fmt::format("{}@{}", user, host), "DEFINER", collation.character_set_name,
+                   collation.name});
   }
 }
 

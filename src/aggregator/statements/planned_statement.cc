@@ -188,19 +188,20 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
   auto plan = std::make_shared<ExecutablePlan>();
-  bool has_view = false;
   bool has_table_under_view = false;
   for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
     for (const planner::TableUse& use : *uses) {
       const catalog::TablePointer table = context.catalog->FindTable(use.database, use.name);
-      has_view |= table == nullptr;
-      if (table == nullptr) continue;
+      if (table == nullptr) {
+        plan->view_uses.push_back(use);
+        continue;
+      }
       has_table_under_view |= uses == &planned.indirect_table_uses;
       TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
       if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
     }
   }
-  plan->has_view_without_tables = has_view && !has_table_under_view;
+  plan->has_view_without_tables = !plan->view_uses.empty() && !has_table_under_view;
   if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));
@@ -241,6 +242,11 @@ Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
     TL_RETURN_IF_ERROR(CheckPrivileges(session.account(),
                                        kByOperation[static_cast<size_t>(use.operation)],
                                        use.database, use.name));
+  }
+  for (const planner::TableUse& use : plan.view_uses) {
+    if (const catalog::View* view = session.metadata().catalog->FindView(use.database, use.name)) {
+      TL_RETURN_IF_ERROR(session.metadata().accounts.CheckCreatorPrivileges(*view));
+    }
   }
   return OkStatus();
 }

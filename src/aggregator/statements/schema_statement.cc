@@ -6,6 +6,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "ddl/table_editor.h"
 #include "execution/schema_change.h"
 #include "introspection/information_schema.h"
 
@@ -70,8 +71,11 @@ class SchemaAuthorizer {
     return command.added.foreign_keys.empty() && command.added.checks.empty() &&
            !options.auto_increment && !options.comment && options.text.character_set.empty() &&
            options.text.collation.empty() &&
+           std::ranges::count(command.added.indexes, sql::IndexDefinition::Kind::kPrimary,
+                              &sql::IndexDefinition::kind) == 0 &&
            std::ranges::all_of(command.actions, [](const sql::AlterAction& action) {
-             return action.kind == sql::AlterAction::Kind::kDropIndex;
+             return action.kind == sql::AlterAction::Kind::kDropIndex &&
+                    !catalog::AreNamesEqual(action.name, ddl::kPrimaryIndexName);
            });
   }
 
@@ -113,6 +117,9 @@ StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Se
       .timestamp = settings.timestamp,
       .plan_settings = settings.plan,
       .find_virtual_table = introspection::FindVirtualTable,
+      .visibility = &session,
+      .account_name = session.identity().user,
+      .account_host = session.identity().account_host,
       .check_select_privilege =
           [&session](const sql::TableName& table) {
             return CheckPrivileges(session.account(), privilege::kSelect, table.database,
@@ -165,7 +172,7 @@ Status ExecuteStatement(const sql::DdlStatement& statement, const Request& reque
   if (create != nullptr && create->query != nullptr) return CreateTableFromQuery(*create, request);
   TL_RETURN_IF_ERROR(RunSchemaChange(statement, request));
   const auto* drop = std::get_if<sql::DropDatabase>(&statement.command);
-  if (drop != nullptr && drop->name == session.GetDatabase()) session.set_database("");
+  if (drop != nullptr && drop->name == session.selected_database()) session.set_database("");
   return OkStatus();
 }
 
@@ -179,21 +186,28 @@ Status ExecuteStatement(const sql::BackupStatement& statement, const Request& re
 // Twinleaf has no table locks. It accepts the two uses that mysqldump makes of them.
 Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request& request) {
   Session& session = request.session;
-  if (statement.locks.empty()) return session.transaction().ReleaseTableLocks();
-  for (const sql::LockTablesStatement::Lock& lock : statement.locks) {
-    TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(lock.table.database));
-    if (session.metadata().catalog->FindView(database, lock.table.name) != nullptr) continue;
-    TL_RETURN_IF_ERROR(
-        OpenTable(lock.table, privilege::kLockTables | privilege::kSelect, session).status());
-  }
+  TransactionControl& transaction = session.transaction();
   const bool is_write =
       std::ranges::any_of(statement.locks, &sql::LockTablesStatement::Lock::is_write);
   if (is_write && session.settings().checks_uniqueness) {
     return MakeUnsupportedError("LOCK TABLES ... WRITE, except while a dump is loaded");
   }
+  TL_RETURN_IF_ERROR(transaction.ReleaseTableLocks());
+  if (statement.locks.empty()) return OkStatus();
+  TL_RETURN_IF_ERROR(transaction.Commit());
+  for (const sql::LockTablesStatement::Lock& lock : statement.locks) {
+    constexpr Privileges kRequired = privilege::kLockTables | privilege::kSelect;
+    TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(lock.table.database));
+    TL_RETURN_IF_ERROR(
+        session.metadata().catalog->FindView(database, lock.table.name) != nullptr
+            ? CheckPrivileges(session.account(), kRequired, database, lock.table.name)
+            : OpenTable(lock.table, kRequired, session).status());
+  }
   session.evaluation().warnings.Add(
       MakeError(errors::kUnsupported, "LOCK TABLES does not block other sessions"));
-  return is_write ? session.transaction().Commit() : session.transaction().AcquireReadSnapshot();
+  if (!is_write) return transaction.AcquireReadSnapshot();
+  transaction.RecordWriteLocks();
+  return OkStatus();
 }
 
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request) {

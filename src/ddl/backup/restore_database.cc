@@ -143,6 +143,8 @@ class Restorer {
     AddEntries(entries, rollback);
     entries.PutDatabase({name_, source.collation});
     for (auto [view_name, view] : source.views) {
+      // A backup has no accounts, so the creator may not exist in this cluster.
+      std::erase_if(view.sources, [&](const auto& table) { return table.first == source.name; });
       view.database = name_;
       view.default_database = rename_database(view.default_database);
       TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
