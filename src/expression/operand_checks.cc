@@ -219,9 +219,10 @@ Status CheckTimeList(const ExpressionPtr& value, Operands items) {
   const auto has_same_text = [&](const ExpressionPtr& item) {
     return IsNull(item) || (IsTime(item) && item->type().scale == value->type().scale);
   };
-  if (all_of(items, IsText) || all_of(items, is_integer) || all_of(items, has_same_text))
+  if (all_of(items, IsText) || all_of(items, is_integer) || all_of(items, IsTimeParameter) ||
+      all_of(items, has_same_text))
     return OkStatus();
-  return MakeMixError("a TIME IN a list of parameters, of mixed types or of another precision");
+  return MakeMixError("a TIME IN a list of mixed types or of another precision");
 }
 
 // For the `operands` of CheckComparedList(), if one is a date or time.
@@ -252,11 +253,10 @@ bool MixesUnrelatedTypes(std::string_view name, Operands operands) {
       return true;
   }
   if (is_temporal_column && HasAll(families, kNumber)) {
-    return name != "in" || GetFamilies(items) != kNumber ||
-           !(IsTime(value) || value->type().id == TypeId::kDate);
+    return name != "in" || GetFamilies(items) != kNumber;
   }
   return name == "simple_case" && HasAll(families, kTime | kText) &&
-         !(is_temporal_column && all_of(items, IsConstant));
+         !(IsTime(value) && all_of(items, IsConstant));
 }
 
 // For the `operands` that BETWEEN, IN or CASE compares. The first is compared with all others.
@@ -358,7 +358,8 @@ Status CheckStringFunction(std::string_view name, Operands arguments) {
     return MakeMixError("STRCMP() of a number and QUOTE()");
   }
   if (name == "strcmp" &&
-      (any_of(arguments, IsTemporal) ||
+      ((any_of(arguments, IsTemporal) &&
+        arguments[0]->type().WithNullable(true) != arguments[1]->type().WithNullable(true)) ||
        (any_of(arguments, IsConstant) && any_of(arguments, ConvertsConstant)))) {
     return MakeMixError("STRCMP() of a date or time, or of a constant and a BIGINT column");
   }

@@ -433,6 +433,7 @@ StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
     if (field->type().id != TypeId::kYear || is_list || node.arguments.size() == 2) continue;
     field = expression::MakeCast(field, DataType::BigInt());
   }
+  const BoundQueryPointer volatile_fields = left.size() > 1 ? ExtractVolatileFields(left) : nullptr;
   ExpressionList terms;
   if (is_list) terms.push_back(left[0]);
   for (const ExpressionList& item : std::span(rows).subspan(1)) {
@@ -444,7 +445,9 @@ StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
                           CompareRows(Operator::kEqual, left, item, IsStored()));
     }
   }
-  return CombineTerms(is_list ? "in" : "or", std::move(terms), IsStored());
+  TL_ASSIGN_OR_RETURN(Expression result,
+                      CombineTerms(is_list ? "in" : "or", std::move(terms), IsStored()));
+  return AttachVolatileFields(volatile_fields, std::move(result));
 }
 
 StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope) {
@@ -583,6 +586,7 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
     if (declared_types[i] == right[i]->type()) continue;
     TL_ASSIGN_OR_RETURN(right[i], MakeQuotient(right[i], declared_types[i]));
   }
+  const BoundQueryPointer volatile_fields = ExtractVolatileFields(left);
   const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;
   TL_ASSIGN_OR_RETURN(subquery.value,
                       CompareRows(is_not_in ? Operator::kEqual : node.op, left, right, IsStored()));
@@ -591,9 +595,38 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   } else if (node.is_all) {
     TL_ASSIGN_OR_RETURN(subquery.value, MakeCall("not", {subquery.value}));
   }
-  Expression any = AddSubquery(std::move(subquery), DataType::Boolean());
+  Expression any =
+      AttachVolatileFields(volatile_fields, AddSubquery(std::move(subquery), DataType::Boolean()));
   if (node.is_all) return MakeCall("not", {std::move(any)});
   return any;
+}
+
+BoundQueryPointer Binder::ExtractVolatileFields(ExpressionList& fields) {
+  if (context_.catalog == nullptr || stored_expression_depth_ > 0)
+    return nullptr;  // No subqueries there.
+  BoundQueryPointer query;
+  for (Expression& field : fields) {
+    if (!field->HasAny(expression::kVolatile)) continue;
+    if (query == nullptr) query = std::make_shared<BoundQuery>(BoundQuery{.is_volatile = true});
+    AddOutput(field, {.name = "operand"}, {}, *query);
+    field = MakeOutputReference(query->outputs.back());
+  }
+  return query;
+}
+
+Expression Binder::AttachVolatileFields(BoundQueryPointer fields, Expression value) {
+  if (fields == nullptr) return value;
+  BoundSubquery subquery{.query = std::make_shared<BoundQuery>(BoundQuery{.is_volatile = true}),
+                         .outer_slots = GetSlots(value),
+                         .is_deterministic = false};
+  for (const Output& field : fields->outputs) {
+    subquery.outer_slots.erase(field.slot);
+    CollectSlots(field.value, &subquery.outer_slots);
+  }
+  subquery.query->from.sources.push_back(MakeDerivedSource(std::move(fields)));
+  AddOutput(std::move(value), {.name = "comparison"}, {}, *subquery.query);
+  subquery.value = MakeOutputReference(subquery.query->outputs[0]);
+  return AddSubquery(std::move(subquery), DataType::Boolean());
 }
 
 Expression Binder::AddSubquery(BoundSubquery subquery, const DataType& type) {

@@ -95,6 +95,18 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
   if (result.value->type().HasDate() != key.value->type().HasDate()) {
     return MakeUnsupportedError("a frame with an INTERVAL of days or more over a TIME");
   }
+  // A boundary that overflows is NULL, which must be left to the rows with a NULL key.
+  const Value extreme =
+      key.value->type().HasDate()
+          ? Value::FromDateTime(is_lower ? DateTime() : DateTime{9999, 12, 31, 23, 59, 59, 999'999})
+          : Value::Time(is_lower ? -kMaxTime : kMaxTime);
+  TL_ASSIGN_OR_RETURN(const Expression same_key,
+                      MakeCall("date_add", {key.value, MakeConstant(Value::Int(0)),
+                                            MakeConstant(Value::String(bound.unit))}));
+  TL_ASSIGN_OR_RETURN(const Expression is_valid, MakeCall("is_not_null", {same_key}));
+  TL_ASSIGN_OR_RETURN(const Expression fallback,
+                      MakeCall("case", {is_valid, MakeConstant(extreme)}));
+  TL_ASSIGN_OR_RETURN(result.value, MakeCall("ifnull", {result.value, fallback}));
   return result;
 }
 
@@ -103,6 +115,21 @@ Expression ConvertBitsToInteger(const Expression& value) {
   return value->type().id == TypeId::kBit
              ? expression::MakeCast(value, DataType::BigInt(/*is_unsigned=*/true))
              : value;
+}
+
+// In JSON, only a predicate itself gives true or false, not the column, subquery or aggregate that
+// returns it.
+void ConvertStoredPredicates(const sql::ExpressionList& nodes, ExpressionList& arguments) {
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    using enum sql::Expression::Kind;
+    const sql::Expression& node = *nodes[i];
+    const bool is_stored =
+        node.kind == kColumn || node.kind == kSubquery || node.window != nullptr ||
+        (node.kind == kFunction && expression::IsOneOf(node.name, {"min", "max", "any_value"}));
+    if (is_stored && arguments[i]->type().WithNullable(true) == DataType::Boolean()) {
+      arguments[i] = expression::MakeCast(arguments[i], DataType::BigInt());
+    }
+  }
 }
 
 // Returns the type of AVG of exact numbers. `average` itself has more digits.
@@ -138,6 +165,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
                      node.name);
   }
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.arguments, scope));
+  if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, arguments);
   if (node.name == "grouping") {
     if (!scope.clause.allows_aggregates || !scope.select->with_rollup || arguments.empty()) {
       return MakeError(kInvalidAggregateUse, "Invalid use of group function");
@@ -163,6 +191,7 @@ StatusOr<expression::AggregatePtr> Binder::BindAggregateCall(const sql::Expressi
   expression::AggregateCall call{.name = node.name, .distinct = node.is_distinct};
   TL_ASSIGN_OR_RETURN(call.arguments, BindList(node.arguments, scope));
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, call.arguments));
+  if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, call.arguments);
   // A member keeps the digits of a quotient.
   if (node.name.starts_with("json_") && !call.arguments.empty() &&
       call.arguments.back()->type().id == TypeId::kDecimal) {

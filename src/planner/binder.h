@@ -174,6 +174,11 @@ class Binder {
   StatusOr<BoundSubquery> BindSubquery(const sql::Query& query, Scope& scope);
   StatusOr<Expression> BindQuantified(const sql::Expression& node, Scope& scope);
   Expression AddSubquery(BoundSubquery subquery, const DataType& type);
+  // A comparison can evaluate a field many times. So this moves the volatile ones among `fields`
+  // into a query of one row, which it returns. Returns null if there are none.
+  BoundQueryPointer ExtractVolatileFields(ExpressionList& fields);
+  // Returns `value`, which reads the result of ExtractVolatileFields(), as a subquery over that.
+  Expression AttachVolatileFields(BoundQueryPointer fields, Expression value);
 
   // bind_function.cc
   // Gives `value`, which has all digits of a quotient, the DECIMAL type that it has in SQL.

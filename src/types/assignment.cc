@@ -16,6 +16,27 @@
 namespace twinleaf {
 namespace {
 
+Value MakeInvalidMember(const DataType& column) {
+  return GetMemberNumber(column, "") == 0 ? Value::String("") : Value::MakeEnumError();
+}
+
+// Returns the text of `number` with the most digits that fit `max_length`, or with all if none
+// fits.
+std::string FormatFittingDouble(double number, size_t max_length) {
+  std::string complete = FormatDouble(number);
+  if (complete.size() <= max_length) return complete;
+  for (int precision = std::numeric_limits<double>::max_digits10 - 1; precision >= 0; --precision) {
+    const std::string rounded = fmt::format("{:.{}e}", number, precision);
+    std::string text = FormatDouble(std::stod(rounded));
+    if (text.size() <= max_length) return text;
+    const size_t exponent_offset = rounded.find('e');
+    text = fmt::format("{}e{}", std::stod(rounded.substr(0, exponent_offset)),
+                       std::stoi(rounded.substr(exponent_offset + 1)));
+    if (text.size() <= max_length) return text;
+  }
+  return complete;
+}
+
 // One assignment of a non-NULL value.
 class Assignment {
  public:
@@ -254,6 +275,11 @@ class Assignment {
   }
 
   Status AssignString() {
+    if (source_.id == TypeId::kFloat && column_.id != TypeId::kText &&
+        !context_.uses_display_format) {
+      value_.SetString(FormatFittingDouble(ConvertToDouble(value_), column_.length));
+    }
+    if (value_.IsEnumError()) value_.SetString("");
     ConvertToText();
     if (source_.collation != column_.collation)
       ConvertLatin1Bytes(source_, column_.collation, &value_);
@@ -299,7 +325,9 @@ class Assignment {
     Int128 min_number = is_enum ? 1 : 0;
     Int128 number = 0;
     bool is_valid = true;
-    if (source_.IsInteger()) {
+    if (value_.IsEnumError()) {
+      min_number = 0;
+    } else if (source_.IsInteger()) {
       number = value_.GetInt128();
     } else if (source_.IsNumeric()) {
       // MySQL converts a DECIMAL to DOUBLE, and saturates that to a signed integer.
@@ -325,7 +353,9 @@ class Assignment {
     }
     if (!is_valid || number < min_number || number > max_number)
       TL_RETURN_IF_ERROR(ReportTruncation());
-    value_.SetString(GetMemberText(column_, static_cast<uint64_t>(number)));
+    value_ = is_enum && (number <= 0 || number > max_number)
+                 ? MakeInvalidMember(column_)
+                 : Value::String(GetMemberText(column_, static_cast<uint64_t>(number)));
     return OkStatus();
   }
 
@@ -359,7 +389,7 @@ Status AssignToColumn(const DataType& source, const DataType& column,
   if (column.nullable) return OkStatus();
   TL_RETURN_IF_ERROR(context.Report(
       MakeError(errors::kNullNotAllowed, "Column '{}' cannot be null", target.column_name)));
-  *value = column.id == TypeId::kEnum ? Value::String("") : GetZeroValue(column);
+  *value = column.id == TypeId::kEnum ? MakeInvalidMember(column) : GetZeroValue(column);
   return OkStatus();
 }
 

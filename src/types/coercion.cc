@@ -115,7 +115,7 @@ Status MakeTruncationError(std::string_view type_name, std::string_view text) {
 void PrepareForNumericContext(const DataType& source, const ConversionContext& context,
                               Value* value) {
   if (source.HasMembers()) {
-    value->SetUint(GetMemberNumber(source, value->GetString()));
+    value->SetUint(GetMemberNumber(source, *value));
   } else if (source.IsHexLiteral()) {
     uint64_t bits = 0;
     for (const char byte : value->GetString()) bits = bits << 8 | static_cast<uint8_t>(byte);

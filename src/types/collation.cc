@@ -365,19 +365,18 @@ std::optional<bool> TryMatchLike(std::string_view text, std::string_view pattern
     if (--remaining_steps == 0) return std::nullopt;
     if (pattern_offset < pattern.size()) {
       const char symbol = pattern[pattern_offset];
-      if (symbol == '%') {
+      if (symbol == '%' && escape != "%") {
         if (++pattern_offset == pattern.size()) return true;
         retry_pattern_offset = pattern_offset;
         retry_text_offset = text_offset;
         continue;
       }
       if (text_offset == text.size()) return false;
-      if (escape.starts_with(symbol) && symbol != '_' &&
-          pattern.size() - pattern_offset > escape.size() &&
+      if (escape.starts_with(symbol) && pattern.size() - pattern_offset > escape.size() &&
           pattern.substr(pattern_offset).starts_with(escape)) {
         pattern_offset += escape.size();
       }
-      if (match_characters() || symbol == '_') continue;
+      if (match_characters() || (symbol == '_' && escape != "_")) continue;
     }
     if (retry_pattern_offset == std::string_view::npos) return false;
     text_offset = retry_text_offset;

@@ -20,8 +20,7 @@ int CompareValues(const Value& left, const Value& right, const DataType& type) {
   switch (left.kind()) {
     case ValueKind::kString:
       if (type.HasMembers()) {
-        return CompareScalars(GetMemberNumber(type, left.GetString()),
-                              GetMemberNumber(type, right.GetString()));
+        return CompareScalars(GetMemberNumber(type, left), GetMemberNumber(type, right));
       }
       return CompareStrings(left.GetString(), right.GetString(), type.collation);
     case ValueKind::kJson:

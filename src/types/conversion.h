@@ -39,6 +39,8 @@ struct ConversionContext {
   bool allow_zero_date_parts = false;
   // Set if sql_mode lacks ERROR_FOR_DIVISION_BY_ZERO.
   bool allow_division_by_zero = false;
+  // Set for ALTER TABLE, which converts a FLOAT or DOUBLE to the text that a client sees.
+  bool uses_display_format = false;
   WarningList warnings;
 };
 
@@ -47,6 +49,11 @@ inline constexpr size_t kMaxStringSize = size_t{64} << 20;
 Status MakeResultTooLargeError(std::string_view function_name);
 
 ValueKind GetValueKind(const DataType& type);
+
+// Returns the number of a non-NULL `value` of an ENUM or SET.
+inline uint64_t GetMemberNumber(const DataType& type, const Value& value) {
+  return value.IsEnumError() ? 0 : GetMemberNumber(type, value.GetString());
+}
 
 // Returns the type of a literal. A string gets the default collation.
 DataType GetLiteralType(const Value& value);

@@ -132,7 +132,9 @@ StatusOr<JsonDocument> ParseText(std::string_view text, bool is_normalized) {
   // The parser and the destructor are iterative, so the depth is checked afterwards.
   JsonDocument document;
   TextParser parser(text, is_normalized, document);
-  if (!JsonDocument::sax_parse(text, &parser) || text.find('\0') != std::string_view::npos) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";  // The parser would skip it.
+  if (text.starts_with(kByteOrderMark) || !JsonDocument::sax_parse(text, &parser) ||
+      text.find('\0') != std::string_view::npos) {
     return MakeError(errors::kInvalidJsonArgument, "Invalid JSON text: '{:.64}'", text);
   }
   TL_RETURN_IF_ERROR(CheckDepth(document));
@@ -150,7 +152,7 @@ size_t GetMarkerCount(const JsonDocument& document) {
 
 // Returns the number that MySQL's protocol has for a binary string type.
 int GetBinaryFieldType(const DataType& type) {
-  if (type.id != TypeId::kText) return 15;
+  if (type.id != TypeId::kText) return type.id == TypeId::kChar ? 254 : 15;
   if (type.length == kTextLength) return 252;
   return type.length == kTinyTextLength ? 249 : type.length == kMediumTextLength ? 250 : 251;
 }

@@ -132,7 +132,7 @@ void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, st
       break;
     case ValueKind::kString:
       if (type.HasMembers()) {
-        AppendInteger(GetMemberNumber(type, value.GetString()), false, key);
+        AppendInteger(GetMemberNumber(type, value), false, key);
       } else {
         key->push_back(kPresentTag);
         AppendSortKey(value.GetString(), type.collation, key);

@@ -75,6 +75,13 @@ class Value {
     value.SetString(bytes);
     return value;
   }
+  // The invalid value of an ENUM that also has the member ''. It is an empty string that only
+  // IsEnumError() and operator== tell from that member.
+  static Value MakeEnumError() {
+    Value value;
+    value.StoreInBuffer(ValueKind::kString, "");
+    return value;
+  }
   static Value Json(std::string_view normalized_text) {
     Value value;
     value.SetBytes(ValueKind::kJson, normalized_text);
@@ -83,6 +90,8 @@ class Value {
 
   ValueKind kind() const { return storage_.kind; }
   bool is_null() const { return kind() == ValueKind::kNull; }
+
+  bool IsEnumError() const { return has_buffer() && buffer()->size == 0; }
 
   // Each accessor requires the matching kind. GetInt() and GetUint() read either integer kind, and
   // GetInt() also reads kTime and the packed form of the date kinds.
@@ -150,7 +159,7 @@ class Value {
   bool operator==(const Value& other) const {
     if (kind() != other.kind()) return false;
     if (kind() == ValueKind::kString || kind() == ValueKind::kJson) {
-      return GetString() == other.GetString();
+      return GetString() == other.GetString() && IsEnumError() == other.IsEnumError();
     }
     if (kind() == ValueKind::kDecimal) return HasSameDecimal(other);
     return is_null() || GetInt() == other.GetInt();

@@ -64,6 +64,8 @@ def depends_on_preparation(sql: str, literal: re.Match[str]) -> bool:
 def extract_parameters(statement: Statement, generator: random.Random) -> Statement:
     if statement.is_setup or not statement.sql.startswith(DATA_STATEMENT_PREFIXES):
         return statement
+    if re.search(r" IN \(.*/\* TIME\b", statement.sql):
+        return statement  # MySQL's scans miss rows for a list of TIME parameters.
     # PHP sends only strings, Go and Node send some, and JDBC sends none.
     string_probability = generator.choice([0, 0.5, 1])
     parameters = []

@@ -139,6 +139,7 @@ FrameBound ReadFrameBound(TokenStream& tokens) {
 
 void ReadOver(TokenStream& tokens, Expression& node) {
   tokens.RefuseAny({"IGNORE NULLS", "FROM LAST OVER"});
+  if (node.name == "nth_value") tokens.Accept("FROM FIRST");
   tokens.Accept("RESPECT NULLS");
   if (!tokens.Accept("OVER")) return;
   node.window = std::make_shared<const WindowSpecification>(

@@ -93,7 +93,7 @@ class JoinReader {
 
   TableReferencePointer ReadFactor() {
     const TokenStream::NestingGuard guard(tokens_);
-    tokens_.RefuseAny({"LATERAL", "JSON_TABLE"});
+    tokens_.RefuseAny({"LATERAL", "JSON_TABLE", "{ OJ"});
     if (tokens_.Is("(") && !IsQueryAt(tokens_, 1)) {
       return ReadParenthesized(tokens_, [this](TokenStream&) { return ReadCommaList(); });
     }
