@@ -18,7 +18,7 @@ namespace {
 constexpr int32_t kTimeLimit = 32;
 constexpr int32_t kStackLimitBytes = 8'000'000;
 // Nothing can interrupt a compilation or a replacement, so these bound their time.
-constexpr size_t kMaxCharacterSetCount = 20'000;
+constexpr size_t kMaxCharacterSetCount = 10'000;
 constexpr size_t kMaxReplacementSteps = 4 * kMaxStringSize;
 
 icu::UnicodeString DecodeUtf8(std::string_view text) {

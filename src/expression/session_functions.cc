@@ -93,7 +93,7 @@ StatusOr<Value> ReleaseAllLocks(const Invocation& call) {
 // The type was fixed when the statement was planned, and the variable may have another by now.
 Value GetUserVariable(const Invocation& call) {
   Value value = call.context.session->GetUserVariable(call.GetString(0));
-  if (value.kind() == ValueKind::kDecimal && call.node.type().id == TypeId::kDecimal) return value;
+  if (value.kind() == GetValueKind(call.node.type())) return value;
   Status status = CastValue(GetLiteralType(value), call.node.type(), call.context, &value);
   return status.ok() ? value : call.Fail(std::move(status));
 }

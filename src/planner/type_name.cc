@@ -13,6 +13,7 @@ StatusOr<Collation> ResolveCollation(const sql::TypeName& name, Collation defaul
     TL_ASSIGN_OR_RETURN(collation, FindDefaultCollation(name.character_set));
   }
   if (name.collation.empty()) return collation;
+  if (name.collation == "_bin") return GetBinaryCollation(collation);  // The attribute BINARY.
   TL_ASSIGN_OR_RETURN(const Collation named, FindCollation(name.collation));
   if (!name.character_set.empty() &&
       GetCollationInfo(named).character_set != GetCollationInfo(collation).character_set) {

@@ -138,7 +138,8 @@ def normalize_cell(
         return (0, cell.rstrip(b"0").rstrip(b"."))
     if statement.folds_text and type_class == "text":
         text = unicodedata.normalize("NFD", cell.decode(errors="replace").casefold())
-        cell = text.encode("ascii", errors="ignore").rstrip(b" ")
+        letters = (character for character in text if not unicodedata.combining(character))
+        cell = "".join(letters).encode().rstrip(b" ")
     return (0, cell)
 
 

@@ -31,3 +31,12 @@ def test_compares_the_order_only_if_the_statement_defines_it():
 
 def test_reports_an_empty_result_in_place_of_an_error():
     assert find_difference(Statement(""), Outcome(error=1525), Outcome())
+
+
+def test_folding_ignores_accents_but_not_other_letters():
+    def compare(expected, actual):
+        outcomes = (Outcome(rows=[(text.encode(),)], types=["text"]) for text in (expected, actual))
+        return find_difference(Statement("", folds_text=True), *outcomes)
+
+    assert not compare("É ", "e")
+    assert compare("寿司", "寿")

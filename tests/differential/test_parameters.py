@@ -71,6 +71,9 @@ def ports(mysql_port, cluster):
         ("SELECT ? % model FROM t", [Parameter("TINY", "-7")]),
         ("SELECT ? / 7.0, JSON_ARRAY(COALESCE(?, 1.5))", ["2x", ""]),
         ("SELECT NULLIF(?, 0)", ["-100"]),
+        ("SELECT CONV(?, 16, 10), CONV(?, 36, 10)", ["1a2b", "Z"]),
+        ("WITH unused AS (SELECT id FROM t WHERE id > ?) SELECT COUNT(*) FROM t", ["1"]),
+        ("WITH a AS (SELECT 1 + ? n), unused AS (SELECT ?) SELECT n FROM a", ["1", "2"]),
         ("SELECT duration = CONCAT(?, ':03') FROM t", ["1:02"]),
         ("SELECT EXTRACT(HOUR FROM ?), CAST(? AS DATE)", ["00:00:00", "10:00:00"]),
         ("SELECT model = ?, model + ?, LEAST(model, ?) FROM t", ["2024.4", "70000", "1.5"]),
@@ -158,3 +161,11 @@ def test_only_mysql_depends_on_earlier_executions(ports):
     mysql_rows, twinleaf_rows = map(execute_around_a_type_change, ports)
     assert mysql_rows == [(b"0", b"9007199254740993"), (b"10", b"9007199254740992.0")]
     assert twinleaf_rows == [(b"10", b"9007199254740993")] * 2
+
+
+def test_variable_keeps_the_bytes_of_a_string(ports):
+    for port in ports:
+        with connect(port) as connection:
+            execute(connection, "SET NAMES utf8mb4 COLLATE utf8mb4_general_ci")
+            connection.query(b"SET @token = 'a\xff\x80b'")
+            assert execute(connection, "SELECT HEX(@token)").rows[0][0] == b"61FF8062"

@@ -129,9 +129,8 @@ TypeName ReadColumnType(TokenStream& tokens) {
   bool has_binary_collation = tokens.Accept("BINARY");
   if (AcceptCharacterSetKeyword(tokens)) type.character_set = tokens.ReadLowerCaseName();
   has_binary_collation |= tokens.Accept("BINARY");
-  if (has_binary_collation) {
-    type.collation = (type.character_set.empty() ? "utf8mb4" : type.character_set) + "_bin";
-  }
+  // Without a character set, the suffix alone selects the binary collation of the default one.
+  if (has_binary_collation) type.collation = type.character_set + "_bin";
   return type;
 }
 

@@ -70,6 +70,8 @@ TEST_F(LimitsTest, RefusesExponentialExpansion) {
                     Repeat("c{1} AS (SELECT a FROM c{0} UNION SELECT a FROM c{0})", 25, ",") +
                     " SELECT * FROM c25"),
               StartsWith("ERROR 3170"));
+  EXPECT_THAT(Query("SELECT " + Nest("({} IN (SELECT b FROM t))", 30, "b") + " FROM t"),
+              StartsWith("ERROR 3170"));
   EXPECT_THAT(Query("SELECT " + Nest("(({}), a) < (1, 2)", 40, "a") + " FROM t"),
               StartsWith("ERROR 3170"));
   EXPECT_THAT(Query(Repeat("SELECT a FROM t WHERE a = {0}", 5000, " UNION ALL ")),
