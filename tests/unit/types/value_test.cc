@@ -7,9 +7,18 @@
 #include "types/conversion.h"
 #include "types/data_type.pb.h"
 #include "types/format.h"
+#include "types/latin1.h"
 
 namespace twinleaf {
 namespace {
+
+TEST(Latin1Test, ReplacesEachMissingCharacter) {
+  EXPECT_EQ(EncodeLatin1("a\u200b\u2764\ufe0f\x1a€"), "a???\x1a\x80");
+  for (int number = 0; number < 256; ++number) {
+    const std::string byte(1, static_cast<char>(number));
+    EXPECT_EQ(EncodeLatin1(DecodeLatin1(byte)), byte);
+  }
+}
 
 TEST(ValueTest, ChangingAValueLeavesItsCopies) {
   const std::string text(100, 'a');

@@ -1,0 +1,17 @@
+# Operands of unrelated types gave other answers than in MySQL
+
+**Found by** the differential test against MySQL 8.4.
+
+**Symptom.** About 1 in 3,000 mistyped random expressions differed, and 1 in 850 with parameters. For example,
+`DATE(IF(c, 0, shipped))` was the zero date instead of NULL, and `'2024-13-01 10:00:00'` as a `TIME` was `00:20:24`. `?
+= ''` got error 1267 on a `utf8mb4_general_ci` connection, and `CONV(?, 16, 10)` read a decimal number.
+
+**Cause.** MySQL's answer depends on the function that reads each operand. The test compared those workloads only with
+Twinleaf itself.
+
+**Fix.** Common mixes get MySQL's answer. Rules over families of types (`operand_checks.cc`) give error 1235 for the
+others, except in stored views and table definitions. Refusing every mix was rejected, because applications write
+`COALESCE(day, '')`. MySQL's loss of an hour in a copied `TIMESTAMP` is not imitated. Rare differences remain.
+
+**Test.** `test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal`, `test_parameters.py` and `functions.txt` in
+`tests/differential`.
