@@ -34,6 +34,10 @@ Expression MakeOutputReference(const Output& output) {
 
 StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType& type) {
   const DataType& source = value->type();
+  if (source.id == TypeId::kBit && type.IsString()) {
+    return ConvertTo(ConvertTo(value, DataType::BigInt(/*is_unsigned=*/true)),
+                     DataType::Varchar(kLongTextLength, type.collation));
+  }
   if (!type.IsString() || type.IsBinaryString() || !source.IsString() ||
       GetCollationInfo(source.collation).character_set <=
           GetCollationInfo(type.collation).character_set) {

@@ -63,6 +63,11 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   StatementPlanner planner(context);
   TL_RETURN_IF_ERROR(PlanWith(statement, planner));
   StatementPlan plan = planner.TakePlan();
+  // The binder does not see the markers of an unused common table or named window.
+  if (context.parameter_stage == ParameterStage::kUntyped &&
+      plan.parameter_types.size() < statement.parameter_count) {
+    plan.parameter_types.resize(statement.parameter_count, ParameterType::Derive(DataType::Text()));
+  }
   if (context.catalog != nullptr) {
     TL_RETURN_IF_ERROR(BindCascadeTargets(*context.catalog, plan.statement));
   }

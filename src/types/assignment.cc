@@ -275,8 +275,7 @@ class Assignment {
   }
 
   Status AssignString() {
-    if (source_.id == TypeId::kFloat && column_.id != TypeId::kText &&
-        !context_.uses_display_format) {
+    if (source_.id == TypeId::kFloat && column_.id != TypeId::kText) {
       value_.SetString(FormatFittingDouble(ConvertToDouble(value_), column_.length));
     }
     if (value_.IsEnumError()) value_.SetString("");

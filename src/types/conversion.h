@@ -39,8 +39,6 @@ struct ConversionContext {
   bool allow_zero_date_parts = false;
   // Set if sql_mode lacks ERROR_FOR_DIVISION_BY_ZERO.
   bool allow_division_by_zero = false;
-  // Set for ALTER TABLE, which converts a FLOAT or DOUBLE to the text that a client sees.
-  bool uses_display_format = false;
   WarningList warnings;
 };
 

@@ -4,7 +4,6 @@ import json
 from pathlib import Path
 
 import pymysql
-import pytest
 
 from tests.cluster.harness import query
 

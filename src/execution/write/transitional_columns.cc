@@ -17,8 +17,9 @@ DataType GetIntermediateType(const DataType& old_type, const DataType& new_type)
   if (new_type.id == TypeId::kBit || (new_type.id == TypeId::kYear && old_type.IsNumeric())) {
     return DataType::BigInt(old_type.is_unsigned).WithNullable(true);
   }
-  return new_type.HasMembers() && old_type.IsNumeric() ? DataType::Text().WithNullable(true)
-                                                       : old_type;
+  const bool converts_text = (new_type.HasMembers() && old_type.IsNumeric()) ||
+                             (new_type.IsString() && old_type.IsFloatingPoint());
+  return converts_text ? DataType::Text().WithNullable(true) : old_type;
 }
 
 Status ConvertThrough(const DataType& source_type, const DataType& intermediate_type,
