@@ -207,13 +207,22 @@ class ThreadedHttpServer final : public HttpServer {
     return status_;
   }
 
+  bool IsCutOff() {
+    const std::optional<bool> has_master = AskControlLoop<bool>(
+        [control = sources_.control](const auto& callback) { callback(control->HasMaster()); });
+    if (has_master.value_or(false)) return false;
+    MonotonicTime sample_time;
+    const std::optional<topology::ClusterStatus> status = FetchClusterStatus(&sample_time);
+    return status && status->loads.empty();
+  }
+
   void ServeLiveness(httplib::Response& response) {
     if (!FetchMap()) return Refuse(response, "the control loop does not respond");
     response.set_content("live\n", "text/plain");
   }
 
   // An aggregator is ready without a master and with unavailable partitions, since every other
-  // aggregator would be no better.
+  // aggregator would be no better. One that is cut off gets no map that declares it down.
   void ServeReadiness(httplib::Response& response) {
     const std::optional<topology::ClusterMapPointer> map = FetchMap();
     if (!map) return Refuse(response, "the control loop does not respond");
@@ -225,6 +234,9 @@ class ThreadedHttpServer final : public HttpServer {
     if (is_stopping_ || node->is_stopping()) return Refuse(response, "the node is stopping");
     if (node->is_degraded()) return Refuse(response, "the master has declared the node degraded");
     if (node->is_down()) return Refuse(response, "the master has declared the node down");
+    if (sources_.aggregator != nullptr && IsCutOff()) {
+      return Refuse(response, "the node reaches neither a master nor a leaf");
+    }
     has_reported_readiness_ = true;
     response.set_content("ready\n", "text/plain");
   }

@@ -57,6 +57,25 @@ def test_variables_of_idle_connections_keep_to_the_limit(start_cluster):
     assert max(peaks.values()) <= 1, peaks
 
 
+def test_overlapping_range_locks_keep_to_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(
+            connection,
+            "CREATE TABLE shop.items (id INT, day INT, PRIMARY KEY (id, day), SHARD KEY (id))",
+        )
+    ids = ", ".join(str(2 * index) for index in range(15_000))
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        for _ in range(400):
+            holder = stack.enter_context(cluster.connect(autocommit=False))
+            query(holder, "SELECT id FROM shop.items FOR SHARE")
+        reader = stack.enter_context(cluster.connect(autocommit=False))
+        with pytest.raises(pymysql.MySQLError, match="1197"):
+            query(reader, f"SELECT id FROM shop.items WHERE id IN ({ids}) FOR SHARE")
+    assert max(peaks.values()) <= 1, peaks
+
+
 @pytest.mark.parametrize(
     "template", ["SELECT 1 FROM (SELECT 1) AS {}", "SAVEPOINT {}", "PREPARE '{}' FROM 'SELECT 1'"]
 )

@@ -2,6 +2,7 @@ import json
 import os
 import re
 import subprocess
+import urllib.error
 import urllib.request
 
 import pymysql
@@ -53,6 +54,23 @@ def test_health_endpoints(cluster):
     for name in ("aggregator-1", "leaf-0"):
         assert fetch_text(get_url(cluster, name, "/health/live")) == "live\n"
         assert fetch_text(get_url(cluster, name, "/health/ready")) == "ready\n"
+
+
+def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster):
+    cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
+    url = get_url(cluster, "aggregator-1", "/health/ready")
+
+    def fetch_reason():
+        try:
+            return fetch_text(url)
+        except urllib.error.HTTPError as error:
+            return error.read().decode()
+
+    for name in ("aggregator-0", "leaf-0", "leaf-1"):
+        cluster.kill_node(name)
+    wait_until(lambda: "neither a master nor a leaf" in fetch_reason(), "the check to fail", 20)
+    cluster.start_node("leaf-0")
+    wait_until(lambda: fetch_reason() == "ready\n", "readiness without a master")
 
 
 def test_metrics_count_statements(cluster, connection):

@@ -202,6 +202,12 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
 
 Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& request) {
   Session& session = request.session;
+  if (const std::optional<Collation> collation = session.settings().database_collation;
+      collation && statement.character_set.empty()) {
+    sql::LoadDataStatement qualified = statement;
+    qualified.character_set = GetCollationInfo(*collation).character_set_name;
+    return ExecuteStatement(qualified, request);
+  }
   session.set_shape(nullptr, StatementClass::kWrite);
   TL_RETURN_IF_ERROR(ValidateStatement(statement, request.result.capabilities()));
   catalog::TablePointer table;

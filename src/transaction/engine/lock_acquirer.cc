@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 // The memory of a lock beyond its keys. The table has two copies of the bounds of a range.
 constexpr size_t kKeyLockOverhead = 96;
 constexpr size_t kRangeLockOverhead = 192;
+constexpr size_t kOverlappingClaimSize = 2 * sizeof(RangeMap::Claim);  // With spare capacity.
 constexpr Duration kFirstProbeDelay = 4ms;
 constexpr Duration kMaxProbeDelay = 128ms;
 // A burst of waiters that is served within this time is not an overload.
@@ -78,11 +79,17 @@ Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wa
 Status LockAcquirer::AcquireRange(const KeyRange& range, LockMode mode, LockWait wait,
                                   std::optional<size_t>* held_index) {
   const size_t held_count = branch_.held_ranges.size();
-  TL_RETURN_IF_ERROR(
-      Acquire(wait, [&] { return locks_.AcquireRange(branch_, range, mode, held_index); }));
-  if (branch_.held_ranges.size() == held_count) return OkStatus();
-  return shard_.branches.ChargeMemory(
-      branch_, 2 * (range.begin.size() + range.end.size()) + kRangeLockOverhead);
+  size_t claim_count = 0;
+  TL_RETURN_IF_ERROR(Acquire(wait, [&] {
+    const size_t previous_count = locks_.CountRangeClaims();
+    const bool is_granted = locks_.AcquireRange(branch_, range, mode, held_index);
+    claim_count = std::max(locks_.CountRangeClaims(), previous_count) - previous_count;
+    return is_granted;
+  }));
+  const bool is_new = branch_.held_ranges.size() != held_count;
+  size_t size = is_new ? 2 * (range.begin.size() + range.end.size()) + kRangeLockOverhead : 0;
+  if (claim_count > 1) size += (claim_count - 1) * kOverlappingClaimSize;
+  return size == 0 ? OkStatus() : shard_.branches.ChargeMemory(branch_, size);
 }
 
 StatusOr<bool> LockAcquirer::WaitForIncrement(std::string_view key) {

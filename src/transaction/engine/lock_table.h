@@ -98,6 +98,8 @@ class LockTable {
   // held range that `range` adjoins, and is set if the owner gets a new one.
   bool AcquireRange(LockOwner& owner, const KeyRange& range, access::LockMode mode,
                     std::optional<size_t>* held_index);
+  // The memory of range locks grows with this count, which is quadratic if they overlap.
+  size_t CountRangeClaims() const { return held_ranges_.claim_count(); }
 
   // Gives `owner` a range lock that is known not to conflict.
   void GrantRange(LockOwner& owner, const KeyRange& range, access::LockMode mode);

@@ -42,8 +42,9 @@ LockOwner* RangeMap::FindOwner(const KeyRange& range,
 RangeMap::Boundaries::iterator RangeMap::InsertBoundary(const std::string& key) {
   const auto next = boundaries_.lower_bound(key);
   if (next != boundaries_.end() && next->first == key) return next;
-  return boundaries_.try_emplace(next, key,
-                                 next == boundaries_.begin() ? Claims() : std::prev(next)->second);
+  Claims claims = next == boundaries_.begin() ? Claims() : std::prev(next)->second;
+  claim_count_ += claims.size();
+  return boundaries_.try_emplace(next, key, std::move(claims));
 }
 
 void RangeMap::UpdateClaims(const KeyRange& range, absl::FunctionRef<void(Claims&)> update) {
@@ -52,10 +53,12 @@ void RangeMap::UpdateClaims(const KeyRange& range, absl::FunctionRef<void(Claims
   bool is_inside = true;
   for (auto entry = InsertBoundary(range.begin); is_inside && entry != boundaries_.end();) {
     is_inside = range.end.empty() || entry->first < range.end;
+    claim_count_ -= entry->second.size();
     if (is_inside) update(entry->second);
     const bool is_redundant = entry == boundaries_.begin()
                                   ? entry->second.empty()
                                   : entry->second == std::prev(entry)->second;
+    if (!is_redundant) claim_count_ += entry->second.size();
     entry = is_redundant ? boundaries_.erase(entry) : std::next(entry);
   }
 }

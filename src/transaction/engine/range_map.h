@@ -37,6 +37,8 @@ class RangeMap {
   LockOwner* FindOwner(const KeyRange& range, absl::FunctionRef<bool(Claim)> predicate) const;
 
   bool empty() const { return boundaries_.empty(); }
+  // A claim counts once for each boundary in its range.
+  size_t claim_count() const { return claim_count_; }
 
  private:
   using Claims = absl::InlinedVector<Claim, 1>;
@@ -49,6 +51,7 @@ class RangeMap {
 
   // The claims of the keys from each boundary to the next. Neighbors differ.
   Boundaries boundaries_;
+  size_t claim_count_ = 0;
 };
 
 }  // namespace twinleaf::transaction

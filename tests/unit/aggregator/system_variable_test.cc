@@ -50,8 +50,12 @@ TEST_F(SystemVariableTest, LoginFlagAddsItsSqlMode) {
 }
 
 TEST_F(SystemVariableTest, DatabaseCharacterSetLastsUntilTheNextUse) {
-  ASSERT_EQ(Query("SET @@character_set_database = binary"), "OK");
-  EXPECT_EQ(Query("SELECT @@character_set_database"), "binary");
+  ASSERT_EQ(Query("SET @@character_set_database = latin1"), "OK");
+  EXPECT_EQ(Query("SELECT @@character_set_database"), "latin1");
+  Query("CREATE TABLE names (name VARCHAR(9))");
+  client_->SetLocalFile("\xe9\n");
+  EXPECT_EQ(Query("LOAD DATA LOCAL INFILE 'names' INTO TABLE names"), "OK 1");
+  EXPECT_EQ(Query("SELECT name FROM names"), "é");
   Query("USE shop");
   EXPECT_EQ(Query("SELECT @@character_set_database"), "utf8mb4");
 }
