@@ -94,7 +94,9 @@ Status SetDefault(const sql::Expression* value, catalog::Column& column,
   column.default_expression.reset();
   if (value == nullptr) return OkStatus();
   if (!IsSignedLiteral(*value)) {
-    column.default_expression = sql::FormatExpression(*value);
+    // Without qualifiers, the expression stays valid when the table is renamed.
+    column.default_expression =
+        sql::FormatExpression(*value, {[](const std::string& name) { return name; }});
     return OkStatus();
   }
   TL_ASSIGN_OR_RETURN(const auto bound, planner::BindTableExpression(*value, {}));

@@ -258,6 +258,7 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
 }
 
 Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
   TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(load.table, load.is_replace));
   const catalog::Table& table = *target.source->table;
   std::vector<std::string> column_names;

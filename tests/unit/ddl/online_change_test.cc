@@ -312,5 +312,14 @@ TEST(SchemaJobTest, AReplacedViewCannotBeRunInItsOldForm) {
                            errors::kStaleSchema));
 }
 
+TEST(SchemaJobTest, ADefaultWithAQualifiedColumnSurvivesARename) {
+  SteppedDatabase database(kPartitionCount);
+  for (const char* statement : {"CREATE TABLE t (a INT, b INT DEFAULT (t.a * 2))",
+                                "RENAME TABLE t TO u", "INSERT INTO u (a) VALUES (3)"}) {
+    ASSERT_EQ(database.Run(statement).status(), OkStatus());
+  }
+  EXPECT_THAT(*database.Run("SELECT b FROM u"), ElementsAre("6"));
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl
