@@ -20,6 +20,7 @@ import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import expect_promise, known_bug
 
 ARCHIVE_DIRECTORY = Path(__file__).with_name("releases")
 SCHEMA = """
@@ -141,6 +142,24 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
         assert query(connection, "SELECT label FROM tags WHERE name = 'SØL'") == [("₿",)]
         assert query(connection, "SELECT label FROM tags WHERE name = '🍣'") == [("pizza",)]
         assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "copied_tags",
+        pytest.param("tags", marks=known_bug("Columns of 0.2.0 keep other weights than MySQL's")),
+    ],
+)
+def test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade(table):
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        query(connection, "CREATE TABLE copied_tags LIKE tags")
+        query(connection, "INSERT INTO copied_tags (name) VALUES ('søl')")
+        matches = query(connection, f"SELECT name FROM {table} WHERE name = 'sol'")
+        expect_promise(matches == [], f"'sol' equals {matches} in utf8mb4_unicode_ci")
 
 
 def test_like_range_of_a_legacy_collation_includes_the_highest_weights():

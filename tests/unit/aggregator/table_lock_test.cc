@@ -288,5 +288,55 @@ TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBefor
   EXPECT_EQ(test.client->Query(kLockingRead), "1");
 }
 
+TEST(SchemaFenceTest, RequiresNoDefinitionThatOnlyTheMasterHas) {
+  TableCluster test;
+  simulation::SimulatedCluster& cluster = test.cluster;
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+  ASSERT_EQ(administrator->Query("SELECT COUNT(*) FROM t"), "0");
+  const uint64_t version = cluster.GetMap().state().catalog().version();
+  // Once it has committed the change, the master reaches only the leaves that are not voters.
+  cluster.AddMapListener([&](const topology::ClusterMap& map) {
+    if (map.state().catalog().version() == version) return;
+    for (const NodeId voter_id : map.state().voter_ids()) {
+      cluster.fabric().SetBlocked(cluster.GetMaster().name(), cluster.FindNode(voter_id)->name(),
+                                  true);
+    }
+  });
+  administrator->SendQuery("ALTER TABLE t COMMENT 'new'");
+  cluster.RunFor(20ms);
+  ASSERT_GT(cluster.GetMap().state().catalog().version(), version);
+  cluster.GetMaster().Kill();
+  EXPECT_EQ(test.client->Query("SELECT COUNT(*) FROM t"), "0");
+}
+
+TEST(SchemaJobProgressTest, GetsTheLockOfABusyRow) {
+  TableCluster test;
+  ASSERT_EQ(test.client->Query("INSERT INTO t VALUES (1, 0, '')"), "OK 1");
+  bool is_finished = false;
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int i = 0; i < 4; ++i) {
+    fibers.Start([&, writer = test.Connect(2)] {
+      while (!is_finished) {
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        ASSERT_EQ(writer->Query("SELECT id FROM t WHERE id = 1 FOR UPDATE"), "1");
+        io::SleepFiber(50ms);
+        ASSERT_EQ(writer->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  EXPECT_EQ(test.client->Query("CREATE INDEX by_value ON t (value)"), "OK");
+  is_finished = true;
+  EXPECT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
+}
+
+TEST(SchemaJobProgressTest, RewritesARowThatTakesLongerThanABatchMay) {
+  TableCluster test;
+  ASSERT_EQ(test.client->Query("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY, rate INT)"),
+            "OK");
+  ASSERT_EQ(test.client->Query("INSERT INTO rates VALUES (1, 0)"), "OK 1");
+  test.cluster.fabric().SetLatency(60ms, 60ms);
+  EXPECT_EQ(test.Connect(0)->Query("ALTER TABLE rates MODIFY rate CHAR(3)"), "OK");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

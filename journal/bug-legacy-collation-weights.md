@@ -1,0 +1,16 @@
+# Columns of release 0.2.0 merge keys that MySQL distinguishes
+
+**Found by** the comparison of all collation weights with MySQL, and confirmed by the independent model-run test of
+values.
+
+**Symptom.** An upsert added the balance of `søl` to that of `sol`, also in a new table from `CREATE TABLE ... LIKE`.
+
+**Cause.** Release 0.2.0 took its weights from ICU, and stored keys and partitions depend on them.
+
+**Fix.** A copy now gets the current weights. **The original columns remain open** until `ALTER TABLE ... CONVERT TO`
+rewrites them. An automatic conversion cannot be complete: the two sets of weights differ in both directions, so stored
+keys such as two emoji collide under MySQL's, and only their owner can say which row to keep. It would also need twice
+each table's disk space without notice.
+
+**Test.** `test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade`, which is expected to fail for the original
+table.
