@@ -30,6 +30,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
       fibers_(resources.environment.loop) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
+    thread_.user_locks().SettleClaims(thread_.control());
   });
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
     if (!connections) return;
@@ -119,8 +120,12 @@ PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   } else if (request.kind() == PeerRequest::FIND_USER_LOCK) {
     UserLockTable& table = thread_.user_locks();
     table.min_map_version = std::max(table.min_map_version, request.map_version());
-    const auto claim = table.claims.find(request.lock_name());
-    if (claim != table.claims.end()) *reply.mutable_lock_claim() = claim->second;
+    if (const auto id = thread_.schema_service().FindConnectionWithJob(request.lock_name())) {
+      reply.mutable_lock_claim()->set_connection_id(*id);
+      reply.mutable_lock_claim()->set_is_granted(true);
+    } else if (const UserLockClaim* claim = table.FindClaim(request.lock_name())) {
+      *reply.mutable_lock_claim() = *claim;
+    }
   } else if (request.kind() == PeerRequest::LIST_PROCESSES) {
     for (const auto& [id, connection] : connections_) {
       if (is_covered(*connection)) connection->Describe(reply.add_processes());

@@ -80,6 +80,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
+  if (HasErrorCode(status, errors::kOutcomeUnknown)) user_locks_.NoteUnknownOutcome();
   KeepSideEffects();
   transaction_.RecordSnapshot(*metadata_->catalog);
   EndCommand(status);

@@ -56,6 +56,7 @@ class Session final : public expression::SessionAccess,
   const SessionSettings& settings() const { return variables_.settings(); }
   NamedStatements& named_statements() { return named_statements_; }
   TransactionControl& transaction() { return transaction_; }
+  const UserLocks& user_locks() const { return user_locks_; }
   StatementCompiler& compiler() { return compiler_; }
   expression::EvaluationContext& evaluation() { return evaluation_; }
   // The error of the last statement that cleared the diagnostics.

@@ -18,6 +18,25 @@ constexpr ErrorCode kConnectionAborted{1152, "08S01"};
 
 }  // namespace
 
+const UserLockClaim* UserLockTable::FindClaim(const std::string& name) const {
+  for (const UnsettledClaim& unsettled : unsettled_claims) {
+    if (unsettled.name == name && !unsettled.IsSettled()) return &unsettled.claim;
+  }
+  const auto entry = claims.find(name);
+  return entry == claims.end() ? nullptr : &entry->second;
+}
+
+void UserLockTable::SettleClaims(topology::ControlClient& control) {
+  std::erase_if(unsettled_claims,
+                [](const UnsettledClaim& unsettled) { return unsettled.IsSettled(); });
+  for (const UnsettledClaim& unsettled : unsettled_claims) {
+    if (!*unsettled.needs_master) continue;
+    control.SynchronizeMap([needs_master = unsettled.needs_master](const Status& status) {
+      if (status.ok()) *needs_master = false;
+    });
+  }
+}
+
 Status CheckUserLockGrant(const topology::Node* local_node, uint64_t map_version) {
   if (local_node != nullptr && local_node->failure_map_version() <= map_version) return OkStatus();
   return MakeError(kConnectionAborted,
@@ -55,7 +74,7 @@ StatusOr<bool> UserLocks::Release(const std::string& name) {
   const Status confirmation = ConfirmLocks();
   if (--held->second == 0) {
     acquisition_counts_.erase(held);
-    session_->thread().user_locks().claims.erase(name);
+    DeleteClaim(name);
     if (acquisition_counts_.empty()) SetFencingToken(0);
   }
   TL_RETURN_IF_ERROR(confirmation);
@@ -77,6 +96,7 @@ Status UserLocks::ConfirmLocks() {
   while (true) {
     const bool is_map_current = thread.SynchronizeMetadata(UINT64_MAX).ok();
     TL_RETURN_IF_ERROR(CheckUserLockGrant(thread.FindLocalNode(), fencing_token_));
+    needs_master_ &= !is_map_current;
     if (is_map_current) return OkStatus();
     if (thread.GetTime() >= deadline) {
       return MakeError(errors::kNoMaster,
@@ -86,10 +106,24 @@ Status UserLocks::ConfirmLocks() {
   }
 }
 
+ddl::HeldUserLocks UserLocks::ListLocks() const {
+  ddl::HeldUserLocks locks{session_->identity().connection_id};
+  for (const auto& [name, count] : acquisition_counts_) locks.names.push_back(name);
+  return locks;
+}
+
+void UserLocks::DeleteClaim(const std::string& name) {
+  UserLockTable& table = session_->thread().user_locks();
+  UnsettledClaim unsettled{name, std::move(table.claims.extract(name).mapped()),
+                           session_->transaction().data().WatchUndecidedCommits(),
+                           std::make_shared<bool>(needs_master_)};
+  if (!unsettled.IsSettled()) table.unsettled_claims.push_back(std::move(unsettled));
+}
+
 uint64_t UserLocks::DeleteClaims() {
   uint64_t total_count = 0;
   for (const auto& [name, count] : std::exchange(acquisition_counts_, {})) {
-    session_->thread().user_locks().claims.erase(name);
+    DeleteClaim(name);
     total_count += count;
   }
   return total_count;
@@ -133,17 +167,19 @@ StatusOr<std::optional<UserLockClaim>> UserLocks::FindOtherClaim(const std::stri
   std::optional<UserLockClaim> claim;
   for (const PeerReply& reply : answers.replies) {
     if (!reply.has_lock_claim() ||
-        reply.lock_claim().connection_id() == session_->identity().connection_id) {
+        (!reply.lock_claim().is_granted() &&
+         reply.lock_claim().connection_id() == session_->identity().connection_id)) {
       continue;
     }
     claim = reply.lock_claim();
     if (claim->is_granted()) return claim;
   }
   if (answers.is_complete) return claim;
-  return MakeError(errors::kRetryable,
-                   "An aggregator that may hold the user-level lock '{}' did not answer; try "
-                   "restarting transaction",
-                   name);
+  return MakeError(
+      errors::kRetryable,
+      "An aggregator that may hold the user-level lock '{}' did not answer, or has restarted "
+      "and waits for a master; try restarting transaction",
+      name);
 }
 
 StatusOr<std::optional<UserLockClaim>> UserLocks::TryToAcquire(const std::string& name) {

@@ -3,20 +3,41 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "aggregator/peer_messages.pb.h"
+#include "ddl/context.h"
 #include "expression/user_lock_access.h"
 #include "topology/cluster_map.pb.h"
+#include "topology/control_client.h"
 
 namespace twinleaf::aggregator {
 
 class Session;
 
+// A released lock under which a write may still take effect.
+struct UnsettledClaim {
+  bool IsSettled() const { return undecided_commits.expired() && !*needs_master; }
+
+  std::string name;
+  UserLockClaim claim;
+  std::weak_ptr<const void> undecided_commits;
+  // True until a master has answered, because the next one can complete a change of the catalog.
+  std::shared_ptr<bool> needs_master;
+};
+
 // What the sessions of one SQL thread share.
 struct UserLockTable {
+  // Returns the claim of this thread for the lock `name`, the granted one if there is one, or null.
+  const UserLockClaim* FindClaim(const std::string& name) const;
+  // Call it periodically.
+  void SettleClaims(topology::ControlClient& control);
+
   std::map<std::string, UserLockClaim> claims;  // By lock name.
+  std::vector<UnsettledClaim> unsettled_claims;
   // The newest map with which a claimant has asked. An older one may omit a holder's aggregator.
   uint64_t min_map_version = 0;
 };
@@ -30,8 +51,15 @@ Status CheckUserLockGrant(const topology::Node* local_node, uint64_t map_version
 // aggregator that is up. It has the lock if all of them answer that they have no other claim; of
 // two concurrent claimants, at least one sees the other.
 //
+// A lock passes on only when everything that was begun under it is decided or fenced:
+// - The holder's thread goes on reporting the claim while a write has an unknown outcome.
+// - Every thread reports it while a schema job runs that was started under the lock.
+// - A boot of an aggregator is left unasked only by a map that declares it down, or names a later
+//   boot. That version voids the boot's fencing tokens at the leaves, and its requests to the
+//   master.
+//
 // An aggregator that was declared down closes the connections of its holders when it learns of
-// that. Until then, their fencing tokens keep them from committing. See journal/lost-locks.md.
+// that. See journal/lost-locks.md.
 class UserLocks final : public expression::UserLockAccess {
  public:
   explicit UserLocks(Session* session) : session_(session) {}
@@ -44,9 +72,14 @@ class UserLocks final : public expression::UserLockAccess {
   StatusOr<uint64_t> ReleaseAll() override;
   StatusOr<std::optional<uint32_t>> FindOwner(const std::string& name) override;
 
+  ddl::HeldUserLocks ListLocks() const;
+  // Call it when a statement has ended with errors::kOutcomeUnknown.
+  void NoteUnknownOutcome() { needs_master_ = !acquisition_counts_.empty(); }
+
  private:
   // Fails unless a master confirms that the session's locks have not ended.
   Status ConfirmLocks();
+  void DeleteClaim(const std::string& name);
   // Returns the number of acquisitions.
   uint64_t DeleteClaims();
   void SetFencingToken(uint64_t map_version);
@@ -61,6 +94,7 @@ class UserLocks final : public expression::UserLockAccess {
   Session* session_;
   std::map<std::string, uint64_t> acquisition_counts_;
   uint64_t fencing_token_ = 0;  // Of the latest grant; zero without locks.
+  bool needs_master_ = false;   // See UnsettledClaim.
 };
 
 }  // namespace twinleaf::aggregator

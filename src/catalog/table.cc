@@ -192,6 +192,19 @@ bool Table::ContainsShardKey(const Index& index) const {
   });
 }
 
+Status Table::CheckUniqueKeys() const {
+  for (const Index& index : indexes) {
+    if (!index.is_unique || index.is_hidden || index.state != SchemaState::kWriteOnly) continue;
+    return MakeError(
+        errors::kCorruption,
+        "Table '{0}.{1}' cannot be written, because FORCE has brought back rows that repeat "
+        "values of its unique key '{2}'. Drop that key with ALTER TABLE, correct the rows, and add "
+        "the key again",
+        database, name, index.name);
+  }
+  return OkStatus();
+}
+
 Status Table::CheckLoadState(bool is_write) const {
   if (load_state == LoadState::kOpen || (load_state == LoadState::kReadOnly && !is_write)) {
     return OkStatus();

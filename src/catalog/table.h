@@ -161,6 +161,10 @@ struct Table {
   // Fails with kTableIsLoading unless `load_state` permits the access.
   Status CheckLoadState(bool is_write) const;
 
+  // Fails if rows that FORCE has brought back repeat a unique key. That index is then visible but
+  // not public, and the table can only be read.
+  Status CheckUniqueKeys() const;
+
   // Ignores case, and skips hidden columns.
   std::optional<uint32_t> FindColumn(std::string_view column_name) const;
   std::optional<uint32_t> FindColumnById(ColumnId column_id) const;

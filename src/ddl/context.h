@@ -32,6 +32,12 @@ struct Resources {
   LoadStageClient* load_stages = nullptr;
 };
 
+// The locks of GET_LOCK() that a connection holds.
+struct HeldUserLocks {
+  uint32_t connection_id = 0;
+  std::vector<std::string> names;
+};
+
 // The state of the client's session that a schema change depends on.
 struct SessionContext {
   std::string database;  // Empty if none is selected.
@@ -53,6 +59,7 @@ struct SessionContext {
   // Optional. Returns the next AUTO_INCREMENT value of a table, so that raising it blocks no write.
   std::function<StatusOr<execution::AutoIncrementValue>(const catalog::Table&)>
       read_auto_increment_value;
+  HeldUserLocks user_locks;
   // Optional. Polled while the statement waits. An error cancels the change if it can still be
   // rolled back, and then becomes the statement's result.
   std::function<Status()> check_interrupt;

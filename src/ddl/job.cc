@@ -5,6 +5,7 @@
 
 #include "access/data_session.h"
 #include "catalog/entry_format.h"
+#include "ddl/rewrite_history.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -17,6 +18,14 @@ std::string MakeJobKey(uint64_t id) { return fmt::format("{}{}", kJobPrefix, id)
 
 int64_t ConvertToMicroseconds(WallTime time) {
   return std::chrono::duration_cast<std::chrono::microseconds>(time.time_since_epoch()).count();
+}
+
+// Other jobs do not displace a rewrite, because a repair may need it.
+bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
+  const auto later_count =
+      std::count_if(jobs.upper_bound(job.id()), jobs.end(),
+                    [](const auto& entry) { return entry.second.has_rewrite(); });
+  return !job.rewrite().stale_partitions().empty() || std::cmp_less(later_count, kRetainedJobCount);
 }
 
 TableChange& FindOrAddChange(TableId table_id, Step& step) {
@@ -83,6 +92,7 @@ void AddEntries(const catalog::CatalogEditor& editor, Step& step) {
 StatusOr<uint64_t> JobEditor::StartJob(Job job) {
   const uint64_t id = snapshot_.catalog->version() + 1;
   job.set_id(id);
+  RecordRewrite(job);
   job.set_start_time_microseconds(ConvertToMicroseconds(now_));
   size_t job_count = snapshot_.jobs.size();
   for (const auto& [old_id, old_job] : snapshot_.jobs) {
@@ -91,7 +101,10 @@ StatusOr<uint64_t> JobEditor::StartJob(Job job) {
     const bool is_recent =
         ConvertToMicroseconds(now_ - std::chrono::seconds(2)) < old_job.end_time_microseconds();
     if (!HasEnded(old_job) || (is_recent && job_count <= 2 * kRetainedJobCount)) continue;
-    editor_.DeleteEntry(MakeJobKey(old_id));
+    const bool has_rewrite =
+        old_job.has_rewrite() && snapshot_.catalog->FindTable(old_job.table_id()) != nullptr;
+    if (!has_rewrite || !IsRewriteRetained(old_job, snapshot_.jobs))
+      editor_.DeleteEntry(MakeJobKey(old_id));
     --job_count;
   }
   TL_RETURN_IF_ERROR(PublishFirstStep(std::move(job)));
@@ -114,6 +127,7 @@ Status JobEditor::AdvanceJob(Job job) {
 
 Status JobEditor::RollBackJob(Job job, const Status& reason) {
   job.set_state(Job::ROLLING_BACK);
+  job.clear_rewrite();
   job.set_error(EncodeStatus(reason));
   job.clear_cursors();
   job.clear_owner_node_id();
@@ -164,6 +178,7 @@ Status JobEditor::PublishFirstStep(Job job) {
     job.clear_steps();
     job.clear_rollback_steps();
     job.clear_locked_table_ids();
+    job.clear_user_lock_names();
   }
   PutJob(std::move(job));
   return OkStatus();

@@ -70,6 +70,9 @@ StatusOr<uint64_t> JobClient::StartJob(Planner plan, StatementResult* result) {
     *result = builder.result();
     if (builder.job().steps().empty()) return 0;
     builder.job().set_token(token);
+    const HeldUserLocks& locks = session_.user_locks;
+    builder.job().set_connection_id(locks.connection_id);
+    builder.job().mutable_user_lock_names()->Assign(locks.names.begin(), locks.names.end());
     TL_ASSIGN_OR_RETURN(const uint64_t id,
                         JobEditor(*snapshot, builder.editor(), now).StartJob(builder.job()));
     status = store_.Submit(builder.editor());

@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "ddl/parallel.h"
+#include "ddl/rewrite_history.h"
 #include "ddl/row_task.h"
 #include "execution/backup_scan.h"
 #include "execution/fence_probe.h"
@@ -112,6 +113,12 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(FenceTables(job.steps(0)));
     if (!job.steps(0).tasks().empty()) failure = RunTaskSlice(next_job);
+  }
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  if (IsReversible(job)) failure.Update(CheckRewriteIsRepeatable(job, map->state()));
+  if (job.steps_size() == 2 && step.tasks_size() <= 1 &&
+      std::ranges::all_of(next_job.cursors(), IsFinished)) {
+    TL_RETURN_IF_ERROR(RetainFormerRows(map->state(), next_job));
   }
   if (!failure.ok() && !IsReversible(job) && !commits_load) return failure;
   const auto store_progress = [&](const Job& stored_job, JobEditor& editor) -> Status {

@@ -9,6 +9,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/context.h"
 #include "ddl/load_commit.h"
+#include "ddl/loss_repairer.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {
@@ -41,6 +42,7 @@ class JobRunner {
   CatalogStore& store_;
   std::set<uint64_t> running_job_ids_;
   LoadWatcher load_watcher_{resources_, store_};
+  LossRepairer loss_repairer_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
   io::FiberGroup fibers_;
 };

@@ -1,5 +1,6 @@
 #include "ddl/schema_service.h"
 
+#include <algorithm>
 #include <utility>
 #include <variant>
 
@@ -86,6 +87,16 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
   TL_ASSIGN_OR_RETURN(const uint64_t row_count,
                       run(statement.database, files, job, *task_service_));
   return StatementResult{row_count};
+}
+
+std::optional<uint32_t> SchemaService::FindConnectionWithJob(std::string_view lock_name) {
+  const StatusOr<SnapshotPointer> snapshot = store_->GetSnapshot();
+  if (!snapshot.ok()) return std::nullopt;  // No job runs.
+  for (const auto& [id, job] : (*snapshot)->jobs) {
+    if (job.state() == Job::RUNNING && std::ranges::count(job.user_lock_names(), lock_name) != 0)
+      return job.connection_id();
+  }
+  return std::nullopt;
 }
 
 StatusOr<bool> SchemaService::LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,

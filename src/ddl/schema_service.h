@@ -2,6 +2,7 @@
 #define TWINLEAF_DDL_SCHEMA_SERVICE_H_
 
 #include <memory>
+#include <optional>
 
 #include "base/status.h"
 #include "ddl/bulk_load.h"
@@ -32,6 +33,9 @@ class SchemaService {
                                     const SessionContext& session);
   StatusOr<StatementResult> Execute(const sql::BackupStatement& statement,
                                     const SessionContext& session);
+
+  // Returns the connection that started a running job under the user-level lock `lock_name`.
+  std::optional<uint32_t> FindConnectionWithJob(std::string_view lock_name);
 
   const Resources& resources() const { return resources_; }
 

@@ -231,6 +231,9 @@ class TransitionPlanner {
     RowTask& task = AddTask(RowTask::REWRITE_ROWS, "", step);
     for (const auto& [new_id, old_id] : transition_.converted_columns) task.add_column_ids(new_id);
     for (const catalog::ColumnId id : transition_.computed_columns) task.add_column_ids(id);
+    task.set_computes_shard_key(std::ranges::any_of(new_.shard_key, [this](uint32_t position) {
+      return transition_.computed_columns.contains(new_.columns[position].id);
+    }));
     return OkStatus();
   }
 

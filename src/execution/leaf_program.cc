@@ -41,6 +41,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadOwnWritesProgram();
     case ProgramKind::kFenceProbe:
       return LoadFenceProbeProgram();
+    case ProgramKind::kRepair:
+      return LoadRepairProgram();
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

@@ -24,6 +24,7 @@ enum class ProgramKind : uint8_t {
   kLoadGuard,
   kOwnWrites,
   kFenceProbe,
+  kRepair,
 };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
@@ -39,6 +40,7 @@ LoadedProgramPointer LoadBackupScanProgram();
 LoadedProgramPointer LoadKeyCheckProgram();
 LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
+LoadedProgramPointer LoadRepairProgram();
 LoadedProgramPointer LoadFenceProbeProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);

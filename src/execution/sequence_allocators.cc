@@ -88,8 +88,7 @@ StatusOr<ValueRange> SequenceAllocators::Claim(uint64_t floor, uint64_t count, C
     TL_RETURN_IF_ERROR(CheckAvailability());
     if (floor > kMaxSequenceValue) return ValueRange{floor, floor + 1};
     const ValueRange stripe = GetStripe(floor);
-    const auto owner =
-        static_cast<uint32_t>(stripe.begin / (stripe.end - stripe.begin) % allocator_count_);
+    const uint32_t owner = GetOwner(stripe);
     TL_ASSIGN_OR_RETURN(const std::optional<State> previous,
                         Advance(owner, floor, count, stripe.end, kind));
     floor = std::max(floor, previous ? previous->value : stripe.end);
@@ -137,6 +136,41 @@ StatusOr<uint64_t> SequenceAllocators::ReadMissedFloor(uint32_t owner) {
   return std::max(highest, floor);
 }
 
+Status SequenceAllocators::SkipLostValues(uint64_t floor,
+                                          absl::FunctionRef<bool(PartitionId)> has_lost_writes) {
+  is_repair_ = true;
+  TL_ASSIGN_OR_RETURN(const Summary summary, RaiseAll(0));
+  floor = std::max(floor, summary.highest);
+  // Claims cannot have passed the next stripe of an allocator that has lost nothing.
+  uint64_t next = floor;
+  for (uint32_t i = 0; i < allocator_count_; ++i, next = GetStripe(next).end) {
+    if (has_lost_writes(GetPartition(GetOwner(GetStripe(next))))) continue;
+    floor = next;
+    break;
+  }
+  TL_RETURN_IF_ERROR(RaiseAll(floor).status());
+  if (unavailable_allocators_.empty()) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "Partition {}, which allocates AUTO_INCREMENT values, is unavailable",
+                   GetPartition(*unavailable_allocators_.begin()));
+}
+
+StatusOr<ValueRange> SequenceAllocators::ClaimForRepair(uint64_t count) {
+  is_repair_ = true;
+  return Claim(1, count, ClaimKind::kPlain);
+}
+
+uint32_t SequenceAllocators::GetOwner(ValueRange stripe) const {
+  return static_cast<uint32_t>(stripe.begin / (stripe.end - stripe.begin) % allocator_count_);
+}
+
+// The allocators differ both in the quotient and in the remainder of their partition ids, so they
+// are on different pairs whether placement assigns partitions in ranges or in turn.
+PartitionId SequenceAllocators::GetPartition(uint32_t allocator) const {
+  const uint32_t stride = partition_count_ / allocator_count_;
+  return (sequence_id_ + allocator * stride + allocator % stride) % partition_count_;
+}
+
 Status SequenceAllocators::CheckAvailability() const {
   if (unavailable_allocators_.size() < allocator_count_) return OkStatus();
   return MakeError(errors::kRetryable,
@@ -146,11 +180,7 @@ Status SequenceAllocators::CheckAvailability() const {
 StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
     uint32_t allocator, uint64_t floor, uint64_t count, uint64_t limit, ClaimKind kind) {
   if (unavailable_allocators_.contains(allocator)) return std::nullopt;
-  // The allocators differ both in the quotient and in the remainder of their partition ids, so they
-  // are on different pairs whether placement assigns partitions in ranges or in turn.
-  const uint32_t stride = partition_count_ / allocator_count_;
-  const access::Target target{(sequence_id_ + allocator * stride + allocator % stride) %
-                              partition_count_};
+  const access::Target target{GetPartition(allocator)};
   std::string arguments;
   ByteWriter writer(&arguments);
   writer.WriteFixed(sequence_id_);
@@ -159,8 +189,9 @@ StatusOr<std::optional<SequenceAllocators::State>> SequenceAllocators::Advance(
   writer.WriteVarint(limit);
   writer.WriteBool(kind == ClaimKind::kLeased);
 
-  CallChannel channel(session_.get(), partition_count_,
-                      {.needs_outcome = false, .timeout = kAllocatorTimeout});
+  CallChannel channel(
+      session_.get(), partition_count_,
+      {.needs_outcome = false, .is_repair = is_repair_, .timeout = kAllocatorTimeout});
   std::optional<State> previous;
   const Status status = channel.Finish([&]() -> Status {
     TL_ASSIGN_OR_RETURN(const CallResultPointer result,

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_EXECUTION_SEQUENCE_ALLOCATORS_H_
 #define TWINLEAF_EXECUTION_SEQUENCE_ALLOCATORS_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -62,6 +64,12 @@ class SequenceAllocators {
   // is unavailable.
   StatusOr<Summary> RaiseFloor(uint64_t floor);
 
+  // These two also use the allocators in partitions that are being repaired. The first makes all
+  // allocators hand out nothing below `floor`, and nothing that the ones for which
+  // `has_lost_writes` holds may have handed out, as far as the others show that.
+  Status SkipLostValues(uint64_t floor, absl::FunctionRef<bool(PartitionId)> has_lost_writes);
+  StatusOr<ValueRange> ClaimForRepair(uint64_t count);
+
  private:
   struct State {
     uint64_t value = 0;
@@ -70,6 +78,9 @@ class SequenceAllocators {
 
   // Returns a value at or above the floor of every earlier RaiseFloor() that `owner` has missed.
   StatusOr<uint64_t> ReadMissedFloor(uint32_t owner);
+
+  uint32_t GetOwner(ValueRange stripe) const;
+  PartitionId GetPartition(uint32_t allocator) const;
 
   // Fails if all allocators are unavailable.
   Status CheckAvailability() const;
@@ -86,6 +97,7 @@ class SequenceAllocators {
   uint32_t allocator_count_;
   ProgramPointer program_;
   std::set<uint32_t> unavailable_allocators_;
+  bool is_repair_ = false;
 };
 
 }  // namespace twinleaf::execution

@@ -137,6 +137,11 @@ void SequenceCache::DiscardBlock(Sequence sequence) {
   block.was_discarded = true;
 }
 
+void SequenceCache::DiscardAllBlocks() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, block] : blocks_) block.next = std::max(block.next, block.end);
+}
+
 Status SequenceCache::ExtendBlock(access::DataClient& client, Sequence sequence, uint64_t floor,
                                   uint64_t count, Purpose purpose, Block& block,
                                   std::unique_lock<std::mutex>& lock) const {

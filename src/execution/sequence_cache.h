@@ -48,6 +48,7 @@ class SequenceCache {
   // Drops the cached block, after one of its values turned out to have been inserted explicitly
   // through another aggregator.
   void DiscardBlock(Sequence sequence);
+  void DiscardAllBlocks();
 
  private:
   struct Block {

@@ -53,6 +53,14 @@ void AppendIndexKeyPart(const Value& value, const catalog::Column& column, uint3
   }
 }
 
+size_t CountStoredColumns(std::string_view row_value) {
+  ByteReader reader(row_value);
+  reader.ReadFixed<uint8_t>();
+  size_t count = 0;
+  for (Value value; reader.ok() && !reader.empty(); ++count) ReadValue(reader, &value);
+  return count;
+}
+
 Status EntryDecoder::DecodeColumns(std::string_view entry_value, std::span<Value> slots) const {
   ByteReader reader(entry_value);
   if (const auto version = reader.ReadFixed<uint8_t>(); version != kEntryFormatVersion) {

@@ -29,6 +29,9 @@ inline bool HasMovableRows(const catalog::Table& table) {
 void AppendIndexKeyPart(const Value& value, const catalog::Column& column, uint32_t prefix_length,
                         std::string* key);
 
+// Returns the lowest ColumnId that the value of a primary entry is too old to have.
+size_t CountStoredColumns(std::string_view row_value);
+
 // Decodes some columns of the entries of one index.
 class EntryDecoder {
  public:

@@ -12,7 +12,9 @@ void AddCopyReport(const Partition& partition, NodeId node_id, const CopyStatus&
   if (copy == partition.copies().end()) return;
   status.copies[node_id] = report;
   const bool is_serving = report.state() == CopyStatus::SERVING;
-  if (is_serving && node_id == partition.primary_node_id()) status.is_serving = true;
+  if (is_serving && node_id == partition.primary_node_id()) {
+    status.is_serving = partition.unrepaired_epoch() == 0;
+  }
   if (copy->in_sync() && (is_serving || report.state() == CopyStatus::REPLICATING)) {
     ++status.live_copy_count;
   }

@@ -317,7 +317,15 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   Copy* survivor = FindMutableCopy(node_id, partition);
   const LeafState leaf = get_leaf(node_id);
   if (survivor == nullptr || leaf.is_down) return false;
-  for (Copy& copy : *partition->mutable_copies()) copy.set_in_sync(&copy == survivor);
+  const Epoch missed_epoch =
+      survivor->in_sync() ? partition->epoch() + 1 : std::max<Epoch>(survivor->drop_epoch(), 1);
+  if (partition->unrepaired_epoch() == 0 || missed_epoch < partition->unrepaired_epoch()) {
+    partition->set_unrepaired_epoch(missed_epoch);
+  }
+  for (Copy& copy : *partition->mutable_copies()) {
+    if (&copy != survivor) MarkOutOfSync(&copy, partition);
+  }
+  survivor->set_in_sync(true);
   survivor->set_boot_id(leaf.boot_id);
   SetPrimary(node_id, partition);
   partition->set_loss_epoch(partition->epoch());

@@ -74,6 +74,7 @@ std::vector<PartitionMove> ListMoves(const ClusterState& state, const std::vecto
 bool IsSettled(const ClusterState& state, const Partition& partition, const Node* home) {
   const auto get_leaf = MakeLeafLookup(state);
   if (home == nullptr || !IsServing(partition, get_leaf)) return false;
+  if (partition.unrepaired_epoch() != 0) return false;
   const Node* partner = FindNode(state, home->partner_id());
   for (const Copy& copy : partition.copies()) {
     if (copy.node_id() != home->id() && copy.node_id() != home->partner_id()) return false;

@@ -441,6 +441,41 @@ TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
   }
 }
 
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatOnlyAnErrorHasRevealed) {
+  StartPair();
+  const Image image = leaf_->disk().CaptureImage();
+  CommitWithoutReply();
+  const Status status =
+      cluster_->RunClient(cluster_->GetAggregator(0), [](access::DataClient& client) {
+        const auto session = client.CreateSession();
+        session->BeginTransaction(access::Isolation::kRepeatableRead);
+        return test_support::RunScript(*session, {{Step::Kind::kRequireAbsent, 0, "key"}}).status();
+      });
+  ASSERT_EQ(GetErrorCode(status), errors::kDuplicateEntry);
+  ExpectVetoOfOldDisk(*leaf_, image, *partner_);
+}
+
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatWasReadFromTheFormerPrimary) {
+  StartPair();
+  const Image image = partner_->disk().CaptureImage();
+  CommitWithoutReply();
+  const auto read_after_move = [&](access::DataClient& client) -> Status {
+    const auto session = client.CreateSession();
+    session->BeginTransaction(access::Isolation::kRepeatableRead);
+    TL_RETURN_IF_ERROR(session->AcquireTransactionSnapshot());
+    leaf_->RequestStop();
+    while (&cluster_->GetPrimary(0) == leaf_) io::SleepFiber(10us);
+    partner_->LosePower();
+    io::SleepFiber(20ms);
+    TL_ASSIGN_OR_RETURN(const auto rows,
+                        test_support::RunScript(*session, {{Step::Kind::kGet, 0, "key"}}));
+    EXPECT_EQ(rows.size(), 1);
+    return OkStatus();
+  };
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(0), read_after_move), OkStatus());
+  ExpectVetoOfOldDisk(*partner_, image, *leaf_);
+}
+
 TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileItIsAlone) {
   cluster_ = std::make_unique<SimulatedCluster>(ClusterOptions{});
   SimulatedNode& first = cluster_->GetAggregator(0);
@@ -641,6 +676,73 @@ TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
   EXPECT_EQ(ForceChange(NodeChange::ATTACH, *partner_), OkStatus());
   ExpectServiceWithin(1s);
   ExpectHealthy();
+}
+
+// The commit record is lazy, so the replica dies with only the prepare record.
+TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
+  for (const bool is_anchor_forced : {true, false}) {
+    StartPair({.aggregator_count = 5});
+    const PartitionId other_id = FindPartitionOfOtherPair();
+    SimulatedNode& primary = cluster_->GetPrimary(is_anchor_forced ? 0 : other_id);
+    SimulatedNode& replica = *cluster_->FindPartner(primary);
+    const auto write_both = [&](access::DataClient& client) {
+      return test_support::RunScript(*client.CreateSession(),
+                                     {{Step::Kind::kPut, 0, "key", "value"},
+                                      {Step::Kind::kPut, other_id, "key", "value"}})
+          .status();
+    };
+    ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(0), write_both), OkStatus());
+    replica.Kill();
+    cluster_->RunFor(200s);  // Longer than two sweeps of the outcomes.
+    primary.Kill();
+    cluster_->StartNode(replica);
+    cluster_->RunFor(2s);
+    ASSERT_EQ(ForceChange(NodeChange::DETACH, primary), OkStatus());
+    cluster_->RunFor(5s);
+    for (const PartitionId id : {PartitionId{0}, other_id}) {
+      EXPECT_EQ(RunStep({Step::Kind::kGet, id, "key"}).value_or("error"), "value");
+    }
+  }
+}
+
+TEST_F(RestartTest, ForceDoesNotCommitAWriteThatWasRefused) {
+  StartPair();
+  std::optional<Status> status;
+  cluster_->GetAggregator(1).StartClient(0, [&](access::DataClient& client) {
+    const auto session = client.CreateSession();
+    session->BeginTransaction({});
+    EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, "key", "value"}}).ok());
+    cluster_->fabric().SetBlocked(leaf_->name(), partner_->name(), true);
+    status = session->Commit();
+  });
+  cluster_->RunFor(50ms);
+  leaf_->LosePower();
+  cluster_->fabric().BreakConnections(leaf_->name(), partner_->name());
+  cluster_->fabric().Heal();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return status.has_value(); }));
+  ASSERT_EQ(GetErrorCode(*status), errors::kRetryable);
+  partner_->Kill();
+  cluster_->StartNode(*leaf_);
+  cluster_->RunFor(2s);
+  ASSERT_EQ(ForceChange(NodeChange::REMOVE, *partner_), OkStatus());
+  ExpectServiceWithin(1s);
+  EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "");
+}
+
+TEST_F(RestartTest, CopiesThatAForcedMasterDoesNotKnowCanBeChosen) {
+  StartPair({.aggregator_count = 3, .leaf_count = 2});
+  SimulatedNode& survivor = cluster_->GetAggregator(0);
+  survivor.Kill();
+  for (int i = 0; i < 2; ++i) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/false));
+  cluster_->RunFor(20s);
+  WriteEveryPartition(/*aggregator_index=*/1);
+  CutAllPower();
+  cluster_->StartNode(survivor);
+  ASSERT_EQ(cluster_->BecomeMaster(survivor, /*force=*/true), OkStatus());
+  for (SimulatedNode* leaf : cluster_->leaves()) cluster_->StartNode(*leaf);
+  cluster_->RunFor(20s);
+  EXPECT_EQ(ForceChange(NodeChange::ATTACH, cluster_->GetLeaf(2)), OkStatus());
+  ExpectServiceWithin(3s);
 }
 
 TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {

@@ -204,6 +204,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     return total->matched_rows;
   };
   const ddl::SessionContext context{
+      .user_locks = session.user_locks().ListLocks(),
       .check_interrupt = [&session] { return session.CheckInterrupt(); }};
   TL_RETURN_IF_ERROR(
       session.thread().schema_service().LoadSortedRuns(table, load_rows, context).status());

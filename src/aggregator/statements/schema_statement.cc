@@ -129,6 +129,7 @@ StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Se
           [&session](const catalog::Table& table) {
             return execution::ReadAutoIncrementValue(session.thread().data_client(), table);
           },
+      .user_locks = session.user_locks().ListLocks(),
       .check_interrupt = [&] { return is_interruptible ? session.CheckInterrupt() : OkStatus(); }};
   return session.thread().schema_service().Execute(statement, context);
 }

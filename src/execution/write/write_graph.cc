@@ -77,6 +77,7 @@ StatusOr<const WritableTable*> WriteGraph::AddTarget(const plan::WriteTarget& wr
     if (entry != vertices_.end()) entry->second.table.change_rules = rules;
   }
   for (const auto& [id, vertex] : vertices_) {
+    TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckUniqueKeys());
     TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckLoadState(
         /*is_write=*/&vertex == &target || vertex.table.is_cascade_target));
   }

@@ -93,10 +93,10 @@ void CommitParticipant::ReportToLeaf(rpc::Endpoint receiver, ResolveReply reply)
 
 CommitParticipant::CommitParticipant(ShardState* shard)
     : shard_(shard),
-      resolver_(shard->environment, shard->control,
-                [this](rpc::Endpoint receiver, const Resolve& message) {
-                  SendToLeaf(receiver, message);
-                }),
+      resolver_(
+          shard->environment, shard->control,
+          [this](rpc::Endpoint receiver, const Resolve& message) { SendToLeaf(receiver, message); },
+          [shard](rpc::Endpoint receiver) { shard->transport->CloseLink(receiver); }),
       sweeper_(shard, &resolver_),
       fibers_(shard->environment.loop) {}
 
@@ -531,6 +531,9 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           ProvePrimacy(*partition, request.transaction);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
+        reply.is_outcome_needed =
+            request.transaction.start_timestamp <= partition->epoch_timestamp() &&
+            HasStaleCopy(shard_->control->GetMap()->GetPartition(target.id));
         acknowledgements_.push_back(
             {sender, peer == nullptr ? 0 : peer->id, partition, partition->last_lsn(), reply});
         continue;

@@ -110,7 +110,10 @@ class Partition {
   // for the client.
   Status ReportReadError(Status status);
 
-  void HandleEpochChanged(Epoch epoch) { epoch_ = epoch; }
+  void HandleEpochChanged(Epoch epoch) {
+    epoch_ = epoch;
+    epoch_change_timestamp_ = clock_->latest();
+  }
   void HandleCommitted(Lsn lsn);
   void HandleLeaseRestored() { WakeWaiters(committed_lsn_); }
   // Also lowers the ceiling to the timestamps in use, so that the next primary need not wait.

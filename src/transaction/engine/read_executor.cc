@@ -135,7 +135,7 @@ class ReadExecutor::Read final : public Operation {
       Reply reply{.status = status, .partitions = {{refused_id_}}};
       SendReply(reply);
     } else if (!status.ok()) {
-      SendStatus(status);
+      SendChunk({.status = status});
     } else {
       SendChunk({.chunk = output_});
     }
@@ -157,12 +157,18 @@ class ReadExecutor::Read final : public Operation {
   }
 
  private:
-  void SendChunk(Reply reply) const {
+  // An error can reveal rows too. The pinned term of a partition may have ended since.
+  void AddReadPositions(Reply& reply) const {
+    if (snapshot_ == nullptr) return;
     for (const Call::Target& target : call_->targets) {
-      if (const auto& partition = shard_.FindPartition(target.partition.id)) {
-        reply.read_positions.push_back(partition->DescribePosition());
-      }
+      const auto pinned = snapshot_->partitions().find(target.partition.id);
+      if (pinned == snapshot_->partitions().end()) continue;
+      reply.read_positions.push_back(pinned->second.partition->DescribePosition());
     }
+  }
+
+  void SendChunk(Reply reply) const {
+    AddReadPositions(reply);
     SendReply(reply);
   }
 

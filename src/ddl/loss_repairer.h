@@ -1,0 +1,53 @@
+#ifndef TWINLEAF_DDL_LOSS_REPAIRER_H_
+#define TWINLEAF_DDL_LOSS_REPAIRER_H_
+
+#include <cstdint>
+#include <optional>
+#include <set>
+
+#include "base/weak_pointer.h"
+#include "ddl/catalog_store.h"
+#include "ddl/context.h"
+#include "io/fiber.h"
+
+namespace twinleaf::ddl {
+
+// FORCE takes single partitions back, and closes them to clients. While this node is the master,
+// this class repairs each table (table_repair.h) and then opens them. A new master starts again. It
+// also deletes the former rows that no repair can need any more (rewrite_history.h).
+class LossRepairer {
+ public:
+  // Both arguments must outlive this object.
+  LossRepairer(const Resources& resources, CatalogStore& store);
+
+ private:
+  const topology::ClusterState& GetState() const;
+  bool IsMaster() const;
+  bool NeedsRepair() const;
+  // Returns an ended job whose former rows can be deleted, if there is one.
+  std::optional<Job> FindJobWithUnneededRows();
+  bool HasWork();
+
+  void HandleMapChange();
+  Status RepairTables();
+  // Fails once the repair for `loss_epoch_sum` is not this node's to continue.
+  Status CheckRepair(uint64_t loss_epoch_sum) const;
+  // Their progress in the unrepaired partitions may be lost.
+  Status RollBackReversibleJobs();
+  Status RepairCurrentTable(TableId id, const topology::ClusterState& state);
+  // Makes the indexes `index_ids` of a table unreadable. See catalog::Table::CheckUniqueKeys().
+  Status DisableIndexes(TableId id, const std::set<catalog::StorageId>& index_ids);
+  Status DeleteFormerRows(const Job& job);
+
+  const Resources& resources_;
+  CatalogStore& store_;
+  // Of the latest map.
+  uint64_t loss_epoch_sum_ = 0;
+  bool is_running_ = false;
+  WeakPointerFactory<LossRepairer> weak_factory_{this};
+  io::FiberGroup fibers_;
+};
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_LOSS_REPAIRER_H_

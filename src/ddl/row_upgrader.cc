@@ -1,0 +1,93 @@
+#include "ddl/row_upgrader.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "ddl/column_definition.h"
+#include "execution/write/transitional_columns.h"
+#include "types/conversion.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+bool IsKeyColumn(const catalog::Table& table, uint32_t position) {
+  return std::ranges::count(table.shard_key, position) != 0 ||
+         std::ranges::count(table.GetPrimaryIndex().columns, position,
+                            &catalog::IndexColumn::position) != 0;
+}
+
+}  // namespace
+
+Status RowUpgrader::AddRewrite(const Rewrite& rewrite, catalog::TablePointer definition,
+                               const io::Environment& environment) {
+  const catalog::Table& table = *definition;
+  rewrites_.push_back({std::move(definition),
+                       {table, table.GetPrimaryIndex()},
+                       execution::MakeChangeContext(table, environment.clock->GetWallTime(),
+                                                    (*environment.random)())});
+  rewrites_.back().evaluation.strict = false;
+  for (const catalog::ColumnId id : rewrite.task().column_ids()) {
+    Assignment assignment{*table.FindColumnById(id)};
+    if (const auto& text = table.columns[assignment.position].generation_expression) {
+      TL_ASSIGN_OR_RETURN(assignment.value, BindStoredExpression(*text, table));
+    }
+    rewrites_.back().assignments.push_back(std::move(assignment));
+  }
+  return OkStatus();
+}
+
+StatusOr<Row> RowUpgrader::UpgradeRow(std::string value, const execution::IndexCodec& codec,
+                                      NumberGenerator generate_number) {
+  const catalog::Table& table = codec.table();
+  for (BoundRewrite& rewrite : rewrites_) {
+    if (rewrite.definition->next_column_id > table.next_column_id) break;
+    TL_RETURN_IF_ERROR(RepeatRewrite(rewrite, generate_number, &value));
+  }
+  Row row;
+  TL_RETURN_IF_ERROR(codec.DecodeValue(value, &row));
+  for (uint32_t position = 0; position < row.size(); ++position) {
+    const catalog::Column& column = table.columns[position];
+    if (column.is_hidden || IsKeyColumn(table, position)) continue;
+    // Only these can become narrower without a rewrite.
+    const DataType& type = column.type;
+    const bool has_size =
+        (type.IsInteger() && type.id <= TypeId::kBigInt) || (type.IsString() && !type.HasMembers());
+    if (!has_size && !row[position].is_null()) continue;
+    ConversionContext conversion;
+    conversion.strict = false;
+    TL_RETURN_IF_ERROR(
+        AssignToColumn(column.type, column.type, {column.name}, conversion, &row[position]));
+  }
+  return row;
+}
+
+Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generate_number,
+                                  std::string* value) {
+  const size_t column_count = execution::CountStoredColumns(*value);
+  if (column_count > rewrite.definition->next_column_id) return OkStatus();
+  Row row;
+  TL_RETURN_IF_ERROR(rewrite.codec.DecodeValue(*value, &row));
+  for (const auto& [position, expression] : rewrite.assignments) {
+    const catalog::Column& column = rewrite.definition->columns[position];
+    if (expression != nullptr && column.id >= column_count) {
+      TL_RETURN_IF_ERROR(expression->Evaluate(row, rewrite.evaluation, &row[position]));
+    } else if (expression == nullptr && row[position].is_null()) {
+      TL_ASSIGN_OR_RETURN(row[position], generate_number(column.id));
+    } else {
+      continue;
+    }
+    const DataType type =
+        expression != nullptr ? expression->type() : DataType::BigInt(/*is_unsigned=*/true);
+    const bool converts =
+        expression != nullptr && expression->kind() == expression::ExpressionKind::kColumn;
+    const auto assign = converts ? execution::ConvertStoredValue : AssignToColumn;
+    // Invalid JSON has no nearest value.
+    if (!assign(type, column.type, {column.name}, rewrite.evaluation, &row[position]).ok()) {
+      row[position] = column.type.nullable ? Value::Null() : GetZeroValue(column.type);
+    }
+  }
+  rewrite.codec.EncodeValue(row, value);
+  return OkStatus();
+}
+
+}  // namespace twinleaf::ddl

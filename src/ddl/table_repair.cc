@@ -1,0 +1,377 @@
+#include "ddl/table_repair.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "ddl/parallel.h"
+#include "ddl/rewrite_history.h"
+#include "ddl/row_upgrader.h"
+#include "execution/repair_access.h"
+#include "execution/schema_change.h"
+#include "execution/sequence_allocators.h"
+#include "io/fiber.h"
+#include "types/conversion.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::Index;
+using catalog::StorageId;
+using execution::IndexCodec;
+using execution::RepairTransaction;
+using execution::StoredEntry;
+using Entries = std::vector<StoredEntry>;
+using Values = std::vector<std::optional<std::string>>;
+
+constexpr uint32_t kMaxBatchEntryCount = 1024;
+constexpr size_t kConcurrentPartitionCount = 8;
+constexpr uint64_t kClaimedNumberCount = 16;
+
+StatusOr<Value> GenerateNoNumber(catalog::ColumnId /*id*/) { return Value::Null(); }
+
+class TableRepair {
+ public:
+  TableRepair(const Resources& resources, const topology::ClusterState& state,
+              const catalog::Table& table, absl::FunctionRef<Status()> check_cancellation)
+      : environment_(resources.environment),
+        client_(*resources.data_client),
+        state_(state),
+        table_(table),
+        check_cancellation_(check_cancellation),
+        primary_(table, table.GetPrimaryIndex()) {
+    for (PartitionId id = 0; id < client_.GetPartitionCount(); ++id) {
+      all_partitions_.push_back(id);
+      if (IsUnrepaired(id)) unrepaired_partitions_.push_back(id);
+    }
+  }
+
+  StatusOr<std::set<StorageId>> Run(const JobMap& jobs) {
+    TL_RETURN_IF_ERROR(LoadRewrites(jobs));
+    for (uint32_t position = 0; position < table_.columns.size(); ++position) {
+      if (table_.columns[position].sequence_id != 0) TL_RETURN_IF_ERROR(RaiseSequence(position));
+    }
+    for (size_t i = 0; i < key_changes_.size(); ++i) {
+      TL_RETURN_IF_ERROR(RepeatKeyChange(
+          key_changes_[i], i + 1 < key_changes_.size() ? *key_changes_[i + 1].definition : table_));
+    }
+    TL_RETURN_IF_ERROR(UpgradeRows());
+    if (table_.is_reference) TL_RETURN_IF_ERROR(CopyReferenceRows());
+    // The hidden index of the primary key comes first, because its repair can delete rows.
+    for (const bool is_hidden : {true, false}) {
+      for (const Index& index : std::span(table_.indexes).subspan(1)) {
+        if (index.is_hidden != is_hidden || index.state != catalog::SchemaState::kPublic) continue;
+        const IndexCodec codec(table_, index);
+        TL_RETURN_IF_ERROR(DeleteObsoleteEntries(codec));
+        TL_RETURN_IF_ERROR(AddMissingEntries(codec));
+      }
+    }
+    if (!obsolete_ranges_.empty())
+      TL_RETURN_IF_ERROR(client_.FenceTable({table_.id, 0}, obsolete_ranges_));
+    return std::move(violated_index_ids_);
+  }
+
+ private:
+  struct KeyChange {
+    const Rewrite* rewrite = nullptr;
+    catalog::TablePointer definition;
+  };
+  using BatchVisitor = absl::FunctionRef<Status(const Entries&, RepairTransaction&)>;
+
+  Epoch GetUnrepairedEpoch(PartitionId id) const {
+    return state_.partitions(static_cast<int>(id)).unrepaired_epoch();
+  }
+  bool IsUnrepaired(PartitionId id) const { return GetUnrepairedEpoch(id) != 0; }
+
+  // `source` is the entry from which `row` was decoded.
+  StoredEntry EncodeEntry(const IndexCodec& codec, const Row& row,
+                          const StoredEntry& source) const {
+    StoredEntry entry{table_.is_reference ? source.partition
+                                          : codec.GetPartition(row, all_partitions_.size())};
+    codec.EncodeKey(row, &entry.key);
+    codec.EncodeValue(row, &entry.value);
+    return entry;
+  }
+
+  StatusOr<StoredEntry> ConvertEntry(const IndexCodec& source_codec, const StoredEntry& source,
+                                     const IndexCodec& codec) const {
+    Row row;
+    TL_RETURN_IF_ERROR(source_codec.DecodeValue(source.value, &row));
+    return EncodeEntry(codec, row, source);
+  }
+
+  // Calls `visit` for each batch of entries, and commits what it has written.
+  Status VisitEntries(std::span<const PartitionId> partitions, StorageId id,
+                      BatchVisitor visit) const {
+    return RunInParallel(environment_.loop, partitions.size(), kConcurrentPartitionCount,
+                         [&](size_t index) -> Status {
+                           KeyRange range = execution::GetStorageRange(id);
+                           for (uint32_t max_count = kMaxBatchEntryCount;
+                                range.begin != range.end;) {
+                             TL_RETURN_IF_ERROR(check_cancellation_());
+                             Status status = VisitBatch(partitions[index], max_count, visit, range);
+                             if (status.ok()) {
+                               max_count = std::min(2 * max_count, kMaxBatchEntryCount);
+                               continue;
+                             }
+                             // Large rows can exceed a limit of the transaction.
+                             if (HasErrorCode(status, errors::kStaleSchema) ||
+                                 (!IsTransient(status) && max_count == 1))
+                               return status;
+                             max_count = std::max(max_count / 4, 1U);
+                             io::SleepFiber(kRetryDelay);
+                           }
+                           return OkStatus();
+                         });
+  }
+
+  Status VisitBatch(PartitionId partition, uint32_t max_count, BatchVisitor visit,
+                    KeyRange& range) const {
+    RepairTransaction scan(client_, table_);
+    const StatusOr<Entries> entries = scan.ScanEntries(partition, range, max_count);
+    TL_RETURN_IF_ERROR(scan.Finish(entries.status()));
+    RepairTransaction transaction(client_, table_);
+    Status status = visit(*entries, transaction);
+    // Another master may have ended the repair, after which clients change the entries.
+    status.Update(check_cancellation_());
+    TL_RETURN_IF_ERROR(transaction.Finish(std::move(status)));
+    range.begin = entries->empty() ? range.end : entries->back().key + '\0';
+    return OkStatus();
+  }
+
+  Status LoadRewrites(const JobMap& jobs) {
+    // A key change is of no use once the table's rows have been replaced, as by TRUNCATE.
+    const auto continue_key_changes = [this](const catalog::Table& next) {
+      if (!key_changes_.empty() &&
+          FindNewPrimaryIndex(*key_changes_.back().definition)->id != next.GetPrimaryIndex().id) {
+        key_changes_.clear();
+      }
+    };
+    for (const auto& [id, job] : jobs) {
+      if (job.table_id() != table_.id || !job.has_rewrite() || IsReversible(job)) continue;
+      TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
+                          catalog::DecodeTable(job.rewrite().definition()));
+      TL_RETURN_IF_ERROR(upgrader_.AddRewrite(job.rewrite(), definition, environment_));
+      if (FindNewPrimaryIndex(*definition) == nullptr) continue;
+      continue_key_changes(*definition);
+      key_changes_.push_back({&job.rewrite(), definition});
+      for (const Index& index : definition->indexes) {
+        const bool is_retained = index.id == definition->GetPrimaryIndex().id &&
+                                 !job.rewrite().stale_partitions().empty();
+        if (!HasEnded(job) || index.shadow || is_retained) continue;
+        obsolete_ranges_.push_back(execution::GetStorageRange(index.id));
+      }
+    }
+    continue_key_changes(table_);
+    return OkStatus();
+  }
+
+  Status RaiseSequence(uint32_t position) {
+    Int128 maximum = 0;
+    const auto update_maximum = [&](const Entries& entries, RepairTransaction&) -> Status {
+      for (const StoredEntry& entry : entries) {
+        TL_ASSIGN_OR_RETURN(const Row row,
+                            upgrader_.UpgradeRow(entry.value, primary_, GenerateNoNumber));
+        if (!row[position].is_null()) maximum = std::max(maximum, ConvertToInteger(row[position]));
+      }
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(VisitEntries(all_partitions_, primary_.index().id, update_maximum));
+    for (const KeyChange& change : key_changes_) {
+      TL_RETURN_IF_ERROR(
+          VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, update_maximum));
+    }
+    const auto floor =
+        static_cast<uint64_t>(std::min<Int128>(maximum, execution::kMaxSequenceValue)) + 1;
+    return execution::SequenceAllocators(client_, {table_, position})
+        .SkipLostValues(floor, [this](PartitionId id) { return IsUnrepaired(id); });
+  }
+
+  StatusOr<Row> UpgradeRow(const StoredEntry& entry, const IndexCodec& codec) {
+    return upgrader_.UpgradeRow(
+        entry.value, codec, [this](catalog::ColumnId id) -> StatusOr<Value> {
+          const std::optional<uint32_t> position = table_.FindColumnById(id);
+          if (!position || table_.columns[*position].sequence_id == 0) return Value::Null();
+          execution::ValueRange& numbers = claimed_numbers_[id];
+          if (numbers.begin == numbers.end) {
+            TL_ASSIGN_OR_RETURN(numbers, execution::SequenceAllocators(client_, {table_, *position})
+                                             .ClaimForRepair(kClaimedNumberCount));
+          }
+          return Value::Uint(numbers.begin++);
+        });
+  }
+
+  // Copies the former rows that the change has moved to a partition which has lost them.
+  Status RepeatKeyChange(const KeyChange& change, const catalog::Table& target) {
+    const IndexCodec codec(target, target.GetPrimaryIndex());
+    const auto copy_rows = [&](const Entries& former_rows,
+                               RepairTransaction& transaction) -> Status {
+      Entries rows;
+      for (const StoredEntry& former : former_rows) {
+        TL_ASSIGN_OR_RETURN(const Row row, UpgradeRow(former, codec));
+        StoredEntry entry = EncodeEntry(codec, row, former);
+        if (MayHaveMissedRewrite(*change.rewrite, state_, entry.partition))
+          rows.push_back(std::move(entry));
+      }
+      TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(rows));
+      for (size_t i = 0; i < rows.size(); ++i) {
+        if (!values[i]) transaction.PutEntry(rows[i]);
+      }
+      return OkStatus();
+    };
+    return VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, copy_rows);
+  }
+
+  Status UpgradeRows() {
+    const auto upgrade = [&](const Entries& rows, RepairTransaction& transaction) -> Status {
+      for (const StoredEntry& stored : rows) {
+        TL_ASSIGN_OR_RETURN(const StoredEntry unchanged, ConvertEntry(primary_, stored, primary_));
+        TL_ASSIGN_OR_RETURN(const Row row, UpgradeRow(stored, primary_));
+        const StoredEntry upgraded = EncodeEntry(primary_, row, stored);
+        if (upgraded != unchanged) transaction.PutEntry(upgraded);
+      }
+      return OkStatus();
+    };
+    return VisitEntries(unrepaired_partitions_, primary_.index().id, upgrade);
+  }
+
+  // Gives each unrepaired partition the rows of the partition that has lost the least.
+  Status CopyReferenceRows() {
+    const PartitionId source = std::ranges::max(all_partitions_, {}, [this](PartitionId id) {
+      return std::pair(!IsUnrepaired(id), GetUnrepairedEpoch(id));
+    });
+    const auto relocate = [](Entries entries, PartitionId partition) {
+      for (StoredEntry& entry : entries) entry.partition = partition;
+      return entries;
+    };
+    const auto delete_surplus = [&](const Entries& rows, RepairTransaction& transaction) -> Status {
+      TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(relocate(rows, source)));
+      for (size_t i = 0; i < rows.size(); ++i) {
+        if (!values[i]) transaction.DeleteEntry(rows[i]);
+      }
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(VisitEntries(unrepaired_partitions_, primary_.index().id, delete_surplus));
+    return RunInParallel(environment_.loop, unrepaired_partitions_.size(),
+                         kConcurrentPartitionCount, [&](size_t index) {
+                           const auto copy_rows = [&](const Entries& source_rows,
+                                                      RepairTransaction& transaction) -> Status {
+                             const Entries rows =
+                                 relocate(source_rows, unrepaired_partitions_[index]);
+                             TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(rows));
+                             for (size_t i = 0; i < rows.size(); ++i) {
+                               if (values[i] != rows[i].value) transaction.PutEntry(rows[i]);
+                             }
+                             return OkStatus();
+                           };
+                           return VisitEntries({&source, 1}, primary_.index().id, copy_rows);
+                         });
+  }
+
+  std::span<const PartitionId> GetAffectedPartitions(const Index& index) const {
+    return index.is_global ? all_partitions_ : unrepaired_partitions_;
+  }
+
+  // Returns the counterparts of `sources` in `codec`, and removes each pair that lies only in
+  // partitions which have lost nothing.
+  StatusOr<Entries> SelectCounterparts(const IndexCodec& source_codec, const IndexCodec& codec,
+                                       Entries& sources) const {
+    Entries counterparts;
+    for (StoredEntry& source : std::exchange(sources, {})) {
+      TL_ASSIGN_OR_RETURN(StoredEntry counterpart, ConvertEntry(source_codec, source, codec));
+      if (!IsUnrepaired(source.partition) && !IsUnrepaired(counterpart.partition)) continue;
+      sources.push_back(std::move(source));
+      counterparts.push_back(std::move(counterpart));
+    }
+    return counterparts;
+  }
+
+  Status DeleteObsoleteEntries(const IndexCodec& codec) {
+    const auto delete_entries = [&](Entries entries, RepairTransaction& transaction) -> Status {
+      TL_ASSIGN_OR_RETURN(Entries rows, SelectCounterparts(codec, primary_, entries));
+      TL_ASSIGN_OR_RETURN(Values values, transaction.ReadValues(rows));
+      TL_ASSIGN_OR_RETURN(const Values locked_values, transaction.ReadValues(entries));
+      for (size_t i = 0; i < rows.size(); ++i) {
+        if (locked_values[i] != entries[i].value) continue;
+        if (values[i]) {
+          rows[i].value = *std::move(values[i]);
+          TL_ASSIGN_OR_RETURN(const StoredEntry expected, ConvertEntry(primary_, rows[i], codec));
+          if (expected == entries[i]) continue;
+        }
+        transaction.DeleteEntry(entries[i]);
+      }
+      return OkStatus();
+    };
+    return VisitEntries(GetAffectedPartitions(codec.index()), codec.index().id, delete_entries);
+  }
+
+  Status AddMissingEntries(const IndexCodec& codec) {
+    const auto add_entries = [&](Entries rows, RepairTransaction& transaction) -> Status {
+      TL_ASSIGN_OR_RETURN(const Entries entries, SelectCounterparts(primary_, codec, rows));
+      TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(entries));
+      std::map<std::string, std::optional<std::string>> values_by_key;
+      for (size_t i = 0; i < rows.size(); ++i) {
+        std::optional<std::string>& value =
+            values_by_key.try_emplace(entries[i].key, values[i]).first->second;
+        if (value == entries[i].value) continue;
+        if (value) {
+          TL_ASSIGN_OR_RETURN(
+              const bool is_key_free,
+              ResolveDuplicate(codec, rows[i], {entries[i].partition, entries[i].key, *value},
+                               transaction));
+          if (!is_key_free) continue;
+        }
+        transaction.PutEntry(entries[i]);
+        value = entries[i].value;
+      }
+      return OkStatus();
+    };
+    return VisitEntries(GetAffectedPartitions(codec.index()), primary_.index().id, add_entries);
+  }
+
+  // `row` has the unique key of `other_entry`. Returns whether that entry's row is deleted.
+  StatusOr<bool> ResolveDuplicate(const IndexCodec& codec, const StoredEntry& row,
+                                  const StoredEntry& other_entry, RepairTransaction& transaction) {
+    if (!codec.index().is_hidden) {
+      violated_index_ids_.insert(codec.index().id);
+      return false;
+    }
+    // One primary key means one row. It has left an unrepaired partition, which has lost that
+    // write.
+    TL_ASSIGN_OR_RETURN(const StoredEntry other_row, ConvertEntry(codec, other_entry, primary_));
+    transaction.DeleteEntry(IsUnrepaired(row.partition) ? row : other_row);
+    return !IsUnrepaired(row.partition);
+  }
+
+  const io::Environment& environment_;
+  access::DataClient& client_;
+  const topology::ClusterState& state_;
+  const catalog::Table& table_;
+  const absl::FunctionRef<Status()> check_cancellation_;
+  const IndexCodec primary_;
+  std::vector<PartitionId> all_partitions_;
+  std::vector<PartitionId> unrepaired_partitions_;
+
+  RowUpgrader upgrader_;
+  // Oldest first. Each builds the primary index of the next, and the last that of the table.
+  std::vector<KeyChange> key_changes_;
+  // The indexes of former keys, whose deletion an unrepaired partition may have missed.
+  std::vector<KeyRange> obsolete_ranges_;
+  std::map<catalog::ColumnId, execution::ValueRange> claimed_numbers_;
+  std::set<StorageId> violated_index_ids_;
+};
+
+}  // namespace
+
+StatusOr<std::set<catalog::StorageId>> RepairTable(const Resources& resources,
+                                                   const topology::ClusterState& state,
+                                                   const JobMap& jobs, const catalog::Table& table,
+                                                   absl::FunctionRef<Status()> check_cancellation) {
+  return TableRepair(resources, state, table, check_cancellation).Run(jobs);
+}
+
+}  // namespace twinleaf::ddl

@@ -1,0 +1,27 @@
+#ifndef TWINLEAF_DDL_TABLE_REPAIR_H_
+#define TWINLEAF_DDL_TABLE_REPAIR_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <set>
+
+#include "catalog/table.h"
+#include "ddl/context.h"
+#include "ddl/job.h"
+
+namespace twinleaf::ddl {
+
+// Makes the stored entries of `table` agree with its definition and with each other, after FORCE
+// has taken back the partitions that `state` shows as unrepaired. No client can use those, so none
+// changes an entry that depends on them. Repeating any part is harmless.
+//
+// Waits for unavailable partitions and for locks, until `check_cancellation` fails or the table
+// changes. Returns the unique indexes whose keys now repeat. Must be called on a fiber.
+StatusOr<std::set<catalog::StorageId>> RepairTable(const Resources& resources,
+                                                   const topology::ClusterState& state,
+                                                   const JobMap& jobs, const catalog::Table& table,
+                                                   absl::FunctionRef<Status()> check_cancellation);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_TABLE_REPAIR_H_

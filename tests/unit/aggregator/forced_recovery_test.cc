@@ -1,0 +1,275 @@
+// What the tables hold after the commands with FORCE.
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "catalog/catalog.h"
+#include "tests/simulation/harness/stored_entries.h"
+#include "tests/unit/aggregator/cluster_fixture.h"
+#include "tests/unit/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+using testing::HasSubstr;
+using topology::NodeChange;
+
+class ForcedRecoveryTest : public ClusterFixture {
+ protected:
+  void SetUp() override { StartWithLeaves(4); }
+
+  void StartWithLeaves(int leaf_count) {
+    StartSqlCluster({.aggregator_count = 5, .leaf_count = leaf_count});
+    lost_leaf_ = &cluster_->GetPrimary(0);
+    stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+    Execute(
+        "CREATE VIEW numbers AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
+        "WHERE n < 100) SELECT n FROM r");
+  }
+
+  void StopFirstLeaf() {
+    cluster_->RunFor(1s);
+    stale_leaf_->Kill();
+    cluster_->RunFor(2s);
+  }
+
+  void LoseSecondLeaf() {
+    lost_leaf_->Kill();
+    cluster_->StartNode(*stale_leaf_);
+    cluster_->RunFor(2s);
+  }
+
+  void ForceStaleLeaf() {
+    cluster_->RunFor(1s);
+    LoseSecondLeaf();
+    Execute(fmt::format("REMOVE LEAF '{}' FORCE", lost_leaf_->name()));
+  }
+
+  // Returns before the repair has ended.
+  void SubmitForce() {
+    topology::MapChange change;
+    change.mutable_node()->set_action(NodeChange::REMOVE);
+    change.mutable_node()->add_nodes(lost_leaf_->name());
+    change.mutable_node()->set_accepts_data_loss(true);
+    EXPECT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
+  }
+
+  void ExpectConsistentEntries() {
+    cluster_->RunFor(5s);
+    const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4),
+                                  [&](access::DataClient& client) {
+                                    return simulation::CheckStoredEntries(client, *catalog);
+                                  }),
+              OkStatus());
+  }
+
+  SimulatedNode* stale_leaf_ = nullptr;
+  SimulatedNode* lost_leaf_ = nullptr;
+};
+
+TEST_F(ForcedRecoveryTest, GlobalIndexesAgreeWithTheRows) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(20), UNIQUE KEY (email))");
+  Execute("INSERT INTO t SELECT n, CONCAT('old', n) FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET email = CONCAT('new', id) WHERE id <= 60");
+  Execute("DELETE FROM t WHERE id > 80");
+  Execute("INSERT INTO t SELECT n + 100, CONCAT('added', n) FROM numbers");
+  ForceStaleLeaf();
+  ExpectConsistentEntries();
+  Execute("INSERT IGNORE INTO t SELECT n + 200, CONCAT('added', n) FROM numbers");
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT email) FROM t WHERE id > 100"), "100,100");
+}
+
+TEST_F(ForcedRecoveryTest, ReferenceTableKeepsTheWritesThatAnotherPairHas) {
+  Execute("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY, percent INT, KEY (percent))");
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  Execute("INSERT INTO rates VALUES (1, 10), (2, 20)");
+  StopFirstLeaf();
+  Execute("REPLACE INTO rates VALUES (2, 21), (3, 30)");
+  Execute("DELETE FROM rates WHERE id = 1");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT percent, COUNT(*) FROM t, rates GROUP BY 1 ORDER BY 1"), "21,100;30,100");
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, RowThatMovedToAnotherPartitionExistsOnce) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tenant INT, KEY (tenant), SHARD KEY (tenant))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET tenant = tenant + 1000");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(tenant) - COUNT(DISTINCT tenant % 1000) FROM t"), "0");
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
+  const std::vector<std::vector<std::string>> sequences = {
+      {"MODIFY amount DECIMAL(12, 2) NOT NULL"},
+      {"ADD KEY (amount)", "ADD UNIQUE KEY (amount)"},
+      {"DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)"},
+      {"MODIFY id VARCHAR(10)"},
+      {"ADD copy INT NOT NULL DEFAULT (amount)", "ALTER copy DROP DEFAULT", "DROP amount",
+       "RENAME COLUMN copy TO amount"},
+      {"ADD serial INT NOT NULL AUTO_INCREMENT UNIQUE"},
+      {"MODIFY amount VARCHAR(10) NOT NULL", "DROP PRIMARY KEY, ADD PRIMARY KEY (amount)",
+       "ADD other INT DEFAULT 5", "MODIFY amount DOUBLE NOT NULL", "ADD KEY (other)"}};
+  for (const int leaf_count : {2, 4}) {
+    StartWithLeaves(leaf_count);
+    for (size_t i = 0; i < 2 * sequences.size(); ++i) {
+      Execute(fmt::format("CREATE {} TABLE t{} (id INT PRIMARY KEY, amount INT NOT NULL)",
+                          i % 2 == 0 ? "" : "REFERENCE", i));
+      Execute(fmt::format("INSERT INTO t{} SELECT n, n FROM numbers", i));
+    }
+    StopFirstLeaf();
+    for (size_t i = 0; i < 2 * sequences.size(); ++i) {
+      for (const std::string& change : sequences[i / 2]) {
+        Execute(fmt::format("ALTER TABLE t{} {}", i, change));
+      }
+    }
+    // More jobs than the catalog retains.
+    for (int i = 0; i < 210; ++i) Execute(fmt::format("CREATE DATABASE d{}", i));
+    ForceStaleLeaf();
+    for (size_t i = 0; i < 2 * sequences.size(); ++i) {
+      EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), SUM(amount = id) FROM t{}", i)), "100,100")
+          << "table " << i << ", " << leaf_count << " leaves";
+    }
+    ExpectConsistentEntries();
+  }
+}
+
+TEST_F(ForcedRecoveryTest, FormerRowsOfAKeyChangeDoNotReturnOnceTheCopyHasCaughtUp) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+  Execute("DELETE FROM t WHERE id > 10");
+  cluster_->StartNode(*stale_leaf_);
+  ExpectHealthy();
+  ExpectConsistentEntries();
+  StopFirstLeaf();
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(ForcedRecoveryTest, GeneratedShardKeyNeedsCurrentCopies) {
+  Execute("CREATE TABLE t (amount INT)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  StopFirstLeaf();
+  const std::string change = "ALTER TABLE t ADD id INT AUTO_INCREMENT PRIMARY KEY";
+  EXPECT_THAT(Query(change), IsError(1213));
+  cluster_->StartNode(*stale_leaf_);
+  ExpectHealthy();
+  Execute(change);
+}
+
+TEST_F(ForcedRecoveryTest, ValueWhoseCorrectionIsLostFitsItsColumn) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, c VARCHAR(9), d VARCHAR(9))");
+  Execute("INSERT INTO t SELECT n, NULL, 1000, 'too long', 'text' FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET a = 1, b = 1, c = 'new', d = '1'");
+  Execute(
+      "ALTER TABLE t MODIFY a INT NOT NULL, MODIFY b TINYINT, MODIFY c VARCHAR(3), MODIFY d INT");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT DISTINCT a, b, c, d FROM t ORDER BY a"), "0,127,too,0;1,1,new,1");
+}
+
+TEST_F(ForcedRecoveryTest, TableWithRepeatedUniqueValuesRefusesWritesUntilTheKeyIsDropped) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT, UNIQUE KEY by_code (code))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET code = NULL");
+  Execute("UPDATE t SET code = 101 - id");
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("INSERT INTO t VALUES (0, 0)"), HasSubstr("'by_code'. Drop that key"));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM numbers JOIN t ON code = n"), "100");
+  Execute("ALTER TABLE t DROP KEY by_code");
+  Execute("UPDATE t SET code = id");
+  Execute("ALTER TABLE t ADD UNIQUE KEY by_code (code)");
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, GeneratedValuesDoNotRepeat) {
+  for (const int leaf_count : {2, 4}) {
+    StartWithLeaves(leaf_count);
+    Execute("CREATE TABLE hidden_key (n INT)");
+    Execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, n INT)");
+    StopFirstLeaf();
+    Execute("INSERT INTO hidden_key SELECT n FROM numbers");
+    for (int i = 0; i < 100; ++i) Execute("INSERT INTO t (n) VALUES (1)");
+    const std::string highest_id = Query("SELECT MAX(id) FROM t");
+    ForceStaleLeaf();
+    for (int aggregator_index = 0; aggregator_index < 5; ++aggregator_index) {
+      const std::unique_ptr<TestClient> client = Connect(aggregator_index);
+      for (int i = 0; i < 100; ++i) {
+        ASSERT_EQ(client->Query("INSERT INTO hidden_key VALUES (2)"), "OK 1");
+        ASSERT_EQ(client->Query("INSERT INTO t (n) VALUES (2)"), "OK 1");
+      }
+    }
+    // Only another pair knows how far the lost rows went.
+    if (leaf_count == 2) continue;
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM t WHERE n = 2 AND id <= " + highest_id), "0");
+  }
+}
+
+TEST_F(ForcedRecoveryTest, PartitionsStayClosedUntilANewMasterHasEndedTheRepair) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT, UNIQUE KEY (code))");
+  Execute("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET code = code + 1000");
+  Execute("INSERT INTO rates VALUES (7)");
+  LoseSecondLeaf();
+  SubmitForce();
+  cluster_->GetMaster().SetPaused(true);
+  EXPECT_THAT(Query("SELECT COUNT(*) FROM t"), HasSubstr("being repaired"));
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(Query("SELECT id FROM rates"), "7");
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }));
+  Execute("UPDATE t SET code = -id");
+  cluster_->GetAggregator(0).SetPaused(false);
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, SchemaChangeMayBeAtAnyStepWhenTheLeafIsLost) {
+  for (int step = 0; step < 12; ++step) {
+    SCOPED_TRACE(step);
+    StartWithLeaves(4);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL, UNIQUE KEY (amount))");
+    Execute("INSERT INTO t SELECT n, n FROM numbers");
+    StopFirstLeaf();
+    client_->SendQuery("ALTER TABLE t MODIFY id VARCHAR(10)");
+    cluster_->RunFor(12ms * step);
+    LoseSecondLeaf();
+    SubmitForce();
+    EXPECT_THAT(client_->ReadAnswer(), testing::AnyOf("OK", IsError(1213)));
+    ExpectConsistentEntries();
+    EXPECT_EQ(Query("SELECT COUNT(*), SUM(amount = id) FROM t"), "100,100");
+  }
+}
+
+TEST_F(ForcedRecoveryTest, TableOfAForcedMasterHasNoRowsOfALostTable) {
+  Execute("CREATE TABLE probe (id INT PRIMARY KEY)");
+  SimulatedNode& survivor = cluster_->GetAggregator(4);
+  cluster_->RunFor(2s);
+  survivor.Kill();
+  cluster_->RunFor(5s);
+  client_ = Connect(0);
+  Execute("CREATE TABLE salaries (id INT PRIMARY KEY)");
+  Execute("INSERT INTO salaries SELECT n FROM numbers");
+  for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+
+  cluster_->StartNode(survivor);
+  client_ = Connect(4);
+  Execute("AGGREGATOR SET AS MASTER FORCE");
+  Execute("CREATE TABLE refunds (id INT PRIMARY KEY)");
+  for (SimulatedNode* leaf : cluster_->leaves()) cluster_->StartNode(*leaf);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM refunds"), "0");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
