@@ -61,3 +61,7 @@ The same command and machine, with 10,000 rows. None of these has been improved.
 | Update of one row by a local index | 1.3-1.5 | 32-38 | Every partition holds a lock and takes part in the commit |
 | Update of one reference row | 1.4-1.6 | 30-38 | A copy in every partition |
 | `CREATE` and `DROP TABLE` | 11-12 | 337-355 | Every partition logs each step |
+
+## Removed
+
+They gave wrong answers under clock skew: see [the bug](bug-lazy-snapshot-with-clock-skew.md).

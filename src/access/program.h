@@ -65,9 +65,6 @@ struct Program {
   // For the coordinator: the next wide reads that pin a snapshot without trying one round first.
   // A program starts with some, because a failed attempt repays itself only by later successes.
   mutable std::atomic<uint32_t> pinned_read_count = 4;
-  // For the coordinator: the next REPEATABLE READ transactions with this first read that pin all
-  // partitions.
-  mutable std::atomic<uint32_t> pinned_transaction_count = 8;
   // For the coordinator: a stream of the latest call had several chunks.
   mutable std::atomic<bool> has_long_output = false;
 };

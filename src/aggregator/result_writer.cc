@@ -54,15 +54,12 @@ mysql::ColumnDefinition DescribeResultColumn(const planner::ResultColumn& column
   return definition;
 }
 
-void ResultWriter::BeginRows(const ResultColumns* columns, uint16_t status_flags,
-                             uint64_t max_row_count) {
+void ResultWriter::BeginRows(const ResultColumns* columns, uint16_t status_flags) {
   columns_ = columns;
   status_flags_ = status_flags;
-  max_row_count_ = max_row_count;
 }
 
 Status ResultWriter::AddRow(const execution::ResultRow& row) {
-  if (row_count_ == max_row_count_) return OkStatus();
   const auto write_row = [&](mysql::MessageWriter& message) {
     mysql::RowWriter writer(format_, row.size(), &message);
     for (size_t i = 0; i < row.size(); ++i) writer.WriteValue(row[i], columns_->types()[i]);

@@ -61,10 +61,8 @@ class ResultWriter final : public execution::ResultSink {
   }
 
   // Makes the result a result set. Nothing is sent before the first row, so a statement that fails
-  // earlier can start again. `columns` must stay valid until EndRows(). Rows past `max_row_count`
-  // are dropped.
-  void BeginRows(const ResultColumns* columns, uint16_t status_flags,
-                 uint64_t max_row_count = UINT64_MAX);
+  // earlier can start again. `columns` must stay valid until EndRows().
+  void BeginRows(const ResultColumns* columns, uint16_t status_flags);
   // Waits while the client is behind.
   Status AddRow(const execution::ResultRow& row) override;
   void EndRows();
@@ -105,7 +103,6 @@ class ResultWriter final : public execution::ResultSink {
   const ResultColumns* columns_ = nullptr;
   std::unique_ptr<ResultCursor> cursor_;
   uint64_t row_count_ = 0;
-  uint64_t max_row_count_ = 0;
   uint16_t status_flags_ = 0;
   bool has_sent_columns_ = false;
 };

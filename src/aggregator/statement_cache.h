@@ -40,7 +40,6 @@ struct ExecutablePlan {
   bool is_ignore = false;
   bool sets_found_rows =
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
-  bool obeys_select_limit = false;  // sql_select_limit
   bool has_locking_read = false;
   bool has_exclusive_read = false;
   bool has_view_without_tables = false;

@@ -319,6 +319,7 @@ void Transfer(Archive& archive, plan::WriteTarget& target) {
     }
   }
   Transfer(archive, target.checks);
+  archive.TransferBool(target.reads_old_values);
 }
 
 template <typename Archive>

@@ -43,6 +43,8 @@ struct WriteTarget {
   // Applied in order to every new row image, before `checks`.
   std::vector<Assignment> generated_columns;
   std::vector<Check> checks;
+  // In an UPDATE of a join, `assignments` do not see the results of the earlier ones.
+  bool reads_old_values = false;
   // The tables with a running schema change that foreign key actions can reach from this one. Each
   // has the `generated_columns` and `checks` of its change, and column `i` in slot `i` of its own.
   std::vector<WriteTarget> cascade_targets = {};

@@ -282,6 +282,7 @@ StatusOr<BoundFrom> Binder::BindView(const catalog::View& view, const std::strin
   TL_RETURN_IF_ERROR(query.status());
   TL_ASSIGN_OR_RETURN(BoundFrom from,
                       BindDerived(*std::move(query), alias, view.column_names, is_nullable));
+  for (const SourcePointer& source : from.group.sources) source->is_merged = false;
   for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
   for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
   from.aliases[0].database = view.database;

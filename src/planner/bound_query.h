@@ -65,7 +65,7 @@ struct Source {
   std::vector<Branch> steps;
   plan::Slots previous_slots;
   bool is_distinct = false;
-  bool is_merged = false;    // It comes from the FROM clause of a derived table or a view.
+  bool is_merged = false;    // It comes from the FROM clause of a derived or common table.
   bool is_subquery = false;  // It stands for IN (query), which a locking clause does not cover.
 };
 

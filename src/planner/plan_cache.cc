@@ -14,6 +14,7 @@ void BuildPlanKey(std::string_view text, const PlanContext& context, std::string
                      (context.locks_all_reads ? 4 : 0) |
                      (context.settings.only_full_group_by ? 2 : 0) |
                      (context.settings.is_strict ? 1 : 0));
+  writer.WriteVarint(~context.select_limit);  // One byte for the default.
   writer.WriteFixed(context.parameter_stage);
   for (const Value& parameter : context.parameters) {
     key->push_back(static_cast<char>(GetParameterSignature(parameter)));

@@ -59,6 +59,16 @@ std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
   return keys;
 }
 
+// Returns whether an assignment of `target` reads the column of an earlier one.
+bool ReadsAssignedColumn(const plan::WriteTarget& target) {
+  SlotSet assigned_slots;
+  for (const plan::Assignment& assignment : target.assignments) {
+    if (ReadsAny(assignment.value, assigned_slots)) return true;
+    assigned_slots.insert(target.row[assignment.column]);
+  }
+  return false;
+}
+
 Status CheckJoinHasNoLimit(const sql::TableReference& tables,
                            const std::vector<sql::OrderItem>& order, const sql::Limit& limit) {
   if (tables.kind != sql::TableReference::Kind::kJoin || (order.empty() && !limit.count)) {
@@ -188,6 +198,8 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
                         BindAssignment(*source, column.position, *assignment.value, scope));
   }
   for (size_t i = 0; i < sources.size(); ++i) {
+    modify.targets[i].reads_old_values = update.tables->kind == sql::TableReference::Kind::kJoin &&
+                                         ReadsAssignedColumn(modify.targets[i]);
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
   TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));

@@ -65,6 +65,8 @@ struct PlanContext {
   const catalog::Catalog* catalog = nullptr;
   std::string_view database;  // Empty if none is selected.
   PlanSettings settings;
+  // sql_select_limit: the LIMIT of a SELECT that has none.
+  uint64_t select_limit = UINT64_MAX;
   // One for each parameter. Only their types (GetParameterType) are used, except by EXPLAIN.
   RowView parameters;
   ParameterStage parameter_stage = ParameterStage::kAsSent;

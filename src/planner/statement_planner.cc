@@ -44,6 +44,11 @@ void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
   }
 }
 
+bool HasLimit(const sql::Query& query) {
+  const auto* parenthesized = std::get_if<sql::QueryPointer>(&query.body);
+  return query.limit.count != nullptr || (parenthesized != nullptr && HasLimit(**parenthesized));
+}
+
 // A locking read also locks what its subqueries read, unless it names its tables or skips rows.
 std::optional<plan::RowLock> GetDefaultLock(const sql::LockingClause& clause,
                                             bool locks_all_reads) {
@@ -74,6 +79,9 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);
   } else {
     KeepBranchDigits(*bound, state_.slots);
+  }
+  if (!is_for_variables && !HasLimit(query) && context_.select_limit != UINT64_MAX) {
+    bound->limit = {expression::MakeConstant(Value::Uint(context_.select_limit))};
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);

@@ -292,6 +292,17 @@ def test_serializable_prevents_write_skew(sessions, executor):
     assert run_statements(observer, "SET transaction_isolation = 'SERIALIZABLE'", count) == [(1,)]
 
 
+def test_select_limit_locks_only_returned_rows(sessions):
+    worker, observer, *_ = sessions
+    create_jobs(observer, 4)
+    claim = "SELECT @last := id FROM job ORDER BY id FOR UPDATE SKIP LOCKED"
+    for limit in (1, 2):
+        keys = list(range(1, limit + 1))
+        rows = run_statements(worker, f"SET sql_select_limit = {limit}", "BEGIN", claim)
+        assert [key for (key,) in rows] == list_locked_jobs(observer) == keys
+        assert query(worker, "SELECT @last") == [(limit,)]
+
+
 def test_order_of_a_subquery_does_not_replace_that_of_a_locking_read(connection):
     create_jobs(connection, 20)
     sql = (

@@ -17,6 +17,7 @@ CATEGORY_COUNT = 3
 READ_TEMPLATES = (
     "SELECT * FROM parent {lock}",
     "SELECT * FROM parent WHERE id = {key} {lock}",
+    "SELECT * FROM parent WHERE id = {key} AND category = {group} {lock}",
     "SELECT * FROM parent WHERE id BETWEEN {key} AND {key} + 2 {lock}",
     "SELECT * FROM parent WHERE category = {group} {lock}",
     "SELECT id, category FROM parent WHERE category IN ({group}, {new_group}) {lock}",
@@ -52,6 +53,7 @@ WRITE_TEMPLATES = (
     "ON DUPLICATE KEY UPDATE category = {group}, amount = amount + {amount}",
     "UPDATE parent SET amount = amount + {amount} WHERE id = {key}",
     "UPDATE parent SET amount = {amount} WHERE code = {key}",
+    "UPDATE parent SET amount = {amount} WHERE id = {key} AND category = {group}",
     "UPDATE parent SET amount = {amount} WHERE id >= {key}",
     "UPDATE parent SET category = {group}, amount = {amount} WHERE id = {key}",
     "UPDATE parent SET category = {new_group} WHERE category = {group}",
@@ -62,6 +64,7 @@ WRITE_TEMPLATES = (
     "WHERE id = {key}",
     "DELETE FROM parent WHERE id = {key}",
     "DELETE FROM parent WHERE code = {key}",
+    "DELETE FROM parent WHERE id = {key} AND category = {group}",
     "DELETE FROM parent WHERE category = {group} "
     "AND NOT EXISTS (SELECT * FROM child WHERE parent_id = parent.id)",
     "INSERT INTO child VALUES ({key}, {other}, {group}, {amount})",

@@ -12,7 +12,7 @@ def test_histories_are_possible_in_mysql(seed, cluster, mysql_port):
     assert not reports, "\n\n".join(reports)
 
 
-def test_histories_with_lazy_snapshots_are_possible_in_mysql(start_cluster, mysql_port):
+def test_histories_on_ten_leaves_are_possible_in_mysql(start_cluster, mysql_port):
     cluster = start_cluster(aggregators=1, leaves=10, partitions=10, threads=1)
     reports = list(run_seed(1, 200, TWINLEAF, cluster.mysql_ports, mysql_port))
     assert not reports, "\n\n".join(reports)

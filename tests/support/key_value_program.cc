@@ -137,7 +137,6 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
       kind, std::vector<access::TableVersion>{{kKeyValueTableId, options.table_version}}, "",
       effect);
   if (options.tries_single_round) program->pinned_read_count = 0;
-  if (options.has_lazy_snapshot) program->pinned_transaction_count = 0;
   TL_ASSIGN_OR_RETURN(const auto result, session.Call(program, "", targets));
   std::vector<Row> rows;
   for (size_t stream = 0; stream < result->GetStreamCount(); ++stream) {

@@ -64,8 +64,6 @@ struct ScriptOptions {
   bool is_row_change = false;
   // A scan first tries a single round, as those of a program that has run several times do.
   bool tries_single_round = false;
-  // As the first read of a REPEATABLE READ transaction, it pins nothing.
-  bool has_lazy_snapshot = false;
   uint64_t table_version = 1;
   access::StatementOptions statement{.is_single_call = true};
 };

@@ -70,18 +70,22 @@ Status OrderWorkload::RunRead(access::DataSession& session, uint32_t partition_c
     statements.back().push_back(MakeStep(Step::Kind::kScan, group.index, i, partition_count));
   }
   std::array<size_t, kGroupWriteCount> partition_counts{};
+  size_t begun_write_count = kGroupWriteCount;  // When the first statement had returned.
   if (is_transaction) session.BeginTransaction(access::Isolation::kRepeatableRead);
   for (const std::vector<Step>& steps : statements) {
     TL_ASSIGN_OR_RETURN(const std::vector<test_support::Row> rows,
-                        test_support::RunScript(session, steps,
-                                                {.is_scan = DrawNumber(4) == 0,
-                                                 .has_lazy_snapshot = DrawNumber(4) != 0}));
+                        test_support::RunScript(session, steps, {.is_scan = DrawNumber(4) == 0}));
     for (const test_support::Row& row : rows) {
       const WriteMask writes = std::stoull(row.value);
       read.visible_writes |= writes;
       for (size_t i = 0; i < kGroupWriteCount; ++i) partition_counts[i] += writes[i];
     }
+    begun_write_count = std::min(begun_write_count, group.writes.size());
     if (is_transaction) io::SleepFiber(std::chrono::milliseconds(DrawNumber(10)));
+  }
+  if ((read.visible_writes >> begun_write_count).any()) {
+    ReportViolation("a snapshot has a write of group {} that began after its first read",
+                    group.index);
   }
   for (size_t i = 0; i < group.writes.size(); ++i) {
     const size_t expected_count = (group.writes[i].partitions & read.partitions).count();

@@ -32,7 +32,7 @@ Status ExecuteStatement(const sql::ExplainStatement& statement, const Request& r
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                         session.compiler().Plan(explain, MakePlanContext(request)));
     TL_ASSIGN_OR_RETURN(const std::string totals, MeasureQuery(*statement.statement, request));
-    request.result.BeginRows(&plan->columns, session.GetStatusFlags(), UINT64_MAX);
+    request.result.BeginRows(&plan->columns, session.GetStatusFlags());
     TL_RETURN_IF_ERROR(ExecutePlan(*plan, request, &request.result).status());
     const Value values[] = {Value::String(totals)};
     const plan::Slot slots[] = {0};

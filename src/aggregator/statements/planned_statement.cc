@@ -170,6 +170,7 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
   return {.catalog = session.metadata().catalog.get(),
           .database = session.GetDatabase(),
           .settings = session.settings().plan,
+          .select_limit = session.settings().select_limit,
           .parameters = parameters,
           .partition_count = session.thread().control().GetMap()->partition_count(),
           .variables = &session,
@@ -229,7 +230,6 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->is_select = true;
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
-    plan->obeys_select_limit = select->query->limit.count == nullptr;
     plan->sets_found_rows = select->counts_found_rows;
   }
   return plan;
@@ -312,9 +312,7 @@ Status ExecutePlanForClient(const ExecutablePlan& plan, const Request& request) 
   session.set_shape(plan.shape, plan.is_query ? StatementClass::kRead : StatementClass::kWrite);
   if (!plan.into_variables.empty()) return SelectIntoVariables(plan, request);
   if (plan.is_query) {
-    request.result.BeginRows(
-        &plan.columns, session.GetStatusFlags(),
-        plan.obeys_select_limit ? session.settings().select_limit : UINT64_MAX);
+    request.result.BeginRows(&plan.columns, session.GetStatusFlags());
   }
   TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
                       ExecutePlan(plan, request, &request.result));

@@ -66,6 +66,7 @@ StatusOr<PlanPointer> PlanShow(const sql::ShowStatement& statement, uint32_t par
       tables.OpenSchema(needs_catalog).RewriteShow(statement, session.GetDatabase()));
   query.parameter_count = parameter_count;
   planner::PlanContext context = MakePlanContext(session, parameters);
+  context.select_limit = UINT64_MAX;
   if (parameters.size() < parameter_count)
     context.parameter_stage = planner::ParameterStage::kUntyped;
   return BuildPlan(query, context);

@@ -38,7 +38,7 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
 
   for (const plan::WriteTarget& target : node_.targets) {
     VisitExpressions(target, [&](const expression::Expression& root) {
-      assigns_before_writes_ |= root.HasAny(expression::kUsesSubqueries);
+      assigns_before_writes_ |= target.reads_old_values || root.HasAny(expression::kUsesSubqueries);
     });
   }
   if (assigns_before_writes_) {
@@ -140,7 +140,7 @@ Status Modification::AssignEarly(size_t target_index, uint64_t row_number, Frame
     const catalog::Column& column = target.table->columns[assignment.column];
     TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
         frame.slots(), column.type, {column.name, row_number}, frame.evaluation(), &values[i]));
-    frame[early.slots[i]] = values[i];
+    if (!target.reads_old_values) frame[early.slots[i]] = values[i];
   }
   for (size_t i = 0; i < values.size(); ++i) frame[early.slots[i]] = std::move(values[i]);
   return OkStatus();

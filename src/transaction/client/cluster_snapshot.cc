@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "absl/container/flat_hash_set.h"
+
 namespace twinleaf::transaction {
 
 void PaceFanOut(size_t index) {
@@ -14,7 +16,7 @@ ClusterSnapshot::~ClusterSnapshot() {
 }
 
 Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
-                                bool needs_history, StatementWaiter* waiter) {
+                                StatementWaiter* waiter) {
   catalog_version_ = router_->catalog_version();
   RequestBatch batch(router_, waiter);
   size_t available_count = 0;
@@ -27,8 +29,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   for (Request& request : batch.requests()) {
     PaceFanOut(links_.size());
     router_->StartRequest(request);
-    PinSnapshot message{request.id, id_, available_count < router_->partition_count(),
-                        needs_history};
+    PinSnapshot message{request.id, id_, available_count < router_->partition_count()};
     message.partitions.reserve(request.target_indexes.size());
     for (const PartitionId partition : request.target_indexes) {
       message.partitions.push_back(router_->GetEpoch(partition));
@@ -54,6 +55,30 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     is_read_next ? router_->Defer(*request.link, seal) : request.link->channel.Send(seal);
   }
   return OkStatus();
+}
+
+Status ClusterSnapshot::WaitForSeals(StatementWaiter* waiter) {
+  RequestBatch batch(router_, waiter);
+  for (Link* link : links_) {
+    if (IsUsable(link)) batch.AddTarget(link, 0);
+  }
+  // A shard handles the messages of a link in order.
+  for (size_t i = 0; i < batch.requests().size(); ++i) {
+    PaceFanOut(i);
+    Request& request = batch.requests()[i];
+    router_->StartRequest(request);
+    request.link->channel.Send(Ping{.request_id = request.id});
+  }
+  batch.Wait(
+      true, [](const Request& request) { return !request.has_reply && IsUsable(request.link); },
+      [](const Request&) { return false; });
+  absl::flat_hash_set<const Link*> sealed_links;
+  for (const Request& request : batch.requests()) {
+    if (request.has_reply && request.status.ok()) sealed_links.insert(request.link);
+  }
+  absl::erase_if(links_by_partition_,
+                 [&](const auto& entry) { return !sealed_links.contains(entry.second); });
+  return waiter->interruption;
 }
 
 Link* ClusterSnapshot::FindLink(PartitionId partition) const {

@@ -25,10 +25,14 @@ class ClusterSnapshot {
   ~ClusterSnapshot();
 
   // Pins those of `partitions` that are available, and fixes the timestamp. Fails only if it is
-  // interrupted. Call it once. `is_read_next` promises a read of all of them at once, which
-  // then carries the second round. See PinSnapshot for `needs_history`.
-  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next, bool needs_history,
+  // interrupted. Call it once. `is_read_next` promises a read of all of them at once, or
+  // WaitForSeals(), which then carries the second round.
+  Status Acquire(std::span<const PartitionId> partitions, bool is_read_next,
                  StatementWaiter* waiter);
+
+  // Returns once the shards have the timestamp, and drops those that fail. Until then, a shard with
+  // a slow clock can commit a new write below it. Fails only if it is interrupted.
+  Status WaitForSeals(StatementWaiter* waiter);
 
   // Returns the link on which `partition` is pinned, or null.
   Link* FindLink(PartitionId partition) const;

@@ -26,8 +26,6 @@ constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
-// Of a transaction's first read, each at a later timestamp. Then it pins a snapshot.
-constexpr int kMaxLazyAttemptCount = 3;
 
 // Returns whether a read is likely to meet a concurrent write, if there are any.
 bool IsWide(const access::Program& program, size_t target_count) {
@@ -155,8 +153,6 @@ class ReadResult final : public access::CallResult {
 void ReadCoordinator::EndTransaction() {
   has_transaction_snapshot_ = false;
   if (IsSnapshotPinned()) conflicts_ = {};
-  lazy_snapshot_.reset();
-  predictor_.reset();
   snapshot_ = nullptr;
 }
 
@@ -179,12 +175,11 @@ Status ReadCoordinator::AcquireTransactionSnapshot() {
 void ReadCoordinator::FillWriteCall(Call& call) const {
   if (!has_transaction_snapshot_) return;
   if (snapshot_ != nullptr) call.snapshot_id = snapshot_->id();
-  if (lazy_snapshot_) lazy_snapshot_->FillCall(call);
 }
 
 Link* ReadCoordinator::FindLink(PartitionId partition) const {
   if (snapshot_ != nullptr) return snapshot_->FindLink(partition);
-  return lazy_snapshot_ ? lazy_snapshot_->FindLink(partition) : router_->FindLink(partition);
+  return router_->FindLink(partition);
 }
 
 void ReadCoordinator::AddWriteConflicts(const Request& request) {
@@ -225,8 +220,8 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
   }
   for (RetryState retry;;) {
     auto snapshot = std::make_unique<ClusterSnapshot>(router_);
-    TL_RETURN_IF_ERROR(snapshot->Acquire(
-        partitions, is_single_call, predictor_ && UsesLazySnapshots(*router_), &state_.waiter));
+    TL_RETURN_IF_ERROR(
+        snapshot->Acquire(partitions, is_single_call || has_transaction_snapshot_, &state_.waiter));
     // It does without the partitions that have failed, but waits for one that is moving.
     const auto moving = std::ranges::find_if(partitions, [&](PartitionId id) {
       return snapshot->FindLink(id) == nullptr && router_->IsAvailable(id);
@@ -235,6 +230,7 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
       if (snapshot->FindLink(*id) != nullptr) router_->NoteSuccess(*id);
     }
     if (moving == partitions.end() || !router_->WaitBeforeRetry(*moving, retry).ok()) {
+      if (has_transaction_snapshot_) TL_RETURN_IF_ERROR(snapshot->WaitForSeals(&state_.waiter));
       snapshot_ = std::move(snapshot);
       return OkStatus();
     }
@@ -277,7 +273,6 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
     message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
     if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
-    if (lazy_snapshot_) lazy_snapshot_->FillCall(message);
     state_.SendCall(invocation, message, request);
   }
   const Request* failed = batch.Wait(
@@ -298,49 +293,11 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
-    const std::shared_ptr<const access::Program>& program, const Invocation& invocation) {
+    const Invocation& invocation) {
   auto result = std::make_unique<ReadResult>(&state_);
-  const bool is_first_read = has_transaction_snapshot_ && !IsSnapshotPinned();
-  if (is_first_read) predictor_.emplace(router_, program);
-  if (predictor_) predictor_->NoteRead(IsWide(*program, invocation.targets.size()));
-  const bool is_lazy =
-      is_first_read ? predictor_->PrefersLazySnapshot() : lazy_snapshot_.has_value();
-  TL_RETURN_IF_ERROR(is_lazy ? SendLazyReads(invocation, result->batch())
-                             : SendSnapshotReads(invocation, result->batch()));
+  TL_RETURN_IF_ERROR(SendSnapshotReads(invocation, result->batch()));
   TL_RETURN_IF_ERROR(result->ReserveWindows());
   return result;
-}
-
-Status ReadCoordinator::SendLazyReads(const Invocation& invocation, RequestBatch& batch) {
-  const bool is_first_read = !lazy_snapshot_;
-  int remaining_attempt_count = kMaxLazyAttemptCount;
-  for (RetryState retry;;) {
-    if (is_first_read) lazy_snapshot_.emplace(router_);
-    if (lazy_snapshot_->HasCatalogChanged()) {
-      return MakeError(errors::kRetryable,
-                       "the catalog has changed since the transaction's snapshot; try again");
-    }
-    PartitionId partition = 0;
-    Status status = SendReads(invocation, batch, &partition);
-    const bool is_refused = HasErrorCode(status, kNotServing);
-    const bool is_too_old = HasErrorCode(status, kSnapshotTooOld);
-    if (!is_refused && !is_too_old && !HasErrorCode(status, errors::kRestartStatement)) {
-      if (is_first_read && !status.ok()) lazy_snapshot_.reset();
-      return status;
-    }
-    batch.Clear();
-    if (is_first_read) lazy_snapshot_.reset();
-    if (is_refused && (is_first_read || !lazy_snapshot_->UsesPreviousPrimary(partition))) {
-      TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
-    } else if (is_first_read) {
-      if (--remaining_attempt_count == 0) return SendSnapshotReads(invocation, batch);
-    } else if (!is_too_old || !lazy_snapshot_->UsePreviousPrimary(partition)) {
-      predictor_->NoteLazySnapshotFailure();
-      return MakeError(errors::kRetryable,
-                       "the transaction's snapshot is not available in partition {}: {}; try again",
-                       partition, is_refused || is_too_old ? "it is too old" : GetMessage(status));
-    }
-  }
 }
 
 Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestBatch& batch) {

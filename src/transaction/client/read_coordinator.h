@@ -2,12 +2,10 @@
 #define TWINLEAF_TRANSACTION_CLIENT_READ_COORDINATOR_H_
 
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "access/data_session.h"
 #include "transaction/client/cluster_snapshot.h"
-#include "transaction/client/lazy_snapshot.h"
 #include "transaction/client/session_state.h"
 
 namespace twinleaf::transaction {
@@ -26,12 +24,11 @@ class ReadCoordinator {
 
   // See access::DataSession.
   Status AcquireTransactionSnapshot();
-  bool IsSnapshotPinned() const { return snapshot_ != nullptr || lazy_snapshot_; }
+  bool IsSnapshotPinned() const { return snapshot_ != nullptr; }
   const access::WriteConflicts* GetWriteConflicts() const {
     return conflicts_.keys.empty() ? nullptr : &conflicts_;
   }
-  StatusOr<std::unique_ptr<access::CallResult>> CallRead(
-      const std::shared_ptr<const access::Program>& program, const Invocation& invocation);
+  StatusOr<std::unique_ptr<access::CallResult>> CallRead(const Invocation& invocation);
 
   // Names the transaction's snapshot in `call`, if it has one.
   void FillWriteCall(Call& call) const;
@@ -47,7 +44,6 @@ class ReadCoordinator {
   bool NeedsSnapshot(std::span<const access::Target> targets) const;
   bool CanReadAtTimestamp(const Invocation& invocation) const;
   Status AcquireSnapshot(std::span<const access::Target> targets);
-  Status SendLazyReads(const Invocation& invocation, RequestBatch& batch);
   Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch);
   Link* FindLink(PartitionId partition) const;
   Status SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
@@ -57,11 +53,9 @@ class ReadCoordinator {
   bool has_transaction_snapshot_ = false;
   bool is_single_call_ = false;
   bool is_restartable_ = false;
-  // The statement reads from one of the snapshots, or else at a nonzero `read_timestamp_`.
+  // The statement reads from `snapshot_`, or else at a nonzero `read_timestamp_`.
   std::unique_ptr<ClusterSnapshot> snapshot_;
-  std::optional<LazySnapshot> lazy_snapshot_;
   Timestamp read_timestamp_ = 0;
-  std::optional<SnapshotPredictor> predictor_;
   access::WriteConflicts conflicts_;
 };
 

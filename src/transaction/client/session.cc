@@ -112,9 +112,8 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
   if (state_.transaction != nullptr)
     TL_RETURN_IF_ERROR(state_.NoteFailure(SettleLocks(invocation)));
-  auto result = program->kind == access::Program::Kind::kWrite
-                    ? CallWrite(invocation)
-                    : reads_.CallRead(program, invocation);
+  auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
+                                                               : reads_.CallRead(invocation);
   if (!result.ok()) {
     if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
       return state_.NoteFailure(result.status());

@@ -258,6 +258,19 @@ TEST_F(SnapshotTest, PartitionThatRefusesServiceDelaysNoSnapshot) {
   EXPECT_EQ(Describe(writer.Wait(writer.Start({Get(1, "a")}), 100ms)), "error 1213");
 }
 
+TEST_F(SnapshotTest, TransactionMissesALaterWriteOfALeafWithASlowClock) {
+  cluster.GetHost(kLeaves[0]).ShiftWallClock(1h);
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kSealSnapshot);
+  reader.Begin(access::Isolation::kRepeatableRead);
+  const auto first_read = reader.Start({Get(0, "a")});
+  cluster.simulator().RunFor(20ms);
+  if (!first_read->has_value()) cluster.ReleaseMessages(kReader, kLeaves[1]);
+  ASSERT_EQ(Describe(reader.Wait(first_read)), "");
+  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "1")})), "");
+  cluster.ReleaseMessages(kReader, kLeaves[1]);
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "");
+}
+
 TEST_F(SnapshotTest, CommitsKeepTheirRealTimeOrderAfterACorrectedClockJump) {
   cluster.GetHost(kReader).ShiftWallClock(24h);
   ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "");
