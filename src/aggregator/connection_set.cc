@@ -112,7 +112,8 @@ void ConnectionSet::CloseProvisionalConnections() {
 
 PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   const auto is_covered = [&](const ClientConnection& connection) {
-    return !request.has_user() || request.user() == connection.GetUser();
+    return !request.has_user() ||
+           (!request.user().empty() && request.user() == connection.GetUser());
   };
   PeerReply reply;
   if (request.kind() == PeerRequest::LIST_STATEMENT_SHAPES) {

@@ -37,15 +37,20 @@ const topology::Node* SqlThread::FindLocalNode() const {
   return nullptr;
 }
 
-StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
-  const Status status =
-      io::AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); });
-  if (!status.ok()) {
-    io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
+SqlThread::Confirmation SqlThread::FetchNewestMap() {
+  if (io::AwaitCallback<Status>([&](auto callback) { control().SynchronizeMap(callback); }).ok()) {
+    return Confirmation::kMaster;
   }
+  const auto majority_version =
+      io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
+  return majority_version == 0 ? Confirmation::kNone : Confirmation::kMajority;
+}
+
+StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
+  const Confirmation confirmation = FetchNewestMap();
   if (GetMetadata()->version() > known_version) return true;
-  TL_RETURN_IF_ERROR(status);
-  return false;
+  if (confirmation == Confirmation::kMaster) return false;
+  return MakeError(errors::kNoMaster, "No master has confirmed catalog version {}", known_version);
 }
 
 Status SqlThread::SubmitChange(topology::MapChange change) {

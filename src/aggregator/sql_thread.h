@@ -59,6 +59,10 @@ class SqlThread {
 
   // The following must be called on a fiber.
 
+  enum class Confirmation : uint8_t { kNone, kMajority, kMaster };
+  // Returns who has confirmed that the map is then the newest.
+  Confirmation FetchNewestMap();
+
   // Catches up with the master. Returns whether the metadata is then newer than `known_version`, or
   // an error if it is not and no master has confirmed that.
   StatusOr<bool> SynchronizeMetadata(uint64_t known_version);

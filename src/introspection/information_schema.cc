@@ -46,4 +46,6 @@ Status InformationSchema::Scan(const catalog::Table& table,
   return writer.status();
 }
 
+bool InformationSchema::HasReadCatalog() const { return source_->has_read_catalog(); }
+
 }  // namespace twinleaf::introspection

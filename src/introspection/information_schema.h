@@ -80,6 +80,9 @@ class InformationSchema : public execution::VirtualTableReader {
 
   Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override;
 
+  // Returns whether any result so far depends on the catalog.
+  bool HasReadCatalog() const;
+
  private:
   std::unique_ptr<MetadataSource> source_;
 };

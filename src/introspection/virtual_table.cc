@@ -94,7 +94,7 @@ bool MetadataSource::IsListed(std::string_view database, std::string_view table)
 
 std::vector<const catalog::Database*> MetadataSource::ListDatabases() const {
   std::vector<const catalog::Database*> databases = {&GetInformationSchemaDatabase()};
-  for (const auto& [name, database] : catalog_->databases()) databases.push_back(&database);
+  for (const auto& [name, database] : catalog().databases()) databases.push_back(&database);
   std::erase_if(databases, [this](const auto* database) { return !IsListed(database->name); });
   std::ranges::sort(databases, {}, &catalog::Database::name);
   return databases;

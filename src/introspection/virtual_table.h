@@ -28,7 +28,11 @@ class MetadataSource {
                  SessionSource& session)
       : catalog_(std::move(catalog)), control_client_(control_client), session_(session) {}
 
-  const catalog::Catalog& catalog() const { return *catalog_; }
+  const catalog::Catalog& catalog() const {
+    has_read_catalog_ = true;
+    return *catalog_;
+  }
+  bool has_read_catalog() const { return has_read_catalog_; }
   SessionSource& session() const { return session_; }
   topology::ClusterMapPointer GetMap() const { return control_client_.GetMap(); }
   // Asks the nodes at the first call, which suspends the fiber.
@@ -49,6 +53,7 @@ class MetadataSource {
   SessionSource& session_;
   sql::TableName scope_;
   std::optional<topology::ClusterStatus> cluster_status_;
+  mutable bool has_read_catalog_ = false;
 };
 
 // One value of a generated row. The conversions are implicit, so that a row is a braced list.

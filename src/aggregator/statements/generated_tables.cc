@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "execution/fence_probe.h"
 #include "execution/schema_change.h"
 
 namespace twinleaf::aggregator {
@@ -113,9 +114,47 @@ StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
 
 introspection::InformationSchema& GeneratedTableReader::OpenSchema(bool needs_newest_catalog) {
   if (schema_) return *schema_;
-  if (needs_newest_catalog) session_->SynchronizeMetadata();
-  return schema_.emplace(session_->metadata().catalog, session_->thread().control(),
-                         static_cast<SessionSource&>(*this));
+  SqlThread& thread = session_->thread();
+  is_catalog_confirmed_ =
+      needs_newest_catalog && thread.FetchNewestMap() != SqlThread::Confirmation::kNone;
+  catalog_ = thread.GetMetadata()->catalog;
+  return schema_.emplace(catalog_, thread.control(), static_cast<SessionSource&>(*this));
+}
+
+Status GeneratedTableReader::CheckCatalog() const {
+  if (is_catalog_confirmed_ || !schema_ || !schema_->HasReadCatalog()) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "Neither a master nor a majority of the voters confirms this aggregator's "
+                   "schema; try restarting transaction");
+}
+
+StatusOr<sql::Statement> GeneratedTableReader::RewriteShow(const sql::ShowStatement& show) {
+  using enum sql::ShowStatement::Kind;
+  const bool needs_catalog =
+      show.kind != kVariables && show.kind != kStatus && show.kind != kProcessList;
+  StatusOr<sql::Statement> query =
+      OpenSchema(needs_catalog).RewriteShow(show, session_->GetDatabase());
+  // Any leaf can confirm the definition of one table.
+  if (!is_catalog_confirmed_ &&
+      (show.kind == kColumns || show.kind == kIndexes || show.kind == kCreateTable)) {
+    TL_ASSIGN_OR_RETURN(const std::string database, session_->ResolveDatabase(show.table.database));
+    const catalog::TablePointer table = catalog_->FindTable(database, show.table.name);
+    is_catalog_confirmed_ =
+        table != nullptr &&
+        execution::ProbeFences(session_->thread().data_client(), {{table->id, table->version}})
+            .ok();
+  }
+  TL_RETURN_IF_ERROR(CheckCatalog());
+  return query;
+}
+
+Status GeneratedTableReader::Scan(const catalog::Table& table,
+                                  absl::FunctionRef<Status(RowView)> consume) {
+  Status status = OpenSchema(true).Scan(table, [&](RowView row) -> Status {
+    TL_RETURN_IF_ERROR(CheckCatalog());
+    return consume(row);
+  });
+  return status.ok() ? CheckCatalog() : status;
 }
 
 StatusOr<std::vector<Row>> GeneratedTableReader::ListRows(SessionTable table) {

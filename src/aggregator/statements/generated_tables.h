@@ -16,15 +16,16 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
  public:
   explicit GeneratedTableReader(Session* session) : session_(session) {}
 
+  // Both fail with errors::kRetryable if their result depends on a catalog that may be outdated.
+  StatusOr<sql::Statement> RewriteShow(const sql::ShowStatement& show);
+  Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override;
+
+ private:
   // The first call fixes the catalog version. With `needs_newest_catalog`, that version includes
   // the changes that were just made through other aggregators.
   introspection::InformationSchema& OpenSchema(bool needs_newest_catalog);
+  Status CheckCatalog() const;
 
-  Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override {
-    return OpenSchema(true).Scan(table, consume);
-  }
-
- private:
   StatusOr<std::vector<Row>> ListRows(introspection::SessionTable table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;
   bool IsReadable(std::string_view database, std::string_view table) const override;
@@ -34,6 +35,8 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
 
   Session* session_;
   std::optional<introspection::InformationSchema> schema_;
+  catalog::CatalogPointer catalog_;
+  bool is_catalog_confirmed_ = false;
 };
 
 }  // namespace twinleaf::aggregator

@@ -58,12 +58,7 @@ Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
 
 StatusOr<PlanPointer> PlanShow(const sql::ShowStatement& statement, uint32_t parameter_count,
                                RowView parameters, GeneratedTableReader& tables, Session& session) {
-  const bool needs_catalog = statement.kind != Kind::kVariables &&
-                             statement.kind != Kind::kStatus &&
-                             statement.kind != Kind::kProcessList;
-  TL_ASSIGN_OR_RETURN(
-      sql::Statement query,
-      tables.OpenSchema(needs_catalog).RewriteShow(statement, session.GetDatabase()));
+  TL_ASSIGN_OR_RETURN(sql::Statement query, tables.RewriteShow(statement));
   query.parameter_count = parameter_count;
   planner::PlanContext context = MakePlanContext(session, parameters);
   context.select_limit = UINT64_MAX;

@@ -28,6 +28,30 @@ TEST_F(SessionTest, SeesSchemaChangesOfAnotherAggregatorAtOnce) {
   EXPECT_THAT(other->Query("SELECT * FROM items"), IsError(1146));
 }
 
+TEST_F(SessionTest, CutOffAggregatorDoesNotListAnOldSchema) {
+  const auto other = ConnectAs(1, "root");
+  const std::string host = aggregators_.cluster().GetAggregator(1).name();
+  for (simulation::SimulatedNode& node : aggregators_.cluster().nodes()) {
+    if (node.name() == host) continue;
+    simulator_.fabric().SetBlocked(host, node.name(), true);
+    simulator_.fabric().SetBlocked(node.name(), host, true);
+  }
+  ASSERT_EQ(Query("CREATE TABLE orders (id INT PRIMARY KEY)"), "OK");
+  ASSERT_EQ(Query("ALTER TABLE items ADD COLUMN stock INT"), "OK");
+  for (const char* text : {"SHOW TABLES", "SHOW COLUMNS FROM items",
+                           "SELECT 1 FROM information_schema.tables WHERE table_name = 'orders'"}) {
+    EXPECT_THAT(other->Query(text), IsError(1213)) << text;
+  }
+  EXPECT_EQ(other->Query("SELECT COUNT(*) FROM information_schema.leaves"), "2");
+}
+
+TEST_F(SessionTest, ListsTheSchemaWithoutAMaster) {
+  ASSERT_EQ(Query("SET GLOBAL auto_master_election = OFF"), "OK");
+  const auto other = ConnectAs(1, "root");
+  aggregators_.cluster().GetMaster().Kill();
+  EXPECT_EQ(other->Query("SHOW TABLES"), "items");
+}
+
 TEST_F(SessionTest, FollowsMysqlsTransactionBoundaries) {
   const auto other = ConnectAs(1, "root");
   Query("SET autocommit = OFF");

@@ -1,0 +1,12 @@
+# A cut-off aggregator listed an old schema
+
+**Found by** the independent model-run test of Go, Django and dumps.
+
+**Symptom.** `SHOW TABLES` omitted an acknowledged table, so mysqldump succeeded without it.
+
+**Cause.** A failed synchronization with the master was ignored.
+
+**Fix.** A result that depends on the catalog needs the master or a majority of the voters, or for one table the fences
+of a leaf. Otherwise it is error 1213, which costs the listing while most voters are down.
+
+**Test.** `SessionTest.CutOffAggregatorDoesNotListAnOldSchema`.
