@@ -367,6 +367,8 @@ def test_restore_fits_the_minimum_memory_limit(start_cluster, tmp_path):
 
 def test_stalled_backup_directory_delays_no_failover(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    # The failover then needs the aggregator's vote.
+    wait_until(lambda: all(node["is_voter"] for node in cluster.get_status()["nodes"]), "3 voters")
     restore_count = 20  # More than a node has workers.
     with cluster.connect(read_timeout=30) as connection, ThreadPoolExecutor(restore_count) as pool:
         query(connection, "CREATE DATABASE d")
@@ -380,14 +382,14 @@ def test_stalled_backup_directory_delays_no_failover(start_cluster):
         def count_restores():
             return sum("RESTORE" in str(row) for row in query(connection, "SHOW PROCESSLIST"))
 
-        # The lease blocks each open() of the manifest until the file is closed.
+        # The lease blocks each open() of the manifest until the file is closed, or for 45 s.
         with (get_backup_path(cluster, 0, "d") / "manifest").open() as manifest:
             fcntl.fcntl(manifest, fcntl.F_SETSIG, signal.SIGURG)
             fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK)
             restores = [pool.submit(restore, index) for index in range(restore_count)]
             wait_until(lambda: count_restores() == restore_count, "the restores to start")
             cluster.kill_node("leaf-0")
-            wait_until(lambda: cluster.get_node("leaf-1")["primary_count"] == 2, "the failover")
+            wait_until(lambda: cluster.get_node("leaf-1")["primary_count"] == 2, "the failover", 30)
             assert not any(future.done() for future in restores)
         for future in restores:
             future.result()

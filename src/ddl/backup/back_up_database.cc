@@ -114,6 +114,7 @@ class BackupWriter {
     }
     TL_RETURN_IF_ERROR(RunWithRetries(
         clock_, check_job, [this](bool& /*has_progressed*/) { return CopyDefinitions(); }));
+    TL_RETURN_IF_ERROR(job_.CheckRunning());
     return files_.WriteManifest(manifest_);
   }
 

@@ -21,6 +21,7 @@ Status OwnedJob::Start(JobClient::Planner plan) {
       return MakeError(errors::kRetryable, "This aggregator has not joined the cluster");
     builder.job().set_owner_node_id(node->id());
     builder.job().set_owner_boot_id(node->boot_id());
+    loss_epoch_sum_ = SumLossEpochs(control.GetMap()->state());
     return plan(builder);
   };
   StatementResult unused_result;
@@ -29,8 +30,16 @@ Status OwnedJob::Start(JobClient::Planner plan) {
   return OkStatus();
 }
 
+// A forced copy can lack the job's runs, its rows or its change log.
+bool OwnedJob::HasAcceptedDataLoss() const {
+  return SumLossEpochs(resources_.control_client->GetMap()->state()) != loss_epoch_sum_;
+}
+
 Status OwnedJob::CheckRunning() {
   TL_RETURN_IF_ERROR(CheckInterrupt());
+  if (HasAcceptedDataLoss()) {
+    return MakeError(errors::kInterrupted, "A FORCE command has cancelled schema job {}", id_);
+  }
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Job* job = snapshot->FindJob(id_);
   return CheckOwnership(job == nullptr ? Job::default_instance() : *job);
@@ -70,7 +79,11 @@ void OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
 
 Status OwnedJob::Finish(const Status& outcome, uint64_t row_count) {
   EndFirstStep(outcome, row_count);
-  return client_.WaitForJob(id_);
+  TL_RETURN_IF_ERROR(client_.WaitForJob(id_));
+  if (!HasAcceptedDataLoss()) return OkStatus();
+  return MakeError(
+      errors::kOutcomeUnknown,
+      "Schema job {} has finished, but a FORCE command may have discarded some of its rows", id_);
 }
 
 }  // namespace twinleaf::ddl

@@ -24,7 +24,7 @@ class OwnedJob {
   Status Start(JobClient::Planner plan);
 
   Status CheckInterrupt() const { return client_.CheckInterrupt(); }
-  // Fails if the statement was interrupted or the job cancelled.
+  // Fails if the statement was interrupted or the job cancelled, or after a FORCE command.
   Status CheckRunning();
   // Publishes `row_count` for SHOW SCHEMA JOBS, if it has not done so recently.
   void ReportProgress(uint64_t row_count);
@@ -36,10 +36,13 @@ class OwnedJob {
   Status Finish(const Status& outcome, uint64_t row_count);
 
  private:
+  bool HasAcceptedDataLoss() const;
+
   const Resources& resources_;
   CatalogStore& store_;
   JobClient client_;
   uint64_t id_ = 0;
+  uint64_t loss_epoch_sum_ = 0;  // When the job started.
   MonotonicTime next_report_time_;
 };
 

@@ -1,13 +1,22 @@
 #include "io/linux/linux_runtime.h"
 
 #include <gtest/gtest.h>
+#include <liburing.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <string>
 
 #include "base/errors.h"
+
+static std::atomic<int> failing_submission_count = 0;
+
+// Replaces liburing's function in this program.
+int io_uring_submit(io_uring* ring) {
+  return failing_submission_count-- > 0 ? -EAGAIN : io_uring_submit_and_wait(ring, 0);
+}
 
 namespace twinleaf::io {
 namespace {
@@ -60,6 +69,8 @@ TEST_F(LinuxRuntimeTest, SendsMoreThanTheSocketBuffersHold) {
 }
 
 TEST_F(LinuxRuntimeTest, DurableWriteIsReadBack) {
+  // As if the kernel lacked memory at first.
+  failing_submission_count = 2;
   const auto file =
       environment.disk->OpenFile(directory + "/log", Disk::OpenMode::kCreateIfMissing);
   const std::string block(kBlockSize, 'b');
