@@ -184,6 +184,14 @@ Value CountUnitsBetween(const Invocation& call) {
       unit_size);
 }
 
+// Returns whether `text` is a time, although it may parse as a date: '10:11:12.000000' as
+// 2010-11-12 at the hour 0.
+bool HasTimeSyntax(std::string_view text) {
+  text = TrimWhitespace(text);
+  return text.size() < 12 ||
+         (text.find(':') < text.find('.') && text.find_first_of(" T") == std::string_view::npos);
+}
+
 // Converts an argument to a date and time if it has a date, and otherwise to a TIME.
 Value ReadDateOrTime(const Invocation& call, size_t index,
                      Conversion date_conversion = Conversion::kDateTime) {
@@ -192,7 +200,8 @@ Value ReadDateOrTime(const Invocation& call, size_t index,
   bool has_date = type.HasDate();
   if (!type.IsTemporal()) {
     const std::optional<ParsedDateTime> parsed = ConvertToDateTime(value, call.context);
-    has_date = parsed && parsed->has_time && (!type.IsString() || value.GetString().size() >= 12) &&
+    has_date = parsed && parsed->has_time &&
+               (!type.IsString() || !HasTimeSyntax(value.GetString())) &&
                (!type.IsNumeric() || ConvertToDouble(value) >= 1);
   }
   ApplyConversion(type, has_date ? date_conversion : Conversion::kTime, call.context, &value);

@@ -450,7 +450,7 @@ Status CheckOperandTypes(std::string_view name, Operands arguments) {
   if (name.starts_with("json_")) return CheckJsonDocuments(name, arguments);
   TL_RETURN_IF_ERROR(CheckStringFunction(name, arguments));
   if (IsOneOf(name, {"&", "|", "^"}) && all_of(arguments, IsDouble) &&
-      any_of(arguments, IsParameter)) {
+      std::ranges::count_if(arguments, IsParameter) == 1) {
     return MakeMixError("a bit operation on a DOUBLE and a parameter");
   }
   if (IsOneOf(name, {"~", "<<", ">>", "bit_count"}) && IsTimeParameter(arguments[0])) {

@@ -23,11 +23,6 @@ bool IsUntyped(const ExpressionPtr& node) {
          (IsMarker(node) || std::ranges::any_of(node->arguments(), IsUntyped));
 }
 
-bool HasUntypedQuotient(const ExpressionPtr& node) {
-  return IsUntyped(node) &&
-         (node->IsCall("/") || std::ranges::any_of(node->arguments(), HasUntypedQuotient));
-}
-
 // Returns the arguments at `first`, `first + step`, and so on before `end`.
 std::vector<ExpressionPtr*> SelectOperands(ExpressionList& arguments, size_t first = 0,
                                            size_t step = 1, size_t end = SIZE_MAX) {
@@ -161,10 +156,6 @@ Status ParameterDerivation::DeriveFromType(const DataType& context, ExpressionPt
 Status ParameterDerivation::DeriveFromContext(const ParameterType& context,
                                               ExpressionPtr& operand) {
   if (!IsUntyped(operand)) return OkStatus();
-  if (context.type.IsInteger() && HasUntypedQuotient(operand)) {
-    // MySQL would round the quotient to an integer.
-    return MakeUnsupportedError("'? / ?' in place of an integer; apply CAST() to a parameter");
-  }
   ParameterType derived =
       ParameterType::Derive(context.type, IsMarker(operand) ? context.usage : Usage::kOperand);
   derived.parsing = context.parsing;

@@ -187,7 +187,7 @@ std::string FormatCreateDatabase(const catalog::Database& database, bool if_not_
 
 std::string FormatColumn(const Table& table, const Column& column, TimeZone time_zone) {
   std::string text = fmt::format("{} {}", QuoteIdentifier(column.name), FormatType(column.type));
-  if (column.type.IsString() && !column.type.IsBinaryString()) {
+  if (column.type.HasMembers() || (column.type.IsString() && !column.type.IsBinaryString())) {
     const CollationInfo& collation = GetCollationInfo(column.type.collation);
     const bool is_inherited = collation.name == table.collation;
     if (!is_inherited) text += fmt::format(" CHARACTER SET {}", collation.character_set_name);

@@ -391,6 +391,17 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
   return MakeCall("set_user_variable", {name, std::move(value)});
 }
 
+void Binder::FoldNullVariables(std::string_view function_name, ExpressionList& arguments) {
+  for (size_t i = 0; i < arguments.size() && folds_null_variables_; ++i) {
+    if (arguments[i]->IsCall("get_user_variable") &&
+        arguments[i]->arguments()[1]->type().id == TypeId::kNull &&
+        expression::IsResultArgument(function_name, i, arguments.size())) {
+      arguments[i] = MakeConstant(Value::Null());
+      has_folded_variable_ = true;
+    }
+  }
+}
+
 StatusOr<Expression> Binder::BindColumnFunction(const sql::Expression& node, Scope& scope) {
   if (node.arguments.empty()) {
     return MakeError(errors::kSyntax, "DEFAULT is valid only as the value of a column");
@@ -479,6 +490,7 @@ StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expressi
     TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(
         arguments[0], arguments[i], /*is_list_item=*/true, &result_.statement.literal_checks));
   }
+  FoldNullVariables(name, arguments);
   return MakeCoercedCall(name, std::move(arguments), IsStored());
 }
 

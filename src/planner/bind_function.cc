@@ -180,6 +180,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
                      MakeConstant(Value::String(node.text)));
   }
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
+  FoldNullVariables(node.name, arguments);
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));
   if (call->HasAny(expression::kVolatile)) ++state_.volatile_call_count;

@@ -281,6 +281,10 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + query.order.size() / 64));
     TL_ASSIGN_OR_RETURN(Expression key,
                         BindSortKey(*item.expression, scope, /*prefers_alias=*/true));
+    // Only a column of an ENUM or SET is ordered by its numbers.
+    if (key->type().HasMembers() && (!IsColumn(key) || ReadsAny(key, GetComputedSlots(query)))) {
+      key = ConvertTo(key, MergeTypes(key->type(), DataType::Null()));
+    }
     if (key->HasAny(expression::kUsesColumns | expression::kVolatile)) {
       query.order.push_back(
           {expression::ConvertComputedTimestamp(std::move(key)), item.is_descending});

@@ -89,6 +89,10 @@ class Binder {
   StatusOr<Expression> BindDefault(const catalog::Column& column, Scope& row);
   // Makes a NOT NULL column without a default take the zero value of its type, as IGNORE does.
   void AllowImplicitDefaults() { allows_implicit_defaults_ = true; }
+  // Makes a variable that is NULL yield to the types of the other results of IF, COALESCE and their
+  // relatives. That is valid only if the statement turns out to assign no variable.
+  void EnableNullVariableFolding() { folds_null_variables_ = true; }
+  bool HasInvalidFolding() const { return has_folded_variable_ && state_.assigns_variables; }
   // Makes @`name` stand for `value`, a field of LOAD DATA.
   void SubstituteUserVariable(const std::string& name, Expression value) {
     substituted_variables_[name] = std::move(value);
@@ -160,6 +164,7 @@ class Binder {
   StatusOr<Expression> BindLiteral(const sql::Expression& node);
   StatusOr<Expression> BindParameter(const sql::Expression& node);
   StatusOr<Expression> BindVariable(const sql::Expression& node, Scope& scope);
+  void FoldNullVariables(std::string_view function_name, ExpressionList& arguments);
   StatusOr<Expression> BindColumnFunction(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindOperator(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindIn(const sql::Expression& node, Scope& scope);
@@ -212,6 +217,8 @@ class Binder {
   std::map<std::string, DataType> assigned_variables_;
   std::map<std::string, Expression> substituted_variables_;
   bool allows_implicit_defaults_ = !context_.settings.is_strict;
+  bool folds_null_variables_ = false;
+  bool has_folded_variable_ = false;
   const Source* insert_target_ = nullptr;
   Slot first_proposed_slot_ = 0;
   int depth_ = 0;  // Of query blocks.

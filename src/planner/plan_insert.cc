@@ -163,6 +163,9 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     }
   }
   for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
+    TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
+                        FindColumn(target.from.columns, *assignment.column, "field list"));
+    if (assigned == nullptr) return MakeUnknownColumnError(*assignment.column, "field list");
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, assignment.column->name));
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));

@@ -60,9 +60,12 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   if (const auto* explain = std::get_if<sql::ExplainStatement>(&statement.node)) {
     return PlanExplain(*explain->statement, context);
   }
-  StatementPlanner planner(context);
-  TL_RETURN_IF_ERROR(PlanWith(statement, planner));
-  StatementPlan plan = planner.TakePlan();
+  std::optional<StatementPlanner> planner(std::in_place, context);
+  planner->binder().EnableNullVariableFolding();
+  Status status = PlanWith(statement, *planner);
+  if (planner->binder().HasInvalidFolding()) status = PlanWith(statement, planner.emplace(context));
+  TL_RETURN_IF_ERROR(status);
+  StatementPlan plan = planner->TakePlan();
   // The binder does not see the markers of an unused common table or named window.
   if (context.parameter_stage == ParameterStage::kUntyped &&
       plan.parameter_types.size() < statement.parameter_count) {

@@ -24,6 +24,7 @@ class StatementPlanner {
   Status Plan(const sql::UpdateStatement& update);
   Status Plan(const sql::DeleteStatement& deletion);
 
+  Binder& binder() { return binder_; }
   StatementPlan TakePlan() { return std::move(result_); }
   const SlotTable& slots() const { return state_.slots; }
 

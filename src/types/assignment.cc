@@ -335,7 +335,8 @@ class Assignment {
                           range.min, range.max);
     } else {
       ConvertToText();
-      const std::string_view text = TrimTrailingSpaces(value_.GetString());
+      const std::string_view text =
+          column_.IsBinaryString() ? value_.GetString() : TrimTrailingSpaces(value_.GetString());
       number = GetMemberNumber(column_, text);
       if (!is_enum) {
         is_valid = std::ranges::all_of(std::views::split(text, ','), [&](const auto& name) {

@@ -94,6 +94,7 @@ struct DateTimeFields {
   int fraction = 0;
   bool has_delimiter = false;
   bool has_space = false;
+  bool has_time_designator = false;
 };
 
 // Returns whether they include white space.
@@ -141,8 +142,10 @@ std::optional<DateTimeFields> ReadDateTimeFields(Scanner scanner) {
     if (*target > kMaxField) return std::nullopt;
     if (target == &value.second) {
       if (!ReadSecondsSuffix(scanner, fields)) return std::nullopt;
-    } else if (target != &value.day || !scanner.Consume('T')) {
-      if (ReadDelimiters(scanner, fields) && target != &value.day) return std::nullopt;
+    } else if (target == &value.day && scanner.Consume('T')) {
+      fields.has_time_designator = true;
+    } else if (ReadDelimiters(scanner, fields) && target != &value.day) {
+      return std::nullopt;
     }
   }
   fields.parsed.has_time = fields.field_count > 3;
@@ -237,7 +240,10 @@ std::optional<ParsedTime> ParseTime(std::string_view text) {
   Scanner scanner(text);
   const bool negative = scanner.Consume('-');
   const auto fields = scanner.rest().size() >= 12 ? ReadDateTimeFields(scanner) : std::nullopt;
-  if (fields && (fields->has_space || !fields->has_delimiter)) {
+  // MySQL overlooks the T of ISO 8601, and reads the year as minutes and seconds.
+  const bool has_iso_time = fields && fields->has_time_designator && fields->parsed.has_time &&
+                            ValidateDateTimeFields(*fields);
+  if (fields && (fields->has_space || !fields->has_delimiter || has_iso_time)) {
     const std::optional<ParsedDateTime> full = ValidateDateTimeFields(*fields);
     if (!full) return std::nullopt;
     return ParsedTime{full->value.GetTimeOfDay(), full->fractional_digits, full->has_trailing_text};

@@ -71,6 +71,8 @@ def ports(mysql_port, cluster):
         ("SELECT ? % model FROM t", [Parameter("TINY", "-7")]),
         ("SELECT ? / 7.0, JSON_ARRAY(COALESCE(?, 1.5))", ["2x", ""]),
         ("SELECT NULLIF(?, 0)", ["-100"]),
+        ("UPDATE t SET quantity = ? / ?", ["12", "2"]),
+        ("SELECT ? | ?", [DOUBLE, DOUBLE]),
         ("SELECT CONV(?, 16, 10), CONV(?, 36, 10)", ["1a2b", "Z"]),
         ("WITH unused AS (SELECT id FROM t WHERE id > ?) SELECT COUNT(*) FROM t", ["1"]),
         ("WITH a AS (SELECT 1 + ? n), unused AS (SELECT ?) SELECT n FROM a", ["1", "2"]),

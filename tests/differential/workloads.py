@@ -52,6 +52,8 @@ def generate_temporal_texts(generator: random.Random) -> Iterator[Statement]:
             text += generator.choice(numbers) + generator.choice(delimiters)
         text = generator.choice([text, *[text[:-1]] * 3])
         target = generator.choice(["DATE", "DATETIME(6)", "TIME(6)"])
+        if target == "TIME(6)":
+            text = text.replace("T", " ")  # MySQL finds no time after the T of ISO 8601.
         yield Statement(f"SELECT CAST('{text}' AS {target})")
 
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "sql/grammar/rules.h"
+#include "types/collation.h"
 
 namespace twinleaf::sql {
 namespace {
@@ -181,7 +182,7 @@ std::string ReadVariableName(TokenStream& tokens) {
   if (tokens.Peek().kind == TokenKind::kInteger) return std::string(tokens.Advance().text);
   std::string name = tokens.ReadLowerCaseName();
   while (tokens.Accept(".")) name += "." + tokens.ReadLowerCaseName();
-  return name;
+  return ConvertCase(name, LetterCase::kLower, kDefaultCollation);
 }
 
 VariableScope ReadVariablePrefix(TokenStream& tokens) {
