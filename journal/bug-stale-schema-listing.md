@@ -9,4 +9,7 @@
 **Fix.** A result that depends on the catalog needs the master or a majority of the voters, or for one table the fences
 of a leaf. Otherwise it is error 1213, which costs the listing while most voters are down.
 
+The error alone made it worse: mysqldump takes a failed `SHOW TABLES` for an empty database. That refusal now also closes
+the connection, so that the next statement of the dump fails.
+
 **Test.** `SessionTest.CutOffAggregatorDoesNotListAnOldSchema`.

@@ -3,6 +3,7 @@
 #include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -85,8 +86,14 @@ Status ExecuteStatement(const sql::ShowStatement& statement, const Request& requ
   if (statement.kind == Kind::kGrants) return ShowGrants(statement, request);
   Session& session = request.session;
   GeneratedTableReader tables(&session);
-  TL_ASSIGN_OR_RETURN(const PlanPointer plan, PlanShow(statement, request.parameters.size(),
-                                                       request.parameters, tables, session));
+  const StatusOr<PlanPointer> planned =
+      PlanShow(statement, request.parameters.size(), request.parameters, tables, session);
+  // mysqldump takes any error of SHOW TABLES for an empty database, unless its next statement
+  // fails.
+  if (statement.kind == Kind::kTables && HasErrorCode(planned.status(), errors::kRetryable)) {
+    request.result.channel().CloseWithError(planned.status());
+  }
+  TL_ASSIGN_OR_RETURN(const PlanPointer plan, planned);
   request.result.BeginRows(&plan->columns, session.GetStatusFlags());
   TL_RETURN_IF_ERROR(ExecutePlan(*plan, request, &request.result, &tables).status());
   request.result.EndRows();

@@ -38,11 +38,13 @@ TEST_F(SessionTest, CutOffAggregatorDoesNotListAnOldSchema) {
   }
   ASSERT_EQ(Query("CREATE TABLE orders (id INT PRIMARY KEY)"), "OK");
   ASSERT_EQ(Query("ALTER TABLE items ADD COLUMN stock INT"), "OK");
-  for (const char* text : {"SHOW TABLES", "SHOW COLUMNS FROM items",
+  for (const char* text : {"SHOW COLUMNS FROM items",
                            "SELECT 1 FROM information_schema.tables WHERE table_name = 'orders'"}) {
     EXPECT_THAT(other->Query(text), IsError(1213)) << text;
   }
   EXPECT_EQ(other->Query("SELECT COUNT(*) FROM information_schema.leaves"), "2");
+  EXPECT_THAT(other->Query("SHOW TABLES"), IsError(1213));
+  EXPECT_THAT(other->Query("SELECT 1"), ::testing::AnyOf("CLOSED", IsError(1213)));
 }
 
 TEST_F(SessionTest, ListsTheSchemaWithoutAMaster) {
