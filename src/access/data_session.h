@@ -178,6 +178,10 @@ class DataClient {
   // a majority of the voters, and sees every earlier raise. Both can fail with errors::kRetryable.
   virtual Status RaiseMapCounter(uint32_t id, uint64_t value) = 0;
   virtual StatusOr<uint64_t> ReadMapCounter(uint32_t id) = 0;
+  // These never wait. The first keeps trying in the background, and the second reads this node's
+  // map.
+  virtual void RaiseMapCounterLater(uint32_t id, uint64_t value) = 0;
+  virtual StatusOr<uint64_t> ReadLocalMapCounter(uint32_t id) = 0;
 };
 
 }  // namespace twinleaf::access

@@ -1,5 +1,9 @@
 #include "transaction/coordinator.h"
 
+#include <algorithm>
+#include <chrono>
+#include <map>
+
 #include "transaction/client/map_counter.h"
 #include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
@@ -7,6 +11,9 @@
 
 namespace twinleaf::transaction {
 namespace {
+
+// Each raise is a new version of the catalog.
+constexpr Duration kCounterRaisePeriod = std::chrono::milliseconds(500);
 
 class RoutingCoordinator final : public Coordinator {
  public:
@@ -54,6 +61,24 @@ class RoutingCoordinator final : public Coordinator {
     return MapCounter(router_.environment().clock, control_, id).Read();
   }
 
+  void RaiseMapCounterLater(uint32_t id, uint64_t value) override {
+    const auto [entry, is_new] = pending_counters_.try_emplace(id);
+    entry->second = std::max(entry->second, value);
+    if (!is_new) return;
+    fibers_.Start([this, id] {
+      for (uint64_t raised = 0; raised < pending_counters_[id];) {
+        const uint64_t target = pending_counters_[id];
+        if (RaiseMapCounter(id, target).ok()) raised = target;
+        io::SleepFiber(kCounterRaisePeriod);
+      }
+      pending_counters_.erase(id);
+    });
+  }
+
+  StatusOr<uint64_t> ReadLocalMapCounter(uint32_t id) override {
+    return MapCounter(router_.environment().clock, control_, id).GetLocalValue();
+  }
+
  private:
   Status FenceAllPartitions(Fence& message) {
     List<PartitionId> partitions;
@@ -97,6 +122,8 @@ class RoutingCoordinator final : public Coordinator {
 
   topology::ControlClient* control_;
   Router router_;
+  std::map<uint32_t, uint64_t> pending_counters_;
+  io::FiberGroup fibers_{router_.environment().loop};
 };
 
 }  // namespace

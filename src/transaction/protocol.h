@@ -22,11 +22,6 @@ namespace twinleaf::transaction {
 inline constexpr ErrorCode kNotServing{60020, "HY000"};
 // The request may or may not have been applied.
 inline constexpr ErrorCode kInDoubt{60021, "HY000"};
-// Reply::partitions[0] has no state as old as the lazy snapshot of the request.
-inline constexpr ErrorCode kSnapshotTooOld{60043, "HY000"};
-
-// Lazy snapshots are meant for transactions that read for no longer than this.
-inline constexpr Duration kShortSnapshotDuration = std::chrono::milliseconds(100);
 
 // The period of the timers that watch links and waiters. Timeouts count ticks instead of reading
 // the clock, so a node that was paused does not take its own pause for a failure of its peers.
@@ -166,12 +161,6 @@ struct Call {
     kIsLastAttempt = 1024,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
-  bool has_lazy_snapshot() const { return snapshot_age_microseconds != 0; }
-  // Returns a time of the receiver at which the lazy snapshot had begun, if the rates of the two
-  // clocks differ by at most 10%.
-  MonotonicTime GetSnapshotStartBound(MonotonicTime now) const {
-    return now - std::chrono::microseconds(snapshot_age_microseconds * 9 / 10);
-  }
   size_t GetArgumentSize() const {
     size_t size = shared_arguments.size();
     for (const Target& target : targets) size += target.arguments.size();
@@ -191,9 +180,6 @@ struct Call {
   // fail with errors::kRestartStatement unless they would have seen the same at that time.
   uint64_t snapshot_id = 0;  // A write reports its conflicts with this snapshot.
   Timestamp read_timestamp = 0;
-  // If it is nonzero, `read_timestamp` is that of a lazy snapshot of this age. A later version is
-  // then hidden if it provably became durable after the snapshot began.
-  uint64_t snapshot_age_microseconds = 0;
   uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
   std::string_view shared_arguments;
   List<Target> targets;
@@ -201,8 +187,8 @@ struct Call {
   PartitionId anchor = 0;
   List<PartitionId> participants;
   TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
-                    lock_wait_milliseconds, snapshot_id, read_timestamp, snapshot_age_microseconds,
-                    chunk_window, shared_arguments, targets, anchor, participants)
+                    lock_wait_milliseconds, snapshot_id, read_timestamp, chunk_window,
+                    shared_arguments, targets, anchor, participants)
 };
 
 // Precedes each request of a session that has a token. See DataSession::SetFencingToken().

@@ -22,9 +22,10 @@ class MapCounter {
 
   StatusOr<uint64_t> Read();
   Status Raise(uint64_t value);
+  // Returns the value in the map that this node has.
+  StatusOr<uint64_t> GetLocalValue() const;
 
  private:
-  StatusOr<uint64_t> GetLocalValue() const;
   Status SynchronizeMap();
   // Returns the argument of the callback of ControlClient::FetchMapFromPeers().
   uint64_t PollVoters();

@@ -343,7 +343,7 @@ void Router::HandleMapChanged() {
       // An earlier failover has ended, also if no statement of this thread has seen that.
       route.failure_time = kNever;
     }
-    if (route.link != link) route.previous_link = std::exchange(route.link, link);
+    route.link = link;
     route.epoch = map.GetPartition(id).epoch();
     if (map.GetPartition(id).unrepaired_epoch() != 0) repair_map_ = control_->GetMap();
     route.is_refused = map.GetPartition(id).refusal() != topology::Partition::NO_REFUSAL;

@@ -91,8 +91,6 @@ class Router {
 
   // Returns null if the partition has no primary. `partition` is below partition_count().
   Link* FindLink(PartitionId partition) const { return routes_[partition].link; }
-  // Returns the link of the primary before the present one, or null.
-  Link* FindPreviousLink(PartitionId partition) const { return routes_[partition].previous_link; }
   PartitionEpoch GetEpoch(PartitionId partition) const {
     return {partition, routes_[partition].epoch};
   }
@@ -133,7 +131,6 @@ class Router {
 
   const io::Environment& environment() const { return environment_; }
   uint32_t partition_count() const { return routes_.size(); }
-  size_t link_count() const { return links_.size(); }
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
   // The map, if it has partitions that are closed until their repair has ended, or else null.
   const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
@@ -146,7 +143,6 @@ class Router {
 
   struct Route {
     Link* link = nullptr;
-    Link* previous_link = nullptr;
     Epoch epoch = 0;
     // The map says that the primary is running, but does not serve.
     bool is_refused = false;

@@ -128,7 +128,7 @@ void DrainPartition(ShardState& shard, Partition& partition, Task drained) {
        elapsed += kPollPeriod) {
     io::SleepFiber(kPollPeriod);
   }
-  // The final ceiling then covers the lazy snapshots that have begun.
+  // The final ceiling then covers the timestamps of the reads that have begun.
   shard.clock.CreateTimestamp();
   partition.StopWriting();
   partition.WaitUntilCanAnswer(partition.last_lsn());

@@ -45,7 +45,6 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
 
 void Engine::NotifyWhenIdle(Task callback) {
   barrier_fibers_.Start([this, callback = std::move(callback)]() mutable {
-    if (reads_.histories().is_enabled()) io::SleepFiber(kShortSnapshotDuration);
     WaitForReaders(shard_);
     callback();
   });
@@ -57,7 +56,6 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   partition->start_time = shard_.environment.clock->GetMonotonicTime();
   shard_.partitions[id] = partition;
   if (!participant_.RecoverBranches(partition)) return HandlePrimaryStopped(id);
-  reads_.histories().HandlePrimaryStarted(*partition);
   ScheduleTick();
 }
 
@@ -70,7 +68,6 @@ void Engine::HandlePrimaryStopped(PartitionId id) {
   if (entry.empty()) return;
   Partition& partition = *entry.mapped();
   partition.Stop();
-  reads_.histories().HandlePrimaryStopped(entry.mapped());
   const Status reason = MakeLostBranchError(id);
   for (const BranchPointer& branch : shard_.branches.ListPartition(partition)) {
     shard_.branches.EndBranch(*branch, reason);

@@ -66,8 +66,6 @@ class WriteSet {
   const TransactionId transaction;
   // A snapshot has waited for the outcome in vain, so the next ones do not.
   bool is_overdue = false;
-  // No client has been told of the commit before this. Valid from kPrepared on.
-  MonotonicTime durable_time = MonotonicTime::min();
   // Of the record of a set that was created as kPending.
   Lsn lsn = 0;
   // The result of EncodeIncrements(), and what applies it. Set before the set is published.

@@ -125,10 +125,8 @@ Lsn Partition::Append(std::string_view rows, std::string_view metadata, Timestam
   const bool is_prepare = write_set && write_set->state() == WriteSet::State::kPreparing;
   const bool is_applied_later = write_set && write_set->state() == WriteSet::State::kPending &&
                                 rows.size() != write_set->batch().size();
-  const bool has_other_rows =
-      !rows.empty() && (!write_set || rows.size() != write_set->batch().size());
   pending_records_.push_back(
-      {last_lsn_, ceiling_, std::move(write_set), is_prepare, is_applied_later, has_other_rows});
+      {last_lsn_, ceiling_, std::move(write_set), is_prepare, is_applied_later});
   return last_lsn_;
 }
 
@@ -199,16 +197,11 @@ Status Partition::ReportReadError(Status status) {
 void Partition::HandleCommitted(Lsn lsn) {
   TL_CHECK(lsn >= committed_lsn_, "partition {}: LSN {} after {}", id_, lsn, committed_lsn_);
   committed_lsn_ = lsn;
-  const MonotonicTime now =
-      version_history_.is_enabled() ? clock_->GetMonotonicTime() : MonotonicTime::min();
   for (; !pending_records_.empty() && pending_records_.front().lsn <= lsn;
        pending_records_.pop_front()) {
     PendingRecord& record = pending_records_.front();
     committed_ceiling_ = std::min(record.ceiling, ceiling_);
-    if (record.has_other_rows) version_history_.Clear();
     if (record.write_set == nullptr) continue;
-    if (record.write_set->state() < WriteSet::State::kPrepared)
-      record.write_set->durable_time = now;
     if (record.is_applied_later) {
       CommitWriteSet(*record.write_set, record.write_set->timestamp());
     } else if (!record.is_prepare) {
@@ -219,15 +212,11 @@ void Partition::HandleCommitted(Lsn lsn) {
       record.write_set->SetState(WriteSet::State::kPrepared);
     }
   }
-  if (version_history_.NeedsSegment()) {
-    version_history_.StartSegment(store_->CreateSnapshot(), max_applied_timestamp_);
-  }
   WakeWaiters(lsn);
 }
 
 void Partition::AddToHistory(std::shared_ptr<WriteSet> write_set) {
   max_applied_timestamp_ = std::max(max_applied_timestamp_, write_set->timestamp());
-  version_history_.AddAppliedSet(write_set);
   if (write_set->batch().size() > kMaxHistoryBatchSize) {
     history_start_ = std::max(history_start_, write_set->timestamp());
     return;
@@ -256,7 +245,6 @@ void Partition::StopWriting() {
   const Timestamp last_timestamp =
       std::max({clock_->latest(), max_appended_timestamp_, inherited_ceiling_});
   if (is_writable_) {
-    drain_end_time_ = clock_->GetMonotonicTime();
     ceiling_ = last_timestamp;
     committed_ceiling_ = std::min(committed_ceiling_, ceiling_);
     PutMetadata(MetadataKey(MetadataKind::kCeiling), ceiling_, &next_record_);

@@ -22,7 +22,6 @@
 #include "transaction/engine/lock_table.h"
 #include "transaction/engine/metadata.h"
 #include "transaction/engine/overlay.h"
-#include "transaction/engine/version_history.h"
 
 namespace twinleaf::transaction {
 
@@ -144,11 +143,6 @@ class Partition {
   Timestamp max_commit_timestamp() const {
     return std::max(max_applied_timestamp_, max_decided_timestamp_);
   }
-  VersionHistory& version_history() { return version_history_; }
-  // After a complete drain, returns a time until which no other term has served.
-  std::optional<MonotonicTime> GetHandoverTime() const {
-    return committed_lsn_ >= last_lsn_ ? drain_end_time_ : std::nullopt;
-  }
   const Overlay& overlay() const { return overlay_; }
   LockTable& locks() { return locks_; }
   EscrowTable& escrow() { return escrow_; }
@@ -174,7 +168,6 @@ class Partition {
     std::shared_ptr<WriteSet> write_set;
     bool is_prepare = false;
     bool is_applied_later = false;
-    bool has_other_rows = false;  // It changes rows, but not by applying `write_set` whole.
   };
 
   Timestamp GetCeilingLead(Timestamp timestamp) const;
@@ -222,8 +215,6 @@ class Partition {
   Timestamp history_start_ = 0;
   Timestamp max_applied_timestamp_ = 0;
   Timestamp max_decided_timestamp_ = 0;
-  VersionHistory version_history_;
-  std::optional<MonotonicTime> drain_end_time_;
   LockTable locks_;
   EscrowTable escrow_;
 };

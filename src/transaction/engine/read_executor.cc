@@ -131,9 +131,6 @@ class ReadExecutor::Read final : public Operation {
     }
     if (HasErrorCode(status, kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
-    } else if (HasErrorCode(status, kSnapshotTooOld)) {
-      Reply reply{.status = status, .partitions = {{refused_id_}}};
-      SendReply(reply);
     } else if (!status.ok()) {
       SendChunk({.status = status});
     } else {
@@ -178,18 +175,14 @@ class ReadExecutor::Read final : public Operation {
            shard_.store->WaitForBlock(*block);
   }
 
-  Status Refuse(PartitionId partition, ErrorCode code = kNotServing) {
+  Status Refuse(PartitionId partition) {
     refused_id_ = partition;
-    return MakeErrorFromText(code, "");
+    return MakeErrorFromText(kNotServing, "");
   }
 
   // Updates `*thread` as the run moves on.
   Status RunAttempt(Thread* thread) {
-    if (call_->has_lazy_snapshot()) {
-      TL_RETURN_IF_ERROR(PinPastState());
-    } else {
-      TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
-    }
+    TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
     TL_RETURN_IF_ERROR(OpenPartitions());
     // The reads that waited with this one may have shown that the program is long.
     if (*thread == Thread::kShardLoop && IsExpectedToBeLong(*program_)) *thread = Thread::kScanLoop;
@@ -197,8 +190,8 @@ class ReadExecutor::Read final : public Operation {
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
     // A stream cannot start again after its first chunk, and a long run should not be wasted.
-    const bool can_stream = !snapshot_->can_conflict() || call_->snapshot_id != 0 ||
-                            call_->has_lazy_snapshot() || waits_for_outcomes_;
+    const bool can_stream =
+        !snapshot_->can_conflict() || call_->snapshot_id != 0 || waits_for_outcomes_;
     if (*thread == Thread::kWorker || (!can_stream && program_->kind != Program::Kind::kScan)) {
       *thread = Thread::kWorker;
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
@@ -250,28 +243,6 @@ class ReadExecutor::Read final : public Operation {
                                           ChoosePresentTimestamp(*snapshot_, shard_.clock)),
                     /*is_partial=*/true);
     if (can_share) executor_.ShareSnapshot(snapshot_);
-    return OkStatus();
-  }
-
-  Status PinPastState() {
-    const Timestamp timestamp = call_->read_timestamp;
-    const MonotonicTime start_time = call_->GetSnapshotStartBound(shard_.clock.GetMonotonicTime());
-    List<std::shared_ptr<Partition>> terms;
-    List<Call::Target> present_targets;
-    for (const Call::Target& target : call_->targets) {
-      auto term = executor_.histories_.FindFormerTerm(target.partition.id, timestamp, start_time);
-      term != nullptr ? terms.push_back(std::move(term)) : present_targets.push_back(target);
-    }
-    TL_RETURN_IF_ERROR(WaitForTargets(present_targets));
-    for (const Call::Target& target : present_targets)
-      terms.push_back(shard_.FindServingPartition(target.partition));
-    snapshot_ = std::make_shared<Snapshot>();
-    for (const std::shared_ptr<Partition>& term : terms) {
-      if (!snapshot_->PinPast(term, timestamp, start_time))
-        return Refuse(term->id(), kSnapshotTooOld);
-    }
-    snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot, timestamp),
-                    /*is_partial=*/true);
     return OkStatus();
   }
 
@@ -455,7 +426,6 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
   if (call.read_timestamp != 0) {
     shard_->clock.ObserveTimestamp(call.read_timestamp);
     shard_->clock.CreateTimestamp();
-    if (call.has_lazy_snapshot()) histories_.Enable();
   }
   std::optional<Thread> thread =
       IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
@@ -537,10 +507,6 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
       return ChooseBlockingThread(program);
     }
     if (run.FindDamagedTarget()) return Thread::kShardLoop;
-    // A lazy snapshot may be able to hide the later version.
-    if (call.has_lazy_snapshot() && HasErrorCode(reply.status, errors::kRestartStatement)) {
-      return Thread::kShardLoop;
-    }
   }
   if (run.has_exceeded_budget()) {
     NoteRunLength(program, /*is_long=*/true);
@@ -564,7 +530,6 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
 }
 
 void ReadExecutor::HandlePinSnapshot(Peer& peer, const PinSnapshot& request) {
-  if (request.needs_history) histories_.Enable();
   fibers_.Start([&] { PinPartitions(peer, request); });
 }
 

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "io/fiber.h"
-#include "transaction/engine/history_keeper.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/engine/snapshot.h"
 
@@ -24,8 +23,6 @@ class ReadExecutor {
   void HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program);
   void HandlePinSnapshot(Peer& peer, const PinSnapshot& request);
   void HandleSealSnapshot(Peer& peer, const SealSnapshot& request);
-
-  HistoryKeeper& histories() { return histories_; }
 
  private:
   class Read;
@@ -53,7 +50,6 @@ class ReadExecutor {
   void WaitForPreparedTransactions(const Snapshot& snapshot);
 
   ShardState* shard_;
-  HistoryKeeper histories_{shard_};
   std::string inline_output_;
   std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
   io::FiberGroup fibers_;

@@ -54,22 +54,6 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   partition->write_set_subscribers.push_back(&pinned.write_sets);
 }
 
-bool Snapshot::PinPast(const std::shared_ptr<Partition>& partition, Timestamp timestamp,
-                       MonotonicTime start_time) {
-  TL_CHECK(!is_sealed_);
-  PinnedPartition pinned{partition};
-  pinned.past_rows = partition->version_history().FindRows(timestamp, &pinned.write_sets);
-  if (pinned.past_rows == nullptr) return false;
-  std::ranges::copy(partition->write_sets(), std::back_inserter(pinned.write_sets));
-  for (const auto& write_set : pinned.write_sets) {
-    if (write_set->state() >= WriteSet::State::kPrepared && write_set->durable_time <= start_time) {
-      pinned.uncertain_sets.push_back(write_set.get());
-    }
-  }
-  partitions_.try_emplace(partition->id(), std::move(pinned));
-  return true;
-}
-
 void Snapshot::Seal(Visibility visibility, bool is_partial) {
   TL_CHECK(!is_sealed_);
   Unsubscribe();
@@ -103,10 +87,7 @@ RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
                              const WriteBuffer* own_writes, ReadController* controller) const {
   TL_CHECK(is_sealed_);
   const PinnedPartition& pinned = partitions_.at(partition);
-  return {{partition, (pinned.past_rows != nullptr ? pinned.past_rows : rows_).get(), mode,
-           &pinned.overlay, own_writes},
-          visibility_,
-          controller};
+  return {{partition, rows_.get(), mode, &pinned.overlay, own_writes}, visibility_, controller};
 }
 
 void Snapshot::Unsubscribe() {

@@ -19,10 +19,9 @@ class Snapshot {
  public:
   struct PinnedPartition {
     std::shared_ptr<Partition> partition;
-    std::shared_ptr<storage::RowReader> past_rows;  // Set by PinPast().
-    std::shared_ptr<const Fences> fences;           // As of Pin().
-    std::shared_ptr<const Fences> sealed_fences;    // As of Seal().
-    Timestamp max_applied_timestamp = 0;            // As of Pin().
+    std::shared_ptr<const Fences> fences;         // As of Pin().
+    std::shared_ptr<const Fences> sealed_fences;  // As of Seal().
+    Timestamp max_applied_timestamp = 0;          // As of Pin().
     std::vector<std::shared_ptr<WriteSet>> write_sets;
     // The members of `write_sets` that a client may have seen committed before the reader began,
     // and that can be above its timestamp.
@@ -30,7 +29,6 @@ class Snapshot {
     Overlay overlay;  // Built by Seal().
   };
 
-  Snapshot() = default;  // Only for PinPast().
   explicit Snapshot(storage::RowStore& store) : rows_(store.CreateSnapshot()) {}
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
@@ -40,11 +38,6 @@ class Snapshot {
   // write sets above `history_start`, as far as the partition remembers them.
   void Pin(const std::shared_ptr<Partition>& partition,
            Timestamp history_start = std::numeric_limits<Timestamp>::max());
-
-  // Pins the state of a lazy snapshot, which had begun by `start_time`. Returns false if the
-  // partition's history lacks it. Seal() must follow, with `is_partial`.
-  bool PinPast(const std::shared_ptr<Partition>& partition, Timestamp timestamp,
-               MonotonicTime start_time);
 
   // Fixes what readers see. For Visibility::Kind::kSnapshot, the shard's clock must have reached
   // the timestamp; `is_partial` says that other shards' clocks may be beyond it.

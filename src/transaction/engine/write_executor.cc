@@ -144,7 +144,7 @@ class WriteExecutor::Write final : public Operation {
           size, [&] { return shard_.log->IsCatchUpTooSlow() && branch.interruption.ok(); });
     }
     run.output_memory = context.TakeOutputMemory();
-    if (status.ok() && (call_->snapshot_id != 0 || call_->has_lazy_snapshot())) {
+    if (status.ok() && call_->snapshot_id != 0) {
       write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
     }
     if (!branch.interruption.ok()) status = std::exchange(branch.interruption, OkStatus());

@@ -41,6 +41,12 @@ class InstrumentedDataClient final : public access::DataClient {
     return client_->RaiseMapCounter(id, value);
   }
   StatusOr<uint64_t> ReadMapCounter(uint32_t id) override { return client_->ReadMapCounter(id); }
+  void RaiseMapCounterLater(uint32_t id, uint64_t value) override {
+    client_->RaiseMapCounterLater(id, value);
+  }
+  StatusOr<uint64_t> ReadLocalMapCounter(uint32_t id) override {
+    return client_->ReadLocalMapCounter(id);
+  }
 
  private:
   class Session;
