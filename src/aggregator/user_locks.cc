@@ -31,9 +31,14 @@ void UserLockTable::SettleClaims(topology::ControlClient& control) {
                 [](const UnsettledClaim& unsettled) { return unsettled.IsSettled(); });
   for (const UnsettledClaim& unsettled : unsettled_claims) {
     if (!*unsettled.needs_master) continue;
-    control.SynchronizeMap([needs_master = unsettled.needs_master](const Status& status) {
-      if (status.ok()) *needs_master = false;
-    });
+    // This changes nothing, and the master answers it only after all earlier proposals are
+    // committed.
+    topology::MapChange change;
+    change.mutable_settings();
+    control.SubmitChange(std::move(change),
+                         [needs_master = unsettled.needs_master](const Status& status) {
+                           if (status.ok()) *needs_master = false;
+                         });
   }
 }
 
@@ -96,7 +101,6 @@ Status UserLocks::ConfirmLocks() {
   while (true) {
     const bool is_map_current = thread.SynchronizeMetadata(UINT64_MAX).ok();
     TL_RETURN_IF_ERROR(CheckUserLockGrant(thread.FindLocalNode(), fencing_token_));
-    needs_master_ &= !is_map_current;
     if (is_map_current) return OkStatus();
     if (thread.GetTime() >= deadline) {
       return MakeError(errors::kNoMaster,
@@ -117,7 +121,8 @@ void UserLocks::DeleteClaim(const std::string& name) {
   UnsettledClaim unsettled{name, std::move(table.claims.extract(name).mapped()),
                            session_->transaction().data().WatchUndecidedCommits(),
                            std::make_shared<bool>(needs_master_)};
-  if (!unsettled.IsSettled()) table.unsettled_claims.push_back(std::move(unsettled));
+  if (unsettled.IsSettled()) return;
+  table.unsettled_claims.push_back(std::move(unsettled));
 }
 
 uint64_t UserLocks::DeleteClaims() {
@@ -131,6 +136,7 @@ uint64_t UserLocks::DeleteClaims() {
 
 void UserLocks::SetFencingToken(uint64_t map_version) {
   fencing_token_ = map_version;
+  if (map_version == 0) needs_master_ = false;
   session_->transaction().data().SetFencingToken(map_version);
 }
 

@@ -25,7 +25,7 @@ struct UnsettledClaim {
   std::string name;
   UserLockClaim claim;
   std::weak_ptr<const void> undecided_commits;
-  // True until a master has answered, because the next one can complete a change of the catalog.
+  // True until a master has answered, because a change of the catalog may be in flight.
   std::shared_ptr<bool> needs_master;
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "replication/divergence.h"
 #include "replication/epoch_continuation.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
@@ -340,7 +339,7 @@ void Primary::CutSupersededTail() {
       topology::FindCopy(partition, context_->local.node_id)->missed_promotion();
   const LogPosition last = log_.last();
   if (last.epoch >= point.new_epoch() || last.lsn <= point.last_lsn() ||
-      !CanTruncateLog(partition, log_.committed(), last, point.last_lsn())) {
+      point.last_lsn() < log_.committed().lsn) {
     return;
   }
   for (const auto& stream : streams_) stream->CloseSession();
@@ -381,6 +380,10 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
   const bool is_down = context_->IsNodeDown(node_id);
   if (stream.is_required() || !is_down) {
     stream.Probe(primary_epoch_, verifier_ ? std::optional(log_.last()) : std::nullopt);
+  } else if (const topology::Node* node = context_->control->GetMap()->FindNode(node_id);
+             node != nullptr && node->is_degraded()) {
+    // It is still connected, and further records could fill its disk.
+    stream.CloseSession();
   }
   stream.SendBacklog();
   stream.SetAdmissionDue(false);

@@ -93,6 +93,11 @@ bool ConfirmPrimary(BootId boot_id, const PartitionChange& change, LeafLookup ge
   partition->set_is_primary_started(true);
   if (primary->boot_id() == boot_id) return !was_started;
   primary->set_boot_id(boot_id);
+  for (Copy& copy : *partition->mutable_copies()) {
+    if (change.is_uncompared() && copy.in_sync() && &copy != primary) {
+      *copy.mutable_missed_promotion() = change.restart_point();
+    }
+  }
   MarkFailedReplicas(get_leaf, partition);
   AdvanceEpoch(partition);
   ClearRestartRefusal(partition);
@@ -154,7 +159,9 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
     case PartitionChange::DROP_COPY:
       // If the requester has restarted since, the copy may be the only one with a current disk.
       if (!is_latest_boot || (!names_replica && copy != requester)) return false;
-      if (copy->in_sync()) *copy->mutable_missed_promotion() = change.restart_point();
+      if (copy->in_sync() && copy->missed_promotion().new_epoch() == 0) {
+        *copy->mutable_missed_promotion() = change.restart_point();
+      }
       return DropCopy(get_leaf, copy, partition);
     case PartitionChange::HAND_OVER:
       if (!names_replica || copy->node_id() != partition->move_target_node_id()) return false;
@@ -326,6 +333,7 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
     if (&copy != survivor) MarkOutOfSync(&copy, partition);
   }
   survivor->set_in_sync(true);
+  if (partition->refusal() == Partition::DIVERGED_COPY) survivor->clear_missed_promotion();
   survivor->set_boot_id(leaf.boot_id);
   SetPrimary(node_id, partition);
   partition->set_loss_epoch(partition->epoch());

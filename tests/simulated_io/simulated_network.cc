@@ -26,6 +26,7 @@ struct Fabric::Pipe {
   bool is_closed_by_writer = false;
   bool has_close_arrived = false;
   bool is_scheduled = false;
+  bool is_stalled = false;
   PipeStream* reader = nullptr;
   PipeStream* writer = nullptr;
   // Set until the connection request has reached `listen_address`.
@@ -232,6 +233,12 @@ void Fabric::BreakConnections(const std::string& first_host, const std::string& 
   }
 }
 
+void Fabric::StallConnections(const std::string& source_host, const std::string& target_host) {
+  for (const std::weak_ptr<Pipe>& entry : pipes_[{source_host, target_host}]) {
+    if (const std::shared_ptr<Pipe> pipe = entry.lock()) pipe->is_stalled = true;
+  }
+}
+
 void Fabric::SetLatency(Duration minimum, Duration maximum) {
   min_latency_ = minimum;
   max_latency_ = maximum;
@@ -266,6 +273,7 @@ void Fabric::ScheduleTransmission(const std::shared_ptr<Pipe>& pipe) {
 }
 
 void Fabric::Transmit(const std::shared_ptr<Pipe>& pipe) {
+  if (pipe->is_stalled) return;
   const bool is_connecting = pipe->unaccepted_reverse != nullptr;
   if (!IsReachable(pipe->source_host, pipe->target_host) ||
       (is_connecting && !IsReachable(pipe->target_host, pipe->source_host))) {

@@ -29,6 +29,9 @@ class Fabric {
 
   // Resets the connections between two hosts; data in flight is lost.
   void BreakConnections(const std::string& first_host, const std::string& second_host);
+  // The present connections deliver nothing more to `target_host`, as in TCP's backoff after a long
+  // cut.
+  void StallConnections(const std::string& source_host, const std::string& target_host);
 
   // Each transmission takes a random time in this range.
   void SetLatency(Duration minimum, Duration maximum);

@@ -58,6 +58,25 @@ class DegradationTest : public ControlPlaneFixture {
   SimulatedNode* partner_ = nullptr;
 };
 
+TEST_F(DegradationTest, DegradedLeafGetsNoFurtherRecords) {
+  StartLoadedCluster();
+  leaf_->disk().SetExtraLatency(20ms);
+  ExpectDemotion("slow disk");
+  const auto sum_committed_lsns = [&] {
+    uint64_t sum = 0;
+    const topology::ClusterStatus status = cluster_->QueryStatus(cluster_->GetMaster()).value();
+    for (const topology::PartitionStatus& partition : status.partitions) {
+      if (partition.copies.contains(leaf_->id()))
+        sum += partition.copies.at(leaf_->id()).committed_lsn();
+    }
+    return sum;
+  };
+  const uint64_t earlier_sum = sum_committed_lsns();
+  ASSERT_GT(earlier_sum, 0);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(sum_committed_lsns(), earlier_sum);
+}
+
 TEST_F(DegradationTest, DemotesAndReadmitsAStarvedLeaf) {
   for (const auto& [pause_time, run_time] :
        {std::pair(350ms, 20ms), {200ms, 50ms}, {97ms, 3ms}, {1000ms, 1000ms}}) {

@@ -361,6 +361,43 @@ TEST_F(RestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
   }
 }
 
+TEST_F(RestartTest, LeavesResolveATransactionAlthoughTheirLinksAreInBackoff) {
+  StartPair({.aggregator_count = 5, .leaf_count = 16, .partition_count = 16});
+  // A witness's link is in use, and so is replaced anyway.
+  const auto has_witness = [&](const SimulatedNode& leaf, const SimulatedNode& witness) {
+    return std::ranges::any_of(GetState().partitions(), [&](const Partition& partition) {
+      return partition.primary_node_id() == leaf.id() &&
+             std::ranges::count(partition.witness_ids(), witness.id()) != 0;
+    });
+  };
+  PartitionId other_id = 0;
+  SimulatedNode* other = leaf_;
+  while (other == leaf_ || other == partner_ || has_witness(*leaf_, *other) ||
+         has_witness(*other, *leaf_)) {
+    other = &cluster_->GetPrimary(++other_id);
+  }
+  // The first resolution opens the links.
+  for (const int index : {1, 2}) {
+    SimulatedNode& coordinator = cluster_->GetAggregator(index);
+    const std::string key = coordinator.name();
+    coordinator.StartClient(0, [&](access::DataClient& client) {
+      const auto session = client.CreateSession();
+      session->BeginTransaction({});
+      EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, key, "value"},
+                                                     {Step::Kind::kPut, other_id, key, "value"}})
+                      .ok());
+      cluster_->fabric().SetBlocked(leaf_->name(), coordinator.name(), true);
+      session->Commit().IgnoreError();
+    });
+    cluster_->RunFor(50ms);
+    coordinator.Kill();
+    cluster_->RunFor(8s);
+    EXPECT_EQ(RunStep({Step::Kind::kGet, other_id, key}).value_or("error"), "value");
+    cluster_->fabric().StallConnections(leaf_->name(), other->name());
+    cluster_->fabric().StallConnections(other->name(), leaf_->name());
+  }
+}
+
 // The old disk has only the prepare record, and would abort it for lack of an outcome elsewhere.
 TEST_F(RestartTest, OldDiskDoesNotForgetACommitWhoseOutcomesAreDeleted) {
   StartPair({.aggregator_count = 5});
@@ -706,27 +743,31 @@ TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
 }
 
 TEST_F(RestartTest, ForceDoesNotCommitAWriteThatWasRefused) {
-  StartPair();
-  std::optional<Status> status;
-  cluster_->GetAggregator(1).StartClient(0, [&](access::DataClient& client) {
-    const auto session = client.CreateSession();
-    session->BeginTransaction({});
-    EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, "key", "value"}}).ok());
-    cluster_->fabric().SetBlocked(leaf_->name(), partner_->name(), true);
-    status = session->Commit();
-  });
-  cluster_->RunFor(50ms);
-  leaf_->LosePower();
-  cluster_->fabric().BreakConnections(leaf_->name(), partner_->name());
-  cluster_->fabric().Heal();
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return status.has_value(); }));
-  ASSERT_EQ(GetErrorCode(*status), errors::kRetryable);
-  partner_->Kill();
-  cluster_->StartNode(*leaf_);
-  cluster_->RunFor(2s);
-  ASSERT_EQ(ForceChange(NodeChange::REMOVE, *partner_), OkStatus());
-  ExpectServiceWithin(1s);
-  EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "");
+  for (const bool restarts_partner : {false, true}) {
+    StartPair();
+    std::optional<Status> status;
+    cluster_->GetAggregator(1).StartClient(0, [&](access::DataClient& client) {
+      const auto session = client.CreateSession();
+      session->BeginTransaction({});
+      EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kPut, 0, "key", "value"}}).ok());
+      cluster_->fabric().SetBlocked(leaf_->name(), partner_->name(), true);
+      status = session->Commit();
+    });
+    cluster_->RunFor(50ms);
+    leaf_->LosePower();
+    if (restarts_partner) partner_->Kill();
+    cluster_->StartNode(*partner_);
+    cluster_->fabric().BreakConnections(leaf_->name(), partner_->name());
+    cluster_->fabric().Heal();
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return status.has_value(); }));
+    ASSERT_EQ(GetErrorCode(*status), errors::kRetryable);
+    partner_->Kill();
+    cluster_->StartNode(*leaf_);
+    cluster_->RunFor(2s);
+    ASSERT_EQ(ForceChange(NodeChange::REMOVE, *partner_), OkStatus());
+    ExpectServiceWithin(1s);
+    EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "");
+  }
 }
 
 TEST_F(RestartTest, CopiesThatAForcedMasterDoesNotKnowCanBeChosen) {

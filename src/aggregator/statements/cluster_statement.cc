@@ -98,6 +98,31 @@ Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange:
   return thread.SubmitChange(std::move(change));
 }
 
+Status BecomeMaster(SqlThread& thread, bool is_forced) {
+  return io::AwaitCallback<Status>(
+      [&](auto callback) { thread.control().BecomeMaster(is_forced, callback); });
+}
+
+// The leaves' rows have the placement and the schemas of the newest map, so it must not be lost.
+Status ForceElection(SqlThread& thread) {
+  const topology::ClusterStatus status = thread.QueryClusterStatus();
+  bool has_leaf_answered = status.map->state().home_leaf_ids().empty();
+  for (const auto& [node_id, map_version] : status.map_versions) {
+    const topology::Node* node = status.map->FindNode(node_id);
+    has_leaf_answered |= node != nullptr && node->role() == topology::Node::LEAF;
+    if (map_version <= thread.control().GetMap()->version() || status.master_id != 0) continue;
+    thread.control().ReportNewerMap(node_id, map_version);
+    return MakeError(errors::kRetryable,
+                     "This aggregator is fetching version {} of the cluster map; try again",
+                     map_version);
+  }
+  Status result = BecomeMaster(thread, /*is_forced=*/has_leaf_answered);
+  if (has_leaf_answered || !HasErrorCode(result, errors::kNoMaster)) return result;
+  return MakeError(errors::kNoMaster,
+                   "No leaf answers, so this aggregator's cluster map may be older than the data; "
+                   "start the leaves first");
+}
+
 Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) {
   topology::MapChange change;
   switch (statement.kind) {
@@ -117,8 +142,8 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
       change.mutable_restore_redundancy();
       return thread.SubmitChange(std::move(change));
     case Kind::kSetAsMaster:
-      return io::AwaitCallback<Status>(
-          [&](auto callback) { thread.control().BecomeMaster(statement.is_forced, callback); });
+      return statement.is_forced ? ForceElection(thread)
+                                 : BecomeMaster(thread, /*is_forced=*/false);
     case Kind::kCheckReplicas:
       break;
   }

@@ -264,7 +264,8 @@ TEST_F(ForcedRecoveryTest, TableOfAForcedMasterHasNoRowsOfALostTable) {
 
   cluster_->StartNode(survivor);
   client_ = Connect(4);
-  Execute("AGGREGATOR SET AS MASTER FORCE");
+  EXPECT_THAT(Query("AGGREGATOR SET AS MASTER FORCE"), HasSubstr("start the leaves first"));
+  ASSERT_EQ(cluster_->BecomeMaster(survivor, /*force=*/true), OkStatus());
   Execute("CREATE TABLE refunds (id INT PRIMARY KEY)");
   for (SimulatedNode* leaf : cluster_->leaves()) cluster_->StartNode(*leaf);
   cluster_->RunFor(10s);

@@ -115,6 +115,34 @@ TEST_F(UserLockTest, NextHolderSeesTheSchemaChangeOfAFailedAggregator) {
   ExpectNextHolderToRead("1,0.00");
 }
 
+TEST_F(UserLockTest, ReleaseTakesEffectOnceACatalogChangeIsDecided) {
+  for (SimulatedNode* voter : GetVoters()) voter->disk().SetStalled(voter != aggregator_);
+  EXPECT_THAT(holder_->Query("CREATE USER created"), IsError(1180));
+  EXPECT_EQ(holder_->Query("SELECT RELEASE_LOCK('job')"), "1");
+  EXPECT_EQ(Query("SELECT GET_LOCK('job', 3)"), "0");
+  for (SimulatedNode& node : cluster_->nodes()) node.disk().SetStalled(false);
+  EXPECT_EQ(Query("SELECT GET_LOCK('job', 5)"), "1");
+  Execute("DROP USER created");
+}
+
+TEST_F(UserLockTest, MasterRefusesACatalogChangeFromBeforeTheFailureOfItsAggregator) {
+  cluster_->fabric().SetIsolated(aggregator_->name(), true);
+  topology::MapChange change;
+  change.mutable_catalog()->set_expected_version(GetState().catalog().version());
+  (*change.mutable_catalog()->mutable_puts())["late"] = "value";
+  aggregator_->control().SubmitChange(change, [](const Status&) {});
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return IsDown(*aggregator_); }));
+  ASSERT_EQ(Query("SELECT GET_LOCK('job', 0)"), "1");
+  cluster_->fabric().SetIsolated(aggregator_->name(), false);
+  cluster_->RunFor(1s);
+  EXPECT_FALSE(HasCatalogEntry("late"));
+}
+
+TEST_F(UserLockTest, LockIsGrantedAlthoughALinkIsInBackoff) {
+  cluster_->fabric().StallConnections("aggregator-1", "aggregator-4");
+  EXPECT_EQ(holder_->Query("SELECT GET_LOCK('other', 3)"), "1");
+}
+
 TEST_F(UserLockTest, NoLockIsGrantedUntilAMasterKnowsTheThreadsOfARestartedAggregator) {
   SetElectionManual(true);
   cluster_->RunFor(2s);
