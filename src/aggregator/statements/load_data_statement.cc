@@ -133,7 +133,7 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
                     execution::StatementResult& total) {
   Session& session = request.session;
   RecordBatch batch;
-  while (true) {
+  for (bool is_first = true;; is_first = false) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
     const Status status = session.RunWithCurrentMetadata([&]() -> Status {
@@ -141,6 +141,11 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
           table, session.metadata().catalog->FindTable(table.database, table.name)));
       TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                           BuildPlan(statement, MakePlanContext(session, request.parameters)));
+      if (!is_first && std::ranges::count(plan->table_uses,
+                                          planner::TableUse{table.database, table.name}) != 0) {
+        return MakeUnsupportedError(
+            "a subquery that would read the earlier lines of its LOAD DATA");
+      }
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
                           ExecutePlan(*plan, request, nullptr, &batch));
       AddBatchResult(outcome, total);
@@ -202,6 +207,12 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
 
 Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& request) {
   Session& session = request.session;
+  if (const auto collation = session.settings().database_collation;
+      collation && statement.character_set.empty()) {
+    sql::LoadDataStatement completed = statement;
+    completed.character_set = GetCollationInfo(*collation).character_set_name;
+    return ExecuteStatement(completed, request);
+  }
   if (const std::optional<Collation> collation = session.settings().database_collation;
       collation && statement.character_set.empty()) {
     sql::LoadDataStatement qualified = statement;
@@ -228,7 +239,18 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
       ChooseBatchSize(*table, session.thread().data_client().GetPartitionCount()), &session);
   const std::vector<bool> is_binary_field = FindBinaryFields(resolved, *table);
   if (is_binary_field.back()) reader.KeepCarriageReturns();
-  if (statement.character_set == "latin1") batches.RestoreLatin1Fields(is_binary_field);
+  std::vector<RecordBatchReader::Transcoder> transcoders(resolved.fields.size());
+  for (size_t i = 0; i < transcoders.size(); ++i) {
+    // Both keep the bytes of the file: all text, also that of a latin1 column, is held as UTF-8.
+    const DataType* type = FindFieldType(*resolved.fields[i], *table);
+    if (statement.character_set == "latin1" && is_binary_field[i]) {
+      transcoders[i] = EncodeLatin1;
+    } else if (statement.character_set == "binary" && type != nullptr && type->IsString() &&
+               GetCollationInfo(type->collation).character_set_name == "latin1") {
+      transcoders[i] = DecodeLatin1;
+    }
+  }
+  batches.set_transcoders(std::move(transcoders));
   Status status = LoadRecords({resolved}, table, batches, request);
   file.DiscardRest();
   return status;

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "types/errors.h"
-#include "types/latin1.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -83,7 +82,7 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
   batch.text_.clear();
   batch.field_sizes_.clear();
   batch.line_numbers_.clear();
-  std::string file_bytes;
+  std::string transcoded_text;
   while (batch.text_.size() + batch.field_sizes_.size() * sizeof(Value) < batch_size_) {
     TL_ASSIGN_OR_RETURN(const bool has_record, reader_->ReadRecord(&record_));
     if (!has_record) break;
@@ -94,15 +93,18 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
     }
     for (size_t i = 0; i < record_.size(); ++i) {
       std::optional<std::string_view> field = record_[i];
-      if (field && !is_latin1_restored_.empty() && is_latin1_restored_[i]) {
-        field = file_bytes = EncodeLatin1(*field);
-      }
+      if (field && transcoders_[i] != nullptr) field = transcoded_text = transcoders_[i](*field);
       batch.field_sizes_.push_back(field ? field->size() : RecordBatch::kNullSize);
       if (field) batch.text_.append(*field);
     }
     if (batch.line_numbers_.size() % 256 == 1) TL_RETURN_IF_ERROR(session_->CheckInterrupt());
   }
   return OkStatus();
+}
+
+bool ReadsTables(const ExecutablePlan& plan) {
+  return std::ranges::count(plan.table_uses, planner::TableOperation::kSelect,
+                            &planner::TableUse::operation) != 0;
 }
 
 void AddBatchResult(const execution::StatementResult& outcome, execution::StatementResult& total) {

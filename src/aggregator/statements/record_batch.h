@@ -57,9 +57,11 @@ class RecordBatchReader {
   size_t batch_size() const { return batch_size_; }
   void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
 
-  // For a file that is converted from latin1: says which fields get their original bytes back.
-  void RestoreLatin1Fields(std::vector<bool> is_restored) {
-    is_latin1_restored_ = std::move(is_restored);
+  // Changes the encoding of a field's text.
+  using Transcoder = std::string (*)(std::string_view);
+  // There is one for each field. It is null if the text is stored as it is.
+  void set_transcoders(std::vector<Transcoder> transcoders) {
+    transcoders_ = std::move(transcoders);
   }
 
   // Replaces `batch`. It is empty at the end of the file.
@@ -70,12 +72,15 @@ class RecordBatchReader {
 
   DelimitedReader* reader_;
   std::vector<DateField> date_fields_;
-  std::vector<bool> is_latin1_restored_;
+  std::vector<Transcoder> transcoders_;
   size_t batch_size_;
   Session* session_;
   DelimitedReader::Record record_;
   std::deque<RecordBatch> parsed_batches_;
 };
+
+// Returns whether the SET clause of a load has a subquery of a table or view.
+bool ReadsTables(const ExecutablePlan& plan);
 
 // Adds the outcome of a batch to that of the batches before it.
 void AddBatchResult(const execution::StatementResult& outcome, execution::StatementResult& total);

@@ -62,13 +62,19 @@ class RunPipeline {
         report_(report) {}
 
   StatusOr<execution::StatementResult> Run() {
-    const size_t fiber_count = GetConcurrentBatchCount(thread_);
-    ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [this](size_t) {
-      for (RecordBatch batch; !is_finished_;) LoadNextBatch(batch);
+    // One transaction keeps the rows that subqueries have read locked until the last batch. A
+    // second one could wait behind a writer that waits for the first.
+    const size_t fiber_count = ReadsTables(plan_) ? 1 : GetConcurrentBatchCount(thread_);
+    std::vector<std::unique_ptr<access::DataSession>> sessions(fiber_count);
+    ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [&](size_t index) {
+      sessions[index] = thread_.data_client().CreateSession();
+      if (ReadsTables(plan_)) sessions[index]->BeginTransaction(access::Isolation::kReadCommitted);
+      for (RecordBatch batch; !is_finished_;) LoadNextBatch(batch, *sessions[index]);
       return OkStatus();
     }).IgnoreError();
-    if (errors_.empty()) return total_;
-    return errors_.begin()->second;
+    if (!errors_.empty()) return errors_.begin()->second;
+    if (ReadsTables(plan_)) TL_RETURN_IF_ERROR(ddl::ConvertBatchError(sessions[0]->Commit()));
+    return total_;
   }
 
  private:
@@ -125,7 +131,7 @@ class RunPipeline {
 
   void RunOnWorker(Task task) { io::RunOnWorker(*thread_.environment().workers, std::move(task)); }
 
-  void LoadNextBatch(RecordBatch& batch) {
+  void LoadNextBatch(RecordBatch& batch, access::DataSession& data) {
     const uint64_t index = batch_count_++;
     input_section_.Enter(index);
     const bool was_finished = is_finished_;
@@ -138,6 +144,7 @@ class RunPipeline {
     execution::StatementContext context = MakeStatementContext(plan_, request_);
     BatchWriter writer(*this, index, batch, context);
     context.bulk_writer = &writer;
+    context.session = &data;
     if (has_batch) status = ExecuteBatch(batch, context);
     if (!status.ok()) {
       is_finished_ = true;
@@ -147,12 +154,10 @@ class RunPipeline {
   }
 
   Status ExecuteBatch(RecordBatch& batch, execution::StatementContext& context) {
-    const std::unique_ptr<access::DataSession> data = thread_.data_client().CreateSession();
     expression::EvaluationContext evaluation = *context.evaluation;
     evaluation.warnings.Clear();
     evaluation.statement_time = statement_time_;
     context.evaluation = &evaluation;
-    context.session = data.get();
     context.virtual_tables = &batch;
     const StatusOr<execution::StatementResult> outcome =
         plan_.executable->Execute(context, nullptr);

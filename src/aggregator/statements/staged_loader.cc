@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/staged_load.h"
+#include "execution/schema_change.h"
 #include "io/fiber.h"
 
 namespace twinleaf::aggregator {
@@ -21,6 +22,8 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
                                                   ddl::ProgressReporter report) {
   execution::StatementResult total;
   execution::StatementContext context = MakeStatementContext(plan, request);
+  // A staged row has no children, and an action would commit with its batch.
+  context.foreign_key_checks = false;
   for (RecordBatch batch;;) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return total;
@@ -45,6 +48,29 @@ StatusOr<execution::StatementResult> WriteBatches(const ExecutablePlan& plan,
   }
 }
 
+// Returns whether a batch of the load can lock or change rows outside the staged table.
+StatusOr<bool> ReachesOtherRows(const sql::Statement& statement, const catalog::Table& table,
+                                const Request& request) {
+  Session& session = request.session;
+  bool reaches_rows = false;
+  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
+    TL_ASSIGN_OR_RETURN(const PlanPointer plan,
+                        BuildPlan(statement, MakePlanContext(session, request.parameters)));
+    reaches_rows = ReadsTables(*plan);
+    if (!std::get<sql::LoadDataStatement>(statement.node).is_replace ||
+        !session.settings().checks_foreign_keys) {
+      return OkStatus();
+    }
+    for (const auto& [child, key] : session.metadata().catalog->GetReferencingKeys(table)) {
+      TL_ASSIGN_OR_RETURN(const bool has_rows,
+                          execution::HasRows(session.thread().data_client(), child));
+      reaches_rows |= has_rows;
+    }
+    return OkStatus();
+  }));
+  return reaches_rows;
+}
+
 }  // namespace
 
 StatusOr<std::optional<execution::StatementResult>> LoadThroughStaging(
@@ -52,6 +78,8 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughStaging(
     const Request& request) {
   Session& session = request.session;
   std::optional<execution::StatementResult> total;
+  TL_ASSIGN_OR_RETURN(const bool needs_transaction, ReachesOtherRows(statement, *table, request));
+  if (needs_transaction) return total;
   const auto load_rows = [&](const catalog::Catalog& staging,
                              ddl::ProgressReporter report) -> StatusOr<uint64_t> {
     planner::PlanContext context = MakePlanContext(session, request.parameters);

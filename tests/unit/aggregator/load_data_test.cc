@@ -21,10 +21,11 @@ class LoadDataTest : public ServerFixture {
   }
 };
 
-TEST_F(LoadDataTest, ConvertsOnlyTheTextOfALatin1File) {
+TEST_F(LoadDataTest, ConvertsNeitherBinaryColumnsNorBinaryFiles) {
   EXPECT_EQ(
       LoadValue("BLOB", "CHARACTER SET latin1", "\xe9\t\xe9\xff\x80\x81\n", "HEX(id), HEX(value)"),
       "C3A9,E9FF8081");
+  EXPECT_EQ(LoadValue("TEXT CHARSET latin1", "CHARACTER SET binary", "1\t\xe9\n"), "E9");
 }
 
 TEST_F(LoadDataTest, KeepsTheLastByteOfABinaryValue) {
@@ -61,6 +62,60 @@ TEST_F(LoadDataTest, RecognizesQuotedHeadersAndThoseOfVariables) {
       HasSubstr("another order"));
   EXPECT_THAT(LoadValue("TEXT", "(id, @text) SET value = TRIM(@text)", "id\tvalue\n"),
               HasSubstr("add IGNORE 1 LINES"));
+}
+
+TEST_F(LoadDataTest, DefaultsToTheAssignedCharacterSetOfTheDatabase) {
+  ASSERT_EQ(Query("SET character_set_database = latin1"), "OK");
+  EXPECT_EQ(LoadValue("TEXT", "", "1\t\xe9\n"), "C3A9");
+}
+
+// Each line is a batch, and 16 make a job.
+std::string MakeLongLines(int line_count, int id_step = 1) {
+  std::string file;
+  for (int i = 0; i < line_count; ++i) file += fmt::format("{: >{}}\n", 1 + i * id_step, 1 << 20);
+  return file;
+}
+
+TEST_F(LoadDataTest, AFailedLargeReplaceDeletesNoChild) {
+  for (const char* text : {"CREATE TABLE notes (id INT REFERENCES items (id) ON DELETE CASCADE)",
+                           "SET foreign_key_checks = 0", "INSERT INTO notes VALUES (1)",
+                           "SET foreign_key_checks = 1"}) {
+    ASSERT_THAT(Query(text), testing::StartsWith("OK"));
+  }
+  client_->SetLocalFile(MakeLongLines(17, /*id_step=*/0) + "invalid\n");
+  EXPECT_THAT(Query("LOAD DATA LOCAL INFILE 'file' REPLACE INTO TABLE items (id)"), IsError(1366));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM notes"), "1");
+}
+
+TEST_F(LoadDataTest, ASubqueryHasOneValueForAllBatches) {
+  ASSERT_EQ(Query("CREATE TABLE rates (rate INT)"), "OK");
+  ASSERT_EQ(Query("INSERT INTO rates VALUES (0)"), "OK 1");
+  const auto writer = ConnectAs(1, "root");
+  for (const auto& [line_count, modifier] : {std::pair(4, ""), {17, ""}, {17, "IGNORE"}}) {
+    ASSERT_EQ(Query("TRUNCATE items"), "OK");
+    bool is_finished = false;
+    io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+    fibers.Start([&] {
+      for (; !is_finished; io::SleepFiber(std::chrono::milliseconds(50))) {
+        writer->Query("UPDATE rates SET rate = rate + 1");
+      }
+    });
+    client_->SetLocalFile(MakeLongLines(line_count));
+    EXPECT_EQ(Query(fmt::format("LOAD DATA LOCAL INFILE 'file' {} INTO TABLE items (id) "
+                                "SET name = (SELECT rate FROM rates) + SLEEP(0.1)",
+                                modifier)),
+              fmt::format("OK {}", line_count));
+    is_finished = true;
+    ASSERT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+    EXPECT_EQ(Query("SELECT COUNT(DISTINCT name) FROM items"), "1");
+  }
+}
+
+TEST_F(LoadDataTest, ASubqueryReadsNoEarlierBatch) {
+  client_->SetLocalFile(MakeLongLines(2));
+  EXPECT_THAT(Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE items (id) "
+                    "SET name = (SELECT COUNT(*) FROM (SELECT id FROM items) AS earlier)"),
+              IsError(1235));
 }
 
 }  // namespace
