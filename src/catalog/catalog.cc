@@ -70,6 +70,9 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
                  view.default_database(),
                  view.creator_name(),
                  view.creator_host()};
+      if (!view.collation().empty()) {
+        TL_ASSIGN_OR_RETURN(decoded.collation, FindCollation(view.collation()));
+      }
       for (const stored::View::Source& source : view.sources()) {
         decoded.sources.emplace_back(source.database(), source.name());
       }
@@ -169,6 +172,7 @@ void CatalogEditor::PutView(const View& view) {
   output.mutable_column_names()->Assign(view.column_names.begin(), view.column_names.end());
   output.set_query(view.query);
   output.set_default_database(view.default_database);
+  output.set_collation(std::string(GetCollationInfo(view.collation).name));
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
   for (const auto& [database, name] : view.sources) {

@@ -32,6 +32,8 @@ struct View {
   std::string creator_host;
   // The databases and names of the tables and views on which that account needs SELECT.
   std::vector<std::pair<std::string, std::string>> sources;
+  // Of the literals and casts in `query`.
+  Collation collation = kDefaultCollation;
 };
 
 // Names of databases, tables and views are case-sensitive.

@@ -1,6 +1,9 @@
 #include "catalog/table.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <unicode/uchar.h>
+#include <unicode/unistr.h>
 
 #include <algorithm>
 
@@ -11,6 +14,14 @@
 
 namespace twinleaf::catalog {
 namespace {
+
+icu::UnicodeString ConvertToLowerCase(std::string_view name) {
+  icu::UnicodeString text = icu::UnicodeString::fromUTF8(name);
+  for (int32_t i = 0; i < text.length(); ++i) {
+    text.setCharAt(i, static_cast<char16_t>(u_tolower(text[i])));
+  }
+  return text;
+}
 
 void EncodeColumn(const Column& column, stored::Column& output) {
   output.set_id(column.id);
@@ -140,6 +151,15 @@ bool HasValidPositions(const Table& table) {
 }  // namespace
 
 bool AreNamesEqual(std::string_view left, std::string_view right) {
+  if (AreNamesSpelledAlike(left, right)) return true;
+  const auto is_ascii = [](std::string_view name) {
+    return std::ranges::all_of(name, absl::ascii_isascii);
+  };
+  return !is_ascii(left) && !is_ascii(right) &&
+         ConvertToLowerCase(left) == ConvertToLowerCase(right);
+}
+
+bool AreNamesSpelledAlike(std::string_view left, std::string_view right) {
   return absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
 }
 
@@ -164,8 +184,10 @@ std::vector<StorageId> Table::GetStorageIds() const {
 }
 
 std::optional<uint32_t> Table::FindColumn(std::string_view column_name) const {
-  for (uint32_t i = 0; i < columns.size(); ++i) {
-    if (!columns[i].is_hidden && AreNamesEqual(columns[i].name, column_name)) return i;
+  for (const auto matches : {AreNamesSpelledAlike, AreNamesEqual}) {
+    for (uint32_t i = 0; i < columns.size(); ++i) {
+      if (!columns[i].is_hidden && matches(columns[i].name, column_name)) return i;
+    }
   }
   return std::nullopt;
 }

@@ -28,6 +28,9 @@ inline constexpr ColumnId kMaxColumnId = 65535;
 
 // Compares the names of columns, indexes or constraints, which ignore case.
 bool AreNamesEqual(std::string_view left, std::string_view right);
+// Ignores only the case of ASCII letters. A table can have columns whose names differ only in
+// the case of other letters, and this tells them apart.
+bool AreNamesSpelledAlike(std::string_view left, std::string_view right);
 
 // Names the key range of an index or a sequence in every partition. Unique in the cluster, nonzero,
 // and never reused.

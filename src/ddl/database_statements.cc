@@ -52,7 +52,7 @@ Status NameViewColumns(const planner::StatementPlan& plan, catalog::View& view) 
   for (auto name = view.column_names.begin(); name != view.column_names.end(); ++name) {
     TL_RETURN_IF_ERROR(ValidateName(*name, NameKind::kColumn));
     if (std::any_of(view.column_names.begin(), name, [&](const std::string& earlier) {
-          return catalog::AreNamesEqual(earlier, *name);
+          return catalog::AreNamesSpelledAlike(earlier, *name);
         })) {
       return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", *name);
     }
@@ -126,10 +126,11 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
                                           const catalog::Catalog& catalog,
                                           planner::VirtualTableFinder find_virtual_table) {
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
-  return planner::PlanQuery(*query, {.catalog = &catalog,
-                                     .database = view.default_database,
-                                     .settings = {.only_full_group_by = false},
-                                     .find_virtual_table = find_virtual_table});
+  return planner::PlanQuery(
+      *query, {.catalog = &catalog,
+               .database = view.default_database,
+               .settings = {.connection_collation = view.collation, .only_full_group_by = false},
+               .find_virtual_table = find_virtual_table});
 }
 
 void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step) {
@@ -201,6 +202,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer expanded, QualifyView(*statement.query, context));
   catalog::View view{name.database, name.name, statement.columns, sql::FormatQuery(*expanded),
                      session.database};
+  view.collation = session.plan_settings.connection_collation;
   TL_RETURN_IF_ERROR(ValidateDefinitionSize(view.name, view.query.size()));
   // Planning the stored text, not the statement's, proves that readers of the view can plan it.
 

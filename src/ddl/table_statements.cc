@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -32,6 +33,12 @@ void SetTableName(const sql::TableName& name, Table& table) {
   };
   for (catalog::ForeignKey& key : table.foreign_keys) rename(key.name, "ibfk");
   for (catalog::CheckConstraint& check : table.checks) rename(check.name, "chk");
+  // Earlier releases stored the table's name in defaults.
+  for (catalog::Column& column : table.columns) {
+    std::optional<std::string>& text = column.default_expression;
+    if (!text || text->find("`.`") == std::string::npos) continue;
+    text = RenameColumns(*text, std::identity()).value_or(*text);
+  }
   table.database = name.database;
   table.name = name.name;
 }

@@ -72,7 +72,7 @@ sql::ExpressionPointer QualifyName(const sql::ExpressionPointer& node, const Sco
                           HasName(*owner->aliases, node->name);
     if (is_alias && rule == AliasRule::kHaving) break;
     if (const Column* column = FindColumn(*owner->columns, node->name)) {
-      return MakeReference(*column, *owner->columns);
+      return MakeReference({column->database, column->table, node->name}, *owner->columns);
     }
     if (is_alias) break;
   }
@@ -81,7 +81,8 @@ sql::ExpressionPointer QualifyName(const sql::ExpressionPointer& node, const Sco
 
 class ViewQualifier {
  public:
-  explicit ViewQualifier(const planner::PlanContext& context) : context_(context) {}
+  ViewQualifier(const planner::PlanContext& context, bool qualifies_tables)
+      : context_(context), qualifies_tables_(qualifies_tables) {}
 
   // The planner does not limit the common tables that are never used.
   bool is_too_large() const { return column_count_ > context_.max_work; }
@@ -208,6 +209,7 @@ class ViewQualifier {
       if (!reference->columns.empty()) names = reference->columns;
     } else {
       names = ListColumnNames(reference->table, database);
+      if (qualifies_tables_) reference->table.database = database;
     }
     Namespace columns;
     column_count_ += names.size();
@@ -262,6 +264,7 @@ class ViewQualifier {
   }
 
   const planner::PlanContext& context_;
+  const bool qualifies_tables_;
   std::deque<CommonTable> common_tables_;  // Those in scope, innermost last.
   size_t column_count_ = 0;
 };
@@ -269,8 +272,9 @@ class ViewQualifier {
 }  // namespace
 
 StatusOr<sql::QueryPointer> QualifyView(const sql::Query& query,
-                                        const planner::PlanContext& context) {
-  ViewQualifier qualifier(context);
+                                        const planner::PlanContext& context,
+                                        bool qualifies_tables) {
+  ViewQualifier qualifier(context, qualifies_tables);
   Names names;
   sql::QueryPointer qualified = qualifier.RewriteQuery(query, nullptr, names);
   if (!qualifier.is_too_large()) return qualified;

@@ -61,7 +61,12 @@ StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence 
   const MonotonicTime start_time = clock_->GetMonotonicTime();
   std::unique_lock lock(mutex_);
   Block& block = blocks_[column.sequence_id];
-  if (!column.is_hidden) block.next = std::max(block.next, sequence.table.auto_increment_start);
+  // A schema change hides a new AUTO_INCREMENT column while it numbers the rows.
+  if (!column.is_hidden ||
+      (sequence.table.change_settings &&
+       sequence.table.GetPrimaryIndex().columns[0].position != sequence.position)) {
+    block.next = std::max(block.next, sequence.table.auto_increment_start);
+  }
   bool has_claimed = false;
   for (int poll_count = 0;;) {
     if (Int128{block.next} + count - 1 > GetMaxValue(column.type)) {

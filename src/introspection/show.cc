@@ -8,7 +8,9 @@
 
 #include "base/errors.h"
 #include "ddl/change_builder.h"
+#include "ddl/view_qualifier.h"
 #include "introspection/definition_text.h"
+#include "introspection/information_schema.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 #include "sql/text_conversion.h"
@@ -158,6 +160,7 @@ StatusOr<sql::QueryPointer> BuildConstantQuery(
 }
 
 StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
+                                             const catalog::Catalog& catalog,
                                              const catalog::Database& database,
                                              const std::string& name, SessionSource& session) {
   const auto apply_dialect = [&session](const std::string& text) {
@@ -170,10 +173,21 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
   }
   if (const auto view = database.views.find(name); view != database.views.end()) {
     const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
+    catalog::View shown = view->second;
+    // A dump creates the view while its own database is the current one.
+    if (shown.default_database != shown.database) {
+      TL_ASSIGN_OR_RETURN(sql::QueryPointer query, sql::ParseQuery(shown.query));
+      TL_ASSIGN_OR_RETURN(query, ddl::QualifyView(*query,
+                                                  {.catalog = &catalog,
+                                                   .database = shown.default_database,
+                                                   .find_virtual_table = FindVirtualTable},
+                                                  /*qualifies_tables=*/true));
+      shown.query = sql::FormatQuery(*query);
+    }
     return BuildConstantQuery({{"View", name},
-                               {"Create View", apply_dialect(FormatCreateView(view->second))},
+                               {"Create View", apply_dialect(FormatCreateView(shown))},
                                {"character_set_client", collation.character_set_name},
-                               {"collation_connection", collation.name}});
+                               {"collation_connection", GetCollationInfo(shown.collation).name}});
   }
   if (show.kind == Kind::kCreateView) return ddl::MakeWrongKindError({database.name, name}, "VIEW");
   // A table that is restored from a dump must not generate the values of deleted rows again.
@@ -214,7 +228,7 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
                      object.name);
   }
   if (show.kind >= Kind::kCreateDatabase && show.kind <= Kind::kCreateView) {
-    return BuildCreateQuery(show, *found, object.name, source.session());
+    return BuildCreateQuery(show, source.catalog(), *found, object.name, source.session());
   }
   source.RestrictTo(object);
   return BuildFilteredQuery(show, GetProjection(show, object.database));

@@ -267,11 +267,13 @@ StatusOr<BoundFrom> Binder::BindView(const catalog::View& view, const std::strin
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer definition, sql::ParseQuery(view.query));
   CommonTables* const tables = std::exchange(common_tables_, nullptr);
   const std::string_view database = std::exchange(database_, view.default_database);
+  const Collation collation = std::exchange(collation_, view.collation);
   ++view_depth_;
   ++expansion_depth_;
   StatusOr<BoundQueryPointer> query = BindDerivedQuery(*definition, nullptr);
   --expansion_depth_;
   --view_depth_;
+  collation_ = collation;
   database_ = database;
   common_tables_ = tables;
   if (HasErrorCode(query.status(), errors::kUnknownTable) ||
@@ -314,7 +316,7 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
     const Output& output = query->outputs[i];
     const std::string& name = names.empty() ? output.column.name : names[i];
     if (std::ranges::any_of(from.columns.qualified, [&](const ScopeColumn& column) {
-          return catalog::AreNamesEqual(column.name, name);
+          return catalog::AreNamesSpelledAlike(column.name, name);
         })) {
       return MakeError(kDuplicateColumnName, "Duplicate column name '{}'", name);
     }

@@ -104,7 +104,13 @@ StatusOr<const ScopeColumn*> FindColumn(const Namespace& columns, const sql::Exp
   for (const ScopeColumn& column :
        reference.table.empty() ? columns.unqualified : columns.qualified) {
     if (!MatchesReference(column, reference)) continue;
-    if (found != nullptr) return MakeAmbiguityError(reference, clause_name);
+    if (found != nullptr) {
+      if (found->table_alias != column.table_alias ||
+          catalog::AreNamesSpelledAlike(found->name, column.name)) {
+        return MakeAmbiguityError(reference, clause_name);
+      }
+      if (!catalog::AreNamesSpelledAlike(column.name, reference.name)) continue;
+    }
     found = &column;
   }
   return found;

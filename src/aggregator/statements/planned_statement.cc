@@ -189,7 +189,6 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
                                                     const planner::PlanContext& context) {
   TL_ASSIGN_OR_RETURN(planner::StatementPlan planned, planner::PlanStatement(statement, context));
   auto plan = std::make_shared<ExecutablePlan>();
-  bool has_table_under_view = false;
   for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
     for (const planner::TableUse& use : *uses) {
       const catalog::TablePointer table = context.catalog->FindTable(use.database, use.name);
@@ -197,12 +196,16 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
         plan->view_uses.push_back(use);
         continue;
       }
-      has_table_under_view |= uses == &planned.indirect_table_uses;
       TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
       if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
     }
   }
-  plan->has_view_without_tables = !plan->view_uses.empty() && !has_table_under_view;
+  plan->has_view_without_tables =
+      std::ranges::any_of(plan->view_uses, [&](const planner::TableUse& use) {
+        // A view of an earlier release lists no sources either.
+        const catalog::View* view = context.catalog->FindView(use.database, use.name);
+        return view != nullptr && view->sources.empty();
+      });
   if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));

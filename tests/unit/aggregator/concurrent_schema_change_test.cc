@@ -149,10 +149,12 @@ TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorAppliesNoReplacedDefinition) 
            {"ALTER TABLE t DROP CHECK c", "INSERT INTO t VALUES (-5)", "-5"},
            {"ALTER TABLE t DROP CHECK c", "INSERT IGNORE INTO t SELECT COUNT(*) FROM items", "0"},
            {"ALTER TABLE t MODIFY a VARCHAR(3)", "INSERT INTO t VALUES (500)", "500"},
-           {"ALTER VIEW rate AS SELECT 20 AS a", "INSERT INTO t SELECT a FROM rate", "20"}}) {
+           {"ALTER VIEW rate AS SELECT 20 AS a", "INSERT INTO t SELECT a FROM rate, counted",
+            "20"}}) {
     SCOPED_TRACE(test.statement);
     for (const char* text :
-         {"DROP TABLE IF EXISTS t", "CREATE OR REPLACE VIEW rate AS SELECT 19 AS a",
+         {"DROP TABLE IF EXISTS t", "CREATE OR REPLACE VIEW counted AS SELECT COUNT(*) FROM items",
+          "CREATE OR REPLACE VIEW rate AS SELECT 19 AS a",
           "CREATE TABLE t (a VARCHAR(2) PRIMARY KEY, CONSTRAINT c CHECK (a > 0))"}) {
       ASSERT_EQ(Query(text), "OK");
     }

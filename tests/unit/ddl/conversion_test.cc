@@ -166,5 +166,11 @@ TEST_F(ConversionTest, LeavesNoZeroInAColumnThatBecomesAutoIncrement) {
                            errors::kUnsupported));
 }
 
+TEST_F(ConversionTest, NumbersRowsFromTheAutoIncrementOption) {
+  CreateTable("INT", "1");
+  Execute("ALTER TABLE t ADD n INT AUTO_INCREMENT UNIQUE, AUTO_INCREMENT = 1000");
+  EXPECT_THAT(Execute("SELECT n FROM t"), ElementsAre("1000"));
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl
