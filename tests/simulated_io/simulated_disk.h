@@ -62,7 +62,7 @@ class SimulatedDisk final : public io::Disk {
   void SetIngestionBlocked(bool is_blocked) { is_ingestion_blocked_ = is_blocked; }
   bool is_ingestion_blocked() const { return is_ingestion_blocked_; }
 
-  // What simulated row stores report as their background error.
+  // What simulated row stores report as their background error, and their loaders return.
   void SetCompactionError(const Status& error) { compaction_error_ = error; }
   const Status& compaction_error() const { return compaction_error_; }
 

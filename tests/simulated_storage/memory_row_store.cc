@@ -167,6 +167,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
     Loader(MemoryRowStore* store, PartitionId partition) : store_(store), partition_(partition) {}
 
     Status AddRows(std::string_view batch) override {
+      TL_RETURN_IF_ERROR(store_->GetBackgroundError());
       storage::VisitMutations(batch,
                               [this](const Mutation& row) { rows_.emplace(row.key, row.value); });
       return OkStatus();

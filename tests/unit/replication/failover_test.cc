@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/errors.h"
+#include "replication/partition_log.h"
 #include "replication/timing.h"
 #include "storage/write_batch.h"
 #include "tests/simulated_storage/memory_row_store.h"
@@ -566,18 +567,40 @@ TEST_F(CatchUpTest, PowerLossesDuringASnapshotAreHarmless) {
 }
 
 TEST_F(CatchUpTest, InterruptedSnapshotKeepsTheOldCopy) {
-  const LogPosition old_position = cluster.GetLeaf(2)->log->GetCommittedPosition(0);
-  ASSERT_GT(old_position.lsn, 0);
-  cluster.RunFor(seconds(1));
-  cluster.KillLeaf(2);
-  cluster.RunFor(seconds(10));
-  for (int delay = 1; delay < 100; delay += 2) {
+  for (const int delay : {0, 1, 2, 4, 8}) {
+    const LogPosition old_position = cluster.GetLeaf(2)->log->GetCommittedPosition(0);
+    cluster.RunFor(seconds(1));
+    cluster.KillLeaf(2);
+    cluster.RunFor(seconds(10));
     cluster.StartLeaf(2);
-    EXPECT_GE(cluster.GetLeaf(2)->log->GetCommittedPosition(0), old_position) << delay;
+    ASSERT_TRUE(
+        cluster.WaitUntil([&] { return cluster.GetLeaf(2)->GetCopyStatus(0).copied_bytes() > 0; }));
     cluster.RunFor(milliseconds(delay));
     cluster.CutPower(2);
+    cluster.StartLeaf(2);
+    EXPECT_GE(cluster.GetLeaf(2)->log->GetCommittedPosition(0), old_position) << delay;
+    ASSERT_TRUE(cluster.Converge());
   }
+}
+
+TEST_F(CatchUpTest, SnapshotWithoutRoomKeepsTheOldCopyAndIsRetried) {
+  cluster.KillLeaf(2);
+  cluster.RunFor(seconds(10));
+  cluster.GetHost(2).disk().SetCompactionError(MakeError(storage::kNoSpaceForCopy, "No space"));
   cluster.StartLeaf(2);
+  const LogPosition old_position = cluster.GetLeaf(2)->log->GetCommittedPosition(0);
+  cluster.RunFor(seconds(3));
+  ASSERT_NE(cluster.GetLeaf(2), nullptr);
+  EXPECT_FALSE(cluster.IsInSync(0, 2));
+  EXPECT_GE(cluster.GetLeaf(2)->log->GetCommittedPosition(0), old_position);
+  cluster.GetHost(2).disk().SetCompactionError(OkStatus());
+}
+
+TEST(PartitionLogTest, ReplaySkipsTheRecordsOfAReplacedCopy) {
+  constexpr LogPosition kSnapshotPosition{3, 10};
+  PartitionLog log(0, /*store=*/nullptr, kSnapshotPosition);
+  ASSERT_EQ(log.Replay({0, {2, 11}, 10, ""}, 1), OkStatus());
+  EXPECT_EQ(log.last(), kSnapshotPosition);
 }
 
 // Each round trip writes more log than the segment, the cache and the usual retention hold.
