@@ -64,6 +64,11 @@ class SequenceAllocators {
   // is unavailable.
   StatusOr<Summary> RaiseFloor(uint64_t floor);
 
+  // If an allocator has been unavailable, records `floor` in the cluster map in the background.
+  void PublishMissedFloor(uint64_t floor) {
+    if (!unavailable_allocators_.empty()) client_.RaiseMapCounterLater(sequence_id_, floor);
+  }
+
   // These two also use the allocators in partitions that are being repaired. The first makes all
   // allocators hand out nothing below `floor`, and nothing that the ones for which
   // `has_lost_writes` holds may have handed out, as far as the others show that.

@@ -104,7 +104,9 @@ Status SequenceCache::AdvancePast(access::DataClient& client, Sequence sequence,
     // A claim finds the highest stripe in use by visiting the owners of the earlier ones.
     if (!needs_leases && GetStripe(floor) != GetStripe(block.end)) {
       lock.unlock();
-      TL_RETURN_IF_ERROR(SequenceAllocators(client, sequence).RaiseAll(floor).status());
+      SequenceAllocators allocators(client, sequence);
+      TL_RETURN_IF_ERROR(allocators.RaiseAll(floor).status());
+      allocators.PublishMissedFloor(floor);
       lock.lock();
     }
     TL_RETURN_IF_ERROR(
@@ -113,6 +115,12 @@ Status SequenceCache::AdvancePast(access::DataClient& client, Sequence sequence,
   block.next = std::max(block.next, floor);
   if (!needs_leases || floor <= block.exclusive_end) return OkStatus();
   return WaitForOtherLeases(client, sequence, block, lock);
+}
+
+bool SequenceCache::NeedsAllocators(Sequence sequence, uint64_t value) {
+  const std::lock_guard lock(mutex_);
+  const Block& block = blocks_[GetColumn(sequence).sequence_id];
+  return value != 0 && value >= (NeedsLeases(sequence) ? block.exclusive_end : block.end);
 }
 
 Status SequenceCache::WaitForOtherLeases(access::DataClient& client, Sequence sequence,
@@ -181,8 +189,12 @@ Status SequenceCache::ExtendBlock(access::DataClient& client, Sequence sequence,
       TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary, allocators.RaiseAll(0));
       floor = std::max(floor, summary.highest);
     }
+    TL_ASSIGN_OR_RETURN(const uint64_t missed_floor,
+                        client.ReadLocalMapCounter(GetColumn(sequence).sequence_id));
+    floor = std::max(floor, missed_floor);
     using enum SequenceAllocators::ClaimKind;
     TL_ASSIGN_OR_RETURN(range, allocators.Claim(floor, size, is_leased ? kLeased : kPlain));
+    if (!is_generating && !needs_leases) allocators.PublishMissedFloor(range.begin);
   }
   // The allocators do not count a range beyond the end of the sequence.
   if (is_leased && range.begin <= kMaxSequenceValue) ++block.own_lease_count;

@@ -45,6 +45,10 @@ class SequenceCache {
   // Without a unique key on the column, no process generates `value` or a lower one afterwards.
   Status AdvancePast(access::DataClient& client, Sequence sequence, uint64_t value);
 
+  // Returns whether AdvancePast() would call the allocators. Otherwise it cannot fail or wait, now
+  // or later, and skips at most one block.
+  bool NeedsAllocators(Sequence sequence, uint64_t value);
+
   // Drops the cached block, after one of its values turned out to have been inserted explicitly
   // through another aggregator.
   void DiscardBlock(Sequence sequence);

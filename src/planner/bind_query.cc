@@ -161,6 +161,7 @@ Status Binder::BindSelect(const sql::Select& select, Scope& scope) {
     TL_ASSIGN_OR_RETURN(BoundFrom from, BindFrom(*select.from, scope.parent));
     query.from = std::move(from.group);
     scope.columns = std::move(from.columns);
+    if (depth_ == 1) query.from_columns = std::make_shared<const Namespace>(scope.columns);
   }
   scope.clause = {"field list", AliasRule::kOnlyInSubqueries, true, true};
   const SlotSet own_slots = query.from.GetSlots();

@@ -16,6 +16,7 @@
 namespace twinleaf::planner {
 
 struct BoundQuery;
+struct Namespace;
 struct Source;
 using BoundQueryPointer = std::shared_ptr<BoundQuery>;
 using SourcePointer = std::shared_ptr<Source>;
@@ -90,6 +91,8 @@ struct Output {
 // of the group's first row, so expressions need no rewriting.
 struct BoundQuery {
   JoinGroup from;
+  // The columns of `from`, which ON DUPLICATE KEY UPDATE can read. Only of an outermost SELECT.
+  std::shared_ptr<const Namespace> from_columns;
   bool is_grouped = false;
   ExpressionList group_keys;
   bool has_grand_total = false;  // Of ROLLUP: one group has all input rows.

@@ -39,6 +39,26 @@ Status MakeValueCountError(size_t row_number) {
                    row_number);
 }
 
+// Adds the columns of the FROM clause of `query` that those of `target` do not hide. After
+// grouping, only the selected ones remain.
+void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Namespace& columns) {
+  if (query.from_columns == nullptr) return;
+  const auto add_column = [&](ScopeColumn column, std::vector<ScopeColumn>& list) {
+    if (query.is_grouped) {
+      const auto output = std::ranges::find_if(
+          query.outputs, [&](const Output& item) { return IsSameValue(item.value, column.value); });
+      if (output == query.outputs.end()) return;
+    }
+    list.push_back(std::move(column));
+  };
+  for (const ScopeColumn& column : query.from_columns->unqualified) {
+    if (!target.FindColumn(column.name)) add_column(column, columns.unqualified);
+  }
+  for (const ScopeColumn& column : query.from_columns->qualified) {
+    if (column.table_alias != target.name) add_column(column, columns.qualified);
+  }
+}
+
 // Returns `value` as `column` stores it, or null if that is nested too deeply.
 Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
   using expression::MakeConstant;
@@ -149,19 +169,12 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     return MakeError(kColumnListMismatch, "The row alias has {} columns, expected {}",
                      aliases.size(), target.columns.size());
   }
-  for (size_t i = 0; i < target.columns.size(); ++i) {
+  for (size_t i = 0; i < target.columns.size() && !statement.row_alias.empty(); ++i) {
     const uint32_t position = target.columns[i];
-    if (!statement.row_alias.empty()) {
-      add_column(statement.row_alias, aliases.empty() ? table.columns[position].name : aliases[i],
-                 position);
-    } else if (query != nullptr) {
-      const ResultColumn& column = query->outputs[i].column;
-      if (column.table_alias.empty() || column.table_alias == table.name) continue;
-      add_column(column.table_alias,
-                 column.table ? column.table->columns[column.position].name : column.name,
-                 position);
-    }
+    add_column(statement.row_alias, aliases.empty() ? table.columns[position].name : aliases[i],
+               position);
   }
+  if (query != nullptr) AddSourceColumns(*query, table, scope.columns);
   for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
     TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
                         FindColumn(target.from.columns, *assignment.column, "field list"));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -20,6 +21,14 @@ using OnDuplicate = plan::Insert::OnDuplicate;
 constexpr size_t kMaxLeafBatchSize = size_t{4} << 20;
 constexpr size_t kPrefetchRowCount = 256;
 
+std::set<plan::Slot> CollectSlots(const expression::Expression& root) {
+  std::set<plan::Slot> slots;
+  VisitNodes(root, [&](const expression::Expression& node) {
+    if (node.kind() == expression::ExpressionKind::kColumn) slots.insert(node.index());
+  });
+  return slots;
+}
+
 // The converted rows of one statement.
 struct NewRows {
   struct Header {
@@ -27,7 +36,8 @@ struct NewRows {
     bool has_generated_value = false;
   };
 
-  NewRows(size_t column_count, MemoryBudget* memory) : width(column_count), charge(memory) {}
+  NewRows(size_t column_count, Frame& frame, std::span<const plan::Slot> source_slots)
+      : width(column_count), charge(frame.memory()), source_rows(frame, source_slots) {}
 
   size_t size() const { return headers.size(); }
   std::span<Value> GetValues(size_t row) { return std::span(values).subspan(row * width, width); }
@@ -40,6 +50,13 @@ struct NewRows {
   absl::InlinedVector<Header, 1> headers;
   std::vector<Value> values;
   uint64_t source_row_count = 0;
+  RowBuffer source_rows;  // Empty unless the assignments read columns of the source.
+};
+
+// Rows of a NewRows, without `end`.
+struct RowRange {
+  size_t begin = 0;
+  size_t end = 0;
 };
 
 // Reads and converts all rows, assigns their sequence values, and then writes them.
@@ -70,6 +87,17 @@ class InsertBody : public StatementBody {
         std::ranges::any_of(node.target.table->checks, [](const catalog::CheckConstraint& check) {
           return check.state != catalog::SchemaState::kPublic;
         });
+    for (const plan::Check& check : node.target.checks) {
+      const auto column = table_.writer.auto_increment_column();
+      defers_completion_ |=
+          column && CollectSlots(*check.condition).contains(node.target.row[*column]);
+    }
+    std::set<plan::Slot> read_slots;
+    for (const plan::Assignment& item : node.target.assignments)
+      read_slots.merge(CollectSlots(*item.value));
+    for (const plan::Slot slot : node.target.row) read_slots.erase(slot);
+    for (const plan::Slot slot : node.proposed_row) read_slots.erase(slot);
+    source_slots_.assign(read_slots.begin(), read_slots.end());
     if (ShouldRunOnLeaf()) {
       leaf_call_.emplace(Fragment{.action = Fragment::Action::kInsert,
                                   .target = GetLeafTarget(),
@@ -85,19 +113,23 @@ class InsertBody : public StatementBody {
     RemoteEntryWriter entries(*frame.channel(), program_);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
-    NewRows rows(node_.proposed_row.size(), frame.memory());
+    NewRows rows(node_.proposed_row.size(), frame, source_slots_);
     BulkWriter* bulk_writer = frame.statement()->bulk_writer;
     const auto read_rows = [&] { return ReadRows(frame, writer, rows); };
     TL_RETURN_IF_ERROR(bulk_writer ? bulk_writer->ConvertRows(is_source_self_contained_, read_rows)
                                    : read_rows());
     for (uint32_t position = 0; position < rows.width; ++position) {
-      if (GetColumn(position).sequence_id == 0) continue;
-      TL_RETURN_IF_ERROR(AssignSequenceValues(position, frame, rows));
+      const catalog::Column& column = GetColumn(position);
+      if (column.sequence_id == 0 || (!column.is_hidden && bulk_writer == nullptr)) continue;
+      TL_RETURN_IF_ERROR(
+          AssignSequenceValues(position, 0, /*stops_at_new_block=*/false, frame, rows).status());
     }
-    if (defers_completion_) TL_RETURN_IF_ERROR(CompleteRows(writer, rows));
-    if (bulk_writer != nullptr) return WriteInBulk(rows, *bulk_writer);
-    const Status status = leaf_call_ ? WriteOnLeaves(rows, frame, counts)
-                                     : WriteFromAggregator(rows, frame, writer, entries);
+    if (bulk_writer != nullptr) {
+      TL_RETURN_IF_ERROR(CompleteRows({0, rows.size()}, writer, rows).status());
+      return WriteInBulk(rows, *bulk_writer);
+    }
+
+    const Status status = WriteRows(rows, frame, writer, entries, counts);
     if (HasErrorCode(status, kGeneratedValueExists)) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
@@ -120,7 +152,7 @@ class InsertBody : public StatementBody {
 
   // A plain INSERT takes one call from the aggregator too, and leaves the leaves less work.
   bool ShouldRunOnLeaf() const {
-    if (!CanInsertOnLeaf(table_)) return false;
+    if (!CanInsertOnLeaf(table_) || !source_slots_.empty()) return false;
     if (node_.on_duplicate == OnDuplicate::kUpdate) return CanUpdateOnLeaf(table_, node_.target);
     return node_.on_duplicate == OnDuplicate::kReplace ? CanDeleteOnLeaf(table_) : node_.is_ignore;
   }
@@ -163,6 +195,7 @@ class InsertBody : public StatementBody {
   Status AddRow(const std::vector<plan::Expression>* expressions, Frame& frame,
                 TargetWriter& writer, NewRows& rows) const {
     const uint64_t row_number = frame.statement()->first_row_number + rows.source_row_count++;
+    if (!source_slots_.empty()) TL_RETURN_IF_ERROR(rows.source_rows.SaveRow());
     for (uint32_t column = 0; column < rows.width; ++column) {
       const plan::Slot proposed = node_.proposed_row[column];
       const AssignmentTarget target{GetColumn(column).name, row_number};
@@ -188,18 +221,18 @@ class InsertBody : public StatementBody {
   }
 
   // Completes the rows once they have their sequence values, and drops those that are ignored.
-  Status CompleteRows(TargetWriter& writer, NewRows& rows) const {
-    size_t kept_count = 0;
-    for (size_t row = 0; row < rows.size(); ++row) {
+  // Returns the new end of `range`.
+  StatusOr<size_t> CompleteRows(RowRange range, TargetWriter& writer, NewRows& rows) const {
+    if (!defers_completion_) return range.end;
+    size_t kept_end = range.begin;
+    for (size_t row = range.begin; row < range.end; ++row) {
       writer.StoreRow(node_.target.row, rows.GetValues(row));
       TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(rows.headers[row].number));
       if (!is_valid) continue;
-      std::ranges::copy(writer.LoadRow(), rows.GetValues(kept_count).begin());
-      rows.headers[kept_count++] = rows.headers[row];
+      std::ranges::copy(writer.LoadRow(), rows.GetValues(kept_end).begin());
+      rows.headers[kept_end++] = rows.headers[row];
     }
-    rows.headers.resize(kept_count);
-    rows.values.resize(kept_count * rows.width);
-    return OkStatus();
+    return kept_end;
   }
 
   Status AssignNull(uint32_t position, const AssignmentTarget& target, Frame& frame,
@@ -216,7 +249,10 @@ class InsertBody : public StatementBody {
   }
 
   // Each run of rows without a value gets consecutive ones, above the explicit values before it.
-  Status AssignSequenceValues(uint32_t position, Frame& frame, NewRows& rows) const {
+  // Returns the end of the rows from `begin` that have values. With `stops_at_new_block`, that is
+  // after the first explicit values that need the allocators, which it has not told of them.
+  StatusOr<size_t> AssignSequenceValues(uint32_t position, size_t begin, bool stops_at_new_block,
+                                        Frame& frame, NewRows& rows) const {
     const StatementContext& context = *frame.statement();
     const catalog::Table& table = *node_.target.table;
     const catalog::Column& column = GetColumn(position);
@@ -224,10 +260,14 @@ class InsertBody : public StatementBody {
       const Value& value = rows.GetValues(row)[position];
       return value.is_null() || (!context.no_auto_value_on_zero && ConvertToInteger(value) == 0);
     };
-    for (size_t row = 0; row < rows.size();) {
-      Int128 highest = 0;
+    for (size_t row = begin; row < rows.size();) {
+      uint64_t highest = 0;
       for (; row < rows.size() && !needs_value(row); ++row) {
-        highest = std::max(highest, ConvertToInteger(rows.GetValues(row)[position]));
+        highest = std::max(highest, ConvertToSequenceValue(rows.GetValues(row)[position]));
+      }
+      if (stops_at_new_block &&
+          (row == rows.size() || context.sequences->NeedsAllocators({table, position}, highest))) {
+        return row;
       }
       TL_RETURN_IF_ERROR(AdvanceSequence(table, position, highest, frame));
       size_t end = row;
@@ -243,7 +283,52 @@ class InsertBody : public StatementBody {
         if (!column.is_hidden) rows.headers[row].has_generated_value = true;
       }
     }
+    return rows.size();
+  }
+
+  // An explicit AUTO_INCREMENT value reaches the allocators after its row is accepted, and before
+  // the commit.
+  Status WriteRows(NewRows& rows, Frame& frame, TargetWriter& writer, RemoteEntryWriter& entries,
+                   WriteCounts& counts) const {
+    const catalog::Table& table = *node_.target.table;
+    const std::optional<uint32_t> column = table_.writer.auto_increment_column();
+    for (size_t next = 0; next < rows.size();) {
+      RowRange range{next, rows.size()};
+      bool is_last = true;
+      if (column) {
+        TL_ASSIGN_OR_RETURN(
+            range.end,
+            AssignSequenceValues(*column, next, /*stops_at_new_block=*/true, frame, rows));
+        uint64_t highest = 0;
+        for (size_t row = range.begin; row < range.end; ++row) {
+          if (rows.headers[row].has_generated_value) continue;
+          highest = std::max(highest, ConvertToSequenceValue(rows.GetValues(row)[*column]));
+        }
+        is_last = range.end == rows.size() &&
+                  !frame.statement()->sequences->NeedsAllocators({table, *column}, highest);
+      }
+      next = range.end;
+      TL_ASSIGN_OR_RETURN(range.end, CompleteRows(range, writer, rows));
+      if (leaf_call_ && !MaySkipGeneratedValues(rows, range)) {
+        TL_RETURN_IF_ERROR(WriteOnLeaves(rows, range, is_last, frame, counts));
+      } else {
+        TL_RETURN_IF_ERROR(WriteFromAggregator(rows, range, writer, entries, counts));
+        TL_RETURN_IF_ERROR(is_last ? entries.Finish() : entries.Flush());
+      }
+      if (column)
+        TL_RETURN_IF_ERROR(AdvanceSequence(table, *column, counts.highest_explicit_id, frame));
+    }
     return OkStatus();
+  }
+
+  // Returns whether a row with a generated value can be a duplicate, and precede another such row.
+  bool MaySkipGeneratedValues(const NewRows& rows, RowRange range) const {
+    const auto headers = std::span(rows.headers).subspan(range.begin, range.end - range.begin);
+    return node_.on_duplicate != OnDuplicate::kReplace &&
+           std::ranges::count(headers, true, &NewRows::Header::has_generated_value) > 1 &&
+           std::ranges::any_of(table_.writer.codecs(), [&](const IndexCodec& codec) {
+             return codec.index().is_unique && !table_.writer.HasAutoIncrementColumn(codec);
+           });
   }
 
   StatusOr<StatementResult> WriteInBulk(NewRows& rows, BulkWriter& bulk_writer) const {
@@ -257,30 +342,54 @@ class InsertBody : public StatementBody {
     return result;
   }
 
-  Status WriteFromAggregator(NewRows& rows, Frame& frame, TargetWriter& writer,
-                             RemoteEntryWriter& entries) const {
+  Status WriteFromAggregator(NewRows& rows, RowRange range, TargetWriter& writer,
+                             RemoteEntryWriter& entries, const WriteCounts& counts) const {
+    Frame& frame = rows.source_rows.frame();
     // A single row locks its keys in order instead, so that upserts of one row do not deadlock.
     const bool should_prefetch =
         rows.size() > 1 && (node_.is_ignore || node_.on_duplicate != OnDuplicate::kFail);
-    for (size_t row = 0; row < rows.size(); ++row) {
-      if (should_prefetch && row % kPrefetchRowCount == 0) {
-        TL_RETURN_IF_ERROR(PrefetchDuplicates(rows, row, entries));
+    // The generated values of rows that were not inserted, from `used_count` on, go to later rows.
+    std::vector<Value> spare_ids;
+    size_t used_count = 0;
+    for (size_t row = range.begin; row < range.end; ++row) {
+      if (should_prefetch && (row - range.begin) % kPrefetchRowCount == 0) {
+        TL_RETURN_IF_ERROR(
+            PrefetchDuplicates(rows, {row, std::min(row + kPrefetchRowCount, range.end)}, entries));
       }
       TL_RETURN_IF_ERROR(frame.CountRow());
+      const bool has_generated_value = rows.headers[row].has_generated_value;
+      if (should_prefetch && has_generated_value) {
+        Value& id = rows.GetValues(row)[*table_.writer.auto_increment_column()];
+        spare_ids.push_back(id);
+        if (id != spare_ids[used_count]) {
+          id = spare_ids[used_count];
+          TL_ASSIGN_OR_RETURN(const size_t end, CompleteRows({row, row + 1}, writer, rows));
+          if (end == row) continue;
+        }
+      }
+      if (!source_slots_.empty()) {
+        rows.source_rows.RestoreRow(rows.headers[row].number - frame.statement()->first_row_number);
+      }
+      const uint64_t inserted_count = counts.inserted;
       TL_RETURN_IF_ERROR(
           writer.InsertRow(rows.GetRow(row), node_.on_duplicate, node_.proposed_row));
+      if (counts.inserted == inserted_count) continue;
+      used_count = has_generated_value ? used_count + 1 : spare_ids.size();
     }
-    return entries.Finish();
+    return OkStatus();
   }
 
   // Reads the unique keys of the next rows in one call, and the rows that have them in another.
-  Status PrefetchDuplicates(NewRows& rows, size_t begin, RemoteEntryWriter& entries) const {
-    const size_t end = std::min(begin + kPrefetchRowCount, rows.size());
+  Status PrefetchDuplicates(NewRows& rows, RowRange range, RemoteEntryWriter& entries) const {
+    const auto [begin, end] = range;
     const std::vector<IndexCodec>& codecs = table_.writer.codecs();
     entries.DiscardPrefetchedEntries();
     for (size_t row = begin; row < end; ++row) {
       for (const IndexCodec& codec : codecs) {
         if (!codec.HasUniqueKey(rows.GetValues(row))) continue;
+        if (rows.headers[row].has_generated_value && table_.writer.HasAutoIncrementColumn(codec)) {
+          continue;
+        }
         TL_RETURN_IF_ERROR(entries.AddToPrefetch(codec, rows.GetValues(row)));
       }
     }
@@ -289,21 +398,23 @@ class InsertBody : public StatementBody {
     Row locator;
     for (size_t row = begin; row < end; ++row) {
       TL_ASSIGN_OR_RETURN(const IndexCodec* index,
-                          table_.writer.FindDuplicate(rows.GetValues(row), {}, entries, &locator));
+                          table_.writer.FindDuplicate(rows.GetValues(row), {}, entries, &locator,
+                                                      rows.headers[row].has_generated_value));
       if (index == nullptr || index->is_primary()) continue;
       TL_RETURN_IF_ERROR(entries.AddToPrefetch(codecs.front(), locator));
     }
     return entries.Prefetch();
   }
 
-  Status WriteOnLeaves(NewRows& rows, Frame& frame, WriteCounts& counts) const {
+  Status WriteOnLeaves(NewRows& rows, RowRange range, bool is_last_range, Frame& frame,
+                       WriteCounts& counts) const {
     const IndexCodec& primary = table_.writer.codecs().front();
     const auto is_large = [](const Value& value) {
       return value.GetHeapSize() > kMaxLeafBatchSize;
     };
     PartitionArguments batch;
     size_t batch_size = 0;
-    for (size_t index = 0; index < rows.size(); ++index) {
+    for (size_t index = range.begin; index < range.end; ++index) {
       const NewRow row = rows.GetRow(index);
       std::string& arguments = batch[primary.GetPartition(row.values, frame.partition_count())];
       batch_size -= arguments.size();
@@ -316,10 +427,10 @@ class InsertBody : public StatementBody {
         TL_RETURN_IF_ERROR(frame.RunLongStep(0, [&] { WriteValues(row.values, writer); }));
       }
       batch_size += arguments.size();
-      const bool is_last = index + 1 == rows.size();
+      const bool is_last = index + 1 == range.end;
       if (!is_last && batch_size < kMaxLeafBatchSize) continue;
-      TL_RETURN_IF_ERROR(
-          CallWriteFragment(*leaf_call_, MakeTargets(batch), is_last, frame, counts));
+      TL_RETURN_IF_ERROR(CallWriteFragment(*leaf_call_, MakeTargets(batch),
+                                           is_last && is_last_range, frame, counts));
       batch.clear();
       batch_size = 0;
     }
@@ -335,7 +446,8 @@ class InsertBody : public StatementBody {
   OperatorPointer source_;
   bool is_source_self_contained_ = false;
   std::vector<bool> is_generated_column_;
-  // The hidden columns and checks of a running schema change can depend on a sequence value.
+  plan::Slots source_slots_;  // Those that the assignments read.
+  // Checks, and the hidden columns of a running schema change, can depend on a sequence value.
   bool defers_completion_ = false;
   std::vector<DataType> nullable_types_;
   std::optional<FragmentCall> leaf_call_;

@@ -158,11 +158,14 @@ StatusOr<bool> TableWriter::LockRow(RowView locator, EntryWriter& entries, Row* 
 }
 
 StatusOr<const IndexCodec*> TableWriter::FindDuplicate(RowView row, RowView old_row,
-                                                       EntryWriter& entries, Row* locator) const {
+                                                       EntryWriter& entries, Row* locator,
+                                                       bool has_generated_value) const {
   std::string old_key;
   for (const size_t index : unique_indexes_) {
     const IndexCodec& codec = codecs_[index];
-    if (!codec.HasUniqueKey(row)) continue;
+    if (!codec.HasUniqueKey(row) || (has_generated_value && HasAutoIncrementColumn(codec))) {
+      continue;
+    }
     if (!old_row.empty()) {
       codec.EncodeKey(row, &entries.key_buffer());
       codec.EncodeKey(old_row, &old_key);

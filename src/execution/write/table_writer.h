@@ -44,10 +44,11 @@ class TableWriter {
 
   // Locks the unique keys of `row`, until it finds one that exists. Returns that index, or null,
   // and puts the columns of its entry in `*locator`. Keys that `old_row` shares are skipped; it is
-  // empty for a new row. An index that is not public must not make a statement skip or replace a
-  // row, so a duplicate in it alone fails with errors::kRetryable.
+  // empty for a new row. With `has_generated_value`, so are those that InsertRow() reports. An
+  // index that is not public must not make a statement skip or replace a row, so a duplicate in it
+  // alone fails with errors::kRetryable.
   StatusOr<const IndexCodec*> FindDuplicate(RowView row, RowView old_row, EntryWriter& entries,
-                                            Row* locator) const;
+                                            Row* locator, bool has_generated_value = false) const;
 
   bool HasAutoIncrementColumn(const IndexCodec& codec) const;
 

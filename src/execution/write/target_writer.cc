@@ -12,8 +12,8 @@ namespace twinleaf::execution {
 using OnDuplicate = plan::Insert::OnDuplicate;
 
 void WriteCounts::Write(ByteWriter& writer) const {
-  for (const uint64_t field :
-       {inserted, deleted, changed, unchanged, ignored, generated_id, last_row_number, last_id}) {
+  for (const uint64_t field : {inserted, deleted, changed, unchanged, ignored, generated_id,
+                               last_row_number, last_id, highest_explicit_id}) {
     writer.WriteVarint(field);
   }
 }
@@ -30,14 +30,19 @@ void WriteCounts::ReadAndAdd(ByteReader& reader) {
     last_row_number = other_row_number;
     last_id = other_last_id;
   }
+  highest_explicit_id = std::max(highest_explicit_id, reader.ReadVarint());
 }
 
-Status AdvanceSequence(const catalog::Table& table, uint32_t position, Int128 value, Frame& frame) {
-  if (value <= 0) return OkStatus();
+uint64_t ConvertToSequenceValue(const Value& value) {
+  if (value.is_null()) return 0;
+  return static_cast<uint64_t>(std::clamp<Int128>(ConvertToInteger(value), 0, UINT64_MAX));
+}
+
+Status AdvanceSequence(const catalog::Table& table, uint32_t position, uint64_t value,
+                       Frame& frame) {
+  if (value == 0) return OkStatus();
   const StatementContext& statement = *frame.statement();
-  return statement.sequences->AdvancePast(
-      *statement.client, {table, position},
-      static_cast<uint64_t>(std::min<Int128>(value, UINT64_MAX)));
+  return statement.sequences->AdvancePast(*statement.client, {table, position}, value);
 }
 
 Status TargetWriter::Assign(std::span<const plan::Assignment> assignments, uint64_t row_number) {
@@ -132,16 +137,20 @@ Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
           .status();
     }
   }
-  // A statement that assigns this column runs on the aggregator.
-  if (const auto column = table_.writer.auto_increment_column();
-      column && frame_.statement() != nullptr && new_row[*column] != old_row[*column] &&
-      !new_row[*column].is_null()) {
-    TL_RETURN_IF_ERROR(
-        AdvanceSequence(*target_.table, *column, ConvertToInteger(new_row[*column]), frame_));
-  }
+
   TL_ASSIGN_OR_RETURN(const bool is_written,
                       WriteRow(old_row, new_row, /*has_generated_value=*/false));
   if (!is_written) return OkStatus();
+  // A statement that assigns this column runs on the aggregator.
+  if (const auto column = table_.writer.auto_increment_column();
+      column && frame_.statement() != nullptr && new_row[*column] != old_row[*column]) {
+    const uint64_t id = ConvertToSequenceValue(new_row[*column]);
+    // A row that is rejected must not advance the allocators.
+    if (frame_.statement()->sequences->NeedsAllocators({*target_.table, *column}, id)) {
+      TL_RETURN_IF_ERROR(rows_.entries().Flush());
+    }
+    TL_RETURN_IF_ERROR(AdvanceSequence(*target_.table, *column, id, frame_));
+  }
   ++counts_.changed;
   RecordLastRow(new_row, row_number);
   return OkStatus();
@@ -158,7 +167,9 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
   // A plain INSERT does not look for duplicates: the mutations of its unique keys are conditional.
   while (on_duplicate != OnDuplicate::kFail || is_ignore_) {
     Row existing_row;
-    TL_ASSIGN_OR_RETURN(const IndexCodec* index, FindDuplicate(row, &existing_row));
+    TL_ASSIGN_OR_RETURN(const IndexCodec* index,
+                        table_.writer.FindDuplicate(row.values, {}, rows_.entries(), &existing_row,
+                                                    row.has_generated_value));
     if (index == nullptr) break;
     if (on_duplicate == OnDuplicate::kFail) {
       return IgnoreViolation(MakeErrorFromText(errors::kDuplicateEntry,
@@ -186,16 +197,12 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
   ++counts_.inserted;
   RecordLastRow(row.values, row.number);
   if (row.has_generated_value && counts_.generated_id == 0) counts_.generated_id = counts_.last_id;
-  return OkStatus();
-}
-
-StatusOr<const IndexCodec*> TargetWriter::FindDuplicate(const NewRow& row, Row* locator) {
-  TL_ASSIGN_OR_RETURN(const IndexCodec* index,
-                      table_.writer.FindDuplicate(row.values, {}, rows_.entries(), locator));
-  if (index != nullptr && row.has_generated_value && table_.writer.HasAutoIncrementColumn(*index)) {
-    return MakeErrorFromText(kGeneratedValueExists, index->FormatDuplicateMessage(row.values));
+  if (const auto column = table_.writer.auto_increment_column();
+      column && !row.has_generated_value) {
+    counts_.highest_explicit_id =
+        std::max(counts_.highest_explicit_id, ConvertToSequenceValue(row.values[*column]));
   }
-  return index;
+  return OkStatus();
 }
 
 Status TargetWriter::LockDuplicate(const IndexCodec& index, Row* row) {

@@ -27,6 +27,8 @@ struct WriteCounts {
   // The last row of an INSERT that wrote anything, and its AUTO_INCREMENT value.
   uint64_t last_row_number = 0;
   uint64_t last_id = 0;
+  // The highest explicit AUTO_INCREMENT value that was inserted, or 0.
+  uint64_t highest_explicit_id = 0;
 };
 
 // A row of an INSERT, with the types of the columns and all sequence values.
@@ -75,8 +77,6 @@ class TargetWriter {
   // Returns false if IGNORE skips the change because of a foreign key.
   StatusOr<bool> WriteRow(RowView old_row, RowView new_row, bool has_generated_value);
 
-  // Returns the index in which `row` has a duplicate, or null, and the locator of that row.
-  StatusOr<const IndexCodec*> FindDuplicate(const NewRow& row, Row* locator);
   Status LockDuplicate(const IndexCodec& index, Row* row);
   bool IsReplacedInPlace() const;
   void RecordLastRow(RowView row, uint64_t row_number);
@@ -89,8 +89,12 @@ class TargetWriter {
   WriteCounts& counts_;
 };
 
+// Returns `value`, of an AUTO_INCREMENT column, as a value of its sequence. 0 needs no advance.
+uint64_t ConvertToSequenceValue(const Value& value);
+
 // Tells the sequence of the AUTO_INCREMENT column at `position` about an explicit `value`.
-Status AdvanceSequence(const catalog::Table& table, uint32_t position, Int128 value, Frame& frame);
+Status AdvanceSequence(const catalog::Table& table, uint32_t position, uint64_t value,
+                       Frame& frame);
 
 }  // namespace twinleaf::execution
 

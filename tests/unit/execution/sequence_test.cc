@@ -103,6 +103,39 @@ TEST_F(SequenceTest, GeneratesUniqueValuesWhileAnyPartitionsAreUnavailable) {
   }
 }
 
+TEST_F(SequenceTest, AllocatorThatHasMissedAnExplicitValueHandsOutNoLowerOne) {
+  CreateTable();
+  const Sequence sequence{*database_.GetTable("t"), 0};
+  access::DataClient& client = database_.client();
+  uint64_t explicit_id = 0;
+  for (const PartitionId lost_half : {0, 1, 0, 1}) {
+    explicit_id += 1'000'000;
+    SequenceCache importer(database_.environment().clock);
+    SequenceCache generator(database_.environment().clock);
+    for (PartitionId id = 0; id < 16; ++id) {
+      database_.client().SetPartitionAvailable(id, id / 8 != lost_half);
+    }
+    ASSERT_EQ(
+        database_.RunOnFiber([&] { return importer.AdvancePast(client, sequence, explicit_id); }),
+        OkStatus());
+    for (PartitionId id = 0; id < 16; ++id) database_.client().SetPartitionAvailable(id, true);
+    database_.simulator().RunFor(std::chrono::seconds(1));
+    StatusOr<uint64_t> generated_id;
+    ASSERT_EQ(database_.RunOnFiber([&] {
+      return (generated_id = generator.Generate(client, sequence, 1)).status();
+    }),
+              OkStatus());
+    EXPECT_GT(*generated_id, explicit_id);
+  }
+}
+
+TEST_F(SequenceTest, CheckSeesTheGeneratedValue) {
+  CreateTable();
+  database_.PutTable(TableBuilder(*database_.GetTable("t")).AddCheck("v <> id"));
+  EXPECT_EQ(first_.Run("INSERT INTO t VALUES (NULL, 1)"), "error 3819");
+  EXPECT_EQ(first_.Run("INSERT INTO t VALUES (NULL, 1)"), "ok 1");
+}
+
 TEST_F(SequenceTest, UpsertThatInsertsNothingGeneratesNoId) {
   CreateTable();
   database_.PutTable(TableBuilder(*database_.GetTable("t")).AddUniqueIndex({"v"}));
