@@ -14,7 +14,8 @@ using catalog::GenerationMode;
 // Returns the type through which ALTER TABLE converts, or `old_type` if it converts as INSERT does.
 DataType GetIntermediateType(const DataType& old_type, const DataType& new_type) {
   if (old_type.id == TypeId::kBit) return DataType::BigInt(/*is_unsigned=*/true).WithNullable(true);
-  if (new_type.id == TypeId::kBit || (new_type.id == TypeId::kYear && old_type.IsNumeric())) {
+  if (new_type.id == TypeId::kBit ||
+      (new_type.id == TypeId::kYear && (old_type.IsNumeric() || old_type.IsTemporal()))) {
     return DataType::BigInt(old_type.is_unsigned).WithNullable(true);
   }
   const bool converts_text = (new_type.HasMembers() && old_type.IsNumeric()) ||
@@ -92,6 +93,12 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                           const AssignmentTarget& target, ConversionContext& context,
                           Value* value) {
+  if (new_type.id == TypeId::kBit && old_type.IsString() && !old_type.HasMembers() &&
+      !value->is_null()) {
+    // A fraction is cut off, not rounded.
+    const std::string_view text = value->GetString();
+    *value = Value::String(text.substr(0, text.find('.')));
+  }
   return ConvertThrough(old_type, GetIntermediateType(old_type, new_type), new_type, target,
                         context, value);
 }

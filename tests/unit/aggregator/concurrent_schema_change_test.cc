@@ -1,5 +1,7 @@
 // What the statements and transactions of a session see of another session's schema change.
 
+#include <random>
+
 #include "tests/unit/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -225,6 +227,51 @@ TEST_F(ConcurrentSchemaChangeTest, ASnapshotDoesNotReadARecreatedTable) {
     CreateLedger();
     EXPECT_THAT(other_->Query("SELECT * FROM ledger"), IsError(1412));
   }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, RandomChangesDivideNoTransaction) {
+  constexpr const char* kChanges[] = {
+      "TRUNCATE ledger",
+      "RENAME TABLE ledger TO archive, next TO ledger, archive TO next",
+      "ALTER TABLE ledger MODIFY credit INT AFTER id",
+      "ALTER TABLE ledger MODIFY debit INT AFTER id",
+      "ALTER TABLE ledger MODIFY id INT UNSIGNED",
+      "ALTER TABLE ledger MODIFY id INT"};
+  std::mt19937 random(1);
+  bool is_finished = false;
+  int next_id = 0;
+  int commit_count = 0;
+  io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+  for (int i = 0; i < 4; ++i) {
+    fibers.Start([&, writer = ConnectAs(i % 2, "root")] {
+      const auto insert_row = [&](int id) {
+        io::SleepFiber(1ms * (random() % 10));
+        const std::string answer =
+            writer->Query(fmt::format("INSERT INTO ledger VALUES ({}, 1, 2)", id));
+        EXPECT_THAT(answer, testing::AnyOf("OK 1", IsError(1213)));
+        return answer == "OK 1";
+      };
+      while (!is_finished) {
+        const int id = next_id += 2;
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        commit_count += insert_row(id) && insert_row(id + 1);
+        ASSERT_EQ(writer->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  for (int i = 0; i < 40; ++i) {
+    const char* change = kChanges[random() % std::size(kChanges)];
+    EXPECT_EQ(Query(change), "OK");
+    for (const char* table : {"ledger", "next"}) {
+      EXPECT_EQ(Query(fmt::format("SELECT id DIV 2 FROM {} GROUP BY 1, debit HAVING COUNT(*) <> 2",
+                                  table)),
+                "")
+          << change;
+    }
+  }
+  is_finished = true;
+  EXPECT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+  EXPECT_GT(commit_count, 0);
 }
 
 }  // namespace

@@ -133,6 +133,8 @@ TEST_F(ConversionTest, FollowsTheRulesOfAlterTableInsteadOfThoseOfInsert) {
                                             {"INT", "2", "SET('2', '1')", "a", "2"},
                                             {"BIT(1)", "1", "CHAR(1)", "a", "1"},
                                             {"VARCHAR(2)", "'12'", "BIT(16)", "a + 0", "12"},
+                                            {"CHAR(3)", "'1.6'", "BIT(8)", "a + 0", "1"},
+                                            {"TIME", "2", "YEAR", "a", "2002"},
                                             {"DOUBLE", "1.6", "BIT(8)", "a + 0", "2"},
                                             {"ENUM('x', 'y')", "'y'", "BIT(8)", "a + 0", "2"}}) {
     SCOPED_TRACE(test.new_type);
