@@ -13,5 +13,8 @@ Twinleaf itself.
 others, except in stored views and table definitions. Refusing every mix was rejected, because applications write
 `COALESCE(day, '')`. MySQL's loss of an hour in a copied `TIMESTAMP` is not imitated. Rare differences remain.
 
-**Test.** `test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal`, `test_parameters.py` and `functions.txt` in
+The first version made a table with `CHECK (day <> '0000-00-00')` unwritable after an upgrade, and refused `ALTER TABLE`
+for other checks. It also copied MySQL's reading of `'2024-02-29T09:00:00'` as the time `00:20:24`. Both were undone.
+
+**Test.** `StoredViewTest`, `tests/sql/answers/refused_conversions.test`, `test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal`, `test_parameters.py` and `functions.txt` in
 `tests/differential`.

@@ -9,4 +9,4 @@
 **Fix.** The estimate includes the product of the sizes, so the call leaves the loop. Each expansion is bounded before
 it runs.
 
-**Test.** `test_large_results_are_refused_within_the_memory_limit` covers the bound.
+**Test.** `test_large_results_are_refused_within_the_memory_limit` and `CallCostTest`.

@@ -127,10 +127,12 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
                                           planner::VirtualTableFinder find_virtual_table) {
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
   return planner::PlanQuery(
-      *query, {.catalog = &catalog,
-               .database = view.default_database,
-               .settings = {.connection_collation = view.collation, .only_full_group_by = false},
-               .find_virtual_table = find_virtual_table});
+      *query,
+      {.catalog = &catalog,
+       .database = view.default_database,
+       .settings = {.connection_collation = view.collation, .only_full_group_by = false},
+       .find_virtual_table = find_virtual_table},
+      /*is_stored=*/true);
 }
 
 void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step) {

@@ -394,6 +394,20 @@ Status CoerceHashedText(ExpressionPtr& text) {
   return OkStatus();
 }
 
+// Makes constant texts such as '0000-00-00' dates, so that sql_mode cannot fail their comparison.
+void ConvertZeroDates(std::string_view name, Operands arguments) {
+  const bool is_comparison =
+      IsRelationName(name) || IsOneOf(name, {"between", "in", "nullif", "simple_case"});
+  for (size_t i = 0; is_comparison && i < arguments.size(); ++i) {
+    ExpressionPtr& text = arguments[i];
+    if (text->constant().kind() != ValueKind::kString || !HasDate(arguments[i == 0 ? 1 : 0]) ||
+        IsResultArgument(name, i, arguments.size()))
+      continue;
+    const std::optional<ParsedDateTime> date = ParseDateTime(text->constant().GetString());
+    if (date && date->value.HasZeroPart()) text = MakeConstant(Value::FromDateTime(date->value));
+  }
+}
+
 Status CoerceArguments(std::string_view name, Operands arguments) {
   if (arguments.empty()) return OkStatus();
   TL_RETURN_IF_ERROR(CoerceVariables(name, arguments));
@@ -447,7 +461,11 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   name = function->GetName();
   const bool is_time_sum =
       IsOneOf(name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
-  if (!is_stored) TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
+  if (is_stored) {
+    ConvertZeroDates(name, arguments);
+  } else {
+    TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
+  }
   TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
   CoerceParameters(name, arguments);
   if (name == "neg" && IsPreparedParameter(RemoveParameterCast(arguments[0])) &&

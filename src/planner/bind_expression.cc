@@ -475,7 +475,7 @@ StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope)
     type = DataType::Varchar(name.length.value_or(kLongTextLength), type.collation);
   }
   value = expression::MakeCast(std::move(value), type);
-  // A stored definition does not record the collation of the connection that created it.
+  // In a stored definition, a conflict of collations must not arise after an upgrade.
   if (!type.IsString() || type.collation != kDefaultCollation || IsStored()) return value;
   return MakeCall("explicit_cast", {std::move(value)});
 }

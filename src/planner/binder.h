@@ -85,6 +85,8 @@ class Binder {
   StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope);
   // Binds SQL text from the catalog.
   StatusOr<Expression> BindStoredExpression(std::string_view text, Scope& scope);
+  // Declares that the whole statement comes from the catalog.
+  void MarkAsStored() { ++stored_expression_depth_; }
   // Binds the value of a column that a statement does not give. `row` has the table's columns.
   StatusOr<Expression> BindDefault(const catalog::Column& column, Scope& row);
   // Makes a NOT NULL column without a default take the zero value of its type, as IGNORE does.

@@ -77,8 +77,10 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   return plan;
 }
 
-StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context) {
+StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context,
+                                  bool is_stored) {
   StatementPlanner planner(context);
+  if (is_stored) planner.binder().MarkAsStored();
   TL_RETURN_IF_ERROR(planner.Plan(query));
   return planner.TakePlan();
 }
@@ -89,6 +91,7 @@ StatusOr<expression::ExpressionPtr> BindTableExpression(const sql::Expression& e
   PlanningState state{.max_work = context.max_work};
   StatementPlan unused_plan;
   Binder binder(context, state, unused_plan);
+  binder.MarkAsStored();
   const BoundFrom from =
       binder.BindTable(std::make_shared<catalog::Table>(table), table.name, Source::Kind::kTable);
   Scope row = StatementPlanner::MakeRowScope(*from.group.sources[0], state.slots);

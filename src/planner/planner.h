@@ -118,7 +118,9 @@ struct StatementPlan {
 //   LOAD DATA   an Insert whose source reads one VirtualScan, with a string column for each field
 StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const PlanContext& context);
 
-StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context);
+// `is_stored` marks the definition of an existing view; see expression::MakeCoercedCall().
+StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context,
+                                  bool is_stored = false);
 
 // Binds a default, CHECK or generation expression. Column `i` of `table` is slot `i`.
 StatusOr<expression::ExpressionPtr> BindTableExpression(const sql::Expression& expression,

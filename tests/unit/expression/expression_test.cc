@@ -8,6 +8,7 @@
 
 #include "base/errors.h"
 #include "expression/aggregate.h"
+#include "expression/call_cost.h"
 #include "types/format.h"
 
 namespace twinleaf::expression {
@@ -23,6 +24,15 @@ std::string Evaluate(const Expression& expression, const Row& row, EvaluationCon
   const Status status = expression.Evaluate(row, context, &result);
   return status.ok() ? FormatValue(result, expression.type())
                      : fmt::format("error {}", GetErrorCode(status).number);
+}
+
+// A call with a low estimate runs on the event loop.
+TEST(CallCostTest, CoversTheExpansionOfAReplacement) {
+  const Row arguments = {Value::String(std::string(10'000, 'a')), Value::String("a"),
+                         Value::String(std::string(10'000, 'b'))};
+  for (const char* name : {"replace", "regexp_replace"}) {
+    EXPECT_GT(EstimateCallCost(GetCostModel(name), arguments).work, 10'000'000) << name;
+  }
 }
 
 // if(quantity in (?0, 5), cast(quantity / 3 as char), 'none')

@@ -31,9 +31,21 @@ catalog::CatalogPointer MakeCatalog(uint64_t version) {
              {.id = editor.AllocateId(), .name = "PRIMARY", .columns = {{0}}, .is_unique = true}}});
   }
   editor.PutView({"shop", "titles", {}, "SELECT title FROM items", "shop"});
+  // An earlier release accepted this mix of text and bytes.
+  editor.PutView({"shop", "matches", {}, "SELECT title REGEXP BINARY 'a' FROM items", "shop"});
   *state.mutable_entries() = editor.change().puts();
   state.set_version(version);
   return *catalog::Catalog::Decode(state);
+}
+
+TEST(StoredViewTest, IsExemptFromOperandChecks) {
+  const catalog::CatalogPointer catalog = MakeCatalog(1);
+  const PlanContext context{.catalog = catalog.get(), .database = "shop"};
+  const sql::QueryPointer definition =
+      *sql::ParseQuery(catalog->FindView("shop", "matches")->query);
+  EXPECT_EQ(GetErrorCode(PlanQuery(*definition, context).status()).number, 3995);
+  EXPECT_TRUE(PlanQuery(*definition, context, /*is_stored=*/true).ok());
+  EXPECT_TRUE(PlanQuery(**sql::ParseQuery("SELECT * FROM matches"), context).ok());
 }
 
 class FixedVariables : public VariableSource {
