@@ -63,6 +63,8 @@ struct Insert {
   WriteTarget target;
   OnDuplicate on_duplicate = OnDuplicate::kFail;
   bool is_ignore = false;
+  // A subquery of the assignments may read the target table, and must not see the new rows.
+  bool has_target_subquery = false;
 };
 
 // UPDATE or DELETE. `source` returns rows that are locked exclusively and current, in each target's

@@ -182,7 +182,14 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, assignment.column->name));
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
-    if (ReadsAny(insert.target.assignments.back().value, source.slots)) {
+  }
+  const TableUse target_read{table.database, table.name, TableOperation::kSelect};
+  const bool reads_target = std::ranges::count(result_.table_uses, target_read) > 0 ||
+                            std::ranges::count(result_.indirect_table_uses, target_read) > 0;
+  for (const plan::Assignment& assignment : insert.target.assignments) {
+    insert.has_target_subquery |=
+        reads_target && assignment.value->HasAny(expression::kUsesSubqueries);
+    if (ReadsAny(assignment.value, source.slots)) {
       binder_.RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
   }

@@ -60,6 +60,23 @@ bool ReadsPrefix(const BoundQuery& query) {
 
 bool IsVolatile(const Expression& value) { return value->HasAny(expression::kVolatile); }
 
+// Makes the outer joins of `group` read only the candidate's row, if it has one. `pins` are results
+// of PinRow().
+Status PinOuterJoins(JoinGroup& group, const ExpressionList& pins) {
+  for (const SourcePointer& source : group.sources) {
+    if (source->kind != Source::Kind::kOuterJoin) continue;
+    TL_RETURN_IF_ERROR(PinOuterJoins(source->group, pins));
+    for (const Expression& pin : pins) {
+      if (!ReadsAny(pin, source->slots)) continue;
+      TL_ASSIGN_OR_RETURN(const Expression has_no_row,
+                          expression::MakeCall("is_null", {pin->arguments()[1]}));
+      TL_ASSIGN_OR_RETURN(source->group.conditions.emplace_back(),
+                          expression::MakeCall("or", {has_no_row, pin}));
+    }
+  }
+  return OkStatus();
+}
+
 // Returns a plan for the first offset + count rows of `stream`, or for all without `limit`.
 plan::NodePointer TakeFirstRows(Stream stream, const std::vector<plan::SortKey>& keys,
                                 const std::optional<plan::RowLimit>& limit) {
@@ -165,15 +182,17 @@ Stream Optimizer::PlanLockedPrefix(const BoundQuery& query, const JoinGroup& gro
 // its keys, locked and checked again, until the limit is reached.
 Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& group,
                                     const OrderRequest& order, Stream stream) {
-  const GroupSummary summary = SummarizeGroup(group);
+  GroupSummary summary = SummarizeGroup(group);
   // DISTINCT and HAVING pass on each row as it comes.
   const bool stops_early = query.limit && !query.is_grouped && query.windows.empty();
   const SlotSet other_slots = Subtract(group.GetSlots(), summary.table_slots);
-  if (stops_early && std::ranges::any_of(query.order, [&](const OrderKey& key) {
-        return ReadsAny(key.value, other_slots);
-      })) {
-    return stream;
+  // The columns of derived tables by which the rows are ordered are part of a candidate.
+  SlotSet order_slots;
+  for (const OrderKey& key : query.order) {
+    if (stops_early) AddAll(Intersect(GetSlots(key.value), other_slots), &order_slots);
   }
+  if (!order_slots.empty() && state_.volatile_call_count != 0) return stream;
+  std::ranges::copy(order_slots, std::back_inserter(summary.primary_key_slots));
   JoinGroup unlocked = ChangeTables(
       group, [](Source& table, bool /*is_nullable*/) { table.acquires_locks = false; });
   std::erase_if(unlocked.conditions, IsVolatile);
@@ -207,10 +226,13 @@ Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& gr
 
   plan::Project copies;
   JoinGroup pinned;
-  pinned.Append(ChangeTables(group, [&](Source& table, bool is_nullable) {
+  JoinGroup tables = ChangeTables(group, [&](Source& table, bool is_nullable) {
     if (!is_nullable) table.usable_indexes = {0};
     pinned.Append({.conditions = PinRow(table, is_nullable, &copies)});
-  }));
+  });
+  status_.Update(PinOuterJoins(tables, pinned.conditions));
+  pinned.Append(std::move(tables));
+  pinned.Append({.conditions = PinSlots(order_slots, /*is_nullable=*/true, &copies)});
   rows.Push(std::move(copies));
   Stream lookup = PlanGroup(std::move(pinned), {}, {});
   ApplyResidual(lookup);

@@ -292,6 +292,21 @@ def test_serializable_prevents_write_skew(sessions, executor):
     assert run_statements(observer, "SET transaction_isolation = 'SERIALIZABLE'", count) == [(1,)]
 
 
+@pytest.mark.parametrize(
+    "selection",
+    [
+        "payload p LEFT JOIN job ON job.id > p.id WHERE p.id = 4 ORDER BY job.id",
+        "job JOIN (SELECT DISTINCT size FROM owner WHERE size > 4) d ON size = id ORDER BY size",
+    ],
+)
+def test_skip_locked_locks_no_match_beyond_its_limit(sessions, selection):
+    worker, observer, *_ = sessions
+    create_jobs(observer, 12)
+    claim = f"SELECT job.id FROM {selection} LIMIT 2 FOR UPDATE OF job SKIP LOCKED"
+    assert run_statements(worker, "BEGIN", claim) == [(5,), (6,)]
+    assert list_locked_jobs(observer) == [5, 6]
+
+
 def test_select_limit_locks_only_returned_rows(sessions):
     worker, observer, *_ = sessions
     create_jobs(observer, 4)

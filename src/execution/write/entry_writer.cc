@@ -155,8 +155,21 @@ ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
 
 Status RemoteEntryWriter::Apply(PartitionId partition, const Mutation& mutation,
                                 const Constraint& constraint) {
+  if (held_charge_ == nullptr || IsRead(mutation))
+    return AddToBatch(partition, mutation, constraint);
+  if (mutation.kind < Kind::kLockAndGet && mutation.kind != Kind::kDeleteIfEqual) {
+    known_entries_.try_emplace(MakeAddress(partition, mutation.key));
+  }
+  UpdateKnownEntry(partition, mutation);
+  held_writes_.push_back({partition, mutation.kind, std::string(mutation.key),
+                          std::string(mutation.value), constraint});
+  return held_charge_->Add(2 * (sizeof(HeldWrite) + mutation.key.size() + mutation.value.size()));
+}
+
+Status RemoteEntryWriter::AddToBatch(PartitionId partition, const Mutation& mutation,
+                                     const Constraint& constraint) {
   // A full batch waits for the next mutation, so that Finish() can still be the only call.
-  if (batch_size_ >= kMaxBatchSize) TL_RETURN_IF_ERROR(Flush());
+  if (batch_size_ >= kMaxBatchSize) TL_RETURN_IF_ERROR(SendBatches(/*is_last=*/false));
   const size_t index = std::ranges::find(constraints_, constraint) - constraints_.begin();
   if (index == constraints_.size()) constraints_.push_back(constraint);
   if (!known_entries_.empty()) UpdateKnownEntry(partition, mutation);
@@ -245,6 +258,7 @@ Status RemoteEntryWriter::LockRows(RowSearches searches, LockMode mode) {
 
 Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
   codec.EncodeKey(row, &key_buffer());
+  if (known_entries_.contains(MakeAddress(Locate(codec, row), key_buffer()))) return OkStatus();
   if (codec.index().is_global && !codec.index().shadow) {
     LockRowOfEntry(codec, Locate(codec, row), key_buffer(), LockMode::kExclusive);
     return OkStatus();
@@ -278,6 +292,14 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
 }
 
 Status RemoteEntryWriter::SendAll(bool is_last) {
+  for (const HeldWrite& write : std::exchange(held_writes_, {})) {
+    TL_RETURN_IF_ERROR(
+        AddToBatch(write.partition, {write.kind, write.key, write.value}, write.constraint));
+  }
+  return SendBatches(is_last);
+}
+
+Status RemoteEntryWriter::SendBatches(bool is_last) {
   if (!batch_.empty()) TL_RETURN_IF_ERROR(SendBatch(is_last && copy_batch_.empty()));
   return copy_batch_.empty() ? OkStatus() : SendToOtherCopies();
 }

@@ -15,6 +15,7 @@
 #include "access/program.h"
 #include "base/status.h"
 #include "execution/call_channel.h"
+#include "execution/memory_budget.h"
 #include "execution/table_codec.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
@@ -145,18 +146,34 @@ class RemoteEntryWriter final : public EntryWriter {
   Status AddToPrefetch(const IndexCodec& codec, RowView row);
   // Takes one call. LockAndGet() then answers for those entries without any.
   Status Prefetch();
-  void DiscardPrefetchedEntries() { known_entries_.clear(); }
+  void DiscardPrefetchedEntries() {
+    if (held_writes_.empty()) known_entries_.clear();
+  }
+
+  // From now on only Flush() and Finish() send writes, so other calls of the statement do not see
+  // them before. LockAndGet() does. `charge` gets their memory, and must outlive this object.
+  void HoldWrites(MemoryCharge* charge) { held_charge_ = charge; }
 
   // Flushes as the last step of the statement.
   Status Finish() { return SendAll(/*is_last=*/true); }
 
  private:
   Status SendAll(bool is_last);
+  Status SendBatches(bool is_last);
   using EntryAddress = std::pair<PartitionId, std::string>;
 
   static EntryAddress MakeAddress(PartitionId partition, std::string_view key) {
     return {partition == kEveryPartition ? 0 : partition, std::string(key)};
   }
+  struct HeldWrite {
+    PartitionId partition = 0;
+    Mutation::Kind kind{};
+    std::string key;
+    std::string value;
+    Constraint constraint;
+  };
+  Status AddToBatch(PartitionId partition, const Mutation& mutation, const Constraint& constraint);
+
   // A call of LockRowOfEntry() that has not been carried out.
   struct RowSearch {
     const IndexCodec* index = nullptr;
@@ -182,6 +199,8 @@ class RemoteEntryWriter final : public EntryWriter {
   std::vector<Constraint> constraints_;
   RowSearches shared_searches_;
   RowSearches exclusive_searches_;
+  MemoryCharge* held_charge_ = nullptr;
+  std::vector<HeldWrite> held_writes_;
   // Locked entries as the statement's mutations leave them. An absent entry has no value.
   absl::flat_hash_map<EntryAddress, std::optional<std::string>> known_entries_;
 };

@@ -110,7 +110,9 @@ class InsertBody : public StatementBody {
 
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* /*sink*/) const override {
     if (node_.is_ignore) frame.evaluation().strict = false;
+    MemoryCharge held_charge(frame.memory());
     RemoteEntryWriter entries(*frame.channel(), program_);
+    if (node_.has_target_subquery) entries.HoldWrites(&held_charge);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
     NewRows rows(node_.proposed_row.size(), frame, source_slots_);
