@@ -11,5 +11,6 @@ old hidden value, and could move the row behind the job's cursor.
 **Fix.** The planner binds those rules for every table that a cascade can reach, and all changed rows pass through
 `ApplySchemaChange`.
 
-**Test.** `ConcurrentWriteTest.HasTheEffectOfThePublishedDefinitionOrFails` compares random writes beside a job with a
+**Test.** `UnfinishedChangeTest.ARowThatMovesBehindTheJobGetsItsNewColumns`.
+`ConcurrentWriteTest.HasTheEffectOfThePublishedDefinitionOrFails` compares random writes beside a job with a
 database that has no job.

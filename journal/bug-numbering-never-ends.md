@@ -9,4 +9,5 @@ one.
 
 **Fix.** An update that moves such a row numbers it, and a task's own failure is final.
 
-**Test.** `ConcurrentWriteTest.HasTheEffectOfThePublishedDefinitionOrFails`.
+**Test.** `UnfinishedChangeTest.ARowThatMovesBehindTheJobGetsItsNewColumns`.
+`ConcurrentWriteTest.HasTheEffectOfThePublishedDefinitionOrFails`.

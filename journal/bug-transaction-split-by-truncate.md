@@ -11,4 +11,9 @@ statement reached other storage under the same name.
 another column order or swapped column names. MySQL delays the change instead. Publishing under the table lock would
 come closer to that, but a failure releases that lock, so the check is needed either way.
 
-**Test.** `ConcurrentSchemaChangeTest.ATransactionFailsWholeIfItsTableIsReplaced`.
+A first version compared only the tables of the later statement. An independent model-run test of the fix showed that a
+RENAME of two tables still divided a transaction, and that a replaced view gave a snapshot two answers. Each statement now
+checks all written tables, and its own views.
+
+**Test.** `ATransactionDoesNotWriteOnBothSidesOfARename`, `ASnapshotReadsOneDefinitionOfAView` and
+`ConcurrentSchemaChangeTest.ATransactionFailsWholeIfItsTableIsReplaced`.

@@ -6,7 +6,7 @@
 
 **Cause.** A view stored unbound text, with only the outermost `*` expanded.
 
-**Fix.** `QualifyView` qualifies each column, expands `*` and turns NATURAL into USING. ALTER TABLE applies it first to
+**Fix.** `QualifyView` qualifies each column, expands `*` and turns NATURAL and USING into ON. ALTER TABLE applies it first to
 the views of earlier releases. Storing the tables' column lists with the view was rejected, because a dump would lose
 them.
 

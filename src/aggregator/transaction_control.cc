@@ -39,9 +39,9 @@ Status TransactionControl::PrepareStatement(bool is_write) {
   return is_refused ? MakeReadOnlyError() : OkStatus();
 }
 
-void TransactionControl::AddTables(std::span<const catalog::TablePointer> tables, bool is_write) {
-  if (IsOpen() && (is_write || isolation_ != access::Isolation::kReadCommitted)) {
-    tables_.Add(tables, is_write);
+void TransactionControl::AddTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
+  if (IsOpen() && (LocksRows(plan) || isolation_ != access::Isolation::kReadCommitted)) {
+    tables_.Add(plan, catalog);
   }
 }
 

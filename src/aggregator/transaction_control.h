@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -40,13 +39,13 @@ class TransactionControl {
 
   // As in TransactionTables, for the open transaction if there is one. Under READ COMMITTED, plain
   // reads are not recorded.
-  void AddTables(std::span<const catalog::TablePointer> tables, bool is_write);
+  void AddTables(const ExecutablePlan& plan, const catalog::Catalog& catalog);
   // Call it after each statement, with the catalog that it has used.
   void RecordSnapshot(const catalog::Catalog& catalog) {
     if (IsOpen() && data_->IsSnapshotPinned()) tables_.RecordSnapshot(catalog);
   }
-  Status CheckTables(std::span<const catalog::TablePointer> tables, bool is_write) const {
-    return IsOpen() ? tables_.Check(tables, is_write) : OkStatus();
+  Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
+    return IsOpen() ? tables_.Check(plan, catalog) : OkStatus();
   }
   Status CheckWrittenTables(const catalog::Catalog& catalog) const {
     return IsOpen() ? tables_.CheckWrittenTables(catalog) : OkStatus();

@@ -1,8 +1,11 @@
 #include "aggregator/transaction_tables.h"
 
+#include <absl/hash/hash.h>
+
 #include <algorithm>
 #include <optional>
 
+#include "aggregator/statement_cache.h"
 #include "base/errors.h"
 
 namespace twinleaf::aggregator {
@@ -32,6 +35,19 @@ bool HaveSameRows(const Table& earlier, const Table& later) {
   return std::ranges::count(earlier.indexes, later.GetPrimaryIndex().id, &catalog::Index::id) != 0;
 }
 
+bool AreCompatible(const Table& earlier, const Table& later) {
+  if (&earlier == &later) return true;
+  if (!HaveSameName(earlier, later)) return earlier.id != later.id;
+  return HaveSameRows(earlier, later) && HaveSameColumnOrder(earlier, later) &&
+         !HasReassignedColumnName(earlier, later);
+}
+
+size_t HashView(const planner::TableUse& use, const catalog::Catalog& catalog) {
+  const catalog::View* view = catalog.FindView(use.database, use.name);
+  return view == nullptr ? 0
+                         : absl::HashOf(view->query, view->default_database, view->column_names);
+}
+
 Status MakeChangeError(ErrorCode code, const Table& table) {
   return MakeError(code,
                    "Table definition has changed: '{}.{}' was renamed, dropped or truncated, or "
@@ -41,6 +57,8 @@ Status MakeChangeError(ErrorCode code, const Table& table) {
 }
 
 }  // namespace
+
+bool LocksRows(const ExecutablePlan& plan) { return !plan.is_query || plan.has_locking_read; }
 
 bool HasReassignedColumnName(const Table& earlier, const Table& later) {
   const auto is_visible = [](const Table& table, catalog::ColumnId id) {
@@ -56,36 +74,47 @@ bool HasReassignedColumnName(const Table& earlier, const Table& later) {
   });
 }
 
-void TransactionTables::Add(std::span<const catalog::TablePointer> tables, bool is_write) {
-  for (const catalog::TablePointer& table : tables) {
+void TransactionTables::Add(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
+  for (const catalog::TablePointer& table : plan.tables) {
     const auto entry = std::ranges::find(entries_, table, &Entry::table);
     if (entry == entries_.end()) {
-      entries_.push_back({table, is_write});
+      entries_.push_back({table, LocksRows(plan)});
     } else {
-      entry->is_written |= is_write;
+      entry->is_written |= LocksRows(plan);
     }
+  }
+  for (const planner::TableUse& use : plan.view_uses) {
+    view_hashes_[{use.database, use.name}] = HashView(use, catalog);
   }
 }
 
-Status TransactionTables::Check(std::span<const catalog::TablePointer> tables,
-                                bool is_write) const {
-  for (const catalog::TablePointer& table : tables) {
-    if (is_write || !snapshot_next_id_ || table->GetPrimaryIndex().id < *snapshot_next_id_)
-      continue;
-    return MakeError(kDefinitionChanged, "Table definition has changed, please retry transaction");
-  }
+Status TransactionTables::Check(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
+  // The RENAME of a written table may have replaced those of `plan` too.
   for (const auto& [earlier, is_written] : entries_) {
-    for (const catalog::TablePointer& later : tables) {
-      if (later == earlier) continue;
-      const bool is_compatible = HaveSameName(*earlier, *later)
-                                     ? HaveSameRows(*earlier, *later) &&
-                                           HaveSameColumnOrder(*earlier, *later) &&
-                                           !HasReassignedColumnName(*earlier, *later)
-                                     : earlier->id != later->id;
-      if (is_compatible) continue;
-      return MakeChangeError(is_written || is_write ? errors::kRetryable : kDefinitionChanged,
-                             *earlier);
+    if (!is_written || plan.tables.empty()) continue;
+    const auto later = catalog.tables().find(earlier->id);
+    if (later != catalog.tables().end() && !HaveSameName(*earlier, *later->second)) {
+      return MakeChangeError(errors::kRetryable, *earlier);
     }
+  }
+  const ErrorCode code = LocksRows(plan) ? errors::kRetryable : kDefinitionChanged;
+  for (const catalog::TablePointer& later : plan.tables) {
+    if (plan.is_query && snapshot_next_id_ && later->GetPrimaryIndex().id >= *snapshot_next_id_) {
+      return MakeError(kDefinitionChanged,
+                       "Table definition has changed, please retry transaction");
+    }
+    for (const Entry& entry : entries_) {
+      if (AreCompatible(*entry.table, *later)) continue;
+      return MakeChangeError(entry.is_written ? errors::kRetryable : code, *entry.table);
+    }
+  }
+  for (const planner::TableUse& use : plan.view_uses) {
+    const auto recorded = view_hashes_.find({use.database, use.name});
+    if (recorded == view_hashes_.end() || recorded->second == HashView(use, catalog)) continue;
+    return MakeError(code,
+                     "View '{}.{}' was replaced after this transaction had used it; try restarting "
+                     "transaction",
+                     use.database, use.name);
   }
   return OkStatus();
 }
@@ -93,9 +122,10 @@ Status TransactionTables::Check(std::span<const catalog::TablePointer> tables,
 Status TransactionTables::CheckWrittenTables(const catalog::Catalog& catalog) const {
   for (const auto& [earlier, is_written] : entries_) {
     if (!is_written) continue;
-    const catalog::TablePointer later = catalog.FindTable(earlier->id);
-    if (later == nullptr) return MakeChangeError(errors::kRetryable, *earlier);
-    TL_RETURN_IF_ERROR(Check({&later, 1}, /*is_write=*/true));
+    const auto later = catalog.tables().find(earlier->id);
+    if (later == catalog.tables().end() || !AreCompatible(*earlier, *later->second)) {
+      return MakeChangeError(errors::kRetryable, *earlier);
+    }
   }
   return OkStatus();
 }

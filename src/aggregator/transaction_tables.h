@@ -1,8 +1,10 @@
 #ifndef TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
 #define TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
 
+#include <map>
 #include <optional>
-#include <span>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -10,27 +12,31 @@
 
 namespace twinleaf::aggregator {
 
+struct ExecutablePlan;
+
 // The tables that one transaction has used. A schema change publishes its definition before it
 // waits for open transactions, so their later statements could otherwise reach other rows or
 // columns under the same names.
 class TransactionTables {
  public:
-  void Add(std::span<const catalog::TablePointer> tables, bool is_write);
+  void Add(const ExecutablePlan& plan, const catalog::Catalog& catalog);
   // The first call gives the catalog that was known before the transaction took its snapshot.
   void RecordSnapshot(const catalog::Catalog& catalog) {
     if (!snapshot_next_id_) snapshot_next_id_ = catalog.next_id();
   }
   void Clear() {
     entries_.clear();
+    view_hashes_.clear();
     snapshot_next_id_.reset();
   }
 
-  // Fails if one of `tables` has replaced a recorded table, or is one whose name, rows or column
-  // order has been replaced. The error is 1412 if both uses are plain reads, else
-  // errors::kRetryable.
-  // A plain read also gets 1412 for a table that was created after the snapshot.
-  Status Check(std::span<const catalog::TablePointer> tables, bool is_write) const;
-  // The same for all written tables, which also fails if `catalog` lacks one.
+  // Fails if a table or view of `plan` has replaced a recorded one, if the name, rows or column
+  // order of one of its tables have been replaced, or if it queries a table that is newer than the
+  // snapshot. The error is errors::kRetryable if one of the two uses has written or locked rows,
+  // else 1412.
+  Status Check(const ExecutablePlan& plan, const catalog::Catalog& catalog) const;
+  // Fails with errors::kRetryable if `catalog` lacks a written table, or has replaced it in that
+  // way.
   Status CheckWrittenTables(const catalog::Catalog& catalog) const;
 
  private:
@@ -40,8 +46,13 @@ class TransactionTables {
   };
 
   std::vector<Entry> entries_;
+  // Of the query of each view, by its database and name.
+  std::map<std::pair<std::string, std::string>, size_t> view_hashes_;
   std::optional<catalog::StorageId> snapshot_next_id_;
 };
+
+// Returns whether `plan` is a write or a locking read.
+bool LocksRows(const ExecutablePlan& plan);
 
 // Returns whether a name has passed from one column to another between two versions of a table.
 bool HasReassignedColumnName(const catalog::Table& earlier, const catalog::Table& later);

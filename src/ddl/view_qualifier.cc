@@ -34,6 +34,7 @@ struct Scope {
   const Scope* parent = nullptr;
   const Namespace* columns = nullptr;
   const Names* aliases = nullptr;
+  const sql::Select* select = nullptr;
   AliasRule alias_rule = AliasRule::kHidden;
 };
 
@@ -70,13 +71,47 @@ sql::ExpressionPointer QualifyName(const sql::ExpressionPointer& node, const Sco
     const bool is_alias = rule != AliasRule::kHidden &&
                           (rule != AliasRule::kOnlyInSubqueries || owner != &scope) &&
                           HasName(*owner->aliases, node->name);
-    if (is_alias && rule == AliasRule::kHaving) break;
-    if (const Column* column = FindColumn(*owner->columns, node->name)) {
+    const Column* column = FindColumn(*owner->columns, node->name);
+    const auto is_column = [&](const sql::ExpressionPointer& key) {
+      return key->kind == Kind::kColumn && AreNamesEqual(key->name, node->name);
+    };
+    if (rule == AliasRule::kHaving) {
+      const auto key = std::ranges::find_if(owner->select->group_by, is_column);
+      if (key != owner->select->group_by.end()) return *key;
+    }
+    if (column != nullptr && !(is_alias && rule == AliasRule::kHaving)) {
       return MakeReference({column->database, column->table, node->name}, *owner->columns);
     }
-    if (is_alias) break;
+    if (!is_alias) continue;
+    // A column with another name could be hidden by a table of the subquery.
+    const auto item = std::ranges::find_if(owner->select->items, [&](const sql::SelectItem& other) {
+      return AreNamesEqual(other.name, node->name);
+    });
+    return is_column(item->expression) ? item->expression : node;
   }
   return node;
+}
+
+// Replaces the USING clause of `join` with a condition, unless a column is unknown.
+void ReplaceUsing(const Namespace& first, const Namespace& second, sql::TableReference& join) {
+  if (join.columns.empty()) return;
+  Namespace both{first.qualified};
+  std::ranges::copy(second.qualified, std::back_inserter(both.qualified));
+  const auto make_operator = [](sql::Operator op, sql::ExpressionList arguments) {
+    return std::make_shared<const sql::Expression>(
+        sql::Expression{.kind = Kind::kOperator, .op = op, .arguments = std::move(arguments)});
+  };
+  sql::ExpressionList equalities;
+  for (const std::string& name : join.columns) {
+    const Column* left = FindColumn(first, name);
+    const Column* right = FindColumn(second, name);
+    if (left == nullptr || right == nullptr) return;
+    equalities.push_back(make_operator(sql::Operator::kEqual,
+                                       {MakeReference(*left, both), MakeReference(*right, both)}));
+  }
+  join.columns.clear();
+  join.condition =
+      equalities.size() == 1 ? equalities[0] : make_operator(sql::Operator::kAnd, equalities);
 }
 
 class ViewQualifier {
@@ -124,9 +159,10 @@ class ViewQualifier {
   void RewriteSelect(sql::Select& select, std::vector<sql::OrderItem>& order, const Scope* outer,
                      bool keeps_stars, Names& names) {
     const Namespace columns = select.from ? RewriteFrom(select.from, outer) : Namespace();
+    keeps_stars = keeps_stars && select.group_by.empty() && !select.having && order.empty();
     if (!keeps_stars) ExpandStars(columns, select.items);
     for (const sql::SelectItem& item : select.items) names.push_back(item.name);
-    Scope scope{outer, &columns, &names};
+    Scope scope{outer, &columns, &names, &select};
     Rewrite(select.where, scope);
     scope.alias_rule = AliasRule::kOnlyInSubqueries;
     for (sql::SelectItem& item : select.items) Rewrite(item.expression, scope);
@@ -137,7 +173,7 @@ class ViewQualifier {
       if (!IsUnqualifiedName(*key)) continue;
       // A new column would take precedence over the alias.
       const auto is_alias = [&](const std::string& name) { return AreNamesEqual(name, key->name); };
-      if (keeps_stars || std::ranges::count_if(names, is_alias) != 1) continue;
+      if (std::ranges::count_if(names, is_alias) != 1) continue;
       key = std::make_shared<const sql::Expression>(sql::Expression{
           .literal_kind = sql::LiteralKind::kInteger,
           .text = std::to_string(std::ranges::find_if(names, is_alias) - names.begin() + 1)});
@@ -233,7 +269,9 @@ class ViewQualifier {
       }
     }
     if (!join.columns.empty() && join.join_kind == sql::JoinKind::kRight) std::swap(first, second);
-    const auto is_merged = [&](const Column& column) { return HasName(join.columns, column.name); };
+    const Names merged_names = join.columns;
+    ReplaceUsing(first, second, join);
+    const auto is_merged = [&](const Column& column) { return HasName(merged_names, column.name); };
     std::ranges::stable_partition(first.unqualified, is_merged);
     std::erase_if(second.unqualified, is_merged);
     std::ranges::move(second.unqualified, std::back_inserter(first.unqualified));

@@ -8,7 +8,7 @@
 namespace twinleaf::ddl {
 
 // Returns `query`, which must be valid, in a form that keeps its meaning when its tables gain
-// columns: column names are qualified, `*` is expanded, and NATURAL has become USING. With
+// columns: column names are qualified, `*` is expanded, and every join has an ON condition. With
 // `qualifies_tables`, it also keeps its meaning in another database than that of `context`.
 StatusOr<sql::QueryPointer> QualifyView(const sql::Query& query,
                                         const planner::PlanContext& context,

@@ -184,6 +184,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));
   if (call->HasAny(expression::kVolatile)) ++state_.volatile_call_count;
+  state_.changes_user_locks |= node.name == "get_lock" || node.name.starts_with("release_");
   return call;
 }
 

@@ -149,6 +149,7 @@ struct PlanningState {
   std::deque<BoundSubquery> subqueries;       // It grows while its elements are being planned.
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   bool assigns_variables = false;
+  bool changes_user_locks = false;
   size_t volatile_call_count = 0;
   size_t work = 0;
   size_t max_work = 0;

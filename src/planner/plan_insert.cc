@@ -296,6 +296,10 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
   for (size_t i = 0; i < file->columns.size(); ++i) {
     file->columns[i].name = fmt::format("field{}", i + 1);
     file->columns[i].type = DataType::Text(kLongTextLength);
+    if (load.character_set == "latin1" && !load.fields.empty() &&
+        load.fields[i]->kind == sql::Expression::Kind::kUserVariable) {
+      file->columns[i].type.collation = Collation::kLatin1SwedishCi;
+    }
   }
   BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
   ExpressionList values(table.columns.size());

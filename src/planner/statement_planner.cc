@@ -103,6 +103,9 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
   // The query is evaluated twice, which would repeat an assignment such as @n := @n + 1.
   if (state_.assigns_variables)
     return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with an assignment to a variable");
+  if (state_.changes_user_locks) {
+    return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with GET_LOCK() or RELEASE_LOCK()");
+  }
   query.order_by.clear();
   query.limit = {};
   query.locking = {};

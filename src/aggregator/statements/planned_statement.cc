@@ -295,13 +295,12 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);
   context.virtual_tables = input == nullptr ? &generated_tables : input;
-  const bool is_write = !plan.is_query || plan.has_locking_read;
-  TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan.tables, is_write));
+  TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan, *session.metadata().catalog));
   session.KeepSideEffects();
   const WarningList earlier_warnings = session.evaluation().warnings;
   StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
   if (outcome.ok()) {
-    session.transaction().AddTables(plan.tables, is_write);
+    session.transaction().AddTables(plan, *session.metadata().catalog);
   } else if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
              HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
     session.evaluation().warnings = earlier_warnings;

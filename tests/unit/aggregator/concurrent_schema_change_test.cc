@@ -226,6 +226,7 @@ TEST_F(ConcurrentSchemaChangeTest, ASnapshotDoesNotReadARecreatedTable) {
     if (std::string_view(start) == "BEGIN") other_->Query("SELECT * FROM items");
     CreateLedger();
     EXPECT_THAT(other_->Query("SELECT * FROM ledger"), IsError(1412));
+    EXPECT_THAT(other_->Query("SELECT 1 FROM items, ledger FOR SHARE OF items"), IsError(1412));
   }
 }
 
@@ -272,6 +273,22 @@ TEST_F(ConcurrentSchemaChangeTest, RandomChangesDivideNoTransaction) {
   is_finished = true;
   EXPECT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
   EXPECT_GT(commit_count, 0);
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ATransactionDoesNotWriteOnBothSidesOfARename) {
+  ASSERT_EQ(other_->Query("BEGIN"), "OK");
+  ASSERT_EQ(other_->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  client_->SendQuery("RENAME TABLE items TO old_items, ledger TO archive, next TO ledger");
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(other_->Query("INSERT INTO ledger VALUES (1, 5, 0)"), IsError(1213));
+}
+
+TEST_F(ConcurrentSchemaChangeTest, ASnapshotReadsOneDefinitionOfAView) {
+  ASSERT_EQ(Query("CREATE VIEW v AS SELECT COUNT(*) AS n FROM items"), "OK");
+  ASSERT_EQ(other_->Query("START TRANSACTION WITH CONSISTENT SNAPSHOT"), "OK");
+  ASSERT_EQ(other_->Query("SELECT n FROM v"), "0");
+  ASSERT_EQ(Query("ALTER VIEW v AS SELECT COUNT(*) + 1 AS n FROM ledger"), "OK");
+  EXPECT_THAT(other_->Query("SELECT n FROM v"), IsError(1412));
 }
 
 }  // namespace

@@ -25,6 +25,9 @@ TEST_F(LoadDataTest, ConvertsNeitherBinaryColumnsNorBinaryFiles) {
   EXPECT_EQ(
       LoadValue("BLOB", "CHARACTER SET latin1", "\xe9\t\xe9\xff\x80\x81\n", "HEX(id), HEX(value)"),
       "C3A9,E9FF8081");
+  EXPECT_EQ(LoadValue("BLOB", "CHARACTER SET latin1 (@a) SET id = @a, value = @a", "\xe9\n",
+                      "HEX(id), HEX(value)"),
+            "C3A9,E9");
   EXPECT_EQ(LoadValue("TEXT CHARSET latin1", "CHARACTER SET binary", "1\t\xe9\n"), "E9");
 }
 

@@ -194,5 +194,9 @@ TEST_F(SessionTest, AllBatchesOfALoadHaveOneStatementTime) {
   EXPECT_EQ(Query("SELECT COUNT(DISTINCT loaded_at) FROM files"), "1");
 }
 
+TEST_F(SessionTest, AQueryThatIsEvaluatedTwiceAcquiresNoUserLock) {
+  EXPECT_THAT(Query("SELECT SQL_CALC_FOUND_ROWS GET_LOCK('a', 0) LIMIT 1"), IsError(1235));
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -146,5 +146,29 @@ TEST(UnfinishedChangeTest, RefusesWithARetryableErrorWhatTheNewDefinitionAllows)
   }
 }
 
+TEST(UnfinishedChangeTest, ARowThatMovesBehindTheJobGetsItsNewColumns) {
+  for (const char* move : {"UPDATE parent SET id = id + 100", "UPDATE t SET id = id - 1"}) {
+    for (const char* clause :
+         {"CHANGE a n DECIMAL(9) NOT NULL", "ADD n INT AUTO_INCREMENT UNIQUE"}) {
+      SCOPED_TRACE(fmt::format("{}, {}", move, clause));
+      SteppedDatabase database(4);
+      for (const char* text :
+           {"CREATE TABLE parent (id INT PRIMARY KEY)",
+            "CREATE TABLE t (parent_id INT REFERENCES parent (id) ON UPDATE CASCADE, id INT, "
+            "a INT, PRIMARY KEY (parent_id, id))",
+            "INSERT INTO parent VALUES (1), (2), (3), (4), (5)",
+            "INSERT INTO t SELECT p.id, q.id, 7 FROM parent p, parent q"}) {
+        ASSERT_EQ(database.Run(text).status(), OkStatus());
+      }
+      ASSERT_EQ(database.StartJob(fmt::format("ALTER TABLE t {}", clause)), OkStatus());
+      for (; database.FindRunningJob() != nullptr; database.AdvanceJob()) {
+        ASSERT_EQ(database.Run(move).status(), OkStatus());
+      }
+      ASSERT_EQ(database.GetJobOutcome(), OkStatus());
+      EXPECT_THAT(*database.Run("SELECT SUM(n + 0 > 0) FROM t"), testing::ElementsAre("25"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl

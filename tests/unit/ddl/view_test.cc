@@ -24,6 +24,10 @@ constexpr const char* kQueries[] = {
     "SELECT total AS status FROM orders ORDER BY status DESC LIMIT 1",
     "SELECT total FROM users JOIN orders USING (id) ORDER BY status LIMIT 1",
     "SELECT total, RANK() OVER (ORDER BY status) FROM users JOIN orders USING (id)",
+    "SELECT status FROM users GROUP BY status "
+    "HAVING EXISTS (SELECT 1 FROM orders WHERE user_id = status)",
+    "SELECT status FROM users HAVING EXISTS (SELECT 1 FROM orders WHERE user_id = status)",
+    "SELECT total FROM users JOIN orders ON user_id = users.id JOIN users AS peers USING (status)",
     "WITH RECURSIVE c AS (SELECT * FROM orders UNION ALL SELECT id + 2, user_id, total FROM c "
     "WHERE id < 5) SELECT name, total FROM c JOIN users ON user_id = users.id",
 };
