@@ -7,6 +7,7 @@
 
 #include "aggregator/statement_cache.h"
 #include "base/errors.h"
+#include "execution/write/write_graph.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -48,6 +49,33 @@ size_t HashView(const planner::TableUse& use, const catalog::Catalog& catalog) {
                          : absl::HashOf(view->query, view->default_database, view->column_names);
 }
 
+// Returns the tables whose rows a foreign key action of `plan` can change.
+std::vector<catalog::TablePointer> FindCascadeTargets(const ExecutablePlan& plan,
+                                                      const catalog::Catalog& catalog) {
+  std::vector<catalog::TablePointer> targets;
+  const auto add_children = [&](const Table& parent) {
+    for (const auto& [child, key] : catalog.GetReferencingKeys(parent)) {
+      if ((execution::IsCascading(key->on_delete) || execution::IsCascading(key->on_update)) &&
+          std::ranges::count(targets, child) == 0) {
+        targets.push_back(child);
+      }
+    }
+  };
+  for (const planner::TableUse& use : plan.table_uses) {
+    if (use.operation != planner::TableOperation::kUpdate &&
+        use.operation != planner::TableOperation::kDelete) {
+      continue;
+    }
+    for (const catalog::TablePointer& table : plan.tables) {
+      if (table->name == use.name) add_children(*table);
+    }
+  }
+  for (size_t visited_count = 0; visited_count < targets.size();) {
+    add_children(*targets[visited_count++]);
+  }
+  return targets;
+}
+
 Status MakeChangeError(ErrorCode code, const Table& table) {
   return MakeError(code,
                    "Table definition has changed: '{}.{}' was renamed, dropped or truncated, or "
@@ -75,14 +103,16 @@ bool HasReassignedColumnName(const Table& earlier, const Table& later) {
 }
 
 void TransactionTables::Add(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
-  for (const catalog::TablePointer& table : plan.tables) {
+  const auto add_table = [&](const catalog::TablePointer& table) {
     const auto entry = std::ranges::find(entries_, table, &Entry::table);
     if (entry == entries_.end()) {
       entries_.push_back({table, LocksRows(plan)});
     } else {
       entry->is_written |= LocksRows(plan);
     }
-  }
+  };
+  std::ranges::for_each(plan.tables, add_table);
+  std::ranges::for_each(FindCascadeTargets(plan, catalog), add_table);
   for (const planner::TableUse& use : plan.view_uses) {
     view_hashes_[{use.database, use.name}] = HashView(use, catalog);
   }

@@ -299,12 +299,13 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   session.KeepSideEffects();
   const WarningList earlier_warnings = session.evaluation().warnings;
   StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
-  if (outcome.ok()) {
-    session.transaction().AddTables(plan, *session.metadata().catalog);
-  } else if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
-             HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
+  if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
+      HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
     session.evaluation().warnings = earlier_warnings;
     TL_RETURN_IF_ERROR(session.UndoSideEffects());
+  } else {
+    // A failed statement keeps its locks.
+    session.transaction().AddTables(plan, *session.metadata().catalog);
   }
   return outcome;
 }

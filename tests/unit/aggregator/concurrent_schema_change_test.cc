@@ -291,5 +291,21 @@ TEST_F(ConcurrentSchemaChangeTest, ASnapshotReadsOneDefinitionOfAView) {
   EXPECT_THAT(other_->Query("SELECT n FROM v"), IsError(1412));
 }
 
+TEST_F(ConcurrentSchemaChangeTest, ACascadeAndAFailedWriteCountAsUsesOfATable) {
+  ASSERT_EQ(
+      Query("ALTER TABLE ledger ADD FOREIGN KEY (id) REFERENCES items (id) ON DELETE CASCADE"),
+      "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  for (const char* first_use : {"DELETE FROM items", "INSERT INTO ledger VALUES (1, 0, 0)"}) {
+    ASSERT_EQ(Query("INSERT INTO ledger VALUES (1, 5, 0)"), "OK 1");
+    ASSERT_EQ(other_->Query("BEGIN"), "OK");
+    ASSERT_THAT(other_->Query(first_use), testing::AnyOf("OK 1", IsError(1062)));
+    client_->SendQuery("TRUNCATE ledger");
+    simulator_.RunFor(100ms);
+    ASSERT_THAT(other_->Query("UPDATE ledger SET credit = 5"), IsError(1213)) << first_use;
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "catalog/catalog.h"
+#include "execution/schema_change.h"
 #include "tests/simulated_aggregator/test_client.h"
 #include "tests/simulation/harness/simulated_cluster.h"
 
@@ -294,6 +295,8 @@ TEST(SchemaFenceTest, RequiresNoDefinitionThatOnlyTheMasterHas) {
   const std::unique_ptr<TestClient> administrator = test.Connect(0);
   ASSERT_EQ(administrator->Query("SELECT COUNT(*) FROM t"), "0");
   const uint64_t version = cluster.GetMap().state().catalog().version();
+  const catalog::TablePointer old_table =
+      (*catalog::Catalog::Decode(cluster.GetMap().state().catalog()))->FindTable("d", "t");
   // Once it has committed the change, the master reaches only the leaves that are not voters.
   cluster.AddMapListener([&](const topology::ClusterMap& map) {
     if (map.state().catalog().version() == version) return;
@@ -306,6 +309,10 @@ TEST(SchemaFenceTest, RequiresNoDefinitionThatOnlyTheMasterHas) {
   cluster.RunFor(20ms);
   ASSERT_GT(cluster.GetMap().state().catalog().version(), version);
   cluster.GetMaster().Kill();
+  const auto read_all_partitions = [&](access::DataClient& client) {
+    return execution::HasRows(client, old_table).status();
+  };
+  EXPECT_EQ(cluster.RunClient(cluster.GetAggregator(1), read_all_partitions), OkStatus());
   EXPECT_EQ(test.client->Query("SELECT COUNT(*) FROM t"), "0");
 }
 
