@@ -137,8 +137,15 @@ def test_check_replicas_finds_damage_of_cached_rows(pair):
     insert_rows(pair, 0, 1500)
     [(value,)] = query_with_retries(pair, "SELECT payload FROM d.t WHERE id = 50")
     invert_byte(*wait_until(lambda: find_stored_value(pair, "leaf-0", value[500:532]), "a flush"))
-    assert check_replicas(pair) != ["equal"] * PARTITION_COUNT
-    assert "damaged" in (pair.directory / "leaf-0.log").read_text()
+
+    def has_found_damage():
+        results = check_replicas(pair)
+        return (
+            set(results) != {"equal"} and "damaged" in (pair.directory / "leaf-0.log").read_text()
+        )
+
+    # The file counts only once its flush has ended.
+    wait_until(has_found_damage, "CHECK REPLICAS to find the damage")
 
 
 def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
@@ -152,7 +159,7 @@ def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
         pair.start_node("leaf-0")
         wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
     assert len(list(leaf_directory.glob("shard-0.damaged*/log"))) == 2
-    assert_repaired(pair, 100)
+    assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(100,)]
 
 
 def test_leaf_without_its_identity_keeps_its_copies(pair):
@@ -167,4 +174,4 @@ def test_leaf_without_its_identity_keeps_its_copies(pair):
     saved_path.rename(path)
     pair.start_node("leaf-0")
     pair.start_node("leaf-1")
-    assert_repaired(pair, 100)
+    assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(100,)]
