@@ -6,6 +6,8 @@
 
 **Cause:** A relocated row checked its unchanged foreign keys too, before their own cascade had run.
 
-**Fix:** It only locks the parent's entry, which is all that the relocation needs.
+**Fix:** It checks them only while a job validates the key. Otherwise the range locks of the parent's writer
+already find a moving child. A first attempt locked the parent's entry instead, which could deadlock with the
+parent's holder.
 
 **Test:** `tests/sql/answers/write_order.test`.

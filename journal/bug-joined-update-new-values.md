@@ -5,8 +5,11 @@
 **Symptom:** `SET s.quantity = s.quantity - l.units, s.previous_quantity = s.quantity` stored the new quantity
 twice.
 
-**Cause:** Assignments went from left to right, which is MySQL's rule only for one table.
+**Cause:** Assignments always went from left to right. In a join, MySQL does that only for the first table of
+its plan.
 
-**Fix:** In a join, they all read the old row.
+**Fix:** The assignments of the other tables read the old row. The planner predicts the first table from the
+conditions, as it has no statistics. A first attempt used the old row for every table, and an independent test
+showed that it changed correct results.
 
 **Test:** `tests/sql/answers/write_order.test`.

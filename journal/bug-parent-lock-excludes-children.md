@@ -12,5 +12,8 @@ index of a primary key without the shard key. `SKIP LOCKED` locked only one copy
 such a primary key, and three with another unique key. `FOR UPDATE SKIP LOCKED` tests all copies of a
 reference row, and then locks them all.
 
+Two transactions that each insert a child and then update its parent now deadlock through any unique key.
+In MySQL that happens only if the foreign key references the primary key.
+
 **Test:** `test_locked_parent_blocks_new_children_whichever_key_finds_it`,
 `test_uncommitted_child_locks_its_parent_whichever_key_finds_it` in `tests/cluster/test_locking.py`.

@@ -82,6 +82,15 @@ class CallChannel {
     return !has_begun_;
   }
 
+  // Allows further calls after one with `is_last` has failed with `error`. Returns a different
+  // error if the transaction has ended.
+  Status ContinueAfterFailure(const Status& error) {
+    if (!options_.is_single_call) return OkStatus();
+    has_begun_ = false;
+    Status status = session_->EndStatement(error);
+    return status == error ? OkStatus() : std::move(status);
+  }
+
   // Ends the statement, as DataSession::EndStatement() does.
   Status Finish(Status status) {
     return has_begun_ ? session_->EndStatement(std::move(status)) : std::move(status);

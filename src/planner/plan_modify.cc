@@ -69,6 +69,43 @@ bool ReadsAssignedColumn(const plan::WriteTarget& target) {
   return false;
 }
 
+// Returns the source with which a single server would start: the one with the fewest rows by its
+// own conditions, and among those the first one whose lookup by the others gains least.
+const Source* FindFirstSource(const JoinGroup& from) {
+  const Source* first = nullptr;
+  std::pair<double, bool> best_rank;
+  for (const SourcePointer& source : from.sources) {
+    if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
+    const ExpressionList own_conditions =
+        FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source->slots));
+    const bool has_key_lookup =
+        source->kind == Source::Kind::kTable &&
+        std::ranges::all_of(source->table->GetPrimaryIndex().columns, [&](const auto& column) {
+          return IsFixed(source->first_slot + column.position, *source, from.conditions);
+        });
+    const std::pair rank(EstimateRows(*source, own_conditions, {}), has_key_lookup);
+    if (first == nullptr || rank < best_rank) {
+      first = source.get();
+      best_rank = rank;
+    }
+  }
+  return first;
+}
+
+size_t CountSources(const JoinGroup& group, const catalog::Table& table) {
+  size_t count = 0;
+  for (const SourcePointer& source : group.sources) {
+    count += source->table.get() == &table ? 1 : CountSources(source->group, table);
+  }
+  return count;
+}
+
+// MySQL updates the first table of a join as it reads it, with assignments from left to right,
+// unless the join reads it again. It computes the values for all other tables from the old rows.
+bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
+  return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
+}
+
 Status CheckJoinHasNoLimit(const sql::TableReference& tables,
                            const std::vector<sql::OrderItem>& order, const sql::Limit& limit) {
   if (tables.kind != sql::TableReference::Kind::kJoin || (order.empty() && !limit.count)) {
@@ -197,12 +234,13 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
     TL_ASSIGN_OR_RETURN(modify.targets[index].assignments.emplace_back(),
                         BindAssignment(*source, column.position, *assignment.value, scope));
   }
+  TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
   for (size_t i = 0; i < sources.size(); ++i) {
     modify.targets[i].reads_old_values = update.tables->kind == sql::TableReference::Kind::kJoin &&
-                                         ReadsAssignedColumn(modify.targets[i]);
+                                         ReadsAssignedColumn(modify.targets[i]) &&
+                                         !IsUpdatedDuringJoin(*sources[i], query.from);
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
   TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }

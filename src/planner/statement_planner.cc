@@ -46,7 +46,8 @@ void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
 
 bool HasLimit(const sql::Query& query) {
   const auto* parenthesized = std::get_if<sql::QueryPointer>(&query.body);
-  return query.limit.count != nullptr || (parenthesized != nullptr && HasLimit(**parenthesized));
+  return query.limit.count != nullptr ||
+         (parenthesized != nullptr && query.order_by.empty() && HasLimit(**parenthesized));
 }
 
 // A locking read also locks what its subqueries read, unless it names its tables or skips rows.

@@ -8,6 +8,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
+from tests.known_bugs import expect_promise, known_bug
 
 LOCK_NOT_AVAILABLE = 3572
 # Long enough for a statement that is not blocked to finish. A slow machine cannot fail a test.
@@ -462,6 +463,23 @@ def test_waiter_for_a_row_never_blocks_its_holder(sessions, executor):
 
 
 @pytest.mark.usefixtures("invoice_tables")
+def test_insertion_of_a_locked_key_waits_for_its_deletion(sessions, executor):
+    holder, writer, *_ = sessions
+    for condition, row in itertools.product(INVOICE_CONDITIONS, ["1, 3, 8, 0", "4, 2, 8, 0"]):
+        for begin in ([], BEGIN_WITH_WRITE):
+            run_statements(holder, "DELETE FROM invoice", "INSERT INTO invoice VALUES (1, 2, 7, 0)")
+            run_statements(holder, "BEGIN", f"SELECT id FROM invoice WHERE {condition} FOR UPDATE")
+            insert = f"INSERT INTO invoice VALUES ({row})"
+            result = executor.submit(get_error_number, writer, *begin, insert, "COMMIT")
+            wait([result], BLOCKING_SECONDS)
+            errors = (
+                get_error_number(holder, "DELETE FROM invoice WHERE id = 1", "COMMIT"),
+                result.result(),
+            )
+            assert errors == (0, 0), (condition, insert, begin)
+
+
+@pytest.mark.usefixtures("invoice_tables")
 def test_waiting_update_of_a_parent_does_not_block_further_children(sessions, executor):
     writer, updater, *_ = sessions
     for first_key in range(0, 40, 10):
@@ -484,3 +502,21 @@ def test_updates_of_a_moving_row_only_queue(sessions, executor):
     statements = [f"UPDATE invoice SET {assignments} WHERE {key}" for key in ("id = 1", "code = 2")]
     list(executor.map(move_row, sessions, itertools.cycle(statements)))
     assert query(sessions[0], "SELECT total FROM invoice") == [(20 * len(sessions),)]
+
+
+@known_bug("A locking join takes shared locks on several copies of a reference row")
+def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(sessions, executor):
+    reader, updater, *_ = sessions
+    create_jobs(reader, 20)
+    query(reader, "CREATE REFERENCE TABLE rate (id INT PRIMARY KEY, factor INT)")
+    query(reader, "INSERT INTO rate VALUES (0, 1)")
+    join = "UPDATE job STRAIGHT_JOIN rate ON rate.id = state SET owner_id = factor WHERE job.id"
+    for key in range(1, 5):
+        run_statements(reader, "BEGIN", f"{join} = {key}")
+        run_statements(updater, "BEGIN", "UPDATE owner SET size = 0 WHERE id = -1")
+        result = executor.submit(
+            get_error_number, updater, "UPDATE rate SET factor = factor + 1 WHERE id = 0", "COMMIT"
+        )
+        wait([result], 20 * BLOCKING_SECONDS)
+        errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
+        expect_promise(errors == (0, 0), f"the two transactions of one row got errors {errors}")

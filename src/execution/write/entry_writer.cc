@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 #include <utility>
 
 #include "execution/errors.h"
@@ -34,7 +35,7 @@ StatusOr<bool> ApplyMutation(access::PartitionAccess& partition, const Mutation&
     const LockMode mode = kind >= Kind::kRequire ? LockMode::kShared : LockMode::kExclusive;
     TL_ASSIGN_OR_RETURN(const bool exists, partition.LockAndGet(key, mode, access::LockWait::kWait,
                                                                 retention, stored_value));
-    if (kind >= Kind::kLockAndGet) return exists || kind == Kind::kLock || kind == Kind::kShare;
+    if (kind >= Kind::kLockAndGet) return exists || kind == Kind::kLock;
     const bool is_equal = exists && *stored_value == value;
     if (kind == Kind::kDeleteIfEqual && !is_equal) return true;
     if (kind != Kind::kDeleteIfEqual && exists) return kind == Kind::kInsertOrMatch && is_equal;
@@ -48,13 +49,17 @@ bool IsRead(const Mutation& mutation) {
   return mutation.kind == Kind::kLockAndGet || mutation.kind == Kind::kShareAndGet;
 }
 
+bool HasRetention(const Mutation& mutation) {
+  return IsRead(mutation) || mutation.kind == Kind::kInsert;
+}
+
 void WriteMutation(const Mutation& mutation, size_t constraint_index, std::string* batch) {
   ByteWriter writer(batch);
   writer.WriteFixed(mutation.kind);
   writer.WriteVarint(constraint_index);
   writer.WriteString(mutation.key);
   writer.WriteString(mutation.value);
-  if (IsRead(mutation)) writer.WriteFixed(mutation.retention);
+  if (HasRetention(mutation)) writer.WriteFixed(mutation.retention);
 }
 
 Mutation ReadMutation(ByteReader& reader, size_t* constraint_index) {
@@ -62,7 +67,7 @@ Mutation ReadMutation(ByteReader& reader, size_t* constraint_index) {
   *constraint_index = reader.ReadVarint();
   mutation.key = reader.ReadString();
   mutation.value = reader.ReadString();
-  if (IsRead(mutation)) mutation.retention = reader.ReadFixed<LockRetention>();
+  if (HasRetention(mutation)) mutation.retention = reader.ReadFixed<LockRetention>();
   if (mutation.kind > Kind::kShareAndGet || mutation.key.empty() || mutation.key.front() == '\0') {
     reader.MarkFailed();
   }
@@ -183,7 +188,13 @@ Status RemoteEntryWriter::AddToBatch(PartitionId partition, const Mutation& muta
       copy_count = 2;
     }
   }
-  WriteMutation(mutation, index, &batch_[partition]);
+  Mutation sent = mutation;
+  if (const IndexCodec* unique = constraint.unique_index;
+      mutation.kind == Kind::kInsert && unique != nullptr && !unique->is_primary() &&
+      unique->index().state == catalog::SchemaState::kPublic && !constraint.has_generated_value) {
+    sent.retention = LockRetention::kIfAbsent;
+  }
+  WriteMutation(sent, index, &batch_[partition]);
   batch_size_ += copy_count * (mutation.key.size() + mutation.value.size());
   return OkStatus();
 }
@@ -304,18 +315,34 @@ Status RemoteEntryWriter::SendBatches(bool is_last) {
   return copy_batch_.empty() ? OkStatus() : SendToOtherCopies();
 }
 
+StatusOr<CallResultPointer> RemoteEntryWriter::CallBatch(bool is_last) {
+  std::set<EntryAddress> absent_entries;
+  while (true) {
+    StatusOr<CallResultPointer> result = channel_.Call(program_, {}, MakeTargets(batch_), is_last);
+    if (result.ok()) return result;
+    RowSearches duplicates;
+    const Status error = ExplainRejection(result.status(), &duplicates);
+    if (duplicates.empty()) return error;
+    // An entry that is rejected again after it was absent occurs twice in the batch.
+    const EntryAddress entry = duplicates.begin()->first;
+    if (!absent_entries.insert(entry).second) return error;
+    TL_RETURN_IF_ERROR(channel_.ContinueAfterFailure(result.status()));
+    RemoteEntryWriter locker(channel_, program_);
+    TL_RETURN_IF_ERROR(locker.LockRows(std::move(duplicates), LockMode::kExclusive));
+    if (locker.known_entries_[entry]) return error;
+  }
+}
+
 Status RemoteEntryWriter::SendBatch(bool is_last) {
   if (!shared_searches_.empty()) {
     TL_RETURN_IF_ERROR(RemoteEntryWriter(channel_, program_)
                            .LockRows(std::exchange(shared_searches_, {}), LockMode::kShared));
   }
-  const StatusOr<CallResultPointer> result =
-      channel_.Call(program_, {}, MakeTargets(batch_), is_last);
-  if (!result.ok()) return ExplainRejection(result.status());
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result, CallBatch(is_last));
   batch_.clear();
   batch_size_ = copy_batch_.size();
   if (is_last) return OkStatus();
-  return ReadRecords(**result, [this](ByteReader& reader) {
+  return ReadRecords(*result, [this](ByteReader& reader) {
     const auto partition = static_cast<PartitionId>(reader.ReadVarint());
     std::optional<std::string>& value = known_entries_[MakeAddress(partition, reader.ReadString())];
     value = reader.ReadBool() ? std::optional(reader.ReadString()) : std::nullopt;
@@ -334,7 +361,7 @@ Status RemoteEntryWriter::SendToOtherCopies() {
   return OkStatus();
 }
 
-Status RemoteEntryWriter::ExplainRejection(const Status& status) const {
+Status RemoteEntryWriter::ExplainRejection(const Status& status, RowSearches* duplicates) const {
   if (!HasErrorCode(status, kMutationRejected)) return status;
   const std::pair<absl::string_view, absl::string_view> fields =
       absl::StrSplit(status.message(), ' ');
@@ -346,6 +373,10 @@ Status RemoteEntryWriter::ExplainRejection(const Status& status) const {
     size_t index = 0;
     const Mutation mutation = ReadMutation(reader, &index);
     if (reader.ok() && index < constraints_.size()) {
+      if (duplicates != nullptr && mutation.retention == LockRetention::kIfAbsent) {
+        duplicates->try_emplace(MakeAddress(partition, mutation.key),
+                                RowSearch{constraints_[index].unique_index});
+      }
       return constraints_[index].MakeViolationError(mutation.value);
     }
   }

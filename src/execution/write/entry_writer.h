@@ -38,14 +38,13 @@ struct Mutation {
     kLock,
     // These take a shared lock on `key`.
     kRequire,  // Rejected unless the entry exists.
-    kShare,
     kShareAndGet,
   };
 
   Kind kind = Kind::kPut;
   std::string_view key;
   std::string_view value;
-  // For the kinds that get the entry. With kIfPresent, they get an empty value.
+  // For kInsert and the kinds that get the entry. With kIfPresent, those get an empty value.
   access::LockRetention retention = access::LockRetention::kAlways;
 };
 
@@ -188,7 +187,11 @@ class RemoteEntryWriter final : public EntryWriter {
   // Records the results of the batch's reads in `known_entries_`.
   Status SendBatch(bool is_last);
   Status SendToOtherCopies();
-  Status ExplainRejection(const Status& status) const;
+  // If a row that is not locked has caused the rejection, it also adds that to `*duplicates`.
+  Status ExplainRejection(const Status& status, RowSearches* duplicates = nullptr) const;
+  // Calls the batch. A duplicate counts only once its row is locked, since its holder may remove
+  // it.
+  StatusOr<CallResultPointer> CallBatch(bool is_last);
 
   CallChannel& channel_;
   const ProgramPointer& program_;

@@ -77,12 +77,8 @@ Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowVi
   if (HasNull(link.key->columns, child_row)) return OkStatus();
   const Constraint constraint{.missing_parent_message = &link.violation_message};
   const std::optional<PartitionId> location = LocateParent(link, child_rows, child_row, entries);
-  if (!location)
-    return check == ParentCheck::kLockOnly ? OkStatus() : constraint.MakeViolationError({});
+  if (!location) return constraint.MakeViolationError({});
   const PartitionId partition = *location;
-  if (check == ParentCheck::kLockOnly) {
-    return entries.Apply(partition, {Mutation::Kind::kShare, entries.key_buffer()}, {});
-  }
   if (check != ParentCheck::kExistingChild && !link.parent_index->is_primary()) {
     entries.LockRowOfEntry(*link.parent_index, partition, entries.key_buffer(),
                            access::LockMode::kShared);
@@ -128,16 +124,18 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
                                  ParentCheck check) {
   if (new_row.empty()) return OkStatus();
   for (const ParentLink& link : table.parents) {
-    // The writer of the parent could miss a child that is being relocated.
-    const bool is_unchanged =
-        !old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row);
-    if (is_unchanged && !table.writer.IsRelocated(old_row, new_row)) continue;
+    // The validation of a new foreign key could miss a child that is being relocated.
+    if (!old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row) &&
+        (link.key->state == catalog::SchemaState::kPublic ||
+         !table.writer.IsRelocated(old_row, new_row))) {
+      continue;
+    }
     if (link.key->References(table.writer.table()) &&
         ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row)) {
       continue;
     }
-    const Status status = RequireParent(link, table.writer.codecs().front(), new_row,
-                                        is_unchanged ? ParentCheck::kLockOnly : check, entries_);
+    const Status status =
+        RequireParent(link, table.writer.codecs().front(), new_row, check, entries_);
     if (check == ParentCheck::kImmediate && link.key->state != catalog::SchemaState::kPublic &&
         HasErrorCode(status, kNoReferencedRow)) {
       return MakeUnfinishedChangeError(table.writer.table(), GetMessage(status));

@@ -13,7 +13,6 @@ enum class ParentCheck : uint8_t {
   kDeferred,       // A later call of the EntryWriter can return the violation.
   kImmediate,      // This call returns it.
   kExistingChild,  // Like kDeferred, but it locks only the parent's entry, not its row.
-  kLockOnly,       // It locks only the entry, which need not exist.
 };
 
 // Takes shared locks on the parent of `child_row` and on its entry, and requires that it exists,

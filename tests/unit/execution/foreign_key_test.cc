@@ -46,6 +46,18 @@ TEST_F(ForeignKeyTest, RequiresTheParent) {
   EXPECT_EQ(Execute("INSERT INTO c VALUES (5, 9)"), "ok 1");
 }
 
+TEST_F(ForeignKeyTest, OrphanCanMoveOnlyOnceItsKeyIsValidated) {
+  CreateTables(ReferentialAction::kRestrict);
+  session_.context().foreign_key_checks = false;
+  ASSERT_EQ(Execute("INSERT INTO c VALUES (5, 9)"), "ok 1");
+  session_.context().foreign_key_checks = true;
+  EXPECT_EQ(Execute("UPDATE c SET id = 6 WHERE id = 5"), "ok 1");
+  TableBuilder builder(*database_.GetTable("c"));
+  builder.table().foreign_keys[0].state = catalog::SchemaState::kWriteOnly;
+  database_.PutTable(std::move(builder));
+  EXPECT_EQ(Execute("UPDATE c SET id = 7 WHERE id = 6"), "error 1452");
+}
+
 TEST_F(ForeignKeyTest, Restricts) {
   CreateTables(ReferentialAction::kRestrict);
   EXPECT_EQ(Execute("DELETE FROM p WHERE id = 1"), "error 1451");
