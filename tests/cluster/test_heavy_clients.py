@@ -32,3 +32,34 @@ def test_leaves_keep_to_the_lowest_enforced_memory_limit(start_cluster):
         clients.lock_many_rows()
         clients.leave_transactions_open()
     assert max(peaks.values()) <= 1, peaks
+
+
+def test_update_holds_each_row_once(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, memory_limit="128MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE heavy")
+        query(
+            connection,
+            "CREATE TABLE heavy.t (tenant INT, id INT, n INT, payload BLOB,"
+            " PRIMARY KEY (tenant, id), SHARD KEY (tenant))",
+        )
+        for start in range(0, 1600, 400):
+            rows = ",".join(f"(0, {start + index}, 0, SPACE(10000))" for index in range(400))
+            query(connection, f"INSERT INTO heavy.t VALUES {rows}")
+        # Two copies of these 16 MB and their locks exceed the budget of 32 MiB.
+        query(connection, "UPDATE heavy.t SET n = n + 1")
+        assert query(connection, "SELECT SUM(n) FROM heavy.t") == [(1600,)]
+
+
+def test_joined_writes_visit_every_row_of_a_large_source(connection):
+    row_count = 300
+    rows = ",".join(f"({index}, {index}, SPACE({index * 10}))" for index in range(row_count))
+    for table in ("a", "b"):
+        query(connection, f"CREATE TABLE {table} (id INT PRIMARY KEY, n INT, payload LONGBLOB)")
+        query(connection, f"INSERT INTO {table} VALUES {rows}")
+        query(connection, f"UPDATE {table} SET payload = SPACE(100000) WHERE id % 100 = 99")
+    query(connection, "UPDATE a JOIN b USING (id) SET a.n = b.id + 1, b.n = a.id + 2")
+    query(connection, "DELETE a, b FROM a JOIN b USING (id) WHERE a.id % 3 > 0")
+    for table, offset in (("a", 1), ("b", 2)):
+        expected_rows = [(index, index + offset) for index in range(0, row_count, 3)]
+        assert query(connection, f"SELECT id, n FROM {table} ORDER BY id") == expected_rows

@@ -68,7 +68,7 @@ void Modification::MoveChildrenFirst() {
 }
 
 Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
-  RowBuffer source_rows(frame, saved_slots_);
+  RowQueue source_rows(frame, saved_slots_);
   TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
 
   // For each target, the assigned values of its rows.
@@ -77,41 +77,51 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
     for (const EarlyAssignments& early : early_assignments_) {
       assigned_rows.push_back(std::make_unique<RowBuffer>(frame, early.slots));
     }
-    TL_RETURN_IF_ERROR(VisitTargetRows(source_rows, [&](size_t target, size_t source_row) {
-      TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
-      return assigned_rows[target]->SaveRow();
-    }));
+    TL_RETURN_IF_ERROR(VisitTargetRows(
+        source_rows, /*is_last_visit=*/false, [&](size_t target, size_t source_row) {
+          TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
+          return assigned_rows[target]->SaveRow();
+        }));
   }
 
   std::vector<size_t> visited_counts(assigned_rows.size());
-  return VisitTargetRows(source_rows, [&](size_t target, size_t source_row) -> Status {
-    const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
-    TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
-                        counts);
-    Row row = writer.LoadRow();
-    // The statement itself may have changed the row since the source read it.
-    if (tables_[target]->is_cascade_target || std::ranges::count(tables_, tables_[target]) > 1) {
-      TL_ASSIGN_OR_RETURN(const bool exists, tables_[target]->writer.LockRow(row, entries, &row));
-      if (!exists) return OkStatus();
-      writer.StoreRow(node_.targets[target].row, row);
-    }
-    if (node_.is_delete) return writer.DeleteRow(row);
-    if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
-    return writer.UpdateRow(row, source_row + 1);
-  });
+  return VisitTargetRows(
+      source_rows, /*is_last_visit=*/true, [&](size_t target, size_t source_row) -> Status {
+        const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
+        TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame,
+                            entries, counts);
+        Row row = writer.LoadRow();
+        // The statement itself may have changed the row since the source read it.
+        if (tables_[target]->is_cascade_target ||
+            std::ranges::count(tables_, tables_[target]) > 1) {
+          TL_ASSIGN_OR_RETURN(const bool exists,
+                              tables_[target]->writer.LockRow(row, entries, &row));
+          if (!exists) return OkStatus();
+          writer.StoreRow(node_.targets[target].row, row);
+        }
+        if (node_.is_delete) return writer.DeleteRow(row);
+        if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
+        return writer.UpdateRow(row, source_row + 1);
+      });
 }
 
-Status Modification::VisitTargetRows(RowBuffer& source_rows, TargetRowVisitor visit) const {
+Status Modification::VisitTargetRows(RowQueue& source_rows, bool is_last_visit,
+                                     TargetRowVisitor visit) const {
   Frame& frame = source_rows.frame();
   // The primary key of each row that was visited, followed by the index of its target.
   absl::flat_hash_set<std::string> visited_keys;
   MemoryCharge charge(frame.memory());
   Row row;
-  for (size_t step = 0; step < source_rows.size() * tables_.size(); ++step) {
-    const size_t target = node_.is_delete ? step / source_rows.size() : step % tables_.size();
-    const size_t source_row = node_.is_delete ? step % source_rows.size() : step / tables_.size();
+  for (size_t step = 0; step < source_rows.row_count() * tables_.size(); ++step) {
+    const size_t target = node_.is_delete ? step / source_rows.row_count() : step % tables_.size();
+    const size_t source_row =
+        node_.is_delete ? step % source_rows.row_count() : step / tables_.size();
     TL_RETURN_IF_ERROR(frame.CountRow());
-    source_rows.RestoreRow(source_row);
+    if (source_row == 0) source_rows.SeekToFirstRow();
+    source_rows.RestoreRow();
+    const bool is_last_target = target + 1 == tables_.size();
+    if (node_.is_delete || is_last_target)
+      source_rows.SeekToNextRow(is_last_visit && is_last_target);
     if (node_.has_joins) {
       const IndexCodec& primary = tables_[target]->writer.codecs().front();
       const plan::Slots& slots = node_.targets[target].row;
