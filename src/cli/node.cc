@@ -24,6 +24,7 @@
 #include "io/linux/linux_runtime.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/socket_address.h"
+#include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
 #include "storage/rocksdb_row_store.h"
@@ -298,6 +299,7 @@ Status RunNode(NodeOptions options) {
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  monitoring::EnableBackgroundLog();
 
   static Process* const process = new Process(std::move(options));
   TL_RETURN_IF_ERROR(process->Open());
