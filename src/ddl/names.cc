@@ -3,6 +3,7 @@
 #include <unicode/ustring.h>
 
 #include <array>
+#include <charconv>
 
 #include "sql/parser.h"
 
@@ -38,6 +39,17 @@ Status ValidateDefinitionSize(std::string_view name, size_t size) {
   if (size <= kMaxDefinitionSize) return OkStatus();
   return MakeError({1117, "HY000"}, "The definition of '{}' takes {} bytes; the limit is {}", name,
                    size, kMaxDefinitionSize);
+}
+
+std::string MakeUnfinishedTableName(uint64_t random_id) {
+  return fmt::format("#create_{:016x}", random_id);
+}
+
+bool IsUnfinishedTableName(std::string_view name) {
+  const std::string_view digits = name.substr(name.rfind('_') + 1);
+  uint64_t random_id = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), random_id, 16);
+  return name == MakeUnfinishedTableName(random_id);
 }
 
 }  // namespace twinleaf::ddl

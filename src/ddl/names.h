@@ -2,6 +2,7 @@
 #define TWINLEAF_DDL_NAMES_H_
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,10 @@ Status ValidateDefinitionSize(std::string_view name, size_t size);
 // Names that end with a space are free for objects that users must not see or collide with.
 inline std::string MakeInternalName(std::string_view name) { return std::string(name) + ' '; }
 inline bool IsInternalName(std::string_view name) { return name.ends_with(' '); }
+
+// The name under which CREATE TABLE ... SELECT fills its table.
+std::string MakeUnfinishedTableName(uint64_t random_id);
+bool IsUnfinishedTableName(std::string_view name);
 
 }  // namespace twinleaf::ddl
 

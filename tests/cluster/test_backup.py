@@ -393,3 +393,21 @@ def test_stalled_backup_directory_delays_no_failover(start_cluster):
             assert not any(future.done() for future in restores)
         for future in restores:
             future.result()
+
+
+def test_backup_omits_a_table_that_is_still_being_created(cluster, database, connection):
+    query(connection, "CREATE TABLE `#create_orders` (id INT PRIMARY KEY)")
+    query(connection, "INSERT INTO `#create_orders` VALUES (1)")
+    with (
+        cluster.connect(database=database) as creator,
+        ThreadPoolExecutor() as executor,
+        cluster.connect(database=database, autocommit=False) as blocker,
+    ):
+        query(blocker, "DELETE FROM `#create_orders`")
+        creation = executor.submit(query, creator, "CREATE TABLE t SELECT * FROM `#create_orders`")
+        wait_until(lambda: len(query(connection, "SHOW TABLES")) == 2, "the unfinished table")
+        query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+        blocker.rollback()
+        creation.result()
+    query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
+    assert query(connection, f"SHOW TABLES FROM {database}_copy") == [("#create_orders",)]

@@ -8,6 +8,7 @@
 
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "ddl/names.h"
 #include "introspection/definition_text.h"
 #include "sql/parser.h"
 #include "types/collation.h"
@@ -114,7 +115,7 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   TL_RETURN_IF_ERROR(
       AddSelectedColumns(query.columns, session.settings().time_zone, create.elements.columns));
   for (const planner::ResultColumn& column : query.columns) insert.columns.push_back(column.name);
-  create.table.name = fmt::format("#create_{:016x}", (*session.thread().environment().random)());
+  create.table.name = ddl::MakeUnfinishedTableName((*session.thread().environment().random)());
   insert.table = create.table;
 
   Status status = [&]() -> Status {

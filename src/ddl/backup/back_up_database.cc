@@ -7,6 +7,7 @@
 #include "ddl/backup/backup.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
+#include "ddl/names.h"
 #include "ddl/parallel.h"
 #include "execution/backup_scan.h"
 #include "execution/schema_change.h"
@@ -87,11 +88,15 @@ class BackupWriter {
   Status Plan(const std::string& name, ChangeBuilder& builder) {
     builder.DescribeJob("BACKUP DATABASE", {name});
     TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name));
-    for (const auto& [table_name, table] : database->tables) {
-      TL_RETURN_IF_ERROR(builder.LockTable(*table));
-    }
     database_ = *database;
-    context_ = MakeTaskContext(files_, *database);
+    for (const auto& [table_name, table] : database->tables) {
+      if (IsUnfinishedTableName(table_name)) {
+        database_.tables.erase(table_name);
+      } else {
+        TL_RETURN_IF_ERROR(builder.LockTable(*table));
+      }
+    }
+    context_ = MakeTaskContext(files_, database_);
     context_.set_change_log_id(builder.AllocateId());
     builder.job().add_steps()->set_is_reversible(true);
     builder.job().add_steps()->set_ended_change_log_id(context_.change_log_id());
