@@ -409,6 +409,9 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
 }
 
 void Primary::AdvanceMove(topology::PartitionChanges* request) {
+  // Replaces kHandOverTimeout while the master answers. It would complete the move later, and so
+  // end the transactions that had begun since.
+  constexpr Duration kSlowHandOverTimeout = std::chrono::seconds(3);
   const NodeId target = context_->GetPartition(log_.id()).move_target_node_id();
   if (move_ == nullptr) {
     const ReplicaStream* stream = FindStream(target);
@@ -420,7 +423,9 @@ void Primary::AdvanceMove(topology::PartitionChanges* request) {
       PrepareDrain();
     }
   } else if (move_->target_node_id != target ||
-             (phase_ == Phase::kHandingOver && context_->GetTime() >= move_->hand_over_deadline)) {
+             (phase_ == Phase::kHandingOver &&
+              context_->GetTime() - move_->hand_over_time >=
+                  (context_->control->HasMaster() ? kSlowHandOverTimeout : kHandOverTimeout))) {
     CancelMove();
   } else if (phase_ == Phase::kHandingOver && log_.committed() == log_.last()) {
     AddChange(*context_, log_.id(), PartitionChange::HAND_OVER, target, request);
@@ -446,7 +451,7 @@ void Primary::StartDrain() {
   context_->observer->HandleDrainRequested(log_.id(), [this, move = std::weak_ptr(move_)] {
     if (move.expired()) return;
     phase_ = Phase::kHandingOver;
-    move_->hand_over_deadline = context_->GetTime() + kHandOverTimeout;
+    move_->hand_over_time = context_->GetTime();
     context_->schedule_advance();
   });
 }

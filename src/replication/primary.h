@@ -108,7 +108,7 @@ class Primary {
   // Exists from the preparation of a planned move to its end. Callbacks hold weak references.
   struct Move {
     NodeId target_node_id = 0;
-    MonotonicTime hand_over_deadline;
+    MonotonicTime hand_over_time;
   };
   std::shared_ptr<Move> move_;
   MonotonicTime next_move_time_ = MonotonicTime::min();

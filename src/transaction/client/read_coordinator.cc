@@ -289,6 +289,10 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     return state_.waiter.interruption;
   }
   *refused = invocation.GetRefusedPartition(*failed);
+  // This error names a partition only if that is stalled.
+  if (HasErrorCode(failed->status, errors::kRetryable) && !failed->partitions.empty()) {
+    router_->NoteStalledLeaf(failed->link->channel.endpoint().node_id);
+  }
   return NeedsRerouting(*failed) ? MakeErrorFromText(kNotServing, "") : failed->status;
 }
 

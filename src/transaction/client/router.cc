@@ -88,6 +88,7 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
   Route& route = routes_[partition];
   if (route.last_refusal_time < now - kMaxRefusalGap) route.first_refusal_time = now;
   route.last_refusal_time = now;
+  const MonotonicTime refusal_time = std::min(route.first_refusal_time, retry.start_time);
   const char* cause = nullptr;
   Duration delay = 1ms * (1 << std::min(retry.attempt_count++, 3));
   if (route.link == nullptr) {
@@ -101,13 +102,13 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
       cause = "its leaf does not answer";
     delay = std::min(delay, kMaxFailoverRetryDelay);
   } else if (route.is_refused || route.failure_time > now - kMaxFailoverDuration) {
-    if (now - std::min(route.first_refusal_time, retry.start_time) >= kFailoverRetryTimeout) {
+    if (now - refusal_time >= kFailoverRetryTimeout) {
       cause = route.is_refused ? "its primary is not serving" : "a failover is in progress";
     }
     delay = std::min(delay, kMaxFailoverRetryDelay);
   }
-  if (cause == nullptr &&
-      now - std::min(route.first_refusal_time, retry.start_time) >= kMoveRetryTimeout) {
+  // A statement of many partitions can meet one move after another. Each has its own timeout.
+  if (cause == nullptr && now - std::max(refusal_time, route.move_time) >= kMoveRetryTimeout) {
     cause = "its primary is not serving";
   }
   if (cause != nullptr) {
@@ -150,6 +151,19 @@ bool Router::IsAvailable(PartitionId partition) const {
   return route.link != nullptr && !route.link->is_suspected && !route.link->is_down_in_map &&
          !route.is_refused &&
          route.failure_time < environment_.clock->GetMonotonicTime() - kMaxFailoverDuration;
+}
+
+void Router::NoteStalledLeaf(NodeId leaf_id) {
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  for (const auto& link : links_) {
+    if (link->channel.endpoint().node_id == leaf_id) link->stall_time = now;
+  }
+}
+
+bool Router::HasStalledLeaf(PartitionId partition) const {
+  const Link* link = FindLink(partition);
+  return link != nullptr &&
+         link->stall_time > environment_.clock->GetMonotonicTime() - kMaxFailoverDuration;
 }
 
 void Router::StartRequest(Request& request, Timestamp transaction) {
@@ -267,6 +281,10 @@ void Router::Handle(Link& link, const Reply& reply) {
   link.scan_parallelism = reply.scan_parallelism;
   Request* request = FindRequest(link, reply.request_id);
   if (request == nullptr) return;
+  if (request->min_commit_timestamp != 0 && reply.has_more_chunks) {
+    request->min_commit_timestamp = reply.timestamp;
+    return;
+  }
   request->has_reply = true;
   request->status = reply.status.ok() ? request->output_status : reply.status;
   request->timestamp = reply.timestamp;
@@ -342,6 +360,11 @@ void Router::HandleMapChanged() {
     } else if (IsPlannedMove(map.GetPartition(id), /*has_new_primary=*/route.link != link)) {
       // An earlier failover has ended, also if no statement of this thread has seen that.
       route.failure_time = kNever;
+    }
+    const NodeId move_target_id = map.GetPartition(id).move_target_node_id();
+    if (std::exchange(route.move_target_id, move_target_id) != move_target_id ||
+        route.link != link) {
+      route.move_time = now;
     }
     route.link = link;
     route.epoch = map.GetPartition(id).epoch();

@@ -37,6 +37,7 @@ struct Link {
   bool needs_ping = false;
   bool is_down_in_map = false;
   MonotonicTime suspicion_time;
+  MonotonicTime stall_time = MonotonicTime::min();  // See Router::NoteStalledLeaf().
   // When a statement other than a scan was last shed, and how many the shard has not been told of.
   MonotonicTime shedding_time = MonotonicTime::min();
   uint64_t unreported_shed_count = 0;
@@ -55,6 +56,9 @@ struct Request {
   uint64_t id = 0;
   uint64_t fencing_token = 0;
   io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
+  // Nonzero only for an autocommit write. The shard raises it while the write waits, so that the
+  // expiry of older outcomes does not make this one's unknown.
+  Timestamp min_commit_timestamp = 0;
 
   bool has_reply = false;
   Status status;  // kInDoubt after a link failure.
@@ -108,6 +112,12 @@ class Router {
   // Returns whether nothing suggests that `partition` would refuse a statement.
   bool IsAvailable(PartitionId partition) const;
 
+  // Notes that a leaf has failed a read because it cannot reach its replica or its disk. Without a
+  // master, no map says so.
+  void NoteStalledLeaf(NodeId leaf_id);
+  // Returns whether that has recently happened to the primary of `partition`.
+  bool HasStalledLeaf(PartitionId partition) const;
+
   // Notes that `partition` serves.
   void NoteSuccess(PartitionId partition) {
     routes_[partition].failure_time = kNever;
@@ -148,6 +158,9 @@ class Router {
     bool is_refused = false;
     // When the partition was last known to be failing over, unless it has served since.
     MonotonicTime failure_time = kNever;
+    // When a planned move was last requested or completed.
+    MonotonicTime move_time = kNever;
+    NodeId move_target_id = 0;
     // Of the present series of refusals.
     MonotonicTime first_refusal_time = kNever;
     MonotonicTime last_refusal_time = kNever;

@@ -50,14 +50,17 @@ PartitionId Session::ChooseAvailablePartition() {
     return ChooseReferenceCopy(state_.transaction->GetAnchor());
   const uint32_t count = std::max(router_->partition_count(), 1U);
   const PartitionId first = (*router_->environment().random)() % count;
+  PartitionId fallback = first;
+  has_chosen_partition_ = true;
   for (PartitionId i = 0; i < router_->partition_count(); ++i) {
     const PartitionId partition = (first + i) % count;
     if (router_->IsAvailable(partition) && !state_.IsClosed(partition) &&
         reads_.CanRead(partition)) {
-      return partition;
+      if (!router_->HasStalledLeaf(partition)) return partition;
+      fallback = partition;
     }
   }
-  return first;
+  return fallback;
 }
 
 PartitionId Session::ChooseReferenceCopy(PartitionId preferred) {
@@ -67,6 +70,7 @@ PartitionId Session::ChooseReferenceCopy(PartitionId preferred) {
 
 void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
+  is_restartable_ = options.is_restartable;
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
   state_.is_repair = options.is_repair;
@@ -94,6 +98,9 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
     std::span<const access::Target> targets) {
   confirmed_partition_.reset();
+  const bool can_use_other_copy = std::exchange(has_chosen_partition_, false) && is_restartable_ &&
+                                  targets.size() == 1 &&
+                                  program->kind != access::Program::Kind::kWrite;
   TL_RETURN_IF_ERROR(state_.failure);
   TL_RETURN_IF_ERROR(state_.waiter.interruption);
   if (state_.transaction != nullptr)
@@ -115,6 +122,15 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {
+    const auto is_healthy = [&](PartitionId id) {
+      return router_->IsAvailable(id) && !router_->HasStalledLeaf(id);
+    };
+    if (can_use_other_copy && state_.failure.ok() && state_.transaction == nullptr &&
+        HasErrorCode(result.status(), errors::kRetryable) && !is_healthy(targets[0].partition) &&
+        is_healthy(ChooseAvailablePartition())) {
+      return MakeError(errors::kRestartStatement, "the chosen partition {} is unavailable",
+                       targets[0].partition);
+    }
     if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
       return state_.NoteFailure(result.status());
     }

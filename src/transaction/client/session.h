@@ -77,6 +77,8 @@ class Session final : public access::DataSession {
   // The only target of the statement's latest call, if that was a write and has succeeded.
   std::optional<PartitionId> confirmed_partition_;
   bool is_single_call_ = false;
+  bool is_restartable_ = false;
+  bool has_chosen_partition_ = false;  // ChooseAvailablePartition() has routed the next call.
   bool needs_outcome_ = true;
   uint16_t deadlock_flag_ = 0;      // Call::kRestartsAfterDeadlock, Call::kIsLastAttempt or zero.
   bool has_lost_deadlock_ = false;  // In the previous attempt of the statement.

@@ -252,6 +252,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       RequestBatch batch(router_, &state_.waiter);
       batch.AddTarget(link, 0);
       Request& request = batch.requests()[0];
+      request.min_commit_timestamp = transaction;
       state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
       if (!needs_outcome_) {
         batch.Wait(true, std::mem_fn(&Request::is_in_flight), NeedsRerouting);
@@ -263,7 +264,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       if (IsInDoubt(*router_, request)) {
         Resolution resolution = ResolveCommit(*router_, state_.waiter,
                                               {.transaction = transaction,
-                                               .clock = transaction,
+                                               .clock = request.min_commit_timestamp,
                                                .participants = {partition},
                                                .missing_votes = {partition}});
         if (resolution.state == TransactionState::kCommitted) {

@@ -17,6 +17,8 @@ using namespace std::chrono_literals;
 // which it loses them.
 constexpr int kPingTickCount = CountTicks(400ms);
 constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
+// Far below EngineOptions::outcome_retention.
+constexpr int kProgressTickCount = CountTicks(5s);
 
 }  // namespace
 
@@ -224,6 +226,7 @@ void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(s
 
 void Engine::Handle(Peer& peer, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
+  shard_.load_monitor.AddRefusals(message.statement_count);
   // A coordinator that admits nothing would never learn that its limit has been raised.
   shard_.SendStatus(peer, 0, OkStatus());
 }
@@ -306,6 +309,10 @@ bool Engine::TickPeer(Peer& peer) {
       !shard_.branches.HasCoordinator(peer.coordinator_id)) {
     peer.silent_tick_count = 0;
     return has_deferred_messages;
+  }
+  if (++peer.progress_tick_count == kProgressTickCount) {
+    peer.progress_tick_count = 0;
+    for (const auto& [request_id, operation] : peer.operations) operation->ReportProgress();
   }
   if (++peer.silent_tick_count == kPingTickCount) {
     peer.channel.Send(Ping{false, shard_.control->GetMap()->version()});

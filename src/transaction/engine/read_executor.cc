@@ -132,7 +132,9 @@ class ReadExecutor::Read final : public Operation {
     if (HasErrorCode(status, kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
     } else if (!status.ok()) {
-      SendChunk({.status = status});
+      Reply reply{.status = status};
+      if (stalled_id_) reply.partitions.push_back({*stalled_id_});
+      SendChunk(std::move(reply));
     } else {
       SendChunk({.chunk = output_});
     }
@@ -215,6 +217,7 @@ class ReadExecutor::Read final : public Operation {
       shard_.WaitForClock(*partition);
       if (partition->WaitUntilCanAnswer(0)) continue;
       if (!partition->is_writable()) return Refuse(partition->id());
+      stalled_id_ = partition->id();
       return partition->MakeUnavailableError(errors::kRetryable);
     }
   }
@@ -407,6 +410,7 @@ class ReadExecutor::Read final : public Operation {
   bool waits_for_outcomes_ = false;
   List<std::shared_ptr<const WriteBuffer>> own_writes_;  // By target.
   std::string output_;
+  std::optional<PartitionId> stalled_id_;  // The target whose stalled log has failed the read.
   PartitionId refused_id_ = 0;
   int block_wait_count_ = 0;
   size_t step_count_ = 0;  // Of the latest run.

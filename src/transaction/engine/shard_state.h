@@ -19,6 +19,7 @@
 #include "transaction/engine/program_cache.h"
 #include "transaction/engine/refusal_log.h"
 #include "transaction/engine/snapshot.h"
+#include "transaction/engine/write_backlog.h"
 
 namespace twinleaf::transaction {
 
@@ -44,6 +45,7 @@ struct Peer {
   FencingToken last_token;
   int lock_waiter_count = 0;
   int silent_tick_count = 0;
+  int progress_tick_count = 0;    // Since the last Operation::ReportProgress().
   bool has_sent_request = false;  // Since the last tick.
 };
 
@@ -57,6 +59,8 @@ class Operation {
   virtual ~Operation();
 
   virtual void Cancel() { is_cancelled_ = true; }
+  // Called every few seconds.
+  virtual void ReportProgress() {}
   virtual void HandleChunkAcknowledged() {}
   virtual void HandleCallPart(std::string_view /*bytes*/) {}
 
@@ -149,6 +153,7 @@ struct ShardState : EngineDependencies {
   absl::flat_hash_set<TableId> large_row_tables;
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
   LoadMonitor load_monitor;
+  WriteBacklog write_backlog{environment.clock};
   RefusalLog refusals;
   RequestStatistics statistics;
 

@@ -59,6 +59,15 @@ class WriteExecutor::Write final : public Operation {
     InterruptRuns();
   }
 
+  // Raises Request::min_commit_timestamp. A running branch has no commit timestamp yet.
+  void ReportProgress() override {
+    if (!call_->HasFlag(Call::kAutocommit) || runs_[0].branch->state() != Branch::State::kRunning) {
+      return;
+    }
+    Reply reply{.timestamp = shard_.clock.CreateTimestamp(), .has_more_chunks = true};
+    SendReply(reply);
+  }
+
   void RunTarget(size_t index) {
     if (const Status status = RunAndWait(index); !status.ok() && status_.ok()) {
       status_ = status;
@@ -211,6 +220,13 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     shard_->refusals.AddRefusals(shard_->store->IsWriteStalled() ? RefusalCause::kWriteStall
                                                                  : RefusalCause::kWaitingWrites);
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
+                     partition_id);
+  }
+  // Every call of several targets has kHoldsLocks, also the first one of its transaction.
+  if (branch == nullptr && (!call.HasFlag(Call::kHoldsLocks) || call.targets.size() > 1) &&
+      shard_->write_backlog.ShouldShed(&program)) {
+    shard_->refusals.AddRefusals(RefusalCause::kQueueingDelay);
+    return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with long writes",
                      partition_id);
   }
   return partition->CheckFences(program.tables);

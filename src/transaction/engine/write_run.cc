@@ -185,9 +185,10 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
 // A lock that is handed over lets the program run before the outcome of the row's previous writer
 // is known. Its result is revealed only if that outcome makes no difference to it.
 Status WriteRun::Run(const CachedProgramPointer& cached_program) {
+  program_ = cached_program.get();
   if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
     // Yields before the arguments are decoded, and at the first step after that.
-    shard_.long_work.Yield();
+    WaitForTimeSlice();
     TL_RETURN_IF_ERROR(branch_->interruption);
     step_count_ = kStepsPerTurn;
   }
@@ -244,10 +245,16 @@ Status WriteRun::WaitForPreviousWriter() {
   return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
 }
 
+void WriteRun::WaitForTimeSlice() {
+  shard_.write_backlog.AddWaiter(&call_, program_);
+  shard_.long_work.Yield();
+  shard_.write_backlog.RemoveWaiter(&call_, program_);
+}
+
 Status WriteRun::CountStep() {
   if (++step_count_ >= kStepsPerTurn) [[unlikely]] {
     step_count_ = 0;
-    shard_.long_work.Yield();
+    WaitForTimeSlice();
   }
   return branch_->interruption;
 }
@@ -258,7 +265,10 @@ Status WriteRun::CountComputedRows(size_t row_count) {
 }
 
 Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
-  return shard_.long_work.RunStep("A step of the statement", memory_size, step);
+  shard_.write_backlog.AddWaiter(&call_, program_);
+  Status status = shard_.long_work.RunStep("A step of the statement", memory_size, step);
+  shard_.write_backlog.RemoveWaiter(&call_, program_);
+  return status;
 }
 
 Status WriteRun::FlushOutputIfFull() {

@@ -76,6 +76,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
 
   // Lets other requests run now and then, and returns the reason if the run has been interrupted.
   Status CountStep();
+  void WaitForTimeSlice();
 
   // Returns the result of `read(view)`, which it repeats after a cache miss, on a worker, and
   // after the outcome of a prepared row is known. `read` never suspends.
@@ -104,6 +105,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   const BranchPointer& branch_;
   Partition& partition_;
   const Call& call_;
+  const CachedProgram* program_ = nullptr;  // Set by Run().
   const size_t target_index_;
   std::string* output_;
   LockAcquirer locks_;

@@ -329,24 +329,86 @@ TEST_F(FailureTest, PlannedMoveWaitsForOpenTransactionAndCausesNoError) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
   cluster.simulator().RunFor(10ms);
-  const auto newcomer = second.Start({Add(0, "c", 1)});
-  cluster.simulator().RunFor(500ms);
+  EXPECT_EQ(Describe(second.Wait(second.Start({Add(0, "c", 1)}), 100ms)), "c=1");
+  cluster.simulator().RunFor(30s);
   EXPECT_EQ(cluster.GetPrimary(0), 0);
   EXPECT_EQ(Describe(first.Run({Add(0, "a", 1)})), "a=2");
   EXPECT_EQ(Describe(first.Commit()), "ok");
-  EXPECT_EQ(Describe(second.Wait(newcomer, 100ms)), "c=1");
+  cluster.simulator().RunFor(100ms);
   EXPECT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(LockBothRows(200ms), "a=2 b=1");
+}
+
+TEST_F(FailureTest, PlannedMoveStartsAgainIfALaterTransactionOutlastsTheDrain) {
+  BeginTwoWrites();
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(10ms);
+  second.Begin();
+  EXPECT_EQ(Describe(second.Run({Add(0, "c", 1)})), "c=1");
+  EXPECT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
+  EXPECT_EQ(Describe(first.Wait(first.Start({Add(0, "a", 1)}), 2s)), "a=2");
+  cluster.simulator().RunFor(10s);
+  EXPECT_EQ(Describe(second.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
+  EXPECT_EQ(cluster.GetPrimary(0), 2);
 }
 
 TEST_F(FailureTest, PlannedMoveEndsIdleTransactionAfterDeadline) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(3s);
+  cluster.simulator().RunFor(63s);
   EXPECT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(Describe(first.Commit()), "error 1213");
   EXPECT_EQ(LockBothRows(200ms), "");
 }
+
+TEST_F(FailureTest, EachMoveOfAPartitionHasItsOwnRetryTimeout) {
+  // The aggregator is one move ahead of the leaves, so each attempt is refused.
+  cluster.AnnounceFailOver(0, 1, kFirstAggregator);
+  cluster.simulator().RunFor(10ms);
+  const auto write = first.Start({Add(0, "a", 1)});
+  cluster.simulator().RunFor(3s);
+  cluster.AnnounceFailOver(0, 2, kFirstAggregator);
+  cluster.simulator().RunFor(3s);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  EXPECT_EQ(Describe(first.Wait(write)), "a=1");
+}
+
+class LongLockWaitTest : public FailureTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LongLockWaitTest, WriteKnowsItsOutcomeAfterAFailover) {
+  // The coordinator never releases this outcome, so it expires during the wait.
+  cluster.SetLogPaused(0, true);
+  first.Start({Put(0, "other", "1")},
+              {.statement = {.is_single_call = true, .needs_outcome = false}});
+  cluster.simulator().RunFor(20ms);
+  cluster.BreakLink(kFirstAggregator, kLeaves[0]);
+  cluster.SetLogPaused(0, false);
+  cluster.simulator().RunFor(2s);
+  ASSERT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 1);
+
+  BeginTwoWrites();
+  access::StatementOptions options{.is_single_call = true};
+  options.lock_wait_timeout = 300s;
+  const auto write = second.Start({Add(0, "a", 1)}, {.statement = options});
+  cluster.simulator().RunFor(200s);
+  ASSERT_EQ(cluster.CountMetadata(MetadataKind::kExpiry), 1);
+  if (const bool has_record = GetParam(); has_record) {
+    cluster.SetLogPaused(0, true);
+    first.StartTask([](access::DataSession& session) {
+      session.Rollback();
+      return true;
+    });
+    cluster.simulator().RunFor(20ms);
+  }
+  cluster.Kill(kLeaves[0]);
+  cluster.FailOver(0, 2, PendingRecords::kKept);
+  EXPECT_EQ(Describe(second.Wait(write)), "a=1");
+  EXPECT_EQ(Describe(second.Run({Get(0, "a")})), "a=1");
+}
+
+INSTANTIATE_TEST_SUITE_P(WaitingAndCommitting, LongLockWaitTest, testing::Bool());
 
 }  // namespace
 }  // namespace twinleaf::transaction

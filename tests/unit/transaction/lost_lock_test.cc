@@ -33,7 +33,7 @@ TEST_F(LostLockTest, ConfirmationLogsNothing) {
 
 TEST_F(LostLockTest, CommitFailsAfterAMove) {
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(3s);
+  cluster.simulator().RunFor(63s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
   EXPECT_EQ(Describe(holder.Commit()), "error 1213");
 }
@@ -41,7 +41,7 @@ TEST_F(LostLockTest, CommitFailsAfterAMove) {
 TEST_F(LostLockTest, LockingReadElsewhereFailsAfterAMoveThatItsAggregatorHasMissed) {
   cluster.SetMapWithheld(kHolderAggregator, true);
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(3s);
+  cluster.simulator().RunFor(63s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1"), Put(1, "a", "1")})), "");
   EXPECT_EQ(Describe(holder.Run({{test_support::Step::Kind::kGetShared, 1, "a"}})), "error 1213");
 }
