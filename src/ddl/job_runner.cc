@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/errors.h"
 #include "ddl/parallel.h"
@@ -23,6 +24,7 @@ constexpr uint32_t kMinCursorCount = 8;
 constexpr size_t kConcurrentFenceCount = 4;
 constexpr Duration kMinTableLockTimeout = 100ms;
 constexpr Duration kMaxTableLockTimeout = 20s;
+constexpr uint32_t kMaxTakeoverCount = 5;
 
 // Returns whether two states of one job are at the same task of the same step.
 bool IsSameTask(const Job& left, const Job& right) {
@@ -54,6 +56,7 @@ bool JobRunner::IsMaster() const {
 }
 
 void JobRunner::StartJobs() {
+  const bool is_takeover = !std::exchange(was_master_, IsMaster());
   if (!IsMaster()) return;
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) {
@@ -62,21 +65,28 @@ void JobRunner::StartJobs() {
   }
   for (const auto& [id, job] : (*snapshot)->jobs) {
     if (HasEnded(job) || !running_job_ids_.insert(id).second) continue;
-    fibers_.Start([this, job_id = id] {
-      RunJob(job_id);
+    fibers_.Start([this, job_id = id, is_takeover] {
+      RunJob(job_id, is_takeover);
       running_job_ids_.erase(job_id);
     });
   }
 }
 
-void JobRunner::RunJob(uint64_t job_id) {
+void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
+  uint32_t takeover_count = 0;
   Status last_error;
   while (IsMaster()) {
     const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
     const Job* job = snapshot.ok() ? (*snapshot)->FindJob(job_id) : nullptr;
     if (job == nullptr || HasEnded(*job)) return;
-    const Status status = ContinueStep(*job, **snapshot);
-    if (status.ok()) continue;
+    is_takeover = is_takeover && IsReversible(*job) && job->owner_node_id() == 0;
+    if (takeover_count == 0) takeover_count = job->takeover_count() + 1;
+    const Status status =
+        is_takeover ? RecordTakeover(job_id, takeover_count) : ContinueStep(*job, **snapshot);
+    if (status.ok()) {
+      is_takeover = false;
+      continue;
+    }
     if (status != last_error && !HasErrorCode(status, errors::kStaleSchema)) {
       spdlog::warn("Schema job {} retries after error {}", job_id, GetErrorCode(status).number);
     }
@@ -85,8 +95,29 @@ void JobRunner::RunJob(uint64_t job_id) {
   }
 }
 
+Status JobRunner::RecordTakeover(uint64_t job_id, uint32_t takeover_count) {
+  return store_.UpdateJob(job_id, [&](const Job& job, JobEditor& editor) -> Status {
+    if (!IsReversible(job)) {
+      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job_id);
+    }
+    if (takeover_count >= kMaxTakeoverCount) {
+      return editor.RollBackJob(
+          job,
+          MakeError(
+              errors::kInterrupted,
+              "{} was rolled back, because {} masters in a row stopped before it made progress",
+              job.operation(), takeover_count));
+    }
+    Job next_job = job;
+    next_job.set_takeover_count(takeover_count);
+    editor.PutJob(std::move(next_job));
+    return OkStatus();
+  });
+}
+
 Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) {
   Job next_job = job;
+  next_job.clear_takeover_count();
   Status failure;
   const Step& step = job.steps(0);
   const bool commits_load = !step.tasks().empty() && step.tasks(0).kind() == RowTask::COMMIT_LOAD;

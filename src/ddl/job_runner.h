@@ -25,7 +25,10 @@ class JobRunner {
  private:
   bool IsMaster() const;
   void StartJobs();
-  void RunJob(uint64_t job_id);
+  // With `is_takeover`, another master or an earlier boot has run the job.
+  void RunJob(uint64_t job_id, bool is_takeover);
+  // Stores `takeover_count`, or rolls the job back if it may be what stops its masters.
+  Status RecordTakeover(uint64_t job_id, uint32_t takeover_count);
 
   // Makes some progress with the current step of `job`, and stores it.
   Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot);
@@ -41,6 +44,7 @@ class JobRunner {
   const Resources& resources_;
   CatalogStore& store_;
   std::set<uint64_t> running_job_ids_;
+  bool was_master_ = false;  // In the previous map.
   LoadWatcher load_watcher_{resources_, store_};
   LossRepairer loss_repairer_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
