@@ -13,4 +13,5 @@ exchanged messages stay in step. The rate is 7/8: the lead then shrinks, and a f
 drive the cluster further ahead. Refusing a high timestamp was rejected, because a node cannot tell which
 clock is wrong. A leaf thread that has not yet heard of the lead is still behind.
 
-**Test:** `SnapshotTest.CommitsKeepTheirRealTimeOrderAfterACorrectedClockJump`.
+**Test:** `ClockJumpTest.CommitsKeepTheirRealTimeOrder`. `LeafThatHasNotHeardOfTheJumpKeepsTheOrder` is expected
+to fail.

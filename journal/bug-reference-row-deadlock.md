@@ -12,3 +12,4 @@ make every child depend on one pair. A locking join that runs beside sharded row
 
 **Test:** `test_waiting_update_of_a_parent_does_not_block_further_children` in
 `tests/cluster/test_locking.py`.
+`test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` is expected to fail.

@@ -13,3 +13,5 @@ referenced key, or `IGNORE` on a referenced table, still sends them. Buffering t
 would fail for large tables.
 
 **Test:** `tests/sql/answers/upsert_sources.test`.
+`test_subquery_of_an_upsert_of_a_referenced_key_reads_the_old_rows` in `tests/cluster/test_constraints.py` is
+expected to fail.

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -271,25 +272,45 @@ TEST_F(SnapshotTest, TransactionMissesALaterWriteOfALeafWithASlowClock) {
   EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "");
 }
 
-TEST_F(SnapshotTest, CommitsKeepTheirRealTimeOrderAfterACorrectedClockJump) {
-  cluster.GetHost(kReader).ShiftWallClock(24h);
-  ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "");
-  cluster.GetHost(kReader).ShiftWallClock(-24h);
-  // A clock that only counted would now be higher on leaf 0.
-  for (int i = 0; i < 20; ++i) ASSERT_EQ(Describe(reader.Run({Put(0, "c", "1")})), "");
+class ClockJumpTest : public SnapshotTest {
+ protected:
+  // The reader's wall clock is a day ahead during `steps`.
+  void ReadDuringJump(const ScriptedClient::Steps& steps) {
+    cluster.GetHost(kReader).ShiftWallClock(24h);
+    ASSERT_EQ(Describe(reader.Run(steps)), "");
+    cluster.GetHost(kReader).ShiftWallClock(-24h);
+    // A clock that only counted would now be highest on leaf 0.
+    for (int i = 0; i < 20; ++i) ASSERT_EQ(Describe(reader.Run({Put(0, "c", "1")})), "");
+  }
 
-  const auto read = reader.StartTask([](access::DataSession& session) {
-    session.BeginTransaction(access::Isolation::kRepeatableRead);
-    return session.AcquireTransactionSnapshot();
-  });
-  cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPinSnapshot);
-  cluster.simulator().RunFor(20ms);
-  ASSERT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Put(0, "a", "1")})), "");
-  cluster.simulator().RunFor(50ms);
-  ASSERT_EQ(Describe(writer.Run({Put(2, "b", "1")})), "");
-  cluster.ReleaseMessages(kReader, kLeaves[2]);
-  ASSERT_EQ(Describe(reader.Wait(read)), "ok");
-  EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(2, "b")})), "a=1 b=1");
+  // Returns what a snapshot has of commits on leaf 0 and then on leaf 2, where its pin arrives
+  // late.
+  std::string ReadAcrossTwoCommits() {
+    const auto read = reader.StartTask([](access::DataSession& session) {
+      session.BeginTransaction(access::Isolation::kRepeatableRead);
+      return session.AcquireTransactionSnapshot();
+    });
+    cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPinSnapshot);
+    cluster.simulator().RunFor(20ms);
+    EXPECT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Put(0, "a", "1")})), "");
+    cluster.simulator().RunFor(50ms);
+    EXPECT_EQ(Describe(writer.Run({Put(2, "b", "1")})), "");
+    cluster.ReleaseMessages(kReader, kLeaves[2]);
+    EXPECT_EQ(Describe(reader.Wait(read)), "ok");
+    return Describe(reader.Run({Get(0, "a"), Get(2, "b")}));
+  }
+};
+
+TEST_F(ClockJumpTest, CommitsKeepTheirRealTimeOrder) {
+  ReadDuringJump({Get(0, "a"), Get(2, "b")});
+  EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
+}
+
+// An open bug, which the README lists under "Known issues".
+TEST_F(ClockJumpTest, LeafThatHasNotHeardOfTheJumpKeepsTheOrder) {
+  ReadDuringJump({Get(0, "a"), Get(1, "b")});
+  const std::string rows = ReadAcrossTwoCommits();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows, "b=1"), "rows");
 }
 
 TEST_F(SnapshotTest, RestartableStatementRestartsOnlyIfItsRowsHaveChanged) {
