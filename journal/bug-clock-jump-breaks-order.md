@@ -11,7 +11,8 @@ requests. The logged ceilings kept it across restarts.
 **Fix:** A clock that is ahead of its wall clock advances with the monotonic clock, so nodes that have
 exchanged messages stay in step. The rate is 7/8: the lead then shrinks, and a fast monotonic clock cannot
 drive the cluster further ahead. Refusing a high timestamp was rejected, because a node cannot tell which
-clock is wrong. A leaf thread that has not yet heard of the lead is still behind.
+clock is wrong. That alone left idle leaves behind, so
+an aggregator thread whose timestamps lead by over 5 ms also sends them to all leaf threads, at most once a
+second.
 
-**Test:** `ClockJumpTest.CommitsKeepTheirRealTimeOrder`. `LeafThatHasNotHeardOfTheJumpKeepsTheOrder` is expected
-to fail.
+**Test:** `ClockJumpTest`.

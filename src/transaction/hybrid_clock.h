@@ -24,9 +24,7 @@ class HybridClock {
 
   // Returns a timestamp above every one that was returned or observed before.
   Timestamp CreateTimestamp() {
-    const int64_t wall_time =
-        clock_->GetWallTime().time_since_epoch() / std::chrono::microseconds(1);
-    latest_ = std::max(latest_ + 1, AdvancePhysicalTime(std::max<int64_t>(wall_time, 0)));
+    latest_ = std::max(latest_ + 1, AdvancePhysicalTime(GetWallTimestamp()));
     return latest_;
   }
 
@@ -35,10 +33,19 @@ class HybridClock {
     latest_ = timestamp;
     AdvancePhysicalTime(timestamp);
   }
+  bool LeadsWallClockBy(Duration lead) const {
+    return latest_ > GetWallTimestamp() + lead / std::chrono::microseconds(1);
+  }
+
   Timestamp latest() const { return latest_; }
   MonotonicTime GetMonotonicTime() const { return clock_->GetMonotonicTime(); }
 
  private:
+  Timestamp GetWallTimestamp() const {
+    return std::max<int64_t>(
+        clock_->GetWallTime().time_since_epoch() / std::chrono::microseconds(1), 0);
+  }
+
   // Returns the physical time after raising it to `minimum`. It runs at 7/8 of the monotonic clock,
   // so that a lead over the wall clocks shrinks even if that clock is 10% fast.
   Timestamp AdvancePhysicalTime(Timestamp minimum) {

@@ -87,7 +87,9 @@ struct Ping {
   bool is_answer = false;
   uint64_t map_version = 0;
   uint64_t request_id = 0;  // If it is nonzero, the answer is a Reply.
-  TL_ENCODED_FIELDS(is_answer, map_version, request_id)
+  Timestamp clock = 0;      // The shard raises its own to this.
+
+  TL_ENCODED_FIELDS(is_answer, map_version, request_id, clock)
 };
 
 // The coordinator has seen a link failure. The shard ends what it holds for that coordinator,

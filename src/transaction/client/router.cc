@@ -39,6 +39,8 @@ constexpr uint64_t kRequestSlotCount = uint64_t{1} << 24;
 constexpr size_t kMaxCachedProgramSize = 16 << 10;
 // Shorter than the first interval between two probes of one waiter.
 constexpr Duration kProbeWindow = 3ms;
+constexpr Duration kMaxUnannouncedLead = 5ms;
+constexpr Duration kClockAnnouncementPeriod = 1s;
 
 // Returns whether the primary is about to hand over, or has just done so and stays in sync.
 bool IsPlannedMove(const topology::Partition& partition, bool has_new_primary) {
@@ -277,6 +279,9 @@ void Router::Handle(Link& link, const OutputPart& part) {
 
 void Router::Handle(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
+  if (clock_.LeadsWallClockBy(kMaxUnannouncedLead)) [[unlikely]] {
+    AnnounceClock();
+  }
   link.request_limit = reply.request_limit;
   link.scan_parallelism = reply.scan_parallelism;
   Request* request = FindRequest(link, reply.request_id);
@@ -429,6 +434,19 @@ void Router::SuspectLink(Link& link) {
   }
   for (const RequestSlot& slot : request_slots_) {
     if (slot.request != nullptr && slot.request->link == &link) slot.request->event->Notify();
+  }
+}
+
+void Router::AnnounceClock() {
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  if (clock_announcement_time_ > now - kClockAnnouncementPeriod) return;
+  clock_announcement_time_ = now;
+  // As an answer, it gets none.
+  const Ping ping{.is_answer = true,
+                  .map_version = control_->GetMap()->version(),
+                  .clock = clock_.CreateTimestamp()};
+  for (const auto& link : links_) {
+    if (link->primary_count > 0 && !link->is_suspected) link->channel.Send(ping);
   }
 }
 

@@ -196,6 +196,9 @@ class Router {
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void SuspectLink(Link& link);
   void SendPing(Link& link);
+  // Tells all shards of timestamps that are ahead of the wall clocks, so that none commits below
+  // them.
+  void AnnounceClock();
   void SleepWithJitter(Duration minimum) const;
   void ScheduleTick();
   void Tick();
@@ -206,6 +209,7 @@ class Router {
   topology::ControlClient* control_;
   const uint64_t coordinator_id_;
   HybridClock clock_;
+  MonotonicTime clock_announcement_time_ = kNever;
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
 

@@ -130,6 +130,7 @@ void Engine::HandleResolutionMessages(const rpc::Message& message) {
 }
 
 void Engine::Handle(Peer& peer, const Ping& message) {
+  shard_.clock.ObserveTimestamp(message.clock);
   const uint64_t map_version = shard_.control->GetMap()->version();
   if (message.map_version > map_version) {
     shard_.control->ReportNewerMap(peer.channel.endpoint().node_id, message.map_version);

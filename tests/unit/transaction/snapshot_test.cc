@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -27,7 +26,9 @@ class SnapshotTest : public testing::Test {
   // timestamp, partition 0 fails over to a slow clock and a transaction writes both partitions.
   std::string ReadAcrossFailover() {
     cluster.GetHost(kLeaves[0]).ShiftWallClock(1h);
-    cluster.HoldMessages(kReader, kLeaves[1], MessageType::kSealSnapshot);
+    // The announcement of that clock precedes the timestamp.
+    cluster.HoldMessages(kReader, kLeaves[1], MessageType::kPing);
+    cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPing);
     const auto read = reader.Start({Scan(0), Scan(1)}, kScan);
     cluster.simulator().RunFor(20ms);
     cluster.FailOver(0, 2, PendingRecords::kKept);
@@ -306,11 +307,9 @@ TEST_F(ClockJumpTest, CommitsKeepTheirRealTimeOrder) {
   EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
 }
 
-// An open bug, which the README lists under "Known issues".
-TEST_F(ClockJumpTest, LeafThatHasNotHeardOfTheJumpKeepsTheOrder) {
+TEST_F(ClockJumpTest, LeafWithoutRequestsKeepsTheOrder) {
   ReadDuringJump({Get(0, "a"), Get(1, "b")});
-  const std::string rows = ReadAcrossTwoCommits();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows, "b=1"), "rows");
+  EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
 }
 
 TEST_F(SnapshotTest, RestartableStatementRestartsOnlyIfItsRowsHaveChanged) {
