@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <optional>
 
@@ -95,6 +97,20 @@ TEST_F(DegradationTest, DemotesAndReadmitsALeafWithASlowDisk) {
   ExpectDemotion("slow disk");
   leaf_->disk().SetExtraLatency({});
   ExpectHealthy();
+}
+
+// An expected failure: journal/bug-slow-links-and-reads.md.
+TEST_F(DegradationTest, DemotesALeafWithASlowLink) {
+  StartLoadedCluster();
+  for (int i = 0; i < 100; ++i) {
+    cluster_->fabric().SetIsolated(leaf_->name(), true);
+    cluster_->RunFor(150ms);
+    cluster_->fabric().SetIsolated(leaf_->name(), false);
+    cluster_->RunFor(5ms);
+  }
+  ASSERT_GE(probe_->GetLongestOutage(), 150ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_->GetMap().FindNode(leaf_->id())->is_down()),
+                          "is_down");
 }
 
 TEST_F(DegradationTest, DemotesAndReadmitsALeafThatRefusesWrites) {

@@ -348,7 +348,7 @@ TEST_F(FailoverTest, LateHandOverOfASlowMasterAbandonsNoWrite) {
   cluster.master.holds_requests = true;
   ASSERT_TRUE(cluster.RequestMove(0, 2));
   ASSERT_TRUE(cluster.WaitUntil([&] { return !cluster.master.held_requests.empty(); }));
-  cluster.RunFor(milliseconds(2000));
+  EXPECT_FALSE(cluster.WaitForWrites(milliseconds(2000)));
   cluster.master.holds_requests = false;
   cluster.master.ApplyRequest(cluster.master.held_requests.front());
   EXPECT_TRUE(cluster.WaitUntil([&] { return cluster.GetLeaf(2)->IsServing(0); }));

@@ -1,0 +1,14 @@
+# A schema job could stop one master after another
+
+**Found by** the independent model-run test of limits.
+
+**Symptom.** A new check over a large JSON document exhausted the memory of each aggregator in turn, 31 times in 20 s.
+
+**Cause.** The [function's memory](bug-function-memory.md) was not bounded, and nothing limited the attempts of a stored
+job.
+
+**Fix.** A new master counts its takeover in the job before it runs it, and stored progress resets the count. The fifth
+rolls the job back with error 1317. That also hits a job that waits for a lost pair through five elections. A step that
+can no longer be rolled back is still repeated without a limit.
+
+**Test.** `MasterLossTest.JobIsRolledBackAfterFiveMastersWithoutProgress`.

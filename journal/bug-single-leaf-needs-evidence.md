@@ -1,0 +1,18 @@
+# A leaf without its partner depends on other nodes (open)
+
+**Found by** a model-run review of the promises against the manual.
+
+**Symptom.** A solo leaf commits nothing without two witnesses or a master. If both leaves fail and one returns, it does
+not serve once any aggregator has restarted.
+
+**Cause.** A leaf cannot tell from its own disk whether that disk is old. See [the evidence](restart-evidence.md).
+
+| Part | Avoidable? |
+|---|---|
+| A solo commit needs another node | No. If only the leaf knew of the commit, its return with an old disk would look like an ordinary restart, and it would serve without the write |
+| It needs two of three | At a price. The nodes that a commit and a restart ask must overlap, so one of three for a commit means all three for a restart |
+| Replacing witnesses needs the master | Not without a majority of the voters: a restart must learn which witnesses are current |
+| One returned leaf needs every aggregator's memory | At a price. While both leaves ran, only they and the aggregators saw the commits. Durable evidence would add a witness's sync to every commit of a healthy pair. Not attempted |
+
+**Tests.** `test_solo_leaf_serves_without_most_witnesses` and
+`test_one_returned_leaf_serves_after_an_aggregator_restart` are expected to fail.

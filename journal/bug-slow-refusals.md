@@ -1,0 +1,13 @@
+# Some refusals take seconds (open)
+
+**Found by** the fault checker on 240 nodes.
+
+**Symptom.** Refusals took up to 1.7 s at p99, and 4.7 s while all nodes restarted. A write in flight to a pair that is
+lost waits 20 s for error 1180.
+
+**Cause.** Only the write's two leaves know its outcome, and the aggregator waits two failover times for one of them. An
+earlier error 1180 would replace known outcomes after a short restart with unknown ones. The other delays were measured
+at a load average of up to 340, and have no diagnosis.
+
+**Test.** `test_write_to_a_lost_pair_fails_fast` is expected to fail. The others are timings: see `refusal_p99_ms` of
+the scenarios `*-with-faults` and `everything-kill` on 240 nodes.

@@ -1,0 +1,131 @@
+"""Large and planned operations neither fail nor delay other clients."""
+
+import contextlib
+import itertools
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+from pymysql.constants import COMMAND
+
+from tests.cluster.harness import query, wait_until
+from tests.cluster.test_multiple_failures import create_items, get_error_number, make_update
+from tests.faults.heavy_clients import measure_peak_memory
+from tests.known_bugs import expect_promise, known_bug
+
+
+@known_bug("journal/bug-snapshot-write-after-move.md")
+def test_snapshot_reads_its_own_write_after_a_move(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
+    row_id = create_items(cluster)["leaf-0"]
+    select = f"SELECT stock FROM shop.items WHERE id = {row_id}"
+    with cluster.connect() as client, cluster.connect() as operator:
+        query(client, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        query(client, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+        query(operator, "DETACH LEAF 'leaf-0'")
+        assert query(client, select) == [(0,)]
+        query(client, make_update(row_id))
+        number = get_error_number(client, select)
+        expect_promise(number == 0, f"the read gets error {number}")
+        assert query(client, select) == [(1,)]
+
+
+@known_bug("journal/bug-backup-starved-by-jobs.md")
+def test_backup_is_not_overtaken_by_a_later_job(cluster, database, connection):
+    def run_statement(sql):
+        with cluster.connect(database=database) as client:
+            query(client, sql)
+
+    def count_running_jobs():
+        jobs = query(connection, "SHOW SCHEMA JOBS")
+        return sum(database in job and "running" in job for job in jobs)
+
+    for table in ("a", "b"):
+        query(connection, f"CREATE TABLE {table} (id INT PRIMARY KEY, n INT)")
+    with (
+        ThreadPoolExecutor() as executor,
+        cluster.connect(database=database, autocommit=False) as first_writer,
+        cluster.connect(database=database, autocommit=False) as second_writer,
+    ):
+        # An open transaction keeps the job of its table running.
+        query(first_writer, "INSERT INTO a VALUES (1, 1)")
+        query(second_writer, "INSERT INTO b VALUES (1, 1)")
+        earlier_job = executor.submit(run_statement, "CREATE INDEX n ON a (n)")
+        wait_until(lambda: count_running_jobs() == 1, "the earlier job")
+        backup = executor.submit(run_statement, f"BACKUP DATABASE {database} TO '{database}'")
+        wait_until(lambda: "BACKUP" in str(query(connection, "SHOW PROCESSLIST")), "the backup")
+        executor.submit(run_statement, "CREATE INDEX n ON b (n)")
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: count_running_jobs() == 2, "the later job")
+        first_writer.commit()
+        earlier_job.result()
+        expect_promise(wait([backup], timeout=3).done, "the backup waits for the later job")
+        backup.result()
+
+
+@known_bug("journal/bug-large-commit-blocks-reads.md", is_deterministic=False)
+def test_plain_read_does_not_wait_for_a_large_commit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2, memory_limit="2GiB")
+    row_ids = create_items(cluster)
+    with (
+        cluster.connect(database="shop", autocommit=False) as writer,
+        cluster.connect(database="shop") as reader,
+        ThreadPoolExecutor() as executor,
+    ):
+        query(
+            writer,
+            "CREATE TABLE files (tenant INT, id INT, payload BLOB,"
+            " PRIMARY KEY (tenant, id), SHARD KEY (tenant))",
+        )
+        for start in range(0, 1600, 100):
+            rows = (f"({row_ids['leaf-0']}, {start + index}, SPACE(50000))" for index in range(100))
+            query(writer, f"INSERT INTO files VALUES {','.join(rows)}")
+        query(writer, f"UPDATE items SET stock = 5 WHERE id = {row_ids['leaf-1']}")
+        times = [time.monotonic()]
+        commit = executor.submit(writer.commit)
+        while not commit.done():
+            query(reader, f"SELECT stock FROM items WHERE id = {row_ids['leaf-1']}")
+            times.append(time.monotonic())
+        commit.result()
+    longest_read = max((end - start for start, end in itertools.pairwise(times)), default=0)
+    commit_duration = times[-1] - times[0]
+    expect_promise(
+        longest_read <= commit_duration / 4,
+        f"one read took {longest_read:.3f} s of a commit of {commit_duration:.3f} s",
+    )
+
+
+@known_bug("journal/bug-unfinished-table.md")
+def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
+    cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
+    create_items(cluster)
+    with (
+        cluster.connect(database="shop") as observer,
+        cluster.connect(1, database="shop") as creator,
+        ThreadPoolExecutor() as executor,
+    ):
+        with cluster.connect(database="shop", autocommit=False) as blocker:
+            query(blocker, "DELETE FROM items")
+            executor.submit(query, creator, "CREATE TABLE report SELECT * FROM items")
+            wait_until(lambda: len(query(observer, "SHOW TABLES")) == 2, "the unfinished table")
+            cluster.kill_node("aggregator-1")
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: len(query(observer, "SHOW TABLES")) == 1, "its removal", 5)
+        tables = query(observer, "SHOW TABLES")
+    expect_promise(tables == [("items",)], f"the tables are {tables}")
+
+
+@known_bug("journal/bug-unread-fan-out-memory.md", is_deterministic=False)
+def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=24, threads=3, memory_limit="128MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE heavy")
+        query(connection, "CREATE TABLE heavy.t (id INT PRIMARY KEY, payload BLOB)")
+        for start in range(0, 20000, 500):
+            rows = ",".join(f"({start + index}, SPACE(4000))" for index in range(500))
+            sql = f"REPLACE INTO heavy.t VALUES {rows}"
+            wait_until(lambda sql=sql: get_error_number(connection, sql) == 0, "the rows")
+    with measure_peak_memory(cluster) as peaks, contextlib.ExitStack() as stack:
+        for client in [stack.enter_context(cluster.connect()) for _ in range(600)]:
+            client._execute_command(COMMAND.COM_QUERY, "SELECT * FROM heavy.t")
+        time.sleep(3)
+    expect_promise(max(peaks.values()) <= 1, f"fractions of the limit: {peaks}")
