@@ -7,10 +7,10 @@ reference table gave two answers. Generated keys repeated.
 
 **Cause.** FORCE took single partitions back, and nothing looked at what other partitions store about their rows.
 
-**Fix.** The same map version closes those partitions to clients. The master then repairs every table and opens them. No
-statement can change an entry that depends on a closed partition, so the repair needs no table lock and other partitions
-keep serving. It reads all partitions of a table with a global index or a sequence, through the master, and a new master
-starts again.
+**Fix.** The same map version closes those partitions to clients. The master then repairs each table and opens it;
+opening all at once let one table that needed a lost pair block the rest. No statement can change an entry that depends
+on a closed partition, so the repair needs no table lock and other partitions keep serving. It reads all partitions of a
+table with a global index or a sequence, through the master.
 
 If two rows now have one unique value, deleting either could lose older data, so the table becomes read-only until that
 key is dropped. Foreign keys and checks are not validated again, for the same reason.

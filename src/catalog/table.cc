@@ -71,6 +71,7 @@ void EncodeIndex(const Index& index, stored::Index& output) {
   output.set_is_unique(index.is_unique);
   output.set_is_global(index.is_global);
   output.set_is_hidden(index.is_hidden);
+  output.set_has_duplicates(index.has_duplicates);
   output.set_state(static_cast<uint32_t>(index.state));
   output.set_comment(index.comment);
   if (!index.shadow.has_value()) return;
@@ -94,6 +95,7 @@ Index DecodeIndex(const stored::Index& input) {
   for (const stored::IndexColumn& column : input.columns()) {
     index.columns.push_back({column.position(), column.prefix_length(), column.is_descending()});
   }
+  index.has_duplicates = input.has_duplicates();
   if (!input.has_shadow()) return index;
   const stored::ShadowLayout& shadow = input.shadow();
   index.shadow = {.stores_rows = shadow.stores_rows(),
@@ -216,10 +218,11 @@ bool Table::ContainsShardKey(const Index& index) const {
 
 Status Table::CheckUniqueKeys() const {
   for (const Index& index : indexes) {
-    if (!index.is_unique || index.is_hidden || index.state != SchemaState::kWriteOnly) continue;
+    if (!index.has_duplicates || index.is_hidden) continue;
     return MakeError(
         errors::kCorruption,
-        "Table '{0}.{1}' cannot be written, because FORCE has brought back rows that repeat "
+        "Table '{0}.{1}' cannot be written or backed up, because FORCE has brought back rows that "
+        "repeat "
         "values of its unique key '{2}'. Drop that key with ALTER TABLE, correct the rows, and add "
         "the key again",
         database, name, index.name);

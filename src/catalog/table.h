@@ -106,6 +106,8 @@ struct Index {
   // A shadow is never kPublic. In a sharded table it is global, because its entries are not stored
   // with this definition's rows.
   std::optional<ShadowLayout> shadow;
+  // Rows that FORCE has brought back repeat its unique key. Such an index is not kPublic.
+  bool has_duplicates = false;
 };
 
 enum class ReferentialAction : uint8_t { kNoAction, kRestrict, kCascade, kSetNull };
@@ -164,8 +166,7 @@ struct Table {
   // Fails with kTableIsLoading unless `load_state` permits the access.
   Status CheckLoadState(bool is_write) const;
 
-  // Fails if rows that FORCE has brought back repeat a unique key. That index is then visible but
-  // not public, and the table can only be read.
+  // Fails if an index has duplicates. The table can then only be read.
   Status CheckUniqueKeys() const;
 
   // Ignores case, and skips hidden columns.

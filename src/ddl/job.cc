@@ -25,7 +25,7 @@ bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
   const auto later_count =
       std::count_if(jobs.upper_bound(job.id()), jobs.end(),
                     [](const auto& entry) { return entry.second.has_rewrite(); });
-  return !job.rewrite().stale_partitions().empty() || std::cmp_less(later_count, kRetainedJobCount);
+  return job.rewrite().retains_former_rows() || std::cmp_less(later_count, kRetainedJobCount);
 }
 
 TableChange& FindOrAddChange(TableId table_id, Step& step) {

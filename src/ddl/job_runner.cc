@@ -29,7 +29,9 @@ constexpr uint32_t kMaxTakeoverCount = 5;
 // Returns whether two states of one job are at the same task of the same step.
 bool IsSameTask(const Job& left, const Job& right) {
   return left.state() == right.state() && left.steps_size() == right.steps_size() &&
-         left.steps(0).tasks_size() == right.steps(0).tasks_size();
+         left.steps(0).tasks_size() == right.steps(0).tasks_size() &&
+         (left.steps(0).tasks().empty() ||
+          left.steps(0).tasks(0).cancellation() == right.steps(0).tasks(0).cancellation());
 }
 
 bool IsFinished(const Cursor& cursor) { return cursor.partition() >= cursor.end_partition(); }
@@ -147,7 +149,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
   }
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   if (IsReversible(job)) failure.Update(CheckRewriteIsRepeatable(job, map->state()));
-  if (job.steps_size() == 2 && step.tasks_size() <= 1 &&
+  if ((job.steps_size() == 2 || job.steps_size() == 3) && step.tasks_size() <= 1 &&
       std::ranges::all_of(next_job.cursors(), IsFinished)) {
     TL_RETURN_IF_ERROR(RetainFormerRows(map->state(), next_job));
   }

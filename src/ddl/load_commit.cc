@@ -43,8 +43,10 @@ Status DecideLoad(const Resources& resources, const catalog::TablePointer& table
       break;
     }
     TL_ASSIGN_OR_RETURN(execution::ExclusiveTableLock lock, lock_table());
-    Status status = CheckStoredRows(resources, table, task);
-    if (IsTransient(status)) return status;
+    const bool is_cancelled = !task.cancellation().empty();
+    Status status =
+        is_cancelled ? DecodeStatus(task.cancellation()) : CheckStoredRows(resources, table, task);
+    if (!is_cancelled && IsTransient(status)) return status;
     TL_RETURN_IF_ERROR(lock.CommitLoadOutcome(status));
   }
   if (!outcome->ok()) return OkStatus();

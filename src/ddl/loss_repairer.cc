@@ -4,12 +4,15 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
 #include "ddl/table_repair.h"
 #include "execution/schema_change.h"
+#include "execution/table_codec.h"
+#include "execution/table_lock.h"
 #include "io/await_callback.h"
 
 namespace twinleaf::ddl {
@@ -18,8 +21,9 @@ namespace {
 catalog::Table CopyWithDisabledIndexes(catalog::Table table,
                                        const std::set<catalog::StorageId>& index_ids) {
   for (catalog::Index& index : table.indexes) {
-    if (index_ids.contains(index.id) && index.state == catalog::SchemaState::kPublic)
-      index.state = catalog::SchemaState::kWriteOnly;
+    if (!index_ids.contains(index.id) || index.state != catalog::SchemaState::kPublic) continue;
+    index.state = catalog::SchemaState::kWriteOnly;
+    index.has_duplicates = true;
   }
   return table;
 }
@@ -32,6 +36,11 @@ Status DisablePendingIndexes(const std::set<catalog::StorageId>& index_ids, Step
     change.set_definition(catalog::EncodeTable(CopyWithDisabledIndexes(*table, index_ids)));
   }
   return OkStatus();
+}
+
+bool IsDecidingLoad(const Job& job) {
+  return !HasEnded(job) && !job.steps(0).tasks().empty() &&
+         job.steps(0).tasks(0).kind() == RowTask::COMMIT_LOAD;
 }
 
 // Returns whether `job` is about to turn the runs of a load into entries of the table `id`.
@@ -71,14 +80,16 @@ std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) return std::nullopt;
   for (const auto& [id, job] : (*snapshot)->jobs) {
-    if (HasEnded(job) && !job.rewrite().stale_partitions().empty() &&
+    if (HasEnded(job) && job.rewrite().retains_former_rows() &&
         !AreFormerRowsNeeded(job.rewrite(), GetState()))
       return job;
   }
   return std::nullopt;
 }
 
-bool LossRepairer::HasWork() { return IsMaster() && (NeedsRepair() || FindJobWithUnneededRows()); }
+bool LossRepairer::HasWork() {
+  return IsMaster() && (NeedsRepair() || FindJobWithUnneededRows() || CanDeleteUnusedStorage());
+}
 
 void LossRepairer::HandleMapChange() {
   // An allocator that has gone back does not know of the blocks that it has handed out.
@@ -90,8 +101,7 @@ void LossRepairer::HandleMapChange() {
   is_running_ = true;
   fibers_.Start([this] {
     for (Status last_error; HasWork();) {
-      const Status status =
-          NeedsRepair() ? RepairTables() : DeleteFormerRows(*FindJobWithUnneededRows());
+      const Status status = RunNextTask();
       if (status.ok()) continue;
       if (std::exchange(last_error, status) != status)
         spdlog::warn("The repair of tables is retried: {:?}", GetMessage(status));
@@ -101,21 +111,53 @@ void LossRepairer::HandleMapChange() {
   });
 }
 
+Status LossRepairer::RunNextTask() {
+  if (NeedsRepair()) return RepairTables();
+  const std::optional<Job> job = FindJobWithUnneededRows();
+  return job ? DeleteFormerRows(*job) : DeleteUnusedStorage();
+}
+
 Status LossRepairer::RepairTables() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   const uint64_t loss_epoch_sum = SumLossEpochs(map->state());
-  TL_RETURN_IF_ERROR(RollBackReversibleJobs());
+  // Jobs on the tables that are open again have begun after the cancellation.
+  const auto& repaired_ids = map->state().repaired_table_ids();
+  if (repaired_ids.empty()) TL_RETURN_IF_ERROR(CancelUndecidedJobs());
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
-  for (const auto& [id, table] : snapshot->catalog->tables()) {
-    spdlog::info("Repairing table {:?} of database {:?} after FORCE", table->name, table->database);
-    TL_RETURN_IF_ERROR(RetryUntilCancelled(
-        [&] { return CheckRepair(loss_epoch_sum); },
-        [&, table_id = id] { return RepairCurrentTable(table_id, map->state()); }));
-  }
   topology::MapChange change;
-  change.set_repaired_loss_epoch_sum(loss_epoch_sum);
-  return io::AwaitCallback<Status>(
-      [&](auto callback) { resources_.control_client->SubmitChange(std::move(change), callback); });
+  topology::RepairProgress& progress = *change.mutable_repair();
+  progress.set_loss_epoch_sum(loss_epoch_sum);
+  std::set<TableId> table_ids(repaired_ids.begin(), repaired_ids.end());
+  const auto submit_progress = [&] {
+    progress.mutable_table_ids()->Assign(table_ids.begin(), table_ids.end());
+    return io::AwaitCallback<Status>(
+        [&](auto callback) { resources_.control_client->SubmitChange(change, callback); });
+  };
+
+  // A table that needs a lost pair does not delay the others.
+  Status first_error;
+  const io::Clock& clock = *resources_.environment.clock;
+  MonotonicTime submission_time = clock.GetMonotonicTime();
+  for (const auto& [id, table] : snapshot->catalog->tables()) {
+    if (table_ids.contains(id)) continue;
+    const Status status = RepairCurrentTable(id, map->state());
+    TL_RETURN_IF_ERROR(CheckRepair(loss_epoch_sum));
+    if (status.ok()) {
+      table_ids.insert(id);
+    } else {
+      first_error.Update(MakeError(GetErrorCode(status), "table '{}.{}': {}", table->database,
+                                   table->name, GetMessage(status)));
+    }
+    if (clock.GetMonotonicTime() - submission_time < kCheckpointInterval) continue;
+    TL_RETURN_IF_ERROR(submit_progress());
+    submission_time = clock.GetMonotonicTime();
+  }
+  // After a forced election, storage that the catalog does not know can be all that is left of a
+  // table.
+  has_unused_storage_ = map->GetPartition(0).forced_epoch() == 0;
+  progress.set_is_complete(first_error.ok());
+  TL_RETURN_IF_ERROR(submit_progress());
+  return first_error;
 }
 
 Status LossRepairer::CheckRepair(uint64_t loss_epoch_sum) const {
@@ -124,14 +166,18 @@ Status LossRepairer::CheckRepair(uint64_t loss_epoch_sum) const {
                    "The master has changed, or another FORCE command has run");
 }
 
-Status LossRepairer::RollBackReversibleJobs() {
+Status LossRepairer::CancelUndecidedJobs() {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Status reason = MakeError(
       errors::kRetryable, "A FORCE command may have discarded writes of the job; run it again");
   for (const auto& [id, job] : snapshot->jobs) {
-    if (!IsReversible(job)) continue;
-    TL_RETURN_IF_ERROR(store_.UpdateJob(id, [&](const Job& stored_job, JobEditor& editor) {
-      return IsReversible(stored_job) ? editor.RollBackJob(stored_job, reason) : OkStatus();
+    if (!IsReversible(job) && !IsDecidingLoad(job)) continue;
+    TL_RETURN_IF_ERROR(store_.UpdateJob(id, [&](Job stored_job, JobEditor& editor) {
+      if (IsReversible(stored_job)) return editor.RollBackJob(std::move(stored_job), reason);
+      if (!IsDecidingLoad(stored_job)) return OkStatus();
+      stored_job.mutable_steps(0)->mutable_tasks(0)->set_cancellation(EncodeStatus(reason));
+      editor.PutJob(std::move(stored_job));
+      return OkStatus();
     }));
   }
   return OkStatus();
@@ -144,6 +190,17 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
   for (const auto& [job_id, job] : snapshot->jobs) {
     if (IsPublishingLoad(job, id))
       return MakeError(errors::kRetryable, "Schema job {} is adding rows", job_id);
+  }
+  // Without an outcome in an open partition, a load fails, unless the closed ones have all its
+  // runs.
+  if (table->lock && table->lock->is_load &&
+      std::ranges::count(state.partitions(), 0U, &topology::Partition::unrepaired_epoch) != 0) {
+    access::DataClient& client = *resources_.data_client;
+    TL_ASSIGN_OR_RETURN(const std::optional<Status> outcome,
+                        execution::ReadLoadOutcome(client, *table->lock));
+    if (outcome == OkStatus()) {
+      TL_RETURN_IF_ERROR(client.FenceTableAndIngest({id, table->version}, table->lock->storage_id));
+    }
   }
   const uint64_t loss_epoch_sum = SumLossEpochs(state);
   TL_ASSIGN_OR_RETURN(const std::set<catalog::StorageId> violated_ids,
@@ -176,13 +233,47 @@ Status LossRepairer::DisableIndexes(TableId id, const std::set<catalog::StorageI
   }
 }
 
+// A running job has storage that no table names.
+bool LossRepairer::CanDeleteUnusedStorage() {
+  if (!has_unused_storage_) return false;
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  return snapshot.ok() && std::ranges::all_of((*snapshot)->jobs, [](const auto& entry) {
+           return HasEnded(entry.second);
+         });
+}
+
+Status LossRepairer::DeleteUnusedStorage() {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  std::set<catalog::StorageId> used_ids = {snapshot->catalog->next_id()};
+  for (const auto& [id, table] : snapshot->catalog->tables()) {
+    for (const catalog::StorageId storage_id : table->GetStorageIds()) used_ids.insert(storage_id);
+  }
+  for (const auto& [id, job] : snapshot->jobs) {
+    if (!job.rewrite().retains_former_rows()) continue;
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
+                        catalog::DecodeTable(job.rewrite().definition()));
+    used_ids.insert(definition->GetPrimaryIndex().id);
+  }
+  std::vector<KeyRange> ranges;
+  catalog::StorageId first_unused_id = 1;
+  for (const catalog::StorageId id : used_ids) {
+    if (id > first_unused_id) {
+      ranges.push_back({execution::MakeKeyPrefix(first_unused_id), execution::MakeKeyPrefix(id)});
+    }
+    first_unused_id = id + 1;
+  }
+  if (!ranges.empty()) TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, ranges));
+  has_unused_storage_ = false;
+  return OkStatus();
+}
+
 Status LossRepairer::DeleteFormerRows(const Job& job) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(job.rewrite().definition()));
   const KeyRange range = execution::GetStorageRange(definition->GetPrimaryIndex().id);
   TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({job.table_id(), 0}, {&range, 1}));
   return store_.UpdateJob(job.id(), [](Job stored_job, JobEditor& editor) {
-    stored_job.mutable_rewrite()->clear_stale_partitions();
+    stored_job.mutable_rewrite()->clear_retains_former_rows();
     editor.PutJob(std::move(stored_job));
     return OkStatus();
   });

@@ -13,7 +13,7 @@
 namespace twinleaf::ddl {
 
 // FORCE takes single partitions back, and closes them to clients. While this node is the master,
-// this class repairs each table (table_repair.h) and then opens them. A new master starts again. It
+// this class repairs each table (table_repair.h) and then opens them for it. It
 // also deletes the former rows that no repair can need any more (rewrite_history.h).
 class LossRepairer {
  public:
@@ -29,21 +29,26 @@ class LossRepairer {
   bool HasWork();
 
   void HandleMapChange();
+  Status RunNextTask();
   Status RepairTables();
   // Fails once the repair for `loss_epoch_sum` is not this node's to continue.
   Status CheckRepair(uint64_t loss_epoch_sum) const;
   // Their progress in the unrepaired partitions may be lost.
-  Status RollBackReversibleJobs();
+  Status CancelUndecidedJobs();
   Status RepairCurrentTable(TableId id, const topology::ClusterState& state);
   // Makes the indexes `index_ids` of a table unreadable. See catalog::Table::CheckUniqueKeys().
   Status DisableIndexes(TableId id, const std::set<catalog::StorageId>& index_ids);
   Status DeleteFormerRows(const Job& job);
+  // The repaired partitions have missed the deletion of dropped tables and indexes.
+  bool CanDeleteUnusedStorage();
+  Status DeleteUnusedStorage();
 
   const Resources& resources_;
   CatalogStore& store_;
   // Of the latest map.
   uint64_t loss_epoch_sum_ = 0;
   bool is_running_ = false;
+  bool has_unused_storage_ = false;
   WeakPointerFactory<LossRepairer> weak_factory_{this};
   io::FiberGroup fibers_;
 };

@@ -19,6 +19,19 @@ bool HasAnyStaleCopy(const topology::Partition& partition) {
   return MayHaveMissedEpoch(partition, partition.epoch());
 }
 
+// In the delete-only state, an update of a row would delete its entry.
+Status KeepIndexWritable(catalog::StorageId id, Step& step) {
+  TableChange& change = *step.mutable_tables(0);
+  TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
+                      catalog::DecodeTable(change.definition()));
+  catalog::Table table = *definition;
+  for (catalog::Index& index : table.indexes) {
+    if (index.id == id) index.state = catalog::SchemaState::kWriteOnly;
+  }
+  change.set_definition(catalog::EncodeTable(table));
+  return OkStatus();
+}
+
 }  // namespace
 
 void RecordRewrite(Job& job) {
@@ -55,6 +68,9 @@ Status RetainFormerRows(const topology::ClusterState& state, Job& job) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(job.rewrite().definition()));
   if (FindNewPrimaryIndex(*definition) == nullptr) return OkStatus();
+  if (job.steps_size() > 2)
+    return KeepIndexWritable(definition->GetPrimaryIndex().id, *job.mutable_steps(1));
+  job.mutable_rewrite()->set_retains_former_rows(true);
   for (int id = 0; id < state.partitions_size(); ++id) {
     if (!HasAnyStaleCopy(state.partitions(id))) continue;
     Rewrite::StalePartition& stale = *job.mutable_rewrite()->add_stale_partitions();

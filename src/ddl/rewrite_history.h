@@ -22,8 +22,8 @@ const catalog::Index* FindNewPrimaryIndex(const catalog::Table& definition);
 // a stale copy.
 Status CheckRewriteIsRepeatable(const Job& job, const topology::ClusterState& state);
 
-// Call it before the last step of `job` is published. If a partition has a stale copy, that step
-// then does not delete the former primary index.
+// Call it before each of the last two steps of `job` is published. If a partition has a stale copy,
+// they then keep the entries of the former primary index.
 Status RetainFormerRows(const topology::ClusterState& state, Job& job);
 
 // Returns whether FORCE has chosen, or still can choose, a copy that has missed `rewrite`.

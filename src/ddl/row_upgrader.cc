@@ -70,9 +70,11 @@ Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generat
   for (const auto& [position, expression] : rewrite.assignments) {
     const catalog::Column& column = rewrite.definition->columns[position];
     if (expression != nullptr && column.id >= column_count) {
-      TL_RETURN_IF_ERROR(expression->Evaluate(row, rewrite.evaluation, &row[position]));
+      if (!expression->Evaluate(row, rewrite.evaluation, &row[position]).ok()) {
+        row[position] = Value::Null();
+      }
     } else if (expression == nullptr && row[position].is_null()) {
-      TL_ASSIGN_OR_RETURN(row[position], generate_number(column.id));
+      TL_ASSIGN_OR_RETURN(row[position], generate_number(column));
     } else {
       continue;
     }

@@ -23,7 +23,7 @@ namespace twinleaf::ddl {
 class RowUpgrader {
  public:
   // Returns the next value of the sequence of a column, or NULL if it has none.
-  using NumberGenerator = absl::FunctionRef<StatusOr<Value>(catalog::ColumnId)>;
+  using NumberGenerator = absl::FunctionRef<StatusOr<Value>(const catalog::Column&)>;
 
   // Call it for the oldest rewrite first. `definition` is the decoded one of `rewrite`.
   Status AddRewrite(const Rewrite& rewrite, catalog::TablePointer definition,

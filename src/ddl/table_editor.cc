@@ -413,7 +413,10 @@ void RemoveHiddenParts(Table& table) {
 }
 
 void ReplaceStorage(Table& table, ChangeBuilder& builder) {
-  for (Index& index : table.indexes) index.id = builder.AllocateId();
+  for (Index& index : table.indexes) {
+    index.id = builder.AllocateId();
+    if (std::exchange(index.has_duplicates, false)) index.state = catalog::SchemaState::kPublic;
+  }
   for (Column& column : table.columns) {
     if (column.sequence_id != 0) column.sequence_id = builder.AllocateId();
   }

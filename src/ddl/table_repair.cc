@@ -32,7 +32,7 @@ constexpr uint32_t kMaxBatchEntryCount = 1024;
 constexpr size_t kConcurrentPartitionCount = 8;
 constexpr uint64_t kClaimedNumberCount = 16;
 
-StatusOr<Value> GenerateNoNumber(catalog::ColumnId /*id*/) { return Value::Null(); }
+StatusOr<Value> GenerateNoNumber(const catalog::Column& /*column*/) { return Value::Null(); }
 
 class TableRepair {
  public:
@@ -40,6 +40,7 @@ class TableRepair {
               const catalog::Table& table, absl::FunctionRef<Status()> check_cancellation)
       : environment_(resources.environment),
         client_(*resources.data_client),
+        control_(*resources.control_client),
         state_(state),
         table_(table),
         check_cancellation_(check_cancellation),
@@ -87,6 +88,13 @@ class TableRepair {
   }
   bool IsUnrepaired(PartitionId id) const { return GetUnrepairedEpoch(id) != 0; }
 
+  bool AreAllPartitionsServing() const {
+    const topology::ClusterState& current = control_.GetMap()->state();
+    return std::ranges::all_of(current.partitions(), [&](const topology::Partition& partition) {
+      return IsServing(partition, MakeLeafLookup(current));
+    });
+  }
+
   // `source` is the entry from which `row` was decoded.
   StoredEntry EncodeEntry(const IndexCodec& codec, const Row& row,
                           const StoredEntry& source) const {
@@ -107,26 +115,31 @@ class TableRepair {
   // Calls `visit` for each batch of entries, and commits what it has written.
   Status VisitEntries(std::span<const PartitionId> partitions, StorageId id,
                       BatchVisitor visit) const {
-    return RunInParallel(environment_.loop, partitions.size(), kConcurrentPartitionCount,
-                         [&](size_t index) -> Status {
-                           KeyRange range = execution::GetStorageRange(id);
-                           for (uint32_t max_count = kMaxBatchEntryCount;
-                                range.begin != range.end;) {
-                             TL_RETURN_IF_ERROR(check_cancellation_());
-                             Status status = VisitBatch(partitions[index], max_count, visit, range);
-                             if (status.ok()) {
-                               max_count = std::min(2 * max_count, kMaxBatchEntryCount);
-                               continue;
-                             }
-                             // Large rows can exceed a limit of the transaction.
-                             if (HasErrorCode(status, errors::kStaleSchema) ||
-                                 (!IsTransient(status) && max_count == 1))
-                               return status;
-                             max_count = std::max(max_count / 4, 1U);
-                             io::SleepFiber(kRetryDelay);
-                           }
-                           return OkStatus();
-                         });
+    return RunInParallel(
+        environment_.loop, partitions.size(), kConcurrentPartitionCount,
+        [&](size_t index) -> Status {
+          KeyRange range = execution::GetStorageRange(id);
+          for (uint32_t max_count = kMaxBatchEntryCount; range.begin != range.end;) {
+            TL_RETURN_IF_ERROR(check_cancellation_());
+            Status status = VisitBatch(partitions[index], max_count, visit, range);
+            if (status.ok()) {
+              max_count = std::min(2 * max_count, kMaxBatchEntryCount);
+              continue;
+            }
+            if (HasErrorCode(status, errors::kRetryable) && !AreAllPartitionsServing())
+              return status;
+            // Large rows can exceed a limit of the transaction.
+            if (HasErrorCode(status, errors::kStaleSchema) ||
+                (!IsTransient(status) && max_count == 1))
+              return status;
+            max_count = std::max(max_count / 4, 1U);
+            // The random part keeps two batches that need one key from timing out together again.
+            io::SleepFiber(kRetryDelay +
+                           Duration((*environment_.random)() %
+                                    (kConcurrentPartitionCount * kRetryDelay.count())));
+          }
+          return OkStatus();
+        });
   }
 
   Status VisitBatch(PartitionId partition, uint32_t max_count, BatchVisitor visit,
@@ -159,11 +172,8 @@ class TableRepair {
       if (FindNewPrimaryIndex(*definition) == nullptr) continue;
       continue_key_changes(*definition);
       key_changes_.push_back({&job.rewrite(), definition});
-      for (const Index& index : definition->indexes) {
-        const bool is_retained = index.id == definition->GetPrimaryIndex().id &&
-                                 !job.rewrite().stale_partitions().empty();
-        if (!HasEnded(job) || index.shadow || is_retained) continue;
-        obsolete_ranges_.push_back(execution::GetStorageRange(index.id));
+      if (HasEnded(job) && !job.rewrite().retains_former_rows()) {
+        obsolete_ranges_.push_back(execution::GetStorageRange(definition->GetPrimaryIndex().id));
       }
     }
     continue_key_changes(table_);
@@ -193,10 +203,12 @@ class TableRepair {
 
   StatusOr<Row> UpgradeRow(const StoredEntry& entry, const IndexCodec& codec) {
     return upgrader_.UpgradeRow(
-        entry.value, codec, [this](catalog::ColumnId id) -> StatusOr<Value> {
-          const std::optional<uint32_t> position = table_.FindColumnById(id);
+        entry.value, codec, [this](const catalog::Column& column) -> StatusOr<Value> {
+          std::optional<uint32_t> position = table_.FindColumnById(column.id);
+          // A later conversion has replaced the column.
+          if (!position) position = table_.FindAutoIncrementColumn();
           if (!position || table_.columns[*position].sequence_id == 0) return Value::Null();
-          execution::ValueRange& numbers = claimed_numbers_[id];
+          execution::ValueRange& numbers = claimed_numbers_[column.id];
           if (numbers.begin == numbers.end) {
             TL_ASSIGN_OR_RETURN(numbers, execution::SequenceAllocators(client_, {table_, *position})
                                              .ClaimForRepair(kClaimedNumberCount));
@@ -349,6 +361,7 @@ class TableRepair {
 
   const io::Environment& environment_;
   access::DataClient& client_;
+  const topology::ControlClient& control_;
   const topology::ClusterState& state_;
   const catalog::Table& table_;
   const absl::FunctionRef<Status()> check_cancellation_;
@@ -359,7 +372,8 @@ class TableRepair {
   RowUpgrader upgrader_;
   // Oldest first. Each builds the primary index of the next, and the last that of the table.
   std::vector<KeyChange> key_changes_;
-  // The indexes of former keys, whose deletion an unrepaired partition may have missed.
+  // Former primary indexes that an unrepaired partition may still have. No later repair may read
+  // them.
   std::vector<KeyRange> obsolete_ranges_;
   std::map<catalog::ColumnId, execution::ValueRange> claimed_numbers_;
   std::set<StorageId> violated_index_ids_;

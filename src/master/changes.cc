@@ -309,8 +309,8 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
     case topology::MapChange::kPartitions:
       ApplyLeafRequest(editor, change.partitions());
       return OkStatus();
-    case topology::MapChange::kRepairedLossEpochSum:
-      return CompleteRepair(editor, change.repaired_loss_epoch_sum());
+    case topology::MapChange::kRepair:
+      return RecordRepairProgress(editor, change.repair());
     case topology::MapChange::CHANGE_NOT_SET:
       break;
   }

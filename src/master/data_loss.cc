@@ -86,6 +86,7 @@ Status AbandonCopies(MapEditor& editor, const Node& leaf, const std::set<NodeId>
     ++partition_count;
   }
   if (partition_count == 0) return OkStatus();
+  state.clear_repaired_table_ids();
   editor.AddEvent("data_loss_accepted", leaf.name(), fmt::format("{} partitions", partition_count));
   return OkStatus();
 }
@@ -113,15 +114,19 @@ Status ForceCopies(MapEditor& editor, const Node& leaf) {
         "does not apply",
         leaf.name());
   }
+  state.clear_repaired_table_ids();
   editor.AddEvent("data_loss_accepted", leaf.name(),
                   fmt::format("{} partitions continue from its copies", partition_count));
   return OkStatus();
 }
 
-Status CompleteRepair(MapEditor& editor, uint64_t loss_epoch_sum) {
-  if (SumLossEpochs(editor.state()) != loss_epoch_sum) {
+Status RecordRepairProgress(MapEditor& editor, const topology::RepairProgress& progress) {
+  if (SumLossEpochs(editor.state()) != progress.loss_epoch_sum()) {
     return MakeError(errors::kVersionConflict, "another FORCE command has run during the repair");
   }
+  *editor.state().mutable_repaired_table_ids() = progress.table_ids();
+  if (!progress.is_complete()) return OkStatus();
+  editor.state().clear_repaired_table_ids();
   int partition_count = 0;
   for (Partition& partition : *editor.state().mutable_partitions()) {
     if (EndRepair(&partition)) ++partition_count;

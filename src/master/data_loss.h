@@ -20,9 +20,8 @@ Status AbandonCopies(MapEditor& editor, const topology::Node& leaf,
 // be up. Skips a copy that has never been complete, if a complete one runs or can return.
 Status ForceCopies(MapEditor& editor, const topology::Node& leaf);
 
-// Opens the partitions that these commands have closed to clients, unless another one has run since
-// topology::SumLossEpochs() gave `loss_epoch_sum`.
-Status CompleteRepair(MapEditor& editor, uint64_t loss_epoch_sum);
+// Opens the partitions that these commands have closed to clients, for some tables or for all.
+Status RecordRepairProgress(MapEditor& editor, const topology::RepairProgress& progress);
 
 }  // namespace twinleaf::master
 

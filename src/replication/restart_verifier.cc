@@ -18,8 +18,22 @@ using topology::Partition;
 
 namespace {
 
-bool HasSeveralLeaves(const topology::ClusterState& state) {
-  return std::ranges::count(state.nodes(), topology::Node::LEAF, &topology::Node::role) > 1;
+// Returns whether `leaf_id` has no pair, or its partner was last stopped with SIGTERM before the
+// first term of a later release than 0.2.0. That is how a healthy cluster stops for an upgrade.
+bool HasPartnerStoppedInOrder(const topology::ClusterState& state, NodeId leaf_id) {
+  const topology::Node* partner = FindNode(state, FindNode(state, leaf_id)->partner_id());
+  if (partner == nullptr) {
+    return std::ranges::count(state.nodes(), topology::Node::LEAF, &topology::Node::role) == 1;
+  }
+  bool has_stopped = false;
+  for (const topology::ClusterEvent& event : state.events()) {
+    if (!state.term_starts().empty() && event.map_version() >= state.term_starts(0).first_version())
+      break;
+    if (event.node_name() == partner->name() && event.kind() != "failover_completed") {
+      has_stopped = event.kind() == "node_stopped";
+    }
+  }
+  return has_stopped;
 }
 
 }  // namespace
@@ -114,7 +128,8 @@ RestartVerifier::Verdict RestartVerifier::WeighEvidence(
   const bool is_only_copy = !context_->HasOtherInSyncCopy(partition);
   // A primary of a later release has witnesses or a dropped replica before it serves alone.
   if (is_only_copy && partition.witness_version() == 0 && partition.drop_epoch() == 0 &&
-      partition.is_primary_started() && HasSeveralLeaves(context_->control->GetMap()->state())) {
+      partition.is_primary_started() &&
+      !HasPartnerStoppedInOrder(context_->control->GetMap()->state(), context_->local.node_id)) {
     return RefuseService(Partition::UNWITNESSED_COPY);
   }
   if (is_only_copy && !witnessed) return AwaitEvidence(Partition::NO_WITNESS_QUORUM);

@@ -175,6 +175,25 @@ def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
             assert sorted(rows) == texts
 
 
+def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
+        assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+
+
+@known_bug("the only copy of 0.2.0 is believed if its partner had stopped with SIGTERM")
+def test_old_disk_from_before_witnesses_existed_loses_no_row():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "old-disk/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.payments")
+    expect_promise(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
+
+
 def confirm_refused_disk():
     """Returns whether the leaf refused service, and the operator has now confirmed its disk."""
     with (
@@ -193,11 +212,11 @@ def confirm_refused_disk():
     return False
 
 
-def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves_once_it_is_confirmed():
+def test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed():
     with ThreadPoolExecutor() as executor:
         confirmation = executor.submit(wait_until, confirm_refused_disk, "the leaf's refusal")
         with (
-            open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+            open_archive(ARCHIVE_DIRECTORY / "killed-partner/0.2.0.tar.xz") as (cluster, _),
             cluster.connect() as connection,
         ):
             assert confirmation.result()
@@ -241,7 +260,7 @@ def write_archive(version):
         archive_cluster(directory, ARCHIVE_DIRECTORY / f"{version}.tar.xz")
 
 
-def write_single_copy_archive(version):
+def write_single_copy_archive(version, name, signal_number, restores_old_disk=False):
     with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
         directory = Path(directory_name)
         with (
@@ -250,12 +269,25 @@ def write_single_copy_archive(version):
         ):
             query(connection, "CREATE DATABASE shop")
             query(connection, "CREATE TABLE shop.payments (id INT PRIMARY KEY)")
-            cluster.kill_node("leaf-1", signal.SIGTERM)
+            cluster.kill_node("leaf-1", signal_number)
+            wait_until(
+                lambda: cluster.get_status()["single_copy_partition_count"] == 4, "the failover"
+            )
+            query(connection, "TRUNCATE shop.payments")
+            if restores_old_disk:
+                cluster.signal_node("leaf-0", signal.SIGSTOP)
+                shutil.copytree(directory / "leaf-0", directory / "image")
+                cluster.signal_node("leaf-0", signal.SIGCONT)
             for number in range(PAYMENT_COUNT):
                 query(connection, "INSERT INTO shop.payments VALUES (%s)", [number])
-        archive_cluster(directory, ARCHIVE_DIRECTORY / f"single-copy/{version}.tar.xz")
+        if restores_old_disk:
+            shutil.rmtree(directory / "leaf-0")
+            (directory / "image").rename(directory / "leaf-0")
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"{name}/{version}.tar.xz")
 
 
 if __name__ == "__main__":
     write_archive(sys.argv[1])
-    write_single_copy_archive(sys.argv[1])
+    write_single_copy_archive(sys.argv[1], "single-copy", signal.SIGTERM)
+    write_single_copy_archive(sys.argv[1], "killed-partner", signal.SIGKILL)
+    write_single_copy_archive(sys.argv[1], "old-disk", signal.SIGTERM, restores_old_disk=True)

@@ -93,6 +93,7 @@ class BackupWriter {
       if (IsUnfinishedTableName(table_name)) {
         database_.tables.erase(table_name);
       } else {
+        TL_RETURN_IF_ERROR(table->CheckUniqueKeys());
         TL_RETURN_IF_ERROR(builder.LockTable(*table));
       }
     }

@@ -1,5 +1,7 @@
 #include "transaction/client/session.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -74,7 +76,7 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
   state_.is_repair = options.is_repair;
-  if (!is_in_transaction_ || router_->repair_map() != nullptr) {
+  if (!is_in_transaction_ || state_.repair_map == nullptr) {
     state_.repair_map = router_->repair_map();
   }
   deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
@@ -110,6 +112,8 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     return state_.NoteFailure(
         MakeError(errors::kRetryable, "partition {} is not in the cluster map", target.partition));
   }
+  state_.running_program = program.get();
+  const absl::Cleanup end_call = [this] { state_.running_program = nullptr; };
   for (const access::Target& target : targets) {
     if (state_.IsClosed(target.partition))
       return state_.NoteFailure(state_.CheckIsOpen(target.partition));

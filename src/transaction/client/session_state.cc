@@ -1,5 +1,7 @@
 #include "transaction/client/session_state.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "transaction/client/call_upload.h"
 
@@ -45,8 +47,13 @@ Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) c
 }
 
 bool SessionState::IsClosed(PartitionId partition) const {
-  const auto is_unrepaired = [partition](const topology::ClusterMapPointer& map) {
-    return map != nullptr && map->GetPartition(partition).unrepaired_epoch() != 0;
+  const auto is_unrepaired = [this, partition](const topology::ClusterMapPointer& map) {
+    if (map == nullptr || map->GetPartition(partition).unrepaired_epoch() == 0) return false;
+    return running_program == nullptr || running_program->tables.empty() ||
+           std::ranges::any_of(running_program->tables, [&](access::TableVersion table) {
+             const auto& repaired_ids = map->state().repaired_table_ids();
+             return !std::binary_search(repaired_ids.begin(), repaired_ids.end(), table.table_id);
+           });
   };
   return !is_repair && (is_unrepaired(router->repair_map()) || is_unrepaired(repair_map));
 }

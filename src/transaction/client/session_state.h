@@ -32,7 +32,8 @@ struct SessionState {
   // Returns OK if the statement should try `partition` again.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry) const;
 
-  // Returns whether `partition` is, or was during this transaction, closed for a repair.
+  // Returns whether `partition` is, or was during this transaction, closed for a repair of
+  // the tables of `running_program`, or of any tables if that is null.
   bool IsClosed(PartitionId partition) const;
   Status CheckIsOpen(PartitionId partition) const;
 
@@ -41,10 +42,11 @@ struct SessionState {
 
   Router* router = nullptr;
   StatementWaiter waiter;
-  // The router's last one in this transaction. A snapshot from that time has unrepaired entries.
+  // The router's first one in this transaction. A snapshot from that time has unrepaired entries.
   topology::ClusterMapPointer repair_map;
-  bool is_repair = false;           // See access::StatementOptions.
-  MemoryReservation output_memory;  // Of the statement's large locking reads.
+  const access::Program* running_program = nullptr;  // Null between calls.
+  bool is_repair = false;                            // See access::StatementOptions.
+  MemoryReservation output_memory;                   // Of the statement's large locking reads.
   // The error that has ended the transaction during this statement.
   Status failure;
   // Null until the transaction sends a write call.

@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <random>
 #include <string>
+#include <vector>
 
 #include "catalog/catalog.h"
+#include "io/fiber.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/unit/aggregator/cluster_fixture.h"
 #include "tests/unit/aggregator/server_fixture.h"
@@ -28,6 +31,12 @@ class ForcedRecoveryTest : public ClusterFixture {
     Execute(
         "CREATE VIEW numbers AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
         "WHERE n < 100) SELECT n FROM r");
+  }
+
+  SimulatedNode& FindLeafOfOtherPair() const {
+    return **std::ranges::find_if(cluster_->leaves(), [this](const SimulatedNode* leaf) {
+      return leaf != stale_leaf_ && leaf != lost_leaf_;
+    });
   }
 
   void StopFirstLeaf() {
@@ -116,6 +125,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
       {"ADD copy INT NOT NULL DEFAULT (amount)", "ALTER copy DROP DEFAULT", "DROP amount",
        "RENAME COLUMN copy TO amount"},
       {"ADD serial INT NOT NULL AUTO_INCREMENT UNIQUE"},
+      {"ADD serial INT AUTO_INCREMENT UNIQUE", "MODIFY serial BIGINT UNSIGNED AUTO_INCREMENT"},
       {"MODIFY amount VARCHAR(10) NOT NULL", "DROP PRIMARY KEY, ADD PRIMARY KEY (amount)",
        "ADD other INT DEFAULT 5", "MODIFY amount DOUBLE NOT NULL", "ADD KEY (other)"}};
   for (const int leaf_count : {2, 4}) {
@@ -137,6 +147,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
     for (size_t i = 0; i < 2 * sequences.size(); ++i) {
       EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), SUM(amount = id) FROM t{}", i)), "100,100")
           << "table " << i << ", " << leaf_count << " leaves";
+      Execute(fmt::format("DELETE FROM t{} WHERE id = 1", i));
     }
     ExpectConsistentEntries();
   }
@@ -154,6 +165,78 @@ TEST_F(ForcedRecoveryTest, FormerRowsOfAKeyChangeDoNotReturnOnceTheCopyHasCaught
   StopFirstLeaf();
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(ForcedRecoveryTest, FormerRowsDoNotReturnToAPairThatOnlyMissedTheirDeletion) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+  Execute("DELETE FROM t WHERE id > 10");
+  SimulatedNode& returning_leaf = *stale_leaf_;
+  stale_leaf_ = &FindLeafOfOtherPair();
+  lost_leaf_ = cluster_->FindPartner(*stale_leaf_);
+  StopFirstLeaf();
+  cluster_->StartNode(returning_leaf);
+  cluster_->RunFor(5s);
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(ForcedRecoveryTest, RowsThatWereUpdatedDuringAKeyChangeRemain) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL, counter INT)");
+  Execute("INSERT INTO t SELECT n, n, 0 FROM numbers");
+  StopFirstLeaf();
+  bool is_stopped = false;
+  io::FiberGroup writers(cluster_->client_environment().loop);
+  for (int id = 1; id <= 30; ++id) {
+    writers.Start([&, id] {
+      const std::unique_ptr<TestClient> client = Connect(id % 5);
+      while (!is_stopped) {
+        EXPECT_THAT(client->Query(fmt::format(
+                        "UPDATE t SET counter = counter + 1 WHERE id = {0} AND amount = {0}", id)),
+                    testing::AnyOf("OK 1", IsError(1213)));
+      }
+    });
+  }
+  cluster_->RunFor(50ms);
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+  is_stopped = true;
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return writers.size() == 0; }));
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
+}
+
+TEST_F(ForcedRecoveryTest, DefaultThatFailsOnAnOlderValueGivesNull) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, stock INT UNSIGNED)");
+  Execute("INSERT INTO t SELECT n, 0 FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET stock = 5");
+  Execute("ALTER TABLE t ADD rest BIGINT DEFAULT (stock - 1)");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT DISTINCT stock, rest FROM t ORDER BY stock"), "0,NULL;5,4");
+}
+
+TEST_F(ForcedRecoveryTest, OnlyTablesThatNeedALostPairStayClosed) {
+  Execute("CREATE TABLE indexed (id INT PRIMARY KEY, code INT UNIQUE)");
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  StopFirstLeaf();
+  SimulatedNode& other = FindLeafOfOtherPair();
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) leaf->Kill();
+  LoseSecondLeaf();
+  SubmitForce();
+  cluster_->RunFor(10s);
+  const auto count_open_keys = [&](std::string_view table) {
+    int count = 0;
+    for (int id = 0; id < 20; ++id) {
+      if (Query(fmt::format("SELECT COUNT(*) FROM {} WHERE id = {}", table, id)) == "0") ++count;
+    }
+    return count;
+  };
+  EXPECT_GT(count_open_keys("t"), 0);
+  EXPECT_EQ(count_open_keys("indexed"), 0);
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) cluster_->StartNode(*leaf);
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return count_open_keys("indexed") == 20; }));
 }
 
 TEST_F(ForcedRecoveryTest, GeneratedShardKeyNeedsCurrentCopies) {
@@ -186,6 +269,9 @@ TEST_F(ForcedRecoveryTest, TableWithRepeatedUniqueValuesRefusesWritesUntilTheKey
   Execute("UPDATE t SET code = 101 - id");
   ForceStaleLeaf();
   EXPECT_THAT(Query("INSERT INTO t VALUES (0, 0)"), HasSubstr("'by_code'. Drop that key"));
+  EXPECT_THAT(Query("BACKUP DATABASE shop TO 'copy'"), HasSubstr("Drop that key"));
+  Execute("CREATE TABLE similar LIKE t");
+  Execute("INSERT INTO similar VALUES (0, 0)");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM numbers JOIN t ON code = n"), "100");
   Execute("ALTER TABLE t DROP KEY by_code");
   Execute("UPDATE t SET code = id");
@@ -248,6 +334,75 @@ TEST_F(ForcedRecoveryTest, SchemaChangeMayBeAtAnyStepWhenTheLeafIsLost) {
     EXPECT_THAT(client_->ReadAnswer(), testing::AnyOf("OK", IsError(1213)));
     ExpectConsistentEntries();
     EXPECT_EQ(Query("SELECT COUNT(*), SUM(amount = id) FROM t"), "100,100");
+  }
+}
+
+TEST_F(ForcedRecoveryTest, LargeLoadMayBeCommittingWhenTheLeafIsLost) {
+  std::string file;
+  for (int id = 1; id <= 320; ++id) file += fmt::format("{0}\t{0}\t{1:x>60000}\n", id, "");
+  for (int step = 0; step < 10; ++step) {
+    SCOPED_TRACE(step);
+    StartWithLeaves(4);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, code VARCHAR(9) UNIQUE, payload MEDIUMTEXT)");
+    StopFirstLeaf();
+    client_->SetLocalFile(file);
+    io::FiberGroup loader(cluster_->client_environment().loop);
+    std::string answer;
+    loader.Start([&] { answer = Query("LOAD DATA LOCAL INFILE 'rows' INTO TABLE t"); });
+    while (catalog::Catalog::Decode(GetState().catalog()).value()->table_locks().empty()) {
+      ASSERT_EQ(answer, "");
+      cluster_->RunFor(1ms);
+    }
+    cluster_->RunFor(4ms * step);
+    LoseSecondLeaf();
+    SubmitForce();
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return loader.size() == 0; }));
+    ExpectConsistentEntries();
+    EXPECT_THAT(answer, IsError(Query("SELECT COUNT(*) FROM t") == "0" ? 1213 : 1180));
+  }
+}
+
+TEST_F(ForcedRecoveryTest, EntriesAgreeAlthoughClientsWriteThroughout) {
+  const std::vector<std::string> statements = {"INSERT INTO t VALUES ({0}, {1}, {2}, {1})",
+                                               "UPDATE t SET code = {2} WHERE id = {0}",
+                                               "UPDATE t SET tenant = {1} WHERE id = {0}",
+                                               "UPDATE t SET kind = {0} WHERE tenant = {1}",
+                                               "DELETE FROM t WHERE id = {0}",
+                                               "REPLACE INTO rates VALUES ({1}, {2})"};
+  for (int seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    StartWithLeaves(4 + seed % 2 * 2);
+    Execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, tenant INT, code INT UNIQUE, kind INT, SHARD KEY "
+        "(tenant), KEY (kind), KEY (kind, tenant) GLOBAL)");
+    Execute("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY, code INT UNIQUE)");
+    std::mt19937 random(seed);
+    int next_code = 0;
+    bool is_stopped = false;
+    io::FiberGroup writers(cluster_->client_environment().loop);
+    for (int index = 0; index < 5; ++index) {
+      writers.Start([&, index] {
+        const std::unique_ptr<TestClient> client = Connect(index);
+        while (!is_stopped) {
+          const std::string& statement = statements[random() % statements.size()];
+          const uint32_t id = random() % 100;
+          const std::string answer =
+              client->Query(fmt::format(fmt::runtime(statement), id, random() % 20, ++next_code));
+          EXPECT_THAT(answer, testing::AnyOf(testing::StartsWith("OK"), IsError(1062),
+                                             IsError(1180), IsError(1213)));
+          io::SleepFiber(10ms);
+        }
+      });
+    }
+    StopFirstLeaf();
+    if (seed % 3 != 0)
+      Execute(seed % 3 == 1 ? "ALTER TABLE t MODIFY kind DOUBLE"
+                            : "ALTER TABLE t MODIFY id DECIMAL(9, 1)");
+    ForceStaleLeaf();
+    cluster_->RunFor(500ms);
+    is_stopped = true;
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return writers.size() == 0; }));
+    ExpectConsistentEntries();
   }
 }
 
