@@ -9,6 +9,7 @@ and locked all jobs.
 anti-join.
 
 **Fix:** It no longer enters a derived table that groups, removes duplicates, has a window, is recursive, is
-the inner side of an outer join, or has a limit and is joined.
+the inner side of an outer join, or has a limit on a table that is also locked outside it, unless `OF` names it. A first
+attempt left out every joined table with a limit, and an independent test then claimed jobs twice.
 
 **Test:** `test_skip_locked_does_not_change_the_values_of_a_derived_table` in `tests/cluster/test_locking.py`.

@@ -26,15 +26,19 @@ ResultColumn DescribeColumn(const ScopeColumn& column, const std::string& name) 
 // Where a group of tables is, relative to the query block that has the locking clause.
 struct LockContext {
   bool is_in_derived_table = false;
-  bool is_joined = false;
-  bool is_nullable = false;  // On the inner side of an outer join.
+  std::vector<catalog::TablePointer> locked_tables;  // Those that the enclosing blocks lock.
+  bool is_nullable = false;                          // On the inner side of an outer join.
 };
 
 // Returns whether skipping an input row of `query`, which is in a derived table, only removes the
-// result rows that are made of it, and leaves a LIMIT to select the next candidate.
-bool CanSkipInputRows(const BoundQuery& query, LockContext context) {
+// result rows that are made of it, and leaves a LIMIT to select the next candidate. A LIMIT
+// is only a filter if the same table is locked outside.
+bool CanSkipInputRows(const BoundQuery& query, const LockContext& context) {
+  const auto is_locked_outside = [&](const SourcePointer& source) {
+    return std::ranges::count(context.locked_tables, source->table) > 0;
+  };
   return !context.is_nullable && !query.is_grouped && !query.is_distinct && query.windows.empty() &&
-         !(query.limit && context.is_joined);
+         !(query.limit && std::ranges::any_of(query.from.sources, is_locked_outside));
 }
 
 // Locks the tables in `group` that `names` lists, or all if it is empty, and returns the number of
@@ -42,7 +46,9 @@ bool CanSkipInputRows(const BoundQuery& query, LockContext context) {
 size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan::RowLock lock,
                   LockContext context = {}) {
   size_t found_count = 0;
-  context.is_joined |= group.sources.size() > 1;
+  for (const SourcePointer& source : group.sources) {
+    if (source->table != nullptr && names.empty()) context.locked_tables.push_back(source->table);
+  }
   for (const SourcePointer& source : group.sources) {
     if (source->is_subquery) continue;
     LockContext outer_join = context;
@@ -53,9 +59,9 @@ size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan:
     const bool skips_rows = lock.wait == plan::RowLock::Wait::kSkipLocked;
     if (skips_rows && source->is_merged && context.is_nullable) continue;
     source->lock = lock;
-    // A parenthesized query or a set operation has no alias.
+    // A parenthesized query or a set operation has no alias. OF always locks what it names.
     LockContext inner = context;
-    inner.is_in_derived_table |= !source->alias.empty();
+    inner.is_in_derived_table |= !source->alias.empty() && names.empty();
     const auto lock_query = [&](BoundQuery& query) {
       if (!skips_rows || !inner.is_in_derived_table ||
           (source->steps.empty() && CanSkipInputRows(query, inner))) {

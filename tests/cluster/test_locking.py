@@ -308,6 +308,16 @@ def test_skip_locked_locks_no_match_beyond_its_limit(sessions, selection):
     assert list_locked_jobs(observer) == [5, 6]
 
 
+@pytest.mark.parametrize("tables", ["", "OF next"])
+def test_skip_locked_claims_the_rows_of_a_joined_derived_table(sessions, tables):
+    create_jobs(sessions[0], 4)
+    claim = (
+        "SELECT next.id FROM (SELECT id FROM job ORDER BY id LIMIT 1) next JOIN payload USING (id) "
+        f"FOR UPDATE {tables} SKIP LOCKED"
+    )
+    assert [run_statements(worker, "BEGIN", claim) for worker in sessions[:2]] == [[(1,)], [(2,)]]
+
+
 def test_select_limit_locks_only_returned_rows(sessions):
     worker, observer, *_ = sessions
     create_jobs(observer, 4)

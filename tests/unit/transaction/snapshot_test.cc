@@ -253,6 +253,18 @@ TEST_F(SnapshotTest, ShortReadSeesAcknowledgedWriteWithLaterTimestamp) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "b=1");
 }
 
+TEST_F(SnapshotTest, WriteReportsOnlyTheKeysThatHaveChanged) {
+  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "1")})), "");
+  reader.Begin(access::Isolation::kRepeatableRead);
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a")})), "");
+  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "2")})), "");
+  ASSERT_EQ(Describe(reader.Run({Put(1, "other", "3")})), "");
+  EXPECT_EQ(reader.session().GetWriteConflicts(), nullptr);
+  ASSERT_EQ(Describe(reader.Run({Put(1, "b", "3")})), "");
+  ASSERT_NE(reader.session().GetWriteConflicts(), nullptr);
+  EXPECT_EQ(reader.session().GetWriteConflicts()->keys.size(), 1);
+}
+
 TEST_F(SnapshotTest, PartitionThatRefusesServiceDelaysNoSnapshot) {
   cluster.RefuseService(1);
   reader.Begin(access::Isolation::kRepeatableRead);
