@@ -124,27 +124,25 @@ def test_large_backlog_is_replaced_by_a_snapshot(pair, row_count, expects_snapsh
     assert ("sending a snapshot" in (pair.directory / "leaf-1.log").read_text()) == expects_snapshot
 
 
-def find_stored_value(cluster, leaf, value):
-    """Returns the table file that has `value`, and its offset there."""
+def damage_stored_value(cluster, leaf, value):
     for path in (cluster.directory / leaf).glob("shard-0/rows/*.sst"):
         with contextlib.suppress(FileNotFoundError):
             if (offset := path.read_bytes().find(value)) >= 0:
-                return path, offset
-    return None
+                invert_byte(path, offset)
 
 
 def test_check_replicas_finds_damage_of_cached_rows(pair):
     insert_rows(pair, 0, 1500)
     [(value,)] = query_with_retries(pair, "SELECT payload FROM d.t WHERE id = 50")
-    invert_byte(*wait_until(lambda: find_stored_value(pair, "leaf-0", value[500:532]), "a flush"))
+    log_path = pair.directory / "leaf-0.log"
 
+    # It repeats the damage, because a compaction can replace the file meanwhile.
     def has_found_damage():
-        results = check_replicas(pair)
-        return (
-            set(results) != {"equal"} and "damaged" in (pair.directory / "leaf-0.log").read_text()
-        )
+        if set(check_replicas(pair)) != {"equal"}:
+            return "damaged" in log_path.read_text()
+        damage_stored_value(pair, "leaf-0", value[500:532])
+        return False
 
-    # The file counts only once its flush has ended.
     wait_until(has_found_damage, "CHECK REPLICAS to find the damage")
 
 
