@@ -321,7 +321,7 @@ StatusOr<CallResultPointer> RemoteEntryWriter::CallBatch(bool is_last) {
     StatusOr<CallResultPointer> result = channel_.Call(program_, {}, MakeTargets(batch_), is_last);
     if (result.ok()) return result;
     RowSearches duplicates;
-    const Status error = ExplainRejection(result.status(), &duplicates);
+    Status error = ExplainRejection(result.status(), &duplicates);
     if (duplicates.empty()) return error;
     // An entry that is rejected again after it was absent occurs twice in the batch.
     const EntryAddress entry = duplicates.begin()->first;
