@@ -196,7 +196,8 @@ Status ExclusiveTableLock::CallAllPartitions(std::string_view arguments,
                                              Duration lock_wait_timeout) {
   Targets targets;
   for (PartitionId id = 0; id < partition_count_; ++id) targets.push_back({id});
-  CallChannel channel(session_.get(), partition_count_, {.lock_wait_timeout = lock_wait_timeout});
+  CallChannel channel(session_.get(), partition_count_,
+                      {.restarts_after_deadlock = true, .lock_wait_timeout = lock_wait_timeout});
   const ProgramPointer program = MakeLockProgram(LockAction::kExclude, lock_);
   Status status = channel.Call(program, arguments, targets, /*is_last=*/true).status();
   return channel.Finish(std::move(status));

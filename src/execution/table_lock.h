@@ -37,8 +37,9 @@ StatusOr<std::optional<Status>> ReadLoadOutcome(access::DataClient& client,
 // The job's transaction. Destruction releases the lock.
 class ExclusiveTableLock {
  public:
-  // Fails with errors::kLockWaitTimeout if a transaction keeps its shared lock for `timeout`. After
-  // a success, reads see every write that was made under a shared lock.
+  // Fails with errors::kLockWaitTimeout if a transaction keeps its shared lock for `timeout`, and
+  // with errors::kRestartStatement to end a deadlock. After a success, reads see every write that
+  // was made under a shared lock.
   static StatusOr<ExclusiveTableLock> Acquire(access::DataClient& client,
                                               const catalog::TableLock& lock, Duration timeout);
 

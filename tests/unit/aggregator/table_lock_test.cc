@@ -345,5 +345,41 @@ TEST(SchemaJobProgressTest, RewritesARowThatTakesLongerThanABatchMay) {
   EXPECT_EQ(test.Connect(0)->Query("ALTER TABLE rates MODIFY rate CHAR(3)"), "OK");
 }
 
+// A transaction that is inside t waits for a row of one that queues behind the job's request.
+TEST(PrimaryKeyChangeTest, LongTransactionsOfTwoTablesGetNoError) {
+  constexpr int kPairCount = 4;
+  TableCluster test;
+  ASSERT_EQ(test.client->Query("CREATE TABLE u (id INT PRIMARY KEY)"), "OK");
+  bool is_finished = false;
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int id = 0; id < kPairCount; ++id) {
+    fibers.Start([&, id, first = test.Connect(1), second = test.Connect(2)] {
+      const std::string write = fmt::format("REPLACE INTO u VALUES ({})", id);
+      const auto make_read = [](int key) {
+        return fmt::format("SELECT COUNT(*) FROM t WHERE id = {} FOR SHARE", key);
+      };
+      const auto is_ok = testing::StartsWith("OK");
+      io::SleepFiber(400ms * id);
+      while (!is_finished) {
+        ASSERT_EQ(first->Query("BEGIN"), "OK");
+        ASSERT_EQ(second->Query("BEGIN"), "OK");
+        ASSERT_EQ(first->Query(make_read(id)), "0");
+        ASSERT_THAT(second->Query(write), is_ok);
+        first->SendQuery(write);
+        io::SleepFiber(1500ms);
+        ASSERT_EQ(second->Query(make_read(id + id % 2)), "0");
+        ASSERT_EQ(second->Query("COMMIT"), "OK");
+        ASSERT_THAT(first->ReadAnswer(), is_ok);
+        ASSERT_EQ(first->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  test.client->SendQuery(kKeyChange);
+  test.cluster.RunFor(40s);
+  is_finished = true;
+  EXPECT_EQ(test.client->ReadAnswer(), "OK");
+  EXPECT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
