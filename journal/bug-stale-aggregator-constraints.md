@@ -11,4 +11,7 @@ valid rows, and stored the old value of a view without tables.
 fence, whose value is a catalog version. This costs a failed INSERT one round trip. Waiting for all aggregators was
 rejected, because one that is cut off would stay stale.
 
+At first only views without tables were probed. But a view with a false condition skips its table too, so now every
+statement that uses a view pays the round trip.
+
 **Test.** `ConcurrentSchemaChangeTest.AStaleAggregatorAppliesNoReplacedDefinition`.

@@ -42,7 +42,6 @@ struct ExecutablePlan {
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool has_locking_read = false;
   bool has_exclusive_read = false;
-  bool has_view_without_tables = false;
 };
 
 using PlanPointer = std::shared_ptr<const ExecutablePlan>;

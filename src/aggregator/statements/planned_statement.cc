@@ -149,18 +149,20 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
     TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
         *session.metadata().catalog, plan.tables, plan.is_insert));
   }
-  if (plan.has_view_without_tables) {
-    TL_RETURN_IF_ERROR(execution::ProbeFences(
-        *context.client, {{execution::kViewFenceId, session.metadata().catalog->version()}}));
-  }
+  const auto probe_fences = [&] {
+    std::vector<access::TableVersion> versions;
+    if (!plan.view_uses.empty()) {
+      versions.push_back({execution::kViewFenceId, session.metadata().catalog->version()});
+    }
+    for (const catalog::TablePointer& table : plan.tables) {
+      versions.push_back({table->id, table->version});
+    }
+    return execution::ProbeFences(*context.client, std::move(versions));
+  };
+  // A replaced view can decide the result without a read of its tables.
+  if (!plan.view_uses.empty()) TL_RETURN_IF_ERROR(probe_fences());
   StatusOr<execution::StatementResult> outcome = plan.executable->Execute(context, sink);
-  if (!NeedsFenceProbe(plan, outcome)) return outcome;
-  std::vector<access::TableVersion> versions;
-  versions.reserve(plan.tables.size());
-  for (const catalog::TablePointer& table : plan.tables) {
-    versions.push_back({table->id, table->version});
-  }
-  TL_RETURN_IF_ERROR(execution::ProbeFences(*context.client, std::move(versions)));
+  if (plan.view_uses.empty() && NeedsFenceProbe(plan, outcome)) TL_RETURN_IF_ERROR(probe_fences());
   return outcome;
 }
 
@@ -200,12 +202,6 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
       if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
     }
   }
-  plan->has_view_without_tables =
-      std::ranges::any_of(plan->view_uses, [&](const planner::TableUse& use) {
-        // A view of an earlier release lists no sources either.
-        const catalog::View* view = context.catalog->FindView(use.database, use.name);
-        return view != nullptr && view->sources.empty();
-      });
   if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));

@@ -38,6 +38,8 @@ class ConcurrentSchemaChangeTest : public ServerFixture {
     ASSERT_EQ(cluster.WaitUntilHealthy(), OkStatus());
     cluster.fabric().SetBlocked(cluster.GetAggregator(0).name(), cluster.GetAggregator(1).name(),
                                 true);
+    // The master waits once for a silent aggregator, which meanwhile hears from the leaves.
+    ASSERT_EQ(Query("TRUNCATE next"), "OK");
     ASSERT_EQ(Query(change), "OK");
   }
 
@@ -305,6 +307,13 @@ TEST_F(ConcurrentSchemaChangeTest, ACascadeAndAFailedWriteCountAsUsesOfATable) {
     ASSERT_THAT(other_->Query("UPDATE ledger SET credit = 5"), IsError(1213)) << first_use;
     ASSERT_EQ(client_->ReadAnswer(), "OK");
   }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorUsesNoReplacedViewThatSkipsItsTable) {
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  ASSERT_EQ(Query("CREATE VIEW v AS SELECT id FROM items LIMIT 0"), "OK");
+  ChangeSchemaUnnoticed("ALTER VIEW v AS SELECT id FROM items");
+  EXPECT_EQ(other_->Query("SELECT COUNT(*) FROM v"), "1");
 }
 
 }  // namespace
