@@ -23,7 +23,6 @@ struct CachedProgram {
   // The latest reads in a row that were too long for the shard's loop. Only that loop uses it.
   mutable uint32_t long_run_count = 0;
   MemoryReservation memory;
-  std::shared_ptr<void> exemption;  // Set if the program is one of the few that `memory` omits.
 };
 
 using CachedProgramPointer = std::shared_ptr<const CachedProgram>;
@@ -31,30 +30,30 @@ using CachedProgramPointer = std::shared_ptr<const CachedProgram>;
 // Returns about how much memory a program with `code_size` bytes of code takes once it is loaded.
 inline size_t EstimateLoadedSize(size_t code_size) { return code_size * 32; }
 
+class RecentPrograms;
+
 // Loads each program once, however many coordinators define it. The coordinators' slots keep the
 // programs alive, so a call never misses.
 class ProgramCache {
  public:
   ProgramCache(access::ProgramLoader loader, uint64_t increment_training_count,
-               io::WorkerPool* compute_workers)
-      : loader_(loader),
-        increment_training_count_(increment_training_count),
-        compute_workers_(compute_workers) {}
+               io::WorkerPool* compute_workers);
 
   CachedProgramPointer LoadProgram(const DefineProgram& definition);
   // For one large call. A compute worker destroys the result. Thread-safe.
   CachedProgramPointer LoadUncachedProgram(const DefineProgram& definition) const;
 
  private:
-  // With `keeps_only_code`, the program is loaded anew for each run.
+  // With `keeps_only_code`, a run loads the program anew, unless it is small and was loaded
+  // recently.
   CachedProgram BuildProgram(const DefineProgram& definition, bool keeps_only_code) const;
 
   access::ProgramLoader loader_;
   uint64_t increment_training_count_;
   io::WorkerPool* compute_workers_;
+  std::shared_ptr<RecentPrograms> recent_programs_;
   absl::flat_hash_map<access::Program::Id, std::weak_ptr<const CachedProgram>> programs_;
   size_t next_purge_size_ = kProgramSlotCount;
-  std::shared_ptr<void> exemption_ = std::make_shared<char>();  // Its use count is what matters.
 };
 
 }  // namespace twinleaf::transaction
