@@ -18,6 +18,10 @@ if(TWINLEAF_SANITIZERS)
   add_link_options(-fsanitize=${TWINLEAF_SANITIZERS})
 endif()
 
+if(TWINLEAF_SANITIZERS STREQUAL "thread")
+  include_directories(BEFORE SYSTEM cmake/thread_sanitizer)
+endif()
+
 # Test tools bring libraries of their own, which CMake would find through PATH.
 set(CMAKE_IGNORE_PREFIX_PATH ${PROJECT_SOURCE_DIR}/build/tools)
 include(cmake/dependencies.cmake)

@@ -8,6 +8,7 @@ import itertools
 import multiprocessing
 import random
 import statistics
+import tempfile
 import time
 
 import pymysql
@@ -52,6 +53,12 @@ OPERATIONS = {
         ["CREATE TABLE t (id INT PRIMARY KEY)", "DROP TABLE t"],
     ),
 }
+# By name: the rows of one statement, and the number of statements.
+LOADS = {
+    "INSERT of 1,000 rows": (1_000, 20),
+    "INSERT of 30,000 rows": (30_000, 3),
+    "LOAD DATA of 1,000,000 rows": (1_000_000, 1),
+}
 SCHEMA = [
     "DROP DATABASE IF EXISTS cluster_size",
     "CREATE DATABASE cluster_size",
@@ -65,7 +72,12 @@ SCHEMA = [
 
 def open_cursor(arguments: argparse.Namespace) -> pymysql.cursors.Cursor:
     connection = pymysql.connect(
-        host=arguments.host, port=arguments.port, user="root", autocommit=True
+        host=arguments.host,
+        port=arguments.port,
+        user="root",
+        password=arguments.password,
+        autocommit=True,
+        local_infile=True,
     )
     return connection.cursor()
 
@@ -77,10 +89,37 @@ def run_writer(arguments: argparse.Namespace, seed: int) -> None:
         cursor.execute(f"UPDATE cluster_size.item SET price = price - 1 WHERE id = {key}")
 
 
+def measure_load(cursor: pymysql.cursors.Cursor, name: str) -> float:
+    """Fills an empty table, and returns the rows per second."""
+    row_count, statement_count = LOADS[name]
+    cursor.execute("CREATE TABLE loaded (id INT PRIMARY KEY, owner INT, price INT)")
+    seconds = 0.0
+    for first_key in range(0, row_count * statement_count, row_count):
+        rows = [f"{key},{key},0" for key in range(first_key, first_key + row_count)]
+        with tempfile.NamedTemporaryFile("w") as file:
+            if name.startswith("INSERT"):
+                sql = f"INSERT INTO loaded VALUES ({'),('.join(rows)})"
+            else:
+                print(*rows, sep="\n", file=file, flush=True)
+                sql = f"LOAD DATA LOCAL INFILE '{file.name}' INTO TABLE loaded"
+                sql += " FIELDS TERMINATED BY ','"
+            start_time = time.monotonic()
+            check_row_count(name, cursor.execute(sql), row_count)
+            seconds += time.monotonic() - start_time
+    cursor.execute("DROP TABLE loaded")
+    return row_count * statement_count / seconds
+
+
+def check_row_count(statement: str, row_count: int, expected: int) -> None:
+    if row_count != expected:
+        raise RuntimeError(f"row_count of {statement} is {row_count}, expected {expected}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--host", default="127.0.0.1")
     parser.add_argument("--port", type=int, required=True)
+    parser.add_argument("--password", default="", help="of root")
     parser.add_argument("--seconds", type=float, default=2, help="for each operation")
     parser.add_argument(
         "--key-count",
@@ -112,8 +151,8 @@ def main() -> None:
                     row_count = cursor.execute(
                         sql.format(key=key, other_key=other_key, serial=next(serials))
                     )
-                    if sql.startswith(("SELECT", "UPDATE")) and row_count != 1:
-                        raise RuntimeError(f"row_count of {sql} is {row_count}, expected 1")
+                    if sql.startswith(("SELECT", "UPDATE")):
+                        check_row_count(sql, row_count, 1)
             except pymysql.OperationalError as error:
                 if error.args[0] != RETRYABLE_ERROR:
                     raise
@@ -125,6 +164,9 @@ def main() -> None:
             f"error 1213 in {retry_count} of {len(durations)}",
             flush=True,
         )
+    for name in LOADS:
+        if arguments.filter in name:
+            print(f"{name:32} {measure_load(cursor, name):,.0f} rows/s", flush=True)
 
 
 if __name__ == "__main__":

@@ -8,22 +8,26 @@ from the repository's root.
 from __future__ import annotations
 
 import argparse
+import itertools
 import os
 import random
+import shutil
+import statistics
 import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
 from bench.comparison.systems import Twinleaf, wait_until_idle
-from bench.comparison.workloads import Stopwatch, is_within_limits
+from bench.comparison.workloads import is_within_limits
 from bench.file_cache import evict_files
-from bench.process_statistics import read_memory_bytes
+from bench.process_statistics import read_memory_bytes, read_thread_nanoseconds
 from tests.cluster.harness import Marketplace, run_program, wait_until
 
 MEBIBYTE = 2**20
 SURVIVOR, VICTIM = "leaf-0", "leaf-1"
 PHASE_SECONDS = 15
+RECOVERY_SECONDS = 5
 TIMEOUT_SECONDS = 86400
 
 
@@ -38,6 +42,7 @@ def parse_options() -> argparse.Namespace:
     add("--refill-rates", type=int, nargs="*", default=[50_000], help="during kill and refill")
     add("--rates", type=int, nargs="*", default=[100_000], help="0 is a closed loop")
     add("--disk-rates", type=int, nargs="*", default=[60_000], help="with the files evicted")
+    add("--dashboard-rates", type=float, nargs="+", default=[1], help="each rate runs with each")
     add("--duration", type=int, default=300, help="seconds at each rate")
     add("--warmup", type=int, default=20, help="seconds before those")
     add("--server-cores", type=int, default=8, help="the clients get the other cores")
@@ -85,39 +90,76 @@ class Benchmark:
 
     @staticmethod
     def _summarize_run(report: dict[str, Any]) -> str:
-        seconds = [i for i, second in enumerate(report["timeline"]) if not is_within_limits(second)]
+        seconds = [
+            f"{index}: {second['reads']['p99_ms']:.0f}/{second['writes']['p99_ms']:.0f}"
+            for index, second in enumerate(report["timeline"])
+            if not is_within_limits(second)
+        ]
         return (
             f"{report['statements_per_second']:.0f}/s, p99 {report['reads']['p99_ms']:.1f}/"
             f"{report['writes']['p99_ms']:.1f} ms, {sum(report['errors'].values())} errors, "
-            f"{len(seconds)} seconds over the limits {seconds[:12]}"
+            f"{len(seconds)} seconds over the limits ({', '.join(seconds[:20])})"
         )
+
+    @staticmethod
+    def _summarize_seconds(seconds: list[dict[str, Any]]) -> str:
+        reads, writes = (
+            sorted(second[kind]["p99_ms"] for second in seconds) for kind in ("reads", "writes")
+        )
+        return (
+            f"{statistics.mean(second['statement_count'] for second in seconds):.0f}/s, p99 of the"
+            f" median second {statistics.median(reads):.1f}/{statistics.median(writes):.1f} ms and"
+            f" of the worst {reads[-1]:.0f}/{writes[-1]:.0f} ms,"
+            f" {sum(not is_within_limits(second) for second in seconds)} of {len(seconds)} seconds"
+            f" over the limits, {sum(sum(second['errors'].values()) for second in seconds)} errors"
+        )
+
+    def _count_primaries(self) -> set[int]:
+        nodes = self._system.cluster.get_status()["nodes"]
+        return {node["primary_count"] for node in nodes if node["name"] in (SURVIVOR, VICTIM)}
 
     def measure_refill(self, rate: int) -> None:
-        cluster = self._system.cluster
         run = self._marketplace.start_run(*self._get_arguments(rate, TIMEOUT_SECONDS))
-        time.sleep(PHASE_SECONDS)
-        self._system.kill_leaf()
-        cluster.erase_node(VICTIM)
-        time.sleep(PHASE_SECONDS)
         start_time = time.monotonic()
-        self.start_servers()
-        refill_seconds = time.monotonic() - start_time
-        wait_until(
-            lambda: (
-                cluster.get_node(VICTIM)["primary_count"]
-                == cluster.get_node(SURVIVOR)["primary_count"]
-            ),
-            "the failback",
-        )
+        time.sleep(self._options.warmup + PHASE_SECONDS)
+        kill_time = time.monotonic() - start_time
+        self._system.kill_leaf()
+        # Deleting the files now would load the survivor's disk.
+        old_disk = (self._system.directory / VICTIM).rename(self._system.directory / "old-disk")
         time.sleep(PHASE_SECONDS)
-        summary = self._summarize_run(self._marketplace.finish_run(run, interrupt=True))
-        print(f"kill at {PHASE_SECONDS} s, refill in {refill_seconds:.0f} s: {summary}")
+        launch_time = time.monotonic() - start_time
+        self.start_servers()
+        refill_time = time.monotonic() - start_time
+        wait_until(lambda: len(self._count_primaries()) == 1, "the failback")
+        time.sleep(PHASE_SECONDS)
+        timeline = self._marketplace.finish_run(run, interrupt=True)["timeline"]
+        shutil.rmtree(old_disk)
+        print(f"refill at {rate}/s in {refill_time - launch_time:.1f} s")
+        phase_starts = {
+            "healthy": self._options.warmup,
+            "failover": kill_time,
+            "one leaf": kill_time + RECOVERY_SECONDS,
+            "refill": launch_time,
+            "failback and after": refill_time + 1,
+        }
+        bounds = itertools.pairwise([*map(int, phase_starts.values()), len(timeline)])
+        for phase, (start, end) in zip(phase_starts, bounds, strict=True):
+            print(f"  {phase}: {self._summarize_seconds(timeline[start:end])}", flush=True)
 
     def measure_rate(self, label: str, rate: int) -> None:
-        stopwatch = Stopwatch(self._system)
-        report = self._marketplace.run(*self._get_arguments(rate, self._options.duration))
-        cpu = stopwatch.stop(sum(second["statement_count"] for second in report["timeline"]))
-        print(f"{label}: {self._summarize_run(report)}, {cpu.cpu_microseconds:.0f} us", flush=True)
+        for dashboard_rate in self._options.dashboard_rates:
+            arguments = self._get_arguments(rate, self._options.duration)
+            arguments.append(f"--dashboard-rate={dashboard_rate}")
+            self._measure_run(f"{label}, {dashboard_rate:g} dashboards/s", arguments)
+
+    def _measure_run(self, label: str, arguments: list[str]) -> None:
+        start_times = read_thread_nanoseconds(self._system.get_pids())
+        report = self._marketplace.run(*arguments)
+        times = read_thread_nanoseconds(self._system.get_pids()) - start_times
+        divisor = 1000 * sum(second["statement_count"] for second in report["timeline"])
+        shares = ", ".join(f"{name} {value / divisor:.1f}" for name, value in times.most_common(6))
+        cpu = f"{times.total() / divisor:.0f} us ({shares})"
+        print(f"{label}: {self._summarize_run(report)}, {cpu}", flush=True)
 
 
 def main() -> None:

@@ -1,5 +1,6 @@
 #include "bench/ledger.h"
 
+#include <array>
 #include <cerrno>
 #include <fstream>
 #include <random>
@@ -15,6 +16,8 @@ namespace {
 constexpr std::string_view kHeader = "twinleaf-ledger-2";
 constexpr std::string_view kHeaderWithoutRestocks = "twinleaf-ledger-1";
 constexpr std::string_view kExtension = ".ledger";
+constexpr std::array kWriteKinds = {&CountedWrites::status_updates, &CountedWrites::hot_row_updates,
+                                    &CountedWrites::restocks};
 
 StatusOr<std::vector<std::string>> ListLedgerFiles(const std::string& directory) {
   TL_ASSIGN_OR_RETURN(const auto names, io::LinuxDisk().ListDirectory(directory));
@@ -27,6 +30,14 @@ StatusOr<std::vector<std::string>> ListLedgerFiles(const std::string& directory)
 
 }  // namespace
 
+CountedWrites& CountedWrites::operator+=(const CountedWrites& other) {
+  for (const auto kind : kWriteKinds) {
+    (this->*kind).acknowledged += (other.*kind).acknowledged;
+    (this->*kind).unknown += (other.*kind).unknown;
+  }
+  return *this;
+}
+
 Status Ledger::Save(const std::string& directory) const {
   TL_RETURN_IF_ERROR(io::LinuxDisk().CreateDirectories(directory));
   std::random_device random;
@@ -34,7 +45,8 @@ Status Ledger::Save(const std::string& directory) const {
       fmt::format("{}/{:08x}{:08x}{}", directory, random(), random(), kExtension);
   std::ofstream file(path);
   file << kHeader << '\n';
-  for (const WriteCounts& counts : {status_updates, hot_row_updates, restocks}) {
+  for (const auto kind : kWriteKinds) {
+    const WriteCounts& counts = counted_writes.*kind;
     file << counts.acknowledged << ' ' << counts.unknown << '\n';
   }
   for (const Payment& payment : payments) {
@@ -44,38 +56,50 @@ Status Ledger::Save(const std::string& directory) const {
   return file.flush() ? OkStatus() : MakeSystemError(errno, "cannot write " + path);
 }
 
-StatusOr<Ledger> Ledger::Load(const std::string& directory) {
-  Ledger ledger;
-  TL_ASSIGN_OR_RETURN(const auto paths, ListLedgerFiles(directory));
-  for (const std::string& path : paths) {
-    std::ifstream file(path);
-    std::string header;
-    file >> header;
-    for (WriteCounts* total : {&ledger.status_updates, &ledger.hot_row_updates, &ledger.restocks}) {
-      if (total == &ledger.restocks && header == kHeaderWithoutRestocks) break;
-      WriteCounts counts;
-      file >> counts.acknowledged >> counts.unknown;
-      total->acknowledged += counts.acknowledged;
-      total->unknown += counts.unknown;
-    }
-    bool is_valid = file && (header == kHeader || header == kHeaderWithoutRestocks);
-    for (char outcome = 0; is_valid && file >> outcome;) {
-      Payment& payment = ledger.payments.emplace_back();
-      payment.outcome = static_cast<Outcome>(outcome);
-      is_valid =
-          static_cast<bool>(file >> payment.customer_id >> payment.order_id >> payment.cents);
-    }
-    if (!is_valid) return MakeError(errors::kCorruption, "{} is not a complete ledger", path);
-  }
-  return ledger;
-}
-
 Status Ledger::Clear(const std::string& directory) {
   io::LinuxDisk disk;
   TL_RETURN_IF_ERROR(disk.CreateDirectories(directory));
   TL_ASSIGN_OR_RETURN(const auto paths, ListLedgerFiles(directory));
   for (const std::string& path : paths) TL_RETURN_IF_ERROR(disk.RemoveFile(path));
   return OkStatus();
+}
+
+StatusOr<LedgerReader> LedgerReader::Open(const std::string& directory) {
+  LedgerReader reader;
+  TL_ASSIGN_OR_RETURN(reader.unread_paths_, ListLedgerFiles(directory));
+  return reader;
+}
+
+StatusOr<std::vector<Ledger::Payment>> LedgerReader::ReadPayments(size_t max_count) {
+  std::vector<Ledger::Payment> payments;
+  while (payments.size() < max_count) {
+    const bool has_payment = file_.is_open() && !(file_ >> std::ws).eof();
+    if (!has_payment && unread_paths_.empty()) break;
+    if (!(has_payment ? ReadPayment(payments.emplace_back()) : OpenNextFile())) {
+      return MakeError(errors::kCorruption, "{} is not a complete ledger", path_);
+    }
+  }
+  return payments;
+}
+
+bool LedgerReader::OpenNextFile() {
+  path_ = std::move(unread_paths_.back());
+  unread_paths_.pop_back();
+  file_ = std::ifstream(path_);
+  std::string header;
+  file_ >> header;
+  CountedWrites writes;
+  for (const auto kind : kWriteKinds) {
+    if (kind == &CountedWrites::restocks && header == kHeaderWithoutRestocks) break;
+    file_ >> (writes.*kind).acknowledged >> (writes.*kind).unknown;
+  }
+  counted_writes_ += writes;
+  return file_ && (header == kHeader || header == kHeaderWithoutRestocks);
+}
+
+bool LedgerReader::ReadPayment(Ledger::Payment& payment) {
+  payment.outcome = static_cast<Outcome>(file_.get());
+  return static_cast<bool>(file_ >> payment.customer_id >> payment.order_id >> payment.cents);
 }
 
 }  // namespace twinleaf::bench

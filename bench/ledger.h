@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <fstream>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 
@@ -15,6 +17,15 @@ enum class Outcome : char { kAcknowledged = 'A', kRefused = 'R', kUnknown = 'U' 
 struct WriteCounts {
   int64_t acknowledged = 0;
   int64_t unknown = 0;
+};
+
+// The autocommit writes, of which only the number can be checked.
+struct CountedWrites {
+  CountedWrites& operator+=(const CountedWrites& other);
+
+  WriteCounts status_updates;
+  WriteCounts hot_row_updates;
+  WriteCounts restocks;
 };
 
 // What clients were told about their writes. `verify` holds the database against it.
@@ -29,16 +40,33 @@ struct Ledger {
   // Adds a file with a unique name to `directory`.
   Status Save(const std::string& directory) const;
 
-  // Merges all files of `directory`.
-  static StatusOr<Ledger> Load(const std::string& directory);
-
   // Removes the ledger files of `directory`, and creates the directory if it is missing.
   static Status Clear(const std::string& directory);
 
   std::deque<Payment> payments;
-  WriteCounts status_updates;
-  WriteCounts hot_row_updates;
-  WriteCounts restocks;
+  CountedWrites counted_writes;
+};
+
+// Reads all ledger files of a directory in constant memory.
+class LedgerReader {
+ public:
+  static StatusOr<LedgerReader> Open(const std::string& directory);
+
+  // Returns the next `max_count` payments, or fewer at the end of the last file.
+  StatusOr<std::vector<Ledger::Payment>> ReadPayments(size_t max_count);
+
+  // The sum over the files that were read so far.
+  const CountedWrites& counted_writes() const { return counted_writes_; }
+
+ private:
+  // Return false if the file is malformed.
+  bool OpenNextFile();
+  bool ReadPayment(Ledger::Payment& payment);
+
+  std::vector<std::string> unread_paths_;
+  std::string path_;
+  std::ifstream file_;
+  CountedWrites counted_writes_;
 };
 
 }  // namespace twinleaf::bench

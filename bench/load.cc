@@ -1,4 +1,4 @@
-#include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <string>
 #include <vector>
@@ -8,6 +8,7 @@
 #include "bench/dataset.h"
 #include "bench/fibers.h"
 #include "bench/ledger.h"
+#include "bench/parallel_task.h"
 #include "bench/sql_connection.h"
 #include "io/fiber.h"
 
@@ -57,14 +58,14 @@ class Insert {
     fmt::format_to(std::back_inserter(sql_), format, std::forward<Values>(values)...);
   }
 
-  // Adds the number of rows to `loaded_row_count`.
-  Status Execute(SqlConnection& connection, int64_t& loaded_row_count) const {
+  int64_t row_count() const { return row_count_; }
+
+  Status Execute(SqlConnection& connection) const {
     Status status = connection.ExecuteText(sql_).status();
     for (int i = 1; i < kMaxAttemptCount && HasErrorCode(status, errors::kRetryable); ++i) {
       io::SleepFiber(kRetryDelay);
       status = connection.ExecuteText(sql_).status();
     }
-    loaded_row_count += row_count_;
     return status;
   }
 
@@ -73,15 +74,15 @@ class Insert {
   int64_t row_count_ = 0;
 };
 
-// Loads the customers and the items whose ids are from `first_id` to `last_id`.
-Status LoadBatch(SqlConnection& connection, const Dataset& dataset, int64_t first_id,
-                 int64_t last_id, int64_t& loaded_row_count) {
+// Loads the customers and the items of `range`, and adds the number of rows to `loaded_row_count`.
+Status LoadBatch(SqlConnection& connection, const Dataset& dataset, IdRange range,
+                 std::atomic<int64_t>& loaded_row_count) {
   Insert customers("customers");
   Insert inventory("inventory");
   Insert orders("orders");
   Insert lines("order_lines");
   Insert payments("payments");
-  for (int64_t id = first_id; id <= last_id; ++id) {
+  for (int64_t id = range.first_id; id <= range.last_id; ++id) {
     customers.AddRow("({},'{}','{}')", id, Dataset::GetCustomerName(id),
                      Dataset::GetCustomerEmail(id));
     inventory.AddRow("({},{},'{}',{},{},0)", id, Dataset::GetItemCategory(id),
@@ -97,12 +98,13 @@ Status LoadBatch(SqlConnection& connection, const Dataset& dataset, int64_t firs
     }
   }
   for (const Insert* insert : {&customers, &inventory, &orders, &lines, &payments}) {
-    TL_RETURN_IF_ERROR(insert->Execute(connection, loaded_row_count));
+    TL_RETURN_IF_ERROR(insert->Execute(connection));
+    loaded_row_count += insert->row_count();
   }
   return OkStatus();
 }
 
-Status CreateSchema(const Options& options, io::EventLoop* loop, int64_t& loaded_row_count) {
+Status CreateSchema(const Options& options, io::EventLoop* loop) {
   const auto connection = CreateConnection(options, loop);
   TL_RETURN_IF_ERROR(connection->Open(options.hosts.front(), ""));
   for (const char* command : {"DROP DATABASE IF EXISTS ", "CREATE DATABASE "}) {
@@ -116,31 +118,30 @@ Status CreateSchema(const Options& options, io::EventLoop* loop, int64_t& loaded
   for (int64_t id = 1; id <= kCategoryCount; ++id) {
     categories.AddRow("({},'{}')", id, Dataset::GetCategoryName(id));
   }
-  return categories.Execute(*connection, loaded_row_count);
+  return categories.Execute(*connection);
 }
 
 }  // namespace
+
+Status CreateMarketplace(const Options& options) {
+  return RunOnFiber(
+      [&](const io::Environment& environment) { return CreateSchema(options, environment.loop); });
+}
 
 Status LoadMarketplace(const Options& options) {
   TL_RETURN_IF_ERROR(Ledger::Clear(options.ledger_directory));
   const Dataset dataset(options.scale);
   const auto start_time = std::chrono::steady_clock::now();
-  int64_t row_count = 0;
-  int64_t next_id = 1;
-  TL_RETURN_IF_ERROR(RunOnFiber([&](const io::Environment& environment) {
-    TL_RETURN_IF_ERROR(CreateSchema(options, environment.loop, row_count));
-    return RunConcurrently(environment.loop, options.connection_count, [&](size_t index) {
-      const auto connection = CreateConnection(options, environment.loop);
-      TL_RETURN_IF_ERROR(
-          connection->Open(options.hosts[index % options.hosts.size()], options.database));
-      while (next_id <= dataset.customer_count()) {
-        const int64_t first_id = std::exchange(next_id, next_id + kKeysPerBatch);
-        TL_RETURN_IF_ERROR(LoadBatch(*connection, dataset, first_id,
-                                     std::min(next_id - 1, dataset.customer_count()), row_count));
-      }
-      return OkStatus();
-    });
-  }));
+  std::atomic<int64_t> loaded_row_count = 0;
+  if (options.instance_count == 1) {
+    TL_RETURN_IF_ERROR(CreateMarketplace(options));
+    loaded_row_count = kCategoryCount;
+  }
+  TL_RETURN_IF_ERROR(
+      ForEachIdRange(options, kKeysPerBatch, [&](SqlConnection& connection, IdRange range) {
+        return LoadBatch(connection, dataset, range, loaded_row_count);
+      }));
+  const int64_t row_count = loaded_row_count;
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   if (options.prints_json) {
     fmt::print("{{\"row_count\": {}, \"seconds\": {:.3f}}}\n", row_count, elapsed.count());

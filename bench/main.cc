@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "bench/commands.h"
 #include "io/linux/process_limits.h"
@@ -63,10 +64,15 @@ void AddOptions(CLI::App& command, Options& options) {
   command.add_option("--checkout-zipf", options.checkout_zipf_exponent, "The skew of bought items")
       ->check(CLI::NonNegativeNumber);
   command.add_option("--retries", options.retry_count, "Immediate retries after error 1213");
-  command.add_option("--processes", options.process_count, "Worker processes; 0 chooses a count")
+  command
+      .add_option("--processes", options.process_count,
+                  "Worker processes or threads; 0 chooses a count")
       ->check(CLI::Range(0U, kMaxProcessCount));
   command.add_option("--instance", options.instance, "Distinct for programs that run at one time")
       ->check(CLI::Range(0U, kMaxInstanceCount - 1));
+  command
+      .add_option("--instances", options.instance_count, "Programs that share `load` or `verify`")
+      ->check(CLI::Range(1U, kMaxInstanceCount));
 }
 
 }  // namespace
@@ -82,10 +88,19 @@ int main(int argc, char** argv) {
   CLI::App* marketplace =
       app.add_subcommand("marketplace", "Reads, updates, checkouts and dashboards")
           ->require_subcommand(1);
+  CLI::App* create =
+      marketplace->add_subcommand("create", "Create the database, for a load by several instances");
   CLI::App* load = marketplace->add_subcommand("load", "Create the database and its initial data");
   CLI::App* run = marketplace->add_subcommand("run", "Run the workload and check its answers");
   CLI::App* verify = marketplace->add_subcommand("verify", "Check the data against the ledger");
-  for (CLI::App* command : {load, run, verify}) bench::AddOptions(*command, options);
+  for (CLI::App* command : {create, load, run, verify}) bench::AddOptions(*command, options);
+  CLI::App* merge =
+      marketplace->add_subcommand("merge", "Complete a verification by several instances");
+  std::vector<std::string> report_paths;
+  merge->add_option("reports", report_paths, "The output of each `verify`")
+      ->required()
+      ->check(CLI::ExistingFile);
+  merge->add_flag("--json", options.prints_json, "Print the result as JSON");
   CLI11_PARSE(app, argc, argv);
   if (run->parsed() && run->count("--connections") == 0) {
     // Enough for an open loop whose statements take 20 ms.
@@ -93,9 +108,12 @@ int main(int argc, char** argv) {
         std::clamp<double>(options.rate * 0.02, options.connection_count, 25'000));
   }
 
-  const twinleaf::Status status = load->parsed()  ? LoadMarketplace(options)
-                                  : run->parsed() ? RunMarketplace(options)
-                                                  : VerifyMarketplace(options);
+  const twinleaf::Status status =
+      create->parsed()  ? CreateMarketplace(options)
+      : merge->parsed() ? bench::MergeVerificationReports(report_paths, options.prints_json)
+      : load->parsed()  ? LoadMarketplace(options)
+      : run->parsed()   ? RunMarketplace(options)
+                        : VerifyMarketplace(options);
   if (status.ok()) return EXIT_SUCCESS;
   fmt::print(stderr, "twinleaf-bench: {}\n", twinleaf::GetMessage(status));
   return EXIT_FAILURE;

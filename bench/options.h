@@ -32,6 +32,8 @@ struct Options {
   uint32_t process_count = 0;
   // Distinguishes programs that drive one database at the same time, on several machines.
   uint32_t instance = 0;
+  // The number of programs that share a load or a verification.
+  uint32_t instance_count = 1;
   uint64_t seed = 1;
   std::string ledger_directory = "twinleaf-bench-ledger";
   bool prints_json = false;

@@ -1,7 +1,10 @@
 """Reads the resource use of server processes from /proc."""
 
+import contextlib
 import os
 import re
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 
@@ -19,6 +22,16 @@ def read_cpu_seconds(pid: int) -> float:
                 return own_seconds + child_seconds
     except OSError:
         return 0
+
+
+def read_thread_nanoseconds(pids: Iterable[int]) -> Counter[str]:
+    """Returns the CPU time of the running threads, by their name without its number."""
+    times: Counter[str] = Counter()
+    for task in (task for pid in pids for task in Path(f"/proc/{pid}/task").iterdir()):
+        with contextlib.suppress(OSError):
+            name = (task / "comm").read_text().rstrip("-0123456789\n")
+            times[name] += int((task / "schedstat").read_text().split()[0])
+    return times
 
 
 def read_memory_bytes(pid: int, field: str) -> int:

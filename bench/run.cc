@@ -62,6 +62,16 @@ Json DescribeInterval(const Totals& totals, double seconds) {
   return result;
 }
 
+Json CountErrorsByPartition(std::span<const Counters> workers) {
+  Json counts = Json::object();
+  for (size_t partition = 0; partition <= kNoPartition; ++partition) {
+    uint64_t count = 0;
+    for (const Counters& counters : workers) count += counters.GetErrorCount(partition);
+    if (count > 0) counts[partition == kNoPartition ? "none" : std::to_string(partition)] = count;
+  }
+  return counts;
+}
+
 std::string FormatErrors(const Json& interval) {
   std::string text;
   for (const auto& [name, count] : interval["errors"].items()) {
@@ -83,13 +93,12 @@ void PrintReport(const Json& report) {
              FormatErrors(report));
 }
 
-void StartWorker(const Options& options, uint32_t index, KeyDistributions& keys,
-                 SharedState& shared) {
+void StartWorker(const Options& options, uint32_t index, SharedState& shared) {
   const pid_t pid = fork();
   TL_CHECK(pid >= 0, "fork failed with errno {}", errno);
   if (pid > 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const Status status = RunWorker(options, index, keys, shared);
+  const Status status = RunWorker(options, index, shared);
   if (!status.ok()) fmt::print(stderr, "worker {}: {}\n", index, GetMessage(status));
   std::_Exit(status.ok() ? EXIT_SUCCESS : EXIT_FAILURE);
 }
@@ -119,10 +128,9 @@ Status RunMarketplace(Options options) {
   options.process_count =
       std::min({options.process_count, options.connection_count, kMaxProcessCount});
   SharedState shared(options);
-  KeyDistributions keys(options);
   std::signal(SIGINT, [](int) { is_interrupted = true; });
   for (uint32_t index = 0; index < options.process_count; ++index)
-    StartWorker(options, index, keys, shared);
+    StartWorker(options, index, shared);
   SharedState::Control& control = shared.control[0];
   TL_RETURN_IF_ERROR(WaitForConnections(options, control));
   fmt::print(stderr, "{} connections in {} processes\n", options.connection_count,
@@ -157,8 +165,10 @@ Status RunMarketplace(Options options) {
   const Totals totals(shared.counters);
   const double seconds = std::max<double>(1, second - std::min(second, options.warmup_seconds));
   Json report = DescribeInterval(totals - after_warmup, seconds);
-  report.update(
-      {{"seconds", seconds}, {"start_unix_time", start_wall_time.count()}, {"timeline", timeline}});
+  report.update({{"seconds", seconds},
+                 {"start_unix_time", start_wall_time.count()},
+                 {"timeline", timeline},
+                 {"retryable_errors_by_partition", CountErrorsByPartition(shared.counters)}});
   options.prints_json ? fmt::print("{}\n", report.dump()) : PrintReport(report);
   TL_RETURN_IF_ERROR(status);
   if (const uint64_t count = totals.GetCount(Event::kWrongAnswer)) {

@@ -1,6 +1,7 @@
 #include "bench/statistics.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <numeric>
 
@@ -20,6 +21,15 @@ void Counters::RecordLatency(LatencyKind kind, Duration latency) {
 
 void Counters::RecordEvent(Event event, uint64_t count) {
   values_[kFirstEventIndex + static_cast<size_t>(event)] += count;
+}
+
+void Counters::RecordErrorPartition(std::string_view message) {
+  constexpr std::string_view kPrefix = "partition ";
+  size_t partition = kNoPartition;
+  if (const size_t offset = message.find(kPrefix); offset != std::string_view::npos) {
+    std::from_chars(message.begin() + offset + kPrefix.size(), message.end(), partition);
+  }
+  ++error_counts_[std::min(partition, kNoPartition)];
 }
 
 Totals::Totals(std::span<const Counters> workers) : values_(Counters::kValueCount) {

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/check.h"
@@ -51,11 +52,17 @@ inline constexpr std::array kEventNames = {"retryable", "outcome_unknown", "conn
 // Bucket `i` holds latencies up to 1.02 to the power of `i` microseconds.
 inline constexpr size_t kBucketCount = 1024;
 
+// Stands for an error that names no partition. It is above every partition id.
+inline constexpr size_t kNoPartition = 16384;
+
 // The counters of one worker process. One process writes them, and another reads them meanwhile.
 class Counters {
  public:
   void RecordLatency(LatencyKind kind, Duration latency);
   void RecordEvent(Event event, uint64_t count = 1);
+  // Adds a retryable error to the count of the partition that its `message` names.
+  void RecordErrorPartition(std::string_view message);
+  uint32_t GetErrorCount(size_t partition) const { return error_counts_[partition]; }
 
  private:
   friend class Totals;
@@ -64,6 +71,7 @@ class Counters {
   static constexpr size_t kValueCount = kFirstEventIndex + kEventNames.size();
 
   std::array<std::atomic<uint64_t>, kValueCount> values_;
+  std::array<std::atomic<uint32_t>, kNoPartition + 1> error_counts_;
 };
 
 // The sum of all workers' counters at one time, or the difference of two such sums.

@@ -114,14 +114,14 @@ class ConnectionPool {
 
 class Worker {
  public:
-  Worker(const Options& options, uint32_t index, KeyDistributions& keys, SharedState& shared,
+  Worker(const Options& options, uint32_t index, SharedState& shared,
          const io::Environment& environment)
       : options_(options),
         index_(index),
         control_(shared.control[0]),
         counters_(shared.counters[index]),
         clock_(*environment.clock),
-        workload_(options, index, environment.clock, &keys, shared.histories, &counters_),
+        workload_(options, index, environment.clock, shared.histories, &counters_),
         pool_(options, environment, &workload_),
         dashboard_pool_(options, environment, &workload_) {}
 
@@ -213,10 +213,9 @@ class Worker {
 
 }  // namespace
 
-Status RunWorker(const Options& options, uint32_t worker_index, KeyDistributions& keys,
-                 SharedState& shared) {
+Status RunWorker(const Options& options, uint32_t worker_index, SharedState& shared) {
   return RunOnFiber([&](const io::Environment& environment) {
-    return Worker(options, worker_index, keys, shared, environment).Run();
+    return Worker(options, worker_index, shared, environment).Run();
   });
 }
 

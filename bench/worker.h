@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_BENCH_WORKER_H_
 #define TWINLEAF_BENCH_WORKER_H_
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -20,7 +21,8 @@ struct SharedState {
   };
 
   explicit SharedState(const Options& options)
-      : counters(options.process_count), histories(Dataset(options.scale).customer_count() + 1) {}
+      : counters(options.process_count),
+        histories(std::min(Dataset(options.scale).customer_count(), kMaxHistoryCount)) {}
 
   SharedArray<Control> control{1};
   SharedArray<Counters> counters;
@@ -29,8 +31,7 @@ struct SharedState {
 
 // Runs one worker's share of the connections and of the rate while the phase is kRunning, and then
 // saves its ledger. Blocks.
-Status RunWorker(const Options& options, uint32_t worker_index, KeyDistributions& keys,
-                 SharedState& shared);
+Status RunWorker(const Options& options, uint32_t worker_index, SharedState& shared);
 
 }  // namespace twinleaf::bench
 

@@ -4,7 +4,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <cmath>
 #include <cstdlib>
 #include <numeric>
 #include <vector>
@@ -59,25 +58,14 @@ Outcome GetOutcome(const SqlConnection& connection, const Status& status) {
 
 }  // namespace
 
-ZipfKeys::ZipfKeys(int64_t count, double exponent) : count_(count) {
-  std::vector<double> weights(count);
-  for (int64_t rank = 0; rank < count; ++rank) weights[rank] = std::pow(rank + 1, -exponent);
-  ranks_ = std::discrete_distribution<int64_t>(weights.begin(), weights.end());
-}
-
-int64_t ZipfKeys::DrawId(std::mt19937_64& random) {
-  // A prime above every count, so the multiplication permutes the ranks.
-  constexpr int64_t kMultiplier = 2654435761;
-  return ranks_(random) * kMultiplier % count_ + 1;
-}
-
 Workload::Workload(const Options& options, uint32_t worker_index, const io::Clock* clock,
-                   KeyDistributions* keys, std::span<CustomerHistory> histories, Counters* counters)
+                   std::span<CustomerHistory> histories, Counters* counters)
     : options_(options),
       dataset_(options.scale),
       worker_index_(options.instance * kMaxProcessCount + worker_index),
       clock_(clock),
-      keys_(keys),
+      general_keys_(dataset_.customer_count(), options.zipf_exponent),
+      bought_items_(dataset_.item_count(), options.checkout_zipf_exponent),
       histories_(histories),
       counters_(counters),
       random_(options.seed * kMaxInstanceCount * kMaxProcessCount + worker_index_),
@@ -90,9 +78,11 @@ double Workload::GetStatementsPerOperation() const {
 }
 
 Workload::Operation Workload::DrawOperation(MonotonicTime scheduled_time) {
+  const int64_t customer_rank = general_keys_.DrawRank(random_);
   Operation operation{.kind = static_cast<Kind>(kinds_(random_)),
                       .scheduled_time = scheduled_time,
-                      .customer_id = keys_->general.DrawId(random_),
+                      .customer_rank = customer_rank,
+                      .customer_id = general_keys_.GetId(customer_rank),
                       .item_id = kHotItemId,
                       .small_number = static_cast<int64_t>(random_() % kInitialOrderCount) + 1};
   if (options_.mix == Mix::kSale ||
@@ -104,7 +94,7 @@ Workload::Operation Workload::DrawOperation(MonotonicTime scheduled_time) {
   } else if (options_.mix != Mix::kMarketplace) {
     operation.kind = options_.mix == Mix::kHotRow ? Kind::kHotRowUpdate : Kind::kCheckout;
   } else if (operation.kind == Kind::kItemRead || operation.kind == Kind::kCheckout) {
-    ZipfKeys& items = operation.kind == Kind::kCheckout ? keys_->bought_items : keys_->general;
+    const ZipfKeys& items = operation.kind == Kind::kCheckout ? bought_items_ : general_keys_;
     operation.item_id = items.DrawId(random_);
     if (operation.kind == Kind::kCheckout &&
         std::bernoulli_distribution(kSecondItemProbability)(random_)) {
@@ -125,8 +115,12 @@ Workload::Operation Workload::DrawDashboard(MonotonicTime scheduled_time) {
 }
 
 void Workload::Run(SqlConnection& connection, const Operation& operation) {
+  CustomerHistory empty_history{};
+  CustomerHistory& history = operation.customer_rank < std::ssize(histories_)
+                                 ? histories_[operation.customer_rank]
+                                 : empty_history;
   for (uint32_t retry_index = 0; retry_index <= options_.retry_count; ++retry_index) {
-    Attempt attempt{connection, operation.scheduled_time};
+    Attempt attempt{connection, operation.scheduled_time, history};
     const Status status = RunAttempt(attempt, operation);
     if (status.ok()) return;
     RecordFailure(connection, status);
@@ -150,11 +144,11 @@ Status Workload::RunAttempt(Attempt& attempt, const Operation& operation) {
       return CheckOut(attempt, operation);
     case Kind::kHotRowUpdate:
       return WriteCounted(
-          attempt, ledger_.hot_row_updates,
+          attempt, ledger_.counted_writes.hot_row_updates,
           "UPDATE inventory SET promotion_units = promotion_units - 1 WHERE item_id = ?",
           {operation.item_id});
     case Kind::kRestock:
-      return WriteCounted(attempt, ledger_.restocks,
+      return WriteCounted(attempt, ledger_.counted_writes.restocks,
                           "UPDATE inventory SET stock = stock + ? WHERE item_id = ?",
                           {kRestockUnitCount, operation.item_id});
     case Kind::kCategoryDashboard:
@@ -195,7 +189,7 @@ Status Workload::ReadItem(Attempt& attempt, const Operation& operation) {
 Status Workload::ReadOrder(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.customer_id;
   const int64_t order_id = operation.small_number;
-  const int64_t min_revision = histories_[id].status_update_counts[order_id - 1];
+  const int64_t min_revision = attempt.history.status_update_counts[order_id - 1];
   TL_ASSIGN_OR_RETURN(
       const QueryResult result,
       Execute(attempt, LatencyKind::kRead,
@@ -209,7 +203,7 @@ Status Workload::ReadOrder(Attempt& attempt, const Operation& operation) {
 
 Status Workload::ReadOrderHistory(Attempt& attempt, const Operation& operation) {
   const int64_t id = operation.customer_id;
-  const int64_t min_order_id = histories_[id].highest_order_id;
+  const int64_t min_order_id = attempt.history.highest_order_id;
   TL_ASSIGN_OR_RETURN(const QueryResult result,
                       Execute(attempt, LatencyKind::kRead,
                               "SELECT order_id, status, total FROM orders WHERE customer_id = ? "
@@ -228,11 +222,11 @@ Status Workload::ReadOrderHistory(Attempt& attempt, const Operation& operation) 
 
 Status Workload::UpdateStatus(Attempt& attempt, const Operation& operation) {
   TL_RETURN_IF_ERROR(WriteCounted(
-      attempt, ledger_.status_updates,
+      attempt, ledger_.counted_writes.status_updates,
       "UPDATE orders SET status = ?, revision = revision + 1 WHERE customer_id = ? AND order_id = "
       "?",
       {kStatuses[random_() % kStatuses.size()], operation.customer_id, operation.small_number}));
-  ++histories_[operation.customer_id].status_update_counts[operation.small_number - 1];
+  ++attempt.history.status_update_counts[operation.small_number - 1];
   return OkStatus();
 }
 
@@ -252,7 +246,7 @@ Status Workload::CheckOut(Attempt& attempt, const Operation& operation) {
   const MonotonicTime now = clock_->GetMonotonicTime();
   counters_->RecordLatency(LatencyKind::kWrite, now - attempt.start_time);
   counters_->RecordLatency(LatencyKind::kCheckout, now - operation.scheduled_time);
-  std::atomic<int64_t>& highest_id = histories_[operation.customer_id].highest_order_id;
+  std::atomic<int64_t>& highest_id = attempt.history.highest_order_id;
   for (int64_t id = highest_id; id < payment.order_id;) {
     if (highest_id.compare_exchange_weak(id, payment.order_id)) break;
   }
@@ -381,6 +375,7 @@ void Workload::RecordFailure(const SqlConnection& connection, const Status& stat
     event = Event::kSoldOut;
   } else if (code == errors::kRetryable) {
     event = Event::kRetryableError;
+    counters_->RecordErrorPartition(GetMessage(status));
   } else if (code.sql_state == errors::kOutcomeUnknown.sql_state) {
     event = Event::kUnknownOutcome;
   } else if (!connection.IsOpen()) {

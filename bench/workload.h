@@ -13,6 +13,7 @@
 #include "bench/options.h"
 #include "bench/sql_connection.h"
 #include "bench/statistics.h"
+#include "bench/zipf_keys.h"
 #include "io/clock.h"
 
 namespace twinleaf::bench {
@@ -24,26 +25,8 @@ struct CustomerHistory {
   std::array<std::atomic<int64_t>, kInitialOrderCount> status_update_counts;
 };
 
-// Draws ranks from 0 to `count`, exclusive, with probabilities that fall as 1 / rank^`exponent`,
-// and scatters them over the ids from 1 to `count`.
-class ZipfKeys {
- public:
-  ZipfKeys(int64_t count, double exponent);
-  int64_t DrawId(std::mt19937_64& random);
-
- private:
-  int64_t count_;
-  std::discrete_distribution<int64_t> ranks_;
-};
-
-struct KeyDistributions {
-  explicit KeyDistributions(const Options& options)
-      : general(Dataset(options.scale).customer_count(), options.zipf_exponent),
-        bought_items(Dataset(options.scale).item_count(), options.checkout_zipf_exponent) {}
-
-  ZipfKeys general;
-  ZipfKeys bought_items;
-};
+// Only this many of the busiest customers have a history, which bounds the memory of a run.
+inline constexpr int64_t kMaxHistoryCount = 8'000'000;
 
 // The marketplace's operations for one worker process: draws them, runs them on the current fiber,
 // checks their answers and records their latencies and outcomes.
@@ -67,6 +50,7 @@ class Workload {
     Kind kind;
     // Latency counts from here.
     MonotonicTime scheduled_time;
+    int64_t customer_rank;
     int64_t customer_id;
     int64_t item_id;
     // The second item of a checkout, or zero.
@@ -75,9 +59,9 @@ class Workload {
     int64_t small_number;
   };
 
-  // The pointers must outlive the workload. `histories` is indexed by customer id.
+  // The pointers must outlive the workload. `histories` is indexed by customer rank.
   Workload(const Options& options, uint32_t worker_index, const io::Clock* clock,
-           KeyDistributions* keys, std::span<CustomerHistory> histories, Counters* counters);
+           std::span<CustomerHistory> histories, Counters* counters);
 
   // BEGIN and dashboards are not counted as statements; COMMIT is.
   double GetStatementsPerOperation() const;
@@ -92,10 +76,11 @@ class Workload {
   const Ledger& ledger() const { return ledger_; }
 
  private:
-  // The connection of one attempt, and the time from which its next statement's latency counts.
+  // The latency of an attempt's next statement counts from `start_time`.
   struct Attempt {
     SqlConnection& connection;
     MonotonicTime start_time;
+    CustomerHistory& history;
   };
 
   Status RunAttempt(Attempt& attempt, const Operation& operation);
@@ -125,7 +110,8 @@ class Workload {
   const Dataset dataset_;
   const uint32_t worker_index_;
   const io::Clock* clock_;
-  KeyDistributions* keys_;
+  const ZipfKeys general_keys_;
+  const ZipfKeys bought_items_;
   std::span<CustomerHistory> histories_;
   Counters* counters_;
   std::mt19937_64 random_;

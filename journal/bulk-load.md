@@ -108,3 +108,11 @@ simulator's workload has no such load.
   task after that error, so the load hung. It is now error 1020.
 - RocksDB 7.8's per-prefix memtable insertion hint, meant to speed up loads, aborted every leaf: a
   range deletion with the same prefix reuses the hint in another skip list.
+
+## The order of partitions in a large cluster
+
+A file of a million rows loaded at 685,000 rows/s on 20 leaf machines, and at 263,000 on 200. Each step
+visited the partitions by id, which alternates among the pairs, so each of a batch's 3,200 runs had
+its own send and sync. Visiting up to 16 partitions of one shard together halved the CPU time of 203
+nodes on one busy machine, from 152-177 s to 80-95 s, and raised 62-83k rows/s to 121-196k. The two
+builds ran alternately, three times each. Small clusters keep the old order.

@@ -128,6 +128,22 @@ of the primary key under writes; and large loads that violate constraints.
 `RandomFaultTest` runs 30 seeds by default, which is too few for such races: they appeared once in 400
 and once in 3,200 seeds. After both fixes, seeds 10,000 to 18,399 passed. Run that many before a release.
 
+## New code against the documentation of its dependencies
+
+Read against Debian 12's manual pages and headers. Neither of the first two findings was reproduced, so they have no test.
+
+| Finding | Outcome |
+|---|---|
+| `io_uring_enter(2)` returns `EAGAIN` when the kernel lacks memory. The log's writer then ended the process | It submits again |
+| A signal can end the wait for completions, after which the file reader's destructor freed buffers that were still being read into | It waits again |
+| `UnsafeArenaAddAllocated` asks for an element of the same arena, but cluster maps share partitions across arenas | Kept. In Protobuf 3.21 a field in an arena never deletes its elements, the map holds their owner, and a changed partition is copied first. Check it when Protobuf is upgraded |
+| `sched_yield(2)` is meant for real-time policies | Kept; [measured](busy-polling.md), and only speed depends on it |
+| If `preadv2` refuses `RWF_NOWAIT`, every uncached read goes to a worker | Kept; it is only slower |
+
+No mismatch: short and empty reads with `RWF_NOWAIT`, alignment for `O_DIRECT`, `sync_file_range`, `EINTR` of epoll,
+`getaddrinfo`, `/proc/self/cgroup`, large affinity masks, zstd's prefixes, window and error values, LZ4's bounds,
+jemalloc's controls, and spdlog's copied messages. The calls of OpenSSL have not changed.
+
 ## What remains
 
 - A cursor does not spill to disk.

@@ -56,7 +56,8 @@ three flaws, which were found by reading the code and fixed together.
   Now the leaf thread learns, from 8 commits through any aggregator, and transactions that already wait
   switch within 128 ms.
 - Admission visited every holder. The lock now keeps sums and bounds for each field.
-- A waiter sent a deadlock probe to every holder. It now probes the oldest 8, and two holders that both
+- A waiter sent a deadlock probe to every holder. Probing only the oldest 8 let idle holders hide a deadlock, so
+  the waiters of a lock now share 1,024 probes, with at least 8 each. Two holders that both
   wait for their own lock are resolved without a probe.
 
 A row whose queue has had over 512 waiters for a second also refuses further ones, so that it cannot take
@@ -83,5 +84,20 @@ one pair on 8 cores, three alternating runs; a proxy added about 14 ms to the cl
 | 256 connections in a closed loop, no delay: answers per second | 820 to 1,520 | 8,000 to 8,640 |
 | The same with `--mix hot-item` | 7,200 to 8,030 | 7,350 to 8,100 |
 
-With the delay, the checkout p99 was still 1.0 to 1.2 s. Each run began with an untrained history, which is
-the likely cause; it was not measured separately.
+With the delay, the checkout p99 was still 1.0 to 1.2 s. The guess was the untrained history, but trained runs had 0.5 s too, so the two are given separately.
+
+A restock was an autocommit statement, and so took the exclusive lock: it waited for all buyers and kept new ones out. It now shares a row that is
+shared already. And a queue of 64 ends the training after one commit. Checkout p99 at 2,000 a second, three alternating runs on 8 cores, each with 14 ms
+to the clients and with 14 ms to the leaves:
+
+| History | Before | After |
+|---|---|---|
+| Untrained | 0.91 to 1.28 s | 0.19 to 0.68 s, median 0.24 |
+| Trained, which shows the first change alone | 0.46 to 0.56 s | 0.20 to 0.36 s |
+| `--mix hot-item` | 0.14 to 0.29 s | 0.14 to 0.27 s |
+
+## Schema changes
+
+A schema change can turn a transaction's second increment into an ordinary write. All sharers of its first row then asked for the exclusive lock,
+and deadlocked, in 3 of 24 seeds of a test. Exempting only changes of one row left 17 of 100. Now no write settles the increments once the catalog has changed, and
+the leaf locks those that it reads: none in 100.

@@ -72,3 +72,19 @@ Each cause of refusal is now counted and logged. `bench.cascade` on 8 cores, whi
 three alternating runs: the survivor served 72, 81 and 98% of one leaf's capacity before, and 77, 90 and 86%
 after, with a p99 of 74 to 112 ms and 82 to 105 ms. No `verify` was refused. One run after the change logged
 three leaf failures for two kills; its logs were not kept.
+
+## A limit that sustained itself
+
+At 1.2M statements/s with round trips of 25 to 50 ms, the two busiest leaves shed 1,000 to 2,300 statements a second for up to 27 s, at about 65% CPU. That resembles
+the earlier incident. A limit needed a delay of 30 ms to start, but then aimed at 11 ms, so a load with delays between the two kept it. And it fell in proportion to the delay,
+although most requests in flight were on the network.
+
+The target is now 11 ms only while over a quarter of the statements is shed, a cut removes only the queue's excess, and an iteration with few requests starts no limit.
+These have unit tests only: pausing a leaf for 20 to 35 ms at a time, behind a relay of 20 ms, gave no lasting refusals, even on 0.2.0.
+
+A scan was refused for 0.5 s after the last shedding, which would explain the refused `verify`. It now waits, and fails only if the shedding goes on. Other statements
+wait for one reply. A bound of 200 ms for that raised the cascade's p99 from 62-77 to 90-114 ms, so it is 40 ms. On 8 cores, where little is shed, two final runs served
+74 and 111% of one leaf's capacity, with a p99 of 70 and 56 ms. None of 15 runs had a false failover or a refused `verify`.
+
+96 clients that each inserted 4,000 rows did cause one. No single run was long enough to yield, so all shared one iteration. Such calls now wait for their first turn.
+Point traffic beside them went from 10,000 to 15,000 errors in 10 s to none in three runs, with a read p99 of 0.19 to 0.25 s. One run on a busy machine still had 7,300.

@@ -59,9 +59,19 @@ at those moments. Nothing was demoted.
 The first thresholds, 30 ms for 1 s, missed the 5 s in the simulator for a node that runs 3 ms in every
 100, and for the flapping one: two pauses of 1 s give a mean of only about 30 ms.
 
+## Links, reads and a real IOPS limit
+
+A link is compared with its own shortest round trip, because a partner can be in another site. The median missed packet
+loss, which delays only some heartbeats, so the second highest of twenty counts too. With 10 or 20% loss, five runs demoted the leaf after
+3.3 to 9.8 s; before, the master gave up both partners in turn. Reads have a standing probe of one block, since log writes say nothing about them.
+
+A cgroup limit of 200 IOPS raised the write p99 from 10 to 85 ms, but group commit kept the mean log write at 4.4 ms, next to the threshold.
+Demotion took 3.9 to 18.7 s in four runs. With half of the threshold as the trigger it takes 3.8, 4.8 and 6.7 s. The idle disk then passed its
+probes by a little and flapped, so readmission needs a margin.
+
 ## Not covered
 
-A slow network link, a CPU that is slow without scheduling delays, and a disk whose reads alone are slow.
+A loss of 3%, a link that was always slow, and a CPU that is slow without scheduling delays.
 
 ## A busy master on an oversubscribed host
 
@@ -85,6 +95,6 @@ competes with another process for cores is no longer demoted.
 
 Twelve runs on three other machines had no false demotion either. The guess that demotions caused the
 long outages was wrong. On the slowest machine the outages were 8.5, 9.1, 12.3 and 12.6 s, so two missed
-the 10 s, and the overloaded master lost its role three times without being degraded. That is open.
+the 10 s, and the overloaded master lost its role three times without being degraded. See [the size of the map](failover-time.md#the-size-of-the-map).
 An earlier build had 8.3 to 9.3 s and five false demotions in three runs there. These are too few runs to
 exclude that the false handovers prevented some elections during a failover.

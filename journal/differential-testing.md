@@ -195,8 +195,8 @@ The tests had only fixed offsets, and no `FLOAT(M,D)`. `parameter-types.md` has 
 
 **Wrong guess: MySQL keeps the instant wherever it has one.** Of 25 ways to write a `TIMESTAMP` in the second of two
 equal hours, 7 do: defaults, `ON UPDATE` and texts with an offset. `NOW()` does not. Nor does a copy of a column under
-the default `sql_mode`, although it does under an empty one. Twinleaf follows MySQL, except that a copy or a parameter
-never loses the hour. Two columns compare by local time in MySQL's scans and by instant through an index; `MAX` gave
+the default `sql_mode`, although it does under an empty one. Twinleaf follows MySQL; for copies and parameters, see the
+last section. Two columns compare by local time in MySQL's scans and by instant through an index; `MAX` gave
 02:50 without an index and 02:20 with one. Twinleaf uses instants there, and local times for the results of functions.
 
 **A tolerance inside the comparison** would have made key lookups, routes and hash joins miss rows, unless each knew
@@ -212,3 +212,76 @@ first input of a join in the same plan.
 **Lowering `AUTO_INCREMENT`** needs a new sequence, and an insert with the old one between the search for the highest
 row and the switch would be repeated. Relying on the unique key was rejected, because `REPLACE` would overwrite the
 row. Writes wait while one `MAX` query runs. Raising the value still blocks nothing.
+
+## Operands of unrelated types
+
+About 1 in 3,000 mistyped expressions, and 1 in 850 with parameters, still had another answer. Each earlier round had
+refused the exact shapes that it saw, and each new range of seeds found others.
+
+| Option | Result |
+|---|---|
+| Imitate every case | Rejected: MySQL's answer depends on which method of which function reads the operand, and includes `0000-00-00 100:00:01` |
+| Refuse every mix of families | Rejected: applications write `COALESCE(day, '')` and `IF(c, day, 0) < NOW()` |
+| Rules over sets of families (number, date, time, text, JSON), which look through nested `IF` and `COALESCE` | Chosen, in `operand_checks.cc`. They run when a statement is bound |
+
+**Wrong guess: the documented list was complete.** Three gaps in the tester hid more plausible faults than it held.
+
+| Gap | Found |
+|---|---|
+| `keys` had run only against Twinleaf itself | `created <= ?` with `'2024-02-31'` found no row; a `BIGINT` equalled a neighbouring `DOUBLE`; MySQL finds nothing for `time IN (?, ?)` |
+| Templates avoided known differences, and trailing zeros were ignored | `FLOOR(price * 100)` was a `DECIMAL`; `FIND_IN_SET` ignored trailing spaces; `NULLIF(?, 0)` had 30 decimal places; `CAST(... AS CHAR)` yielded to a column's collation |
+| No malformed date texts | `'2024-13-01 10:00:00'` as a `TIME` was `00:20:24`. A patch for that one case gave over 70 differences in 1,200 random texts, so the parser now separates "no date" from "invalid date", as MySQL does |
+
+More seeds also showed that `INSTR` and `FIELD` use the collation of one argument only.
+
+**Wrong guess: a refusal is always safe.** The first rules refused well-typed statements, such as `? + INTERVAL 2 MINUTE`
+with a `TIME`. So the runner counts refusals only in the mistyped workloads. A rule that copied MySQL's error 1270 for
+`CASE 'a' WHEN ? ... WHEN column` was removed: MySQL gives it only after preparing the statement again.
+
+**Showing that MySQL disagrees with itself.** It overwrites the text of a date literal while it computes a row, and its
+optimizer rounds constants. A list of tolerated shapes could hide faults. Instead, after a difference the runner asks
+MySQL for one row at a time, or with the condition in the select list, and that answer must be equal.
+
+One fix of this round, which reads `'2025-00-10'` as the zero date, at first missed the conversion of index keys, so an
+index and a scan disagreed. New seeds of `keys` found it.
+
+**A copy of a `TIMESTAMP`** in a repeated hour now loses the hour, as in MySQL. A refusal would have failed statements
+once a year. `ALTER TABLE` keeps the instant: MySQL keeps it for `ADD COLUMN` with `INPLACE`, and loses it with `COPY`.
+
+**Not copied.** MySQL's JSON parser turns 52.520008000000004 into 52.520008, which alters stored data. Its `YEAR()` is
+unsigned, so a negative difference of years is an error in 8.4 and 9.6. Its `DATE(NULLIF(s, ''))` is NULL, but the date
+if a derived table materializes the argument. A `DELETE` that sees its own `SET NULL`
+cascade removed 3 rows in MySQL, and 1, as here, with `ORDER BY id + 0`.
+
+**The tail did not end.** Each of the last rounds ran about 60,000 new statements, and found 4 to 8 with another value
+or type, which were then matched or refused. None of the rounds was clean. About 4% of the statements were refused,
+nearly all in the mistyped workloads.
+
+## A review of the tester's tolerances
+
+Each use of a tolerance was logged over about 100,000 statements from new seeds.
+
+| Tolerance | Uses | Decision |
+|---|---|---|
+| MySQL's 1525 or 3995 equals an empty or NULL result | 37 | Removed. It hid that `created <= '2023-02-31'` found no row through an index, but was an error in a scan |
+| Errors 1525, 1690 and those of JSON count as refusals of mistyped queries | 600; MySQL gave the same error for 574 | Kept: an error is not silent |
+| MySQL is asked again for each row | 2; neither difference disappeared | Kept, but only with equal row counts. It took the ids from Twinleaf's answer, so it would have hidden a missing row |
+| MySQL is asked again with the condition in the select list | 6; 2 differences disappeared | Kept, but not after an error of MySQL |
+| 1267, 1270 and 1271 are equal | 3 | Kept: both servers refuse |
+| Two pairs of types are equal | 0 | Kept: the digits are still compared |
+
+**Where to check a date literal.** The binder cannot, because a cached plan serves other literals. The conversion of a key
+would miss `id = 9 AND created = ''`. So a plan lists such comparisons, and they are evaluated before it starts. That parses each
+date literal once more; speed was not measured. A check of variables was dropped: MySQL gave 1525 for `= @v`, but no rows for `<= @v`.
+
+**Two gaps in the generators** hid faults in ordinary statements:
+
+- Index searches had only literal operands. `id = (subquery) OR email = ...`, planned as a union of indexes, never computed
+  the subquery and missed rows, also in an `UPDATE`. One statement in 19,000 queries and writes showed it. A quarter of the predicates
+  now have a subquery or a variable.
+- Every connection had the default collation. With `utf8mb4_general_ci`, preparing `? = ''` gave error 1267.
+
+Four differences in queries were MySQL's own: its index finds nothing for `BETWEEN 'aB' AND 'ab'` under `utf8mb4_bin`;
+`COUNT(DISTINCT x)` of a `CASE` on a parameter is 1 where `COUNT(x)` is 0; `AVG(price + ?)` has other digits with
+`GROUP BY` than without; and an outer join matched `id = 2.5e0`, which was not reduced again. Two mistyped expressions
+still differ: one in its type (text or binary), and one that MySQL refuses with 1271.

@@ -101,3 +101,43 @@ took 24 s and ended with an unknown outcome, and the status counted 16 of the 32
 Refusing writes whenever the lease has lapsed would have turned the short wait of every ordinary failover
 into errors. So a primary refuses only while a required replica is silent and the node has no master. It
 does so before it logs anything, which keeps the error retryable. The same write is now refused in 2 ms.
+
+## A shorter election timeout during a failover
+
+With a frozen master the outage was still 1.62 to 2.01 s. Voters now grant pre-votes after 300 ms instead of 700
+if the candidate sees a pending failover.
+
+A timeout that grew with the delays that a voter had seen was committed and removed. With 240 nodes on 8 cores the master
+still lost its role in every mass failover, and one outage rose to 3.2 s. Now only the winner of an urgent election
+gets a longer timeout, for 3 s.
+
+## The size of the map
+
+Each node copied the whole map for every version, and the last thread to use the old one freed it. Versions now share
+their unchanged partitions.
+
+The voters also got the whole map with every version, and each candidate fetched it from every voter. On 240 machines with round trips of
+35 to 80 ms, a healthy master lost its role during a failover, and one election took 6.4 s and five terms. Delay alone
+did not reproduce that: with 40 candidates and round trips of up to 300 ms, the simulator's slowest election took 1.2 s. So the transfers are the
+inferred cause. The map is now compressed against the receiver's version.
+
+| Seconds | At first | Shorter timeout, shared partitions | Also deltas, one pre-vote at a time |
+|---|---|---|---|
+| `promotion-master-freeze-*`, 240 nodes on 8 cores | 2.7 (one run) | 1.7 to 2.1 | 1.5 to 1.7 |
+| `auto-increment`, the same | 3.3 and 3.4 | 3.2 to 3.3 | 1.9 to 3.2 |
+| Election after a kill: 40 aggregators behind relays with 60 ms and 3 MB/s | | 0.95 to 1.2 | 0.43 to 0.46 |
+| The same after a freeze | | 1.5 to 1.75 | 1.0 to 1.1 |
+
+Ranges are of three runs. On 6 aggregators and 6 leaves, the middle version gave 0.6 to 1.04 s in six.
+
+| 120 simulated elections in which all aggregators start together | With several terms | Slowest |
+|---|---|---|
+| Before | 10 | 1.1 s |
+| One pre-vote at a time; chosen, because fewer candidates fetch the map | 3 | 1.2 s |
+| No promise while an elected leader answers. A late candidate then deposes it at one voter, and cannot win itself | 18 | 3.0 s |
+
+## A blocked log
+
+Two clusters on one machine once stalled in the same 10.4 s. Freezing all processes for that long gave no error, so a pause of the
+machine does not explain it. A stalled disk does: every thread wrote its own log messages, and a master logs a failover before it publishes it.
+A test with full pipes as logs failed, and a thread of its own now writes them. The incident's logs were not kept, so this is not proof.

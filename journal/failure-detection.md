@@ -28,6 +28,9 @@ The outage after a kill is the dead leaf's lease, so a shorter silence timeout w
 0.1 s. A closed loop of 2,000 connections for 45 s on that cluster, with a load average of 64 on 32
 cores, caused no promotion.
 
+At a load average of 50 to 70, that cluster first started in 2.6-3.7 s and restarted in 2.4-3.3 s. Idle, it used
+0.80-0.84 cores and 3.5 GiB.
+
 ## What was wrong at first
 
 3,400 random runs passed the first version, because they check safety and recovery, and a needless

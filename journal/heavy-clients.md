@@ -53,8 +53,16 @@ below 20 ms on the aggregator, and from 38 to 26 ms on leaves. In alternating ru
 
 With 2 GiB, leaves accept the rows of 60 MiB, and the gap was 0.52 s. A checkpoint that copied the staged
 parts took 300 ms, so checkpoints now wait for large commits. That iteration is gone, but the gap is not
-(0.45 and 0.61 s): one copy of the row takes 60 to 230 ms. That needs one shared buffer from the request
-to the write set, and a write to the memtable outside the loop. Not built.
+(0.45 and 0.61 s): one copy of the row takes 60 to 230 ms.
+
+A timer signal that sampled the stack every 30 ms of a long iteration then listed the copies: into the write buffer
+(19 samples, up to 240 ms), RocksDB's batch and memtable (21), the aggregator's decoding of the result (10), the
+row's encoding (9), the growth of the appended value (9) and the copy of the request (5). One shared buffer from the
+request to the write set would have changed the value type of every layer. Instead each copy of over 2 MiB runs on a
+worker, the call shares the bytes that it was assembled in, and the value reserves its capacity. After that only
+the row store's two copies exceeded 60 ms, and the gaps were 0.57 and 0.18 s. The new storage engine moves the value
+into its memtable, which gave 0.26 to 0.30 s. Once loops no longer waited in `pthread_cond_signal` for workers, three runs
+gave 0.13 to 0.22 s, but that machine's speed varied.
 
 ## Memory
 | Option | Verdict |
@@ -101,5 +109,31 @@ Unread results get half of the budget, and the smallest window once they hold an
 clients early would free more, but `net_write_timeout` promises them 60 s. The reserve for short
 transactions is guaranteed per shard, even while the budget is exceeded: values and output account for
 themselves after their allocation, and that overshoot must not fail a checkout.
+
+**An update held its rows three times.** It saves its source rows before it writes any. That buffer doubled its
+capacity and lived until the statement's end, so 18 MB of rows took 24 MB there and 26 MB in their branches, of a budget
+of 32 MiB. The source rows are now a queue of blocks that are freed as they are written.
+
+## Fan-outs
+All of the above was measured on two or four leaves. On 200, the 600 unread results took an aggregator to 238% of
+128 MiB, with a gap of 0.78 s and a false failover; on 24 leaves to 785%. A result reserved its windows only *after*
+the first replies, which could have 256 KiB each. The statements' own state was as large: 3,200 targets, 200 requests and
+a hash table of pinned partitions are about 0.25 MB for each.
+
+| Option | Verdict |
+|---|---|
+| Reserve whole windows before the call, or fail | A dashboard of 200 leaves would need 19 MB, and fail whenever others leave results unread. Not built |
+| No first window: each leaf asks for credit | One more round trip for every fan-out, and the statements' own state stays unbounded. Not built |
+| Admission control for the first round, with windows that start small | Chosen |
+
+A fan-out waits for the memory of its first replies, at 4 KiB per stream, and takes larger windows only from spare
+memory. It holds that only until the replies arrive, so the wait cannot deadlock and needs no error. Scans and short
+reads have separate queues, and programs whose last result was long go last. Each acknowledgement then doubles the window
+of its stream. A concatenation reads one stream at a time, so only that one grows. All statements share one list of
+targets. On 200 leaves the peak fell to 72% and the gap to 0.19 s, without errors.
+
+600 idle transactions gave gaps of 0.18 to 0.26 s there, in six runs. The slow statements all began when those clients disconnected:
+every leaf then ended 768 branches at once, on shared cores. Closed sessions are now rolled back at 4,096 branches per tick. In three
+runs no statement at that time took over 0.13 s, against 0.25 to 0.29 s before, and the gaps were 0.11 to 0.21 s.
 
 The results are in [the manual](../docs/resource-limits.md).

@@ -260,3 +260,111 @@ leaf with 537 MB of new rows misses the 2 s; earlier runs had 1.1 and 3.6 s. In 
 | 4 aggregators and 20 leaves on nine machines at 30,000 statements/s, at the earlier commit bd94531: power loss of one leaf machine, of all leaf machines and of everything; a two-way and a one-way partition | No violation in 170,250 ledger entries, no unknown outcome, all copies equal |
 | 30 minutes of a closed loop with 2,000 connections on 40 aggregators and 200 leaves that share 8 cores, 34 million statements, at commit ee4645e | No promotion and no error |
 | The survivor of a pair, offered 160% of one leaf's capacity by clients that retry at once (`python3 -m bench.cascade`, three runs) | In one run it served 100% of that capacity, with a p99 of 49 ms for admitted reads, 25 MiB more memory and no false failover. The other two gave no figures: their `verify`, just after the load, was refused as overload (1213) |
+
+## The third check, for release 0.3.0
+
+The second check had passed while writes could be lost. It took the documented exceptions as given, and tried one
+fault and one feature at a time. This one, again by someone who had written none of the product, did four things:
+it read the restart, snapshot and commit protocols against their invariants; added each finding to the model; drew
+combinations of faults; and compared all tests with those of 0.2.0.
+
+### Further promises
+
+| Promise | Checked by |
+|---|---|
+| No acknowledged or read write is lost with one old disk, whatever else restarts or pauses | `random-faults`, `RestartTest`, `LostReplyTest`, `restart.pml` |
+| The cluster recovers within 10 s and without an operator once all nodes run | Each round of `random-faults` |
+| Indexes, unique keys, foreign keys and range locks hold at every isolation level, through failures; a transaction that has lost a lock does not commit | `indexes-and-foreign-keys`, `random-faults`, the SQL simulator |
+| All reads agree on the order of commits | Every history; `registers` in the simulator |
+| A statement that is the victim of a deadlock runs again | Every history: transfers may get no deadlock error |
+| A degraded leaf is demoted within 5 s, and keeps running | `leaf-starved`, `disk-slow`, `disk-no-compaction-space` |
+| A heavy client causes no error, failover or gap | `heavy-*` |
+| A lost pair blocks no row elsewhere | `pair-*-during-commits`, `auto-increment-pairs-*`, `bulk-load-*` |
+
+### Findings
+
+The question that found most: by which message can a client, or another partition, learn of a record, and does that
+message carry the record's position? Only the aggregators' positions can veto the old disk of a leaf that returns
+without its partner.
+
+| Finding | Found by | Fix and test |
+|---|---|---|
+| A read that ended in an error carried no position, although an error can reveal a row. The row was later rolled back | Reading | The reply has positions; `LostReplyTest` |
+| The same for a pinned snapshot on the former primary, after a move | Reading | A stopped term keeps its position; `LostReplyTest`, `NO_FORMER_POSITION` |
+| A lazy snapshot connected to the fenced former primary again, and read a record that the restart had given up | Modelling the previous one | The fence ends earlier lazy snapshots of the partition; `LostReplyTest`, `NO_FORMER_FENCE` |
+| An upsert that had lost a lock in a failover reported a damaged index (1877) instead of 1213 | 1 of 1,500 SQL seeds, once packets were delayed | `LostLockTest` |
+| A lazy snapshot could advance after a rollback to a savepoint, by repeating reads that had seen the undone writes | Reading | `FastClockTest` |
+| A compaction that did not fit filled the disk, and a flush then ended the process | The scenario had accepted that exit | Compactions leave a reserve; demotion after 3.1 to 3.3 s in three runs |
+| A failback waited for its whole 60 s under a contended load | 1 of 900 SQL seeds | The drain admits lock holders for a while |
+| A leaf that failed during its removal lost its copies with their drop, so a primary that failed just then needed an operator | A sweep of stops and removals | The copies stay for 3 s; `RestartTest`. The window remains if the drop itself comes later than that |
+| A sustained load of the new row store stalled for minutes at 128 MiB | `--data-ratio 10` | A full level 0 no longer starves the next level |
+
+The first idea for the lazy snapshot was to forget the route to the former primary with the restart's epoch. But an
+aggregator can answer the restarted leaf before it has that map, so the fence itself must end the snapshot.
+
+### The exceptions
+
+| Exception | Verdict |
+|---|---|
+| Real-time order needs wall clocks in step | Stands. With one leaf 0.5 s ahead and a delayed packet, every trial showed a later write of another aggregator without the earlier one. None did for writes of one connection, or when the second writer had read the first |
+| A pair of which one leaf returns needs all aggregators | Stands: `NO_PAUSED_AGGREGATOR` and `NO_RESTART_VERSION` lose writes |
+| Rows stay locked if a pair and the coordinator are lost together | Stands: the lost pair may hold the last vote of an acknowledged commit |
+| Locking reads do not exclude each other if the master fails as it publishes a new primary key | Removed; see `table-locks.md` |
+| At most one old disk at a time | Not refuted. Two old disks of a pair, with restarted aggregators, leave no trace of the last writes unless every commit waits for witnesses |
+
+The server hangs at its start under libfaketime, as 0.2.0 does. jemalloc reads the clock while it holds its
+initialization lock, libfaketime then calls `dlsym`, and that allocates. The clock test used a binary that was linked
+without jemalloc.
+
+### Does it detect anything?
+
+| Build | Check | Found |
+|---|---|---|
+| 0.2.0 | `random-faults`, five complete runs | Lost writes in two: 15 and 189 |
+| 0.2.0 | `indexes-and-foreign-keys` | 31 snapshots with repeated invoice numbers, 3 deadlocks of transfers |
+| A read of one partition sees whatever it has waited for, as in 0.2.0 | `registers`, seeds 1 to 40 | A long fork in none before, and in two now |
+
+That long fork needs a write and a pinned snapshot between the two prepare records of another transaction. With
+latencies of 0.05 to 0.5 ms nothing fits there, so the simulator now delays single packets. That alone found nothing
+in 40 seeds. The workload also needed several registers in one partition, a read right after each write, and enough
+registers for writers not to queue. The rate is still low, so only sweeps would notice this fault, and the scripted
+tests remain its main guard.
+
+### Runs
+
+One 8-core virtual machine ran several clusters at once, at a load average of 10 to 35. Each half of the scenarios took
+12 to 13.5 minutes on 6 aggregators and 6 leaves.
+
+| Commit | Scenarios | Result |
+|---|---|---|
+| 209cf5d | `random-faults`, 28 times | 27 pass; a mistake of the scenario ended the other |
+| 463ff4b, the new row store | All 106 | Pass. One leaf stopped on the I/O error of an injected power loss, which the scenario now expects |
+| 7601ba7 | 18 with power losses, lost pairs and random faults, at 64 MiB | Pass |
+| 6dcab2e | All 106 | `heavy-unread-results` had a gap of 0.31 s, against 0.25 s |
+| 6dcab2e | Four on one pair with 10 to 14 times its memory | `leaf-kill` and `indexes-and-foreign-keys` pass. `leaf-empty-disk` and `random-faults` **fail** |
+
+Both failures are the wait of 90 s for a second copy. Under 2,000 statements/s, snapshots ran near the pacer's minimum,
+and 1.3 GB of files took longer than that. A restart without the partner also costs such a copy of most partitions,
+although that partner was only paused. The histories of these two runs were not checked; `verify` passed after each.
+The minimum has since been raised to 65 MB/s, and that run was not repeated. On f8a6417 both scenarios passed on a faster
+machine with half the data, ten times a limit of 64 MiB; a mistake of the checker left the files cached in that run.
+
+Data of 0.2.0, killed under load with one leaf down, opened whole although the conversion was killed three times.
+About 10,000 simulator seeds on several commits gave two of the findings above and no other failure.
+
+On 3a8ef0a all 106 scenarios pass on 12 nodes, and 103 on 240; the [guarantees](../docs/guarantees.md#measured) list the failures.
+The two refused snapshots were probably pinned without the lost pair, and then met a prepared transaction that committed
+above them; this is not confirmed. In `bulk-load`, both leaves of the pair under test logged write stalls, of 4.0 and 6.5 s.
+The cause of its two errors on other partitions is unknown. None of the three was repeated.
+
+### Tests that had become less strict
+
+| Test | Had accepted | Now |
+|---|---|---|
+| `LeasedSequenceTest` | Any wait below 100 ms, instead of none | The time of calls is subtracted, and no sleep fits into the rest |
+| The check of stored entries | Any contents of an index that is not public | Compares every index |
+| `disk-no-compaction-space` | An exit instead of a demotion | Requires the demotion. It leaves 60 MiB again. For a time it left 30, because with 60 the errors ended after two or three compactions; the runs on 3a8ef0a used 30 |
+| All tests of real processes | A node that stops itself | Only with the cause that the test has injected |
+| The fault checker | Any deadlock of a transfer, order or posting | Only those of transactions that lock in no fixed order |
+
+The other changed assertions follow intended changes, such as SERIALIZABLE and range locks.

@@ -2,7 +2,8 @@
 
 ## Problem
 
-The planner sees neither statistics nor parameter values. `status = ? AND customer_id = ?` took
+The planner saw neither statistics nor parameter values. ([Statistics](statistics.md) came later, and
+build on this design.) `status = ? AND customer_id = ?` took
 whichever index was declared first, and an `OR` over two indexes scanned the table. On 3 million
 marketplace rows in 32 partitions, 42 of 83 short statements, which were written to find such cases,
 took more server CPU time than both 25 ms and ten times the latency of MySQL 8.4.
@@ -11,8 +12,8 @@ took more server CPU time than both 25 ms and ten times the latency of MySQL 8.4
 
 | Option | Assessment |
 |---|---|
-| Distinct-value counts from samples | Not built. They separate `status` from `customer_id`, but not `status = 'failed'` (0.1% of the rows) from `status = 'captured'` (95%), nor a narrow range from a wide one, because one cached plan serves all values. |
-| Histograms, and a plan for each class of values | Not built. Each execution would classify its parameters, and a queue's histogram is stale within seconds. |
+| Distinct-value counts from samples | Not enough. They separate `status` from `customer_id`, but not `status = 'failed'` (0.1% of the rows) from `status = 'captured'` (95%), nor a narrow range from a wide one, because one cached plan serves all values. |
+| Histograms, and a plan for each class of values | Built later. Each execution would classify its parameters, and a queue's histogram is stale within seconds. |
 | Index probes at planning time, as in MySQL | Not built. They cost a round trip to the leaves for each execution. |
 | Comparing the indexes on the leaf while the scan runs | Chosen. It sees the values and each partition's data, keeps no state, and costs nothing until a scan has rejected 8 rows. |
 
@@ -31,9 +32,8 @@ A scan that locks ranges would lock the rows that it rejects, and all updates wi
 alternatives before it takes a lock, unless a limit can end it early. It then locks the ranges and
 rows of the index that it uses. A call that carries a transaction's index patches uses no alternative.
 
-The join order still needs estimates, and they are guesses: an equality on the shard key selects
-fewer rows than one on another integer, then comes a range with both bounds, then an equality on
-another type. Statistics would improve this, and the choice between lookups and a hash join.
+Without statistics, the join order rests on guesses: an equality on the shard key selects fewer rows
+than one on another integer, then comes a range with both bounds, then an equality on another type.
 
 ## Other plans that read fewer rows
 

@@ -4,7 +4,7 @@
 
 With 3,200 partitions, a statement that reaches all of them by accident costs as much as thousands
 that are routed. Joins must stay inside a partition when the shard keys allow it, and otherwise move
-as few rows as possible. The planner has no statistics and does not see parameter values.
+as few rows as possible. [Statistics](statistics.md) describes the estimates.
 
 ## Design
 
@@ -14,7 +14,7 @@ Two plans are co-located if these sets intersect in every column. That one test 
 shard key, two tables with the same constant, grouped derived tables and correlated subqueries.
 Grouping and windows stay in the partitions if their keys contain a member of each set.
 
-Join order is greedy: next comes the table with the fewest estimated matches for each row so far.
+Each table is tried as the first, and the rest of the order is greedy: next comes the table with the fewest estimated matches for each row so far.
 Each table is planned twice, alone and with the join conditions as lookup keys, and the cheaper plan
 is used. Dynamic programming was not built: with guessed sizes it has little to optimize, and greedy
 plans and runs a join of 61 tables in under 20 ms.

@@ -44,3 +44,22 @@ So staging starts at 8 MiB per shard and commit, above the batches of dumps and 
 ## Remaining steps that grow with a branch
 Releasing its locks, undoing one of several statements, and reading it back after a failover are each one
 step of the loop. The limit of 131,072 keys per partition bounds them.
+
+## A replica that never caught up
+In one run of the fault checker, a loop of updates of 9 and 18 MB kept a pair at one copy until the
+checker gave up after 120 s. A staged commit logs as fast as one copy can store, and the returned leaf replayed at that same
+rate. A second snapshot would not help, because its own backlog grows as fast.
+
+The primary now counts twice the bytes that it appends for copies that replay, less those that it sends them. Above 4 MiB,
+large writes share 4 MB/s. A delay in each staged part was rejected: it would hold locks after the commit, and miss the
+multi-row inserts of a dump. Small writes are never delayed, since replaying one costs far less than running its statement.
+
+## Found by a later review
+| Fault | Fix |
+|---|---|
+| An autocommit write whose fencing token was superseded during staging kept its parts | It aborts like any staged branch |
+| A missing part stopped the partition but kept its other prepared branches, whose outcome then failed an assertion | The copy is reported as damaged, and the partition does not start on it |
+| A failed large statement kept its memory, so its repetition could exceed the transaction's limit | The rollback goes through the branch table |
+
+Without its parts, nobody knows which rows a transaction has locked. So an only copy with a damaged part
+refuses its whole partition.

@@ -25,12 +25,10 @@ fails the read. A first read just takes a new timestamp; a later one gets error 
 
 For a long transaction that scans a busy table, that failure is nearly certain, and a retry would fail
 again. So lazy snapshots cannot replace pinned ones. The first read's plan remembers whether its
-transactions were short, and a failure makes the next 256 pin. Small clusters always pin, which costs
+transactions were short, and a failure makes the next ones pin. Small clusters always pin, which costs
 1.4 times READ COMMITTED on 4 leaves.
 
-Not built: validating the earlier reads and advancing the timestamp, instead of failing.
-
-## Measured
+## The first version, measured
 
 `python3 -m bench.cluster_size`, one PyMySQL client; 40 aggregators and 200 leaves on one 8-core AMD EPYC
 virtual machine. Medians in ms, as the range of three runs.
@@ -50,9 +48,35 @@ Two misses of the target of 1.5 times READ COMMITTED. An idle partition must fir
 [ceiling](commit-order.md), which doubles the time. And a transaction that reads a busy row some
 milliseconds after its first read fails so often that it pins nearly always, as in the last row.
 
+## Advancing, and idle partitions
+
+A failure made the next 256 transactions pin, so 0.4% of failures sufficed to pin nearly always.
+
+| Option | Verdict |
+|---|---|
+| A smaller drift margin | On paper: a time daemon may slew the boot clock by 8% |
+| Advance only within the duration of the first read, which no client could notice | On paper: it covers the network delay, but not a tenth of the age |
+| Advance to the present | On paper: it shows more later commits, and so fails its validation more often |
+| **Advance to the uncertain version, if all earlier reads repeat their answers there** | Chosen, for transactions of up to 100 ms that have not written |
+
+Comparing answers needs no read sets on the leaves, and covers absent rows and ranges. A failure now
+pins the same connection's next transaction, which is probably the retry, and 16 others.
+
+For idle partitions, a shard now keeps all its ceilings ahead for a while after such a read. One sync
+covers them. The first version did so for 1 s. On separate machines, with one client and a round trip
+of 2 to 3 ms, one run each, in ms:
+
+| READ COMMITTED / REPEATABLE READ | 20 leaves, before | 20 leaves | 200 leaves |
+|---|---|---|---|
+| One read | 3.2 / 6.8 | 3.0 / 3.2 | 2.4 / 2.8 |
+| Two reads | 6.5 / 14.6 | 6.4 / 6.6 | 4.9 / 12.0 |
+
+One client reaches each of 200 leaves less than once a second, so the period became 5 s. Another cluster of 200
+then gave 4.0 / 5.5 and 7.2 / 8.2. The retry rate beside writers has not been measured again.
+
 ## Other statements that grow with the cluster
 
-The same command and machine, with 10,000 rows. None of these has been improved.
+The same command and machine, with 10,000 rows. 
 
 | Statement, ms | 4 leaves | 200 leaves | Likely cause (not profiled) |
 |---|---|---|---|

@@ -42,6 +42,13 @@ no separate copy step. Revisit this if reference tables grow beyond some megabyt
 **Simulation at the level of bytes.** The simulated network carries byte streams and the simulated
 disk holds blocks, so framing, handshakes and log recovery run in the simulator too.
 
+**Safeguards are replaced at link time.** `IsSafeguardEnabled()` returns true in the program, and tests
+link another definition. The branches behind it remain in the binary, unreachable. A macro would remove
+them, but the tests would then run other object code than the product, from a second build.
+
+**`Epoch` and `Lsn` convert to and from plain integers,** but not to each other. Explicit conversions
+would be needed at every Protobuf field. The change found no mix-up.
+
 ## Wrong guesses
 
 - We expected RocksDB 7.8 to answer a cache-only `Get` of an uncached block with an empty value, as

@@ -1,5 +1,7 @@
 # An ordered cache of pages above RocksDB
 
+RocksDB has since been [replaced](storage-engine.md).
+
 ## Problem
 
 The dashboard aggregate ran at 0.6 times PostgreSQL's rate, and over half of its time was RocksDB's

@@ -71,8 +71,23 @@ Wrong guesses:
 - An offset in the text of `IN` or `BETWEEN` looked like a fixed rule on one row. On 500 rows, MySQL found ids 24
   to 26 with a scan and 25 and 26 with an index. The instants are 25 to 27, which is the answer here.
 
+## BLOB parameters, YEAR and `ELSE NULL`
+
+A `BLOB` parameter in a text context has the collation of that context, but its value is bytes: `name = ?` ignores
+case while `CHAR_LENGTH(?)` counts bytes, and `LEFT(?, 1)` returns half a character. The guess that it is simply a
+`_binary` literal holds only for a column's value, or when another value does not fit. So the plan marks such a
+parameter. Comparisons and choices read it as text, and hashes, lengths and JSON functions as bytes. Any other
+function refuses bytes above 127. Only executions with such a parameter build a longer cache key.
+
+Text in place of a `YEAR`, or in `MAX(IF(c, ?, ?))`, gives its integer prefix. A written `ELSE NULL` is a context, and an
+omitted one is not. The generator no longer avoids the last two forms. A negative `TIME` as a number, and a `YEAR`
+result beyond 16 bits, are error 1235.
+
 ## What was not copied
 
-- MySQL keeps the changed types, so an answer depends on earlier executions of the statement. Here each execution
-  is like MySQL's first.
-- It parses `'10:11:12'` in `HOUR(?)` as a date, and drops the offset of a `TIMESTAMP` parameter in a repeated hour.
+| Statement | MySQL 8.4.2 | After an execution that changed the types | MySQL 9.6 | Here |
+|---|---|---|---|---|
+| `HOUR(?)` of `'10:11:12'` | 0 | 10 | NULL | 10 |
+| `9007199254740993 + ?` of 0 | Exact | 9007199254740992 | As 8.4 | Exact |
+
+- `COALESCE` of a `YEAR` and a `TINYINT` column is 2024 in MySQL's text protocol, and -24 in its binary one.

@@ -56,6 +56,8 @@ On one pair, 16 connections gave 42k/s without and 44k with the first version, a
 123k. One connection gave medians of 2,684 and 2,465 in three runs, and 2,144 and 2,102 in five more
 that spread from 874 to 3,138.
 
+[Group commit](group-commit.md) has the later rules for shorter and longer intervals.
+
 ## What did not pay
 
 **One connection between partners.** Both dial at once, so each direction has its own connection. Letting

@@ -50,7 +50,29 @@ out locked rows, so a second worker no longer reads the whole queue. It could al
 `COMMIT` or `ROLLBACK` had returned. Asking the holder's coordinator would cost every queue worker a round
 trip. Instead `ROLLBACK` waits for the release, and a request waits briefly for a durably prepared holder.
 
+A joined candidate takes its locks one table at a time, so it could keep a row and then lose the race for
+that row's partner. A branch now lists the locks that `SKIP LOCKED` took, and those of a candidate without a
+result are released: by the fragment if the join stays in one partition, else by a message. Rolling back to
+a savepoint would have done it without a new field, but a user's savepoint must keep its locks.
+
+## Large locking reads
+
+A run that locks answers once, at its end. When the source of `INSERT ... SELECT` became such a run, it met
+two limits that 0.2.0 did not have: 64 MiB of output, and the transaction's memory for a lock on each row.
+
+| Option | Verdict |
+|---|---|
+| Stream from a suspended run | Not built. A branch runs one program at a time, and a join needs lookups in the same branch |
+| Lock first, then read a new snapshot on the scan threads | Not built. It needs a second snapshot inside a REPEATABLE READ transaction, and joins do not know their ranges in advance |
+| Pause the scan at 32 KiB to 1 MiB of output, and call again from its last key | Chosen. The range lock makes the pieces consistent, and the leaf keeps no state |
+
+Shared row locks escalate to the table's range in that partition after 16,384. A scan without a limit locks
+the rest of its range at once after 1,024 entries, and then reads in batches.
+
 ## What went wrong
+
+The order of a subquery's scan was remembered as that of the outer query, so
+`id IN (... ORDER BY id LIMIT 9) ORDER BY other LIMIT 2 FOR UPDATE` returned the wrong rows. A review found it.
 
 A join with another partition loses the order of its first table, so `ORDER BY ... LIMIT 3 FOR UPDATE` sorted,
 and locked the whole range. A cluster test showed it. The plan now remembers the order of the first scan.
@@ -63,8 +85,11 @@ Restarting only the youngest transaction was not enough. Two clients repeated `U
 transactions got error 1213, because a scan that has queued behind another is older than the inserters. A
 statement that can restart is now the preferred victim, and wins in its tenth attempt so that it cannot
 starve. That leaves 5% in this extreme case (three runs of 2 s; 0.2.0, without ranges, had 0.3%). Eight queue
-workers beside four producers went from 1% to none, and six other patterns had none either way. Removing the
-rest needs a scan that drains all partitions before it locks any; that is not built.
+workers beside four producers went from 1% to none, and six other patterns had none either way.
+
+From its third attempt, such a scan now holds back transactions without locks, so that the others can end. At first they waited at the leaf. But a
+multi-row insert kept its locks in other partitions meanwhile, and one pattern fell to a sixth of its rate. They now roll back and wait at the coordinator.
+In three alternating runs of two patterns, 456 errors in 11,700 transactions became 1 in 7,400. Twice as many scans finish, and a third fewer inserts.
 
 ## Cost
 
@@ -79,5 +104,6 @@ aggregator with 4 threads and two leaves with 2, on an idle 32-core EPYC; five a
 The medians differ by 1.0% and 1.6%, which is less than the spread of either.
 
 Statements that now lock cost more. `INSERT ... SELECT COUNT(*)` over 524,288 rows takes about 50 ms instead
-of 14, because it leaves the scan threads. `INSERT ... WHERE NOT EXISTS` through a local index fell from
+of 14 with a lock step for each entry. With one step after 1,024 entries, a `SUM` over as many rows takes 19, 22 and 24 ms
+against 11, 11 and 9 in 0.2.0 (8 cores, alternating); it still runs on the shards and not on the scan threads. `INSERT ... WHERE NOT EXISTS` through a local index fell from
 3,200 to 550 a second with 12 clients on one key, and from 3,205 duplicates to none.

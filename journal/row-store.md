@@ -1,5 +1,7 @@
 # Making RocksDB cheap enough
 
+RocksDB has since been [replaced](storage-engine.md).
+
 ## Problem
 
 A profile of the marketplace mix at the baseline showed RocksDB as the largest cost outside the

@@ -4,7 +4,7 @@
 
 Does the cluster reach 1.2M statements/s from 25,000 connections on 480 cores, within 10 ms for reads
 and 20 ms for writes, and does its cost per statement stay flat as it grows? `docs/performance.md`
-has the set-up and the figures. This entry has what went wrong on the way.
+has the present set-up and the figures. This entry has what went wrong on the way.
 
 ## The first runs, with release 0.1.0
 
@@ -94,11 +94,35 @@ statements/s. It served again 3 s after the leaves were started. No write had an
 The first 30-minute write run with the page cache fell from 16,200 to 10,600 updates/s, which looked
 like compaction debt. It ran while the 80 other machines were busy, and its steal time was not
 recorded. Two more runs rose instead, from 9,500 to 11,900 and from 6,700 to 9,500, and their slow
-minutes were mostly those with the most steal time. `docs/performance.md` gives all three.
+minutes were mostly those with the most steal time. [Uncached reads](uncached-reads.md) gives all three.
 
 In two of three runs of `bench.cascade` at 45f8df6, the `verify` just after the load was refused with
 "the leaf is overloaded", so those runs checked no data and printed no figures. Release 0.1.0 completed
 all three. The cause was not examined.
+
+## 100,000 connections
+
+A rehearsal at a tenth of the size passed through all faults, with errors only on the failed pairs. The full size,
+with a machine for each of the 240 nodes, did not. It served 1.18M of 1.2M statements/s at 108 µs, with a bare round trip of
+35 ms (p99 81), and `verify` was clean. But it had 514,344 errors, four fifths of them on two healthy pairs.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The master lost its role at the first failure, and one election took 6.4 s | Inferred: each map version sent 400 KB to every voter, and every candidate fetched as much | Compressed deltas; one pre-vote at a time |
+| While one leaf was frozen, the leaf of the hottest item refused reads and was then failed over | Thousands of reads waited for a writer that was prepared on the frozen leaf. They took all read fibers and, as we infer, ran again in one iteration | At most eight equal reads run at a time, and the rest share the next run |
+| The two hottest leaves shed load for 20 to 30 s at a time, at 65% of a core | A limit began at 30 ms of delay but then aimed at 11, and ignored the round trip | [Admission control](deadlocks-and-overload.md); waiting reads no longer count |
+
+Letting a reader skip a prepared writer whose coordinator has not decided was rejected on paper. The commit timestamp is
+fixed by the votes, so the reader could see a later increment without an earlier one. Equal reads also needed
+equal arguments, so a read without clock or random functions now carries no seed and only whole seconds.
+
+Our script killed a second master 4 s after the first, because the role had moved before the planned fault.
+
+The repetition is the run in `docs/performance.md`. It had four leaves on each machine and half the round trip, so it does
+not isolate the three changes. The planned faults brought none of the symptoms back: the master kept its role, and its successor was elected
+0.3 s after the kill. It predates the last three fixes, to shared counters, to the cost of `IN` and to streams of degraded leaves. Dividing the rate by each
+machine's closed-loop result did not prevent queues on five machines, whose round trips were ordinary. The episode on two
+machines began 12 s after a leaf elsewhere was killed; the CPU time of their leaves doubled, and no profile was running.
 
 ## Simulator seeds
 

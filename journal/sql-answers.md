@@ -50,3 +50,12 @@ evaluated an alias of `RAND()` twice. The random runs switch off its semi-join, 
 derived table optimizations, and the generator uses `INTERSECT` and `EXCEPT` only on request. The two
 scripted records where MySQL is wrong hold the standard's answer, in a form that `--update` leaves
 alone.
+
+## SQLite's whole corpus
+
+This run predates the cost-based planner.
+Of the 622 files of SQLite's corpus, 603 were run on the in-process aggregator, with 4 and with 16
+partitions, and without `ONLY_FULL_GROUP_BY`, which the corpus does not observe. Of their 5,739,344
+records for MySQL, 5,739,284 pass and none gives a wrong answer. The other 60 are refused: 23 use
+triggers, 36 join more than 61 tables, and one is `DROP INDEX` without `ON`. MySQL refuses the last
+37 too.

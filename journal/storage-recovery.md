@@ -1,5 +1,7 @@
 # Refills, dropped data and queues in RocksDB
 
+RocksDB has since been [replaced](storage-engine.md).
+
 Four faults had one cause: the store left all clean-up to RocksDB's compactions, which start only when
 later writes fill a level. All figures are single runs on a shared, loaded 32-core machine.
 
@@ -59,3 +61,9 @@ reserve its file against a compaction, which destroyed a store in 3 of 16 runs w
 failed write of the manifest. Files are now deleted while background work is paused, and never after an error. The pause
 first waits for running compactions, so under heavy writes it can deepen level 0. Compacting the whole range instead would
 need none of this, but reads every dropped row; that was not measured.
+
+It was later replaced by `CompactRange` alone. Dropping a table of 8.2 GiB then left one partition of 254 MiB for good:
+on an idle shard, the last range deletion waited in the batch of staged writes. Compacting dead ranges also read their
+damaged blocks, so a leaf could exit after it had repaired a partition. That is the likely cause of one failure of the
+test for damaged rows, which 100 further runs did not repeat. The [engine that replaced RocksDB](storage-engine.md) reads
+no dropped data.

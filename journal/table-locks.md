@@ -57,11 +57,28 @@ not been rewritten has NULL as its new key, so the writers of all such rows lock
 it. No such entry can exist, and the deletion is now skipped. Six runs with the original transfers then
 had no deadlock.
 
-## What remains
-The switch of a primary key logs nothing under the lock. If the master fails while it commits the new
-definition, and the next master recovers that version, transactions from between the two can overlap with
-those of the new definition. Their writes still conflict, so rows stay right. A durable marker would close
-that gap, but would block the table's writers until there is a master: the fault that this change removes.
+## A lock that is lost during the switch
+The switch of a primary key logs nothing under the lock. A failure of the master or of a leaf could release it
+between the publication and the fence. Writes of the two definitions still conflict, but a test showed two
+`FOR UPDATE` reads of one row succeeding together.
+
+| Option | Verdict |
+|---|---|
+| A durable marker before the publication | Not built. It blocks the table until there is a master |
+| Locking reads also lock the row's other key | Not built. It blocks nothing, but every locking plan needs another step, for a state that lasts milliseconds |
+| Each aggregator thread fences the old version before it first uses the new one | Chosen. A fence is idempotent and needs no master, and normally finds no transaction to wait for |
+
+The price is that a pair which is lost in just that state blocks the table's writers until it returns. This is an open
+fault. In the simulator, with one of two pairs lost, 0 of 32 rows could be updated, against 10 if the loss came one version
+earlier. Letting the aggregator's fence skip unavailable partitions restored those 10, but is wrong: such a pair can
+still serve an aggregator that has the old definition. With two aggregators that each reached one pair, 11 of 15 rows
+then had two `FOR UPDATE` holders. Locking both keys would be safe only if it also covered absent keys, ranges and foreign
+key checks, and a range of one key is in general no range of the other.
+
+## Deadlocks through the job
+A transaction inside the table can wait for a row of one that queues behind the job. Probes went only to a lock's
+holders, so they skipped the job and aborted a client. A waiter that could share the lock now probes the first
+request of the queue, if that one times out or restarts without an error, as the job's request now does.
 
 ## Tests
 `InterruptedLoadTest` moves the loss of the master or of a pair through a load's last steps, 3 ms of

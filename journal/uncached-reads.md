@@ -26,7 +26,7 @@ took more than half of the block cache.
 | A hash table of rows and of whole prefixes, beside the pages | Not built. A lookup would be faster, but cached dashboards and snapshots need the ordered tree, so two caches would remain |
 | Sparse pages (chosen) | One structure for all reads |
 | The same with truncated key prefixes, or with repacking at eviction | Not built. Each adds about a fifth of capacity, which by calculation is two points of hit rate at this skew |
-| An engine of our own | Not built. After these changes RocksDB's reads are about a third of a shard's time |
+| An engine of our own | [Built later](storage-engine.md). After these changes RocksDB's reads were about a third of a shard's time |
 
 ## Measurements
 
@@ -75,9 +75,62 @@ cores to seven busy threads.
 ## Runs of five minutes
 
 Runs of 9 s met the latency limits at 85,000 statements/s cached and almost at 60,000 from the disk. No run of five minutes
-did; `docs/performance.md` lists them all. At 75,000/s the first seven seconds after a restart decided the p99, so the
+did on RocksDB; [baseline.md](baseline.md#44-million-rows-on-rocksdb) lists them all. At 75,000/s the first seven seconds after a restart decided the p99, so the
 default warm-up became 20 s. The one run with it overloaded the servers throughout. Its machine had built and loaded about
 1.6 times slower and waited ten times as long for its host, so it says little about the warm-up.
+
+## Direct reads
+
+With the [new engine](storage-engine.md), a statement from the disk still cost the shards 23 µs more than a cached one, for
+0.6 reads. A failed `RWF_NOWAIT` read allocates cache pages and notifies the disk by itself, which is an exit of the virtual
+machine, and two more calls followed for the same block. Now the block arrives in a buffer that the second attempt uses.
+
+CPU of the shards in µs, on the 8-core machine with the clients at 35,000/s (three alternating runs), and on 8 cores of an
+idle 32-core machine at 60,000/s (one run):
+
+| After three of four reads have missed the operating system's cache | 35,000/s | 60,000/s |
+|---|---|---|
+| Still try `RWF_NOWAIT` first | 52.9-55.5 | 49.0 |
+| Submit buffered reads together through io_uring | 54.2-54.6 | |
+| Submit direct reads together; one in 16 still probes and fills that cache (chosen) | 50.8-52.4 | 43.4 |
+
+We expected the batching to gain most, and it gained nothing alone. Direct reads cost a tenth more disk reads, and a second
+descriptor for each table. The statement still runs again after its block arrives. To continue in place, its fiber would need
+a snapshot of the transactions' state too; that was not built.
+
+## Admission and scans
+
+A scan marked its pages as used, so a dashboard every three seconds kept a third of its table cached, at the expense of
+rows that save a disk read each. Long scans now count as no use. A driver ran the marketplace's reads and writes on one
+shard's store. File reads for each statement, one seeded run each, after the statements of 20 s and of 120 s at 100,000/s:
+
+| Policy of a full cache | 20 s | 120 s |
+|---|---|---|
+| Scans protect their pages; a random half of the misses is admitted | 0.570 | 0.566 |
+| Scans do not | 0.567 | 0.527 |
+| All misses are admitted | 0.540 | 0.532 |
+| A key is admitted at its second miss, by a table of 250,000 fingerprints | 0.578 | 0.517 |
+| The same, but the first 200,000 misses are admitted | 0.543 | 0.509 |
+| That with 60,000 fingerprints, and with a million | 0.540, 0.544 | 0.532, 0.499 |
+
+The chosen filter has 500,000 at this size, and admits a key whose slot is still unused. The gains are small because the
+distribution is flat: by calculation, a cache of exactly the hottest rows would still miss 0.38 times.
+
+## Tail latency with all of these
+
+On 8 cores of an idle 32-core machine, three runs of 15 s with different experimental settings had a p99 of 3.6-4.9 ms for
+reads and 5.6-7.7 for writes at 100,000/s cached, and 3.6-3.9 and 6.2-7.4 at 60,000/s from the disk. After a restart, the first
+second was over the limits, and twice the third. Two later seconds from the disk were too, for a cause that we did not find.
+
+On the 8-core machine with the clients, five minutes from the disk at 30,000/s gave 9.0 and 15.4 ms, with 27 single seconds over
+a limit and no violation. At 60,000/s on a 32-core machine that also ran other builds and tests, five minutes failed with a p99 of 2.7 s.
+
+Dashboards still cost too much where cores are short. The read p99 in ms on the 8-core machine, in alternating runs of 18 s:
+
+| | Without | With |
+|---|---|---|
+| Cached, 40,000/s | 10.4, 9.0, 7.7 | 12.4, 11.5, 12.4 |
+| From the disk, 30,000/s | 11.5, 11.5, 9.0 | 11.0, 10.6, 10.2 |
 
 ## The earlier benchmark
 

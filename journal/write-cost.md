@@ -45,3 +45,31 @@ covered the 215 files on its path, but not RocksDB. These two builds were linked
 | With `-flto -fprofile-use` | 7 | 79 (77-91) | 18.9 (15.4-20.3) | 49.0 (43.5-49.7) |
 
 Neither gained anything measurable, and the link took 46 s on 8 cores, so neither is used.
+
+That was a closed loop with warm CPU caches. A real leaf sleeps for a millisecond between polls and runs
+twice as slowly, so we expected the code layout to matter there. Four builds ran side by side on 4
+aggregator and 20 leaf machines at 120,000 statements/s, and rotated among the machines over three
+runs. The cells are CPU time relative to the first build, from a fit with a term for each machine and
+run; the residual is 3 to 5%.
+
+| Build | Leaves | Aggregators |
+|---|---|---|
+| Abseil, libstdc++ and xxHash linked statically, and so in huge pages | 1.02 | 1.01 |
+| OpenSSL too | 0.99 | 1.04 |
+| `-flto -fprofile-use` | 0.97 | 0.99 |
+
+The guess was wrong. A poll interval of 2 ms instead of 1 took those leaves from 52 to 42.5 µs, in one run.
+
+## Cold caches
+A write that waited for its sync kept its fiber. So the next request got another stack, and both were cold.
+The partition now holds the reply, and the fiber ends. The partitions of a shard also share one copy of
+their fences, whose lookup went from 1.0% to 0.3% of a leaf's samples. Together they took a leaf from 23.3
+to 22.1 µs in the [first set-up of group commit](group-commit.md#measurements); the ranges overlap.
+
+A lookup table for small integer group keys, and `MIN` and `MAX` of integers without a call, were expected
+to save a sixth of the dashboards' scans. They saved 5.5% (4 to 7% in three pairs of runs on cached rows).
+A finished sync now visits only the partitions of its frame; that was not timed by itself.
+
+Not built, because the profile promises at most 2% of a leaf for each: a separate path for point reads,
+inline metadata keys, and updates without a row buffer. Outcomes and prepare records never
+reach the row store between checkpoints, so nothing is left to save there.

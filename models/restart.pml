@@ -9,10 +9,15 @@
  * aggregator may restart and forget what it has seen, and it may be paused for any time, with an
  * answer waiting in its socket. Leases and admissions are atomic here; pair.pml has their races.
  *
+ * The aggregator learns of a write from its own reply, which may be lost, or from a read's rows or
+ * error, also at a former primary. With TWO_PHASE_COMMIT, the first write is a prepare record and
+ * the second its outcome, after whose acknowledgement the other participants delete theirs.
+ *
  * TRUST_SILENCE is the rule of release 0.2.0. Each of these macros removes one safeguard of the
  * present rule: NO_VOTERS, NO_WITNESS_WAIT, NO_READ_QUORUM, NO_SYNC_BEFORE_WITNESS, NO_DROP_EPOCH,
- * NO_JOINT_QUORUM, NO_RESTART_VERSION, NO_PAUSED_AGGREGATOR, NO_LINK_FENCE. The verifier must find
- * a violation with any of them.
+ * NO_JOINT_QUORUM, NO_RESTART_VERSION, NO_PAUSED_AGGREGATOR, NO_LINK_FENCE, NO_READ_POSITION,
+ * NO_DECISION_POSITION, NO_FORMER_POSITION, NO_FORMER_FENCE. The verifier must find a violation
+ * with any of them.
  */
 #ifndef MAX_CHANGES /* Promotions and drops. */
 #define MAX_CHANGES 1
@@ -25,6 +30,14 @@
 #endif
 #ifndef RESTARTS_AGGREGATOR
 #define RESTARTS_AGGREGATOR 1
+#endif
+#ifdef TWO_PHASE_COMMIT
+#define MAX_WRITES 2
+#define VISIBLE_WRITES 1
+#define MAY_WRITE (write_count == 0 || (acknowledged && WRITES(log[self])))
+#else
+#define VISIBLE_WRITES 3
+#define MAY_WRITE true
 #endif
 #ifndef MAX_WRITES
 #define MAX_WRITES 1
@@ -60,6 +73,8 @@ bit has_session[2];          /* As replica: follows the other leaf. */
 byte phase[2] = VERIFIED;
 byte stored[2]; /* On all required copies. */
 byte committed[2];
+byte former_committed[2]; /* Of a term that has ended. Snapshots still read it. */
+bit is_term_fenced[2];    /* No snapshot of the present term is left. */
 bit has_proposed[2];
 byte proposal_epoch; /* Of a request for the other witnesses, on its way to the master. */
 
@@ -68,8 +83,9 @@ byte witnessed[4];
 byte restart_position; /* Covers the aggregator's first boot, or is zero. */
 
 bit has_aggregator_restarted;
-byte seen;         /* In the aggregator's memory. */
-byte unread;       /* An answer in its socket. */
+byte seen;          /* In the aggregator's memory. */
+byte unread_writes; /* What an answer in its socket reveals. */
+byte unread_position;
 bit unread_sender;
 
 /* The one old disk. */
@@ -144,6 +160,24 @@ byte change_count;
 #define AGGREGATOR_AGREES (seen <= log[self])
 #endif
 
+#ifdef NO_READ_POSITION
+#define READ_POSITION 0
+#else
+#define READ_POSITION committed[self]
+#endif
+
+#ifdef NO_DECISION_POSITION
+#define DECISION_POSITION 0
+#else
+#define DECISION_POSITION committed[self]
+#endif
+
+#ifdef NO_FORMER_POSITION
+#define FORMER_POSITION 0
+#else
+#define FORMER_POSITION former_committed[self]
+#endif
+
 #ifdef TRUST_SILENCE
 #define IS_COMPLETE_BY_AGGREGATOR (seen <= log[self])
 #define IS_COMPLETE_BY_WITNESSES false
@@ -153,6 +187,23 @@ byte change_count;
 #endif
 
 #define MAY_CONFIRM (IS_PRIMARY && !is_confirmed[self] && IS_MAP_CURRENT && disk[self] == log[self])
+#define MAY_ANSWER (IS_PRIMARY && phase[self] == SERVING && (!NEEDS_REPLICA || IS_LINKED))
+
+inline send_answer(writes, position) {
+  if
+  :: (writes) > unread_writes ->
+     unread_writes = writes;
+     unread_position = position;
+     unread_sender = self
+  :: else
+  fi
+}
+
+inline clear_socket() {
+  unread_writes = 0;
+  unread_position = 0;
+  unread_sender = 0
+}
 
 inline copy_map(target, source) {
   target.epoch = source.epoch;
@@ -167,6 +218,7 @@ inline reset_role() {
   phase[self] = (is_confirmed[self] -> VERIFIED : VERIFYING);
   stored[self] = 0;
   committed[self] = 0;
+  is_term_fenced[self] = 0;
   has_proposed[self] = 0;
   has_session[0] = 0;
   has_session[1] = 0
@@ -174,7 +226,10 @@ inline reset_role() {
 
 inline learn_map() {
   if
-  :: view[self].primary_epoch != map.primary_epoch -> reset_role()
+  :: view[self].primary_epoch != map.primary_epoch ->
+     former_committed[self] =
+         (WRITES(committed[self]) && !is_term_fenced[self] -> committed[self] : former_committed[self]);
+     reset_role()
   :: else
   fi;
   has_proposed[self] = has_proposed[self] && view[self].epoch == map.epoch && !map.witness_set;
@@ -184,6 +239,7 @@ inline learn_map() {
 inline crash() {
   crash_count++;
   log[self] = disk[self];
+  former_committed[self] = 0;
   is_confirmed[self] = 0;
   is_epoch_current[self] = 0;
   reset_role()
@@ -261,10 +317,17 @@ end:
   :: d_step {
        MAY_CONFIRM && IS_COMPLETE_BY_AGGREGATOR ->
 #ifdef NO_LINK_FENCE
-       unread = (unread_sender == self -> 0 : unread);
+       if
+       :: unread_sender == self -> clear_socket()
+       :: else
+       fi;
 #else
-       unread = 0;
-       unread_sender = 0;
+       clear_socket();
+#endif
+#ifndef NO_FORMER_FENCE
+       /* The aggregator gives up its snapshots of the partition. A new one needs a lease. */
+       former_committed[other] = 0;
+       is_term_fenced[other] = view[other].primary == other;
 #endif
        confirm_boot()
      }
@@ -278,7 +341,7 @@ end:
        log[self] = view[self].epoch << 2 | WRITES(log[self])
      }
   :: d_step {
-       IS_PRIMARY && phase[self] == SERVING && write_count < MAX_WRITES ->
+       IS_PRIMARY && phase[self] == SERVING && write_count < MAX_WRITES && MAY_WRITE ->
        log[self] = view[self].epoch << 2 | WRITES(log[self]) | 1 << write_count;
        write_count++
      }
@@ -305,15 +368,19 @@ end:
        phase[self] = SERVING
      }
 
-  /* An answer to the aggregator. */
+  /* The answers to a write, a read, a read of a former term, and a commit decision. */
   :: d_step {
-       IS_PRIMARY && phase[self] == SERVING && (!NEEDS_REPLICA || IS_LINKED) ->
+       MAY_ANSWER ->
        assert((WRITES(committed[self]) & acknowledged) == acknowledged);
-       if
-       :: WRITES(committed[self]) > WRITES(unread) -> unread = committed[self]; unread_sender = self
-       :: else
-       fi
+       send_answer(committed[self] & VISIBLE_WRITES, committed[self])
      }
+  :: d_step { MAY_ANSWER -> send_answer(committed[self] & VISIBLE_WRITES, READ_POSITION) }
+  :: d_step {
+       former_committed[self] -> send_answer(former_committed[self] & VISIBLE_WRITES, FORMER_POSITION)
+     }
+#ifdef TWO_PHASE_COMMIT
+  :: d_step { MAY_ANSWER && WRITES(committed[self]) == 3 -> send_answer(3, DECISION_POSITION) }
+#endif
 
   /* The admission of the replica, and the request for other witnesses. */
   :: d_step {
@@ -358,18 +425,16 @@ active proctype aggregator() {
 end:
   do
   :: d_step {
-       unread > 0 ->
-       seen = MAX(seen, unread);
-       acknowledged = acknowledged | WRITES(unread);
-       unread = 0;
-       unread_sender = 0
+       unread_writes > 0 ->
+       seen = MAX(seen, unread_position);
+       acknowledged = acknowledged | unread_writes;
+       clear_socket()
      }
   :: d_step {
        RESTARTS_AGGREGATOR && !has_aggregator_restarted ->
        has_aggregator_restarted = 1;
        seen = 0;
-       unread = 0;
-       unread_sender = 0
+       clear_socket()
      }
   od
 }

@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import logging
 import os
+import re
 import statistics
 import tempfile
 from collections import defaultdict
@@ -28,11 +29,12 @@ SYSTEMS = (
     *("previous", "previous_leaf_down"),
     *PEERS,
 )
+THREAD_COUNTS_PATTERN = re.compile(r"@(\d+)x(\d+)$")
 
 
 def parse_system(text: str) -> tuple[str, list[int]]:
     name, *connection_counts = text.split(":")
-    if name not in SYSTEMS:
+    if name not in PEERS and THREAD_COUNTS_PATTERN.sub("", name) not in set(SYSTEMS) - set(PEERS):
         raise argparse.ArgumentTypeError(f"'{name}' is not one of {', '.join(SYSTEMS)}")
     return name, [int(count) for count in connection_counts]
 
@@ -47,8 +49,9 @@ def parse_options() -> argparse.Namespace:
         nargs="+",
         type=parse_system,
         default=[parse_system(name) for name in ("twinleaf", "postgresql", "mariadb")],
-        metavar="NAME[:CONNECTION_COUNT...]",
-        help=f"of {', '.join(SYSTEMS)}; the counts override --connection-counts",
+        metavar="NAME[@THREADS][:CONNECTION_COUNT...]",
+        help=f"of {', '.join(SYSTEMS)}; the counts override --connection-counts; "
+        "twinleaf@4x2 has 4 aggregator threads and 2 threads in each leaf",
     )
     add("--previous-program", help="the `twinleaf` program of another build")
     add("--workloads", nargs="+", choices=list(WORKLOADS), default=list(WORKLOADS))
@@ -87,9 +90,10 @@ def create_system(name: str, index: int, options: argparse.Namespace) -> System:
     if name in PEERS:
         return PEERS[name](directory, port, options.memory_mebibytes)
     leaf_threads = 1 if name.endswith("_one_leaf_thread") else options.leaf_threads
-    system = Twinleaf(
-        directory, port, options.memory_mebibytes, options.aggregator_threads, leaf_threads
-    )
+    aggregator_threads = options.aggregator_threads
+    if match := THREAD_COUNTS_PATTERN.search(name):
+        aggregator_threads, leaf_threads = map(int, match.groups())
+    system = Twinleaf(directory, port, options.memory_mebibytes, aggregator_threads, leaf_threads)
     if name.startswith("previous"):
         system.cluster.program = options.previous_program
     return system
@@ -132,7 +136,7 @@ def run_comparison(systems: dict[str, System], options: argparse.Namespace) -> N
         with ThreadPoolExecutor() as executor:
             list(executor.map(workload.prepare, systems.values(), repeat(options)))
     for name, system in systems.items():
-        if name.endswith("_leaf_down") and isinstance(system, Twinleaf):
+        if "_leaf_down" in name and isinstance(system, Twinleaf):
             system.kill_leaf()
     for workload_name, workload in workloads.items():
         for (name, count), measurements in measure_workload(workload, systems, options).items():

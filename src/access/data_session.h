@@ -87,6 +87,9 @@ class DataSession {
   // A savepoint names the state between two statements. Locks are kept on a rollback to it.
   virtual uint64_t CreateSavepoint() = 0;
   virtual Status RollbackToSavepoint(uint64_t savepoint) = 0;
+  // Releases the locks that PartitionAccess::TryLock() has taken since `savepoint`, which may lie
+  // between two calls of the running statement. No call since then may have written.
+  virtual void ReleaseTriedLocks(uint64_t savepoint) = 0;
 
   // Returns a partition that is believed to be available, for data that every partition has.
   // Sends nothing.
@@ -109,6 +112,10 @@ class DataSession {
                                                      std::string_view shared_arguments,
                                                      std::span<const Target> targets) = 0;
 
+  // Within a statement. Does what DataClient::FenceTable() does, unless a session of this client
+  // has done so before. Fails with errors::kRetryable if older transactions delay it for seconds.
+  virtual Status EnsureFence(TableVersion minimum) = 0;
+
   // Returns whether the statement's reads use a snapshot that concurrent writes cannot invalidate.
   virtual bool IsSnapshotPinned() const { return true; }
 
@@ -122,6 +129,9 @@ class DataSession {
   // Makes the running statement fail soon with errors::kInterrupted, unless it is committing.
   // Called from another task of the same loop.
   virtual void Interrupt() = 0;
+
+  // Starts to load the session into the processor's cache.
+  virtual void PrefetchState() const {}
 };
 
 // Records which keys are written. A put or deletion of a key that starts with one of

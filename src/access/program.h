@@ -18,6 +18,7 @@
 #include "base/cursor.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
+#include "base/partition_key.h"
 #include "base/status.h"
 
 // The leaf side of the boundary between SQL and the transactional key-value layer. That layer runs
@@ -62,6 +63,8 @@ struct Program {
   std::string code;
   Effect effect;  // Only the aggregator uses it.
   Id id;          // XXH3-128 of `kind`, `tables` and `code`.
+  // A kWrite program that also depends on rows that it does not lock. Only the aggregator uses it.
+  bool has_unlocked_reads = false;
   // For the coordinator: the next wide reads that pin a snapshot without trying one round first.
   // A program starts with some, because a failed attempt repays itself only by later successes.
   mutable std::atomic<uint32_t> pinned_read_count = 4;
@@ -129,6 +132,19 @@ class PartitionAccess {
   virtual StatusOr<bool> TryLock(std::string_view key, LockMode mode,
                                  absl::FunctionRef<StatusOr<bool>()> should_keep);
 
+  // TryLock() appends each new lock that it keeps to a list of the transaction. These return the
+  // length of that list, and release the locks from `first_index` on, whose keys must be unwritten.
+  virtual size_t GetTriedLockCount() const { return 0; }
+  virtual void ReleaseTriedLocks(size_t /*first_index*/) {}
+
+  // Like Lock() for every key of `range`.
+  virtual Status LockRange(const KeyRange& /*range*/, LockMode /*mode*/, LockWait /*wait*/) {
+    return OkStatus();
+  }
+
+  // Returns how often the transaction has called it for `table_id`, this call included.
+  virtual size_t CountSharedLock(TableId /*table_id*/) { return 1; }
+
   // Locks `key` exclusively, and buffers a write. Only for kWrite programs.
   virtual Status Put(std::string_view key, std::string_view value) = 0;
   virtual Status Delete(std::string_view key) = 0;
@@ -163,6 +179,9 @@ class ProgramContext {
   // The arguments that all targets of the call share, and those of one partition.
   virtual std::string_view GetSharedArguments() const = 0;
   virtual std::string_view GetPartitionArguments(size_t index) const = 0;
+
+  // Announces lookups, or forward scans, at `keys`, so that their memory accesses can overlap.
+  virtual void PrefetchKeys(std::span<const PartitionKey> /*keys*/, bool /*are_scanned*/) {}
 
   // The chunk of output that is being built. What it holds on return is the last chunk.
   virtual std::string& GetOutput() = 0;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "sql/formatter.h"
 #include "types/collation.h"
@@ -87,7 +88,7 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
     return OkStatus();
   }
   if (database == kAnyObject) {
-    return MakeError(kPrivilegeRequired,
+    return MakeError(errors::kPrivilegeRequired,
                      "Access denied; you need the {} privilege(s) for this operation",
                      FormatPrivileges(missing));
   }
@@ -96,7 +97,7 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                      "Access denied for user '{}'@'{}' to database '{}'", account.name(),
                      account.host(), database);
   }
-  return MakeError(kTableAccessDenied, "{} command denied to user '{}'@'{}' for table '{}'",
+  return MakeError(errors::kTableAccessDenied, "{} command denied to user '{}'@'{}' for table '{}'",
                    FormatPrivileges(missing), account.name(), account.host(), table);
 }
 

@@ -28,6 +28,8 @@ class ClientChannel final : public io::StreamHandler {
     virtual void HandleExchange() = 0;
     // The channel has closed; this is called once. An unfinished exchange goes on.
     virtual void HandleDisconnect() = 0;
+    // See io::StreamHandler.
+    virtual void PrefetchState() const {}
   };
 
   // A message that is sent now, such as the greeting, takes the first sequence number.
@@ -83,6 +85,10 @@ class ClientChannel final : public io::StreamHandler {
   std::string GetPeerAddress() const { return stream_->GetPeerAddress(); }
 
   size_t HandleInput(std::string_view input) override;
+  void PrefetchState() const override {
+    handler_->PrefetchState();
+    __builtin_prefetch(message_.data());
+  }
   void HandleOutputDrained() override;
   void HandleClose(const Status& reason) override;
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "aggregator/login.h"
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/prepared_execution.h"
@@ -15,12 +16,6 @@ namespace {
 
 using mysql::Command;
 
-constexpr ErrorCode kUnknownCommand{1047, "08S01"};
-constexpr ErrorCode kServerShutdown{1053, "08S01"};
-constexpr ErrorCode kLoginTimeout{1159, "08S01"};
-constexpr ErrorCode kTooManyPlaceholders{1390, "HY000"};
-constexpr ErrorCode kNoOpenCursor{1421, "HY000"};
-constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 // An idle connection keeps space for this many parameters.
 constexpr size_t kMaxIdleParameterCount = 32;
 // The time to free a message and its literals grows with their pages.
@@ -56,7 +51,7 @@ void ClientConnection::HandleTick() {
   if (!session_ &&
       std::chrono::seconds(seconds_since_connect_++) >= thread_->options().connect_timeout) {
     return channel_.CloseWithError(
-        MakeError(kLoginTimeout, "The login did not finish within connect_timeout"));
+        MakeError(errors::kLoginTimeout, "The login did not finish within connect_timeout"));
   }
   if (std::exchange(observed_progress_count_, channel_.progress_count()) !=
       channel_.progress_count()) {
@@ -69,7 +64,7 @@ void ClientConnection::HandleTick() {
   const SessionSettings& settings = session_->settings();
   if (!channel_.is_in_exchange() && seconds_without_progress_ >= settings.idle_timeout_seconds) {
     channel_.CloseWithError(
-        MakeError(kIdleTimeout,
+        MakeError(errors::kIdleTimeout,
                   "The client was disconnected because it was idle for longer than wait_timeout"));
   } else if (channel_.is_waiting() && seconds_without_progress_ >= settings.write_timeout_seconds) {
     channel_.Close();
@@ -113,7 +108,7 @@ bool ClientConnection::CloseIfDrained() {
       session_->transaction().IsOpen())
     return false;
   channel_.CloseWithError(
-      MakeError(kServerShutdown, "Server shutdown in progress: the command did not run"));
+      MakeError(errors::kServerShutdown, "Server shutdown in progress: the command did not run"));
   return true;
 }
 
@@ -195,9 +190,14 @@ void ClientConnection::RunCommand(std::string_view message) {
   constexpr int kPollIntervalsPerCommand = 20;
   constexpr int kMinCommandsPerSecond = 3500;
   const MonotonicTime now = thread_->GetTime();
-  const Duration command_period = now - std::exchange(last_command_time_, now);
-  thread_->environment().loop->AllowPollInterval(command_period / kPollIntervalsPerCommand,
+  // A client that waits for replies loses more, because a commit passes several polls.
+  const Duration weighted_period = now - last_command_end_time_ + last_command_duration_ / 2;
+  thread_->environment().loop->AllowPollInterval(weighted_period / kPollIntervalsPerCommand,
                                                  kMinCommandsPerSecond);
+  const absl::Cleanup record_end = [&] {
+    last_command_end_time_ = thread_->GetTime();
+    last_command_duration_ = last_command_end_time_ - now;
+  };
 
   mysql::MessageReader reader(message);
   const auto command = reader.ReadFixed<Command>();
@@ -257,7 +257,7 @@ void ClientConnection::RunCommand(std::string_view message) {
       return SendEndOfRows();
     }
   }
-  SendStatus(MakeError(kUnknownCommand, "Unknown command {}", static_cast<int>(command)));
+  SendStatus(MakeError(errors::kUnknownCommand, "Unknown command {}", static_cast<int>(command)));
 }
 
 ResultWriter ClientConnection::CreateResultWriter(bool is_binary) {
@@ -330,8 +330,8 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
       thread_->statements().Prepare(text, session_->settings().dialect, session_->compiler()));
   const uint32_t parameter_count = statement.prepared->parameter_count;
   if (parameter_count > UINT16_MAX) {
-    return MakeError(kTooManyPlaceholders, "Prepared statement contains more than {} placeholders",
-                     UINT16_MAX);
+    return MakeError(errors::kTooManyPlaceholders,
+                     "Prepared statement contains more than {} placeholders", UINT16_MAX);
   }
   statement.parameters.count = parameter_count;
   TL_ASSIGN_OR_RETURN(const PlanPointer plan, DescribePrepared(*statement.prepared, *session_));
@@ -370,7 +370,10 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);
     session_->set_has_converted_text(statement->has_converted_text || has_converted_parameters);
     return ExecutePrepared(*statement->prepared, statement->database,
-                           {*session_, result, parameters_});
+                           {.session = *session_,
+                            .result = result,
+                            .parameters = parameters_,
+                            .blob_indexes = statement->parameters.blob_indexes});
   }).IgnoreError();
   if (statement != nullptr) statement->cursor = result.TakeCursor();
 }
@@ -380,7 +383,8 @@ Status ClientConnection::FetchRows(std::string_view arguments) {
   const auto id = reader.ReadFixed<uint32_t>();
   TL_ASSIGN_OR_RETURN(PreparedStatement* const statement, statements_.Find(id));
   std::unique_ptr<ResultCursor>& cursor = statement->cursor;
-  if (!cursor) return MakeError(kNoOpenCursor, "The statement ({}) has no open cursor.", id);
+  if (!cursor)
+    return MakeError(errors::kNoOpenCursor, "The statement ({}) has no open cursor.", id);
   const auto row_count = reader.ReadFixed<uint32_t>();
   // As in MySQL, only a fetch that gets fewer rows than it asks for closes the cursor.
   const bool is_last_fetch = cursor->remaining_row_count() < row_count;

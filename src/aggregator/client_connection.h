@@ -9,6 +9,7 @@
 #include "aggregator/client_channel.h"
 #include "aggregator/prepared_statement_table.h"
 #include "aggregator/session.h"
+#include "base/prefetch.h"
 #include "mysql/handshake.h"
 
 namespace twinleaf::aggregator {
@@ -50,6 +51,12 @@ class ClientConnection final : private ClientChannel::Handler {
 
   void HandleExchange() override;
   void HandleDisconnect() override;
+  void PrefetchState() const override {
+    PrefetchMemory(this, sizeof(*this));
+    __builtin_prefetch(parameters_.data());
+    statements_.PrefetchIndex();
+    if (session_) session_->PrefetchDataSession();
+  }
 
   // Closes the connection and returns true if a shutdown need not wait for it any longer.
   bool CloseIfDrained();
@@ -84,7 +91,8 @@ class ClientConnection final : private ClientChannel::Handler {
   void SendStatus(const Status& status);
 
   SqlThread* thread_;
-  MonotonicTime last_command_time_;
+  MonotonicTime last_command_end_time_;
+  Duration last_command_duration_{};
   io::FiberGroup* fibers_;
   Task destroy_;
   ClientChannel channel_;

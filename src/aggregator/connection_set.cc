@@ -9,7 +9,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTooManyConnections{1040, "08004"};
 // How long interrupted statements may take to end. A commit that is in doubt takes up to 20 s.
 constexpr Duration kInterruptionTimeout = std::chrono::seconds(25);
 
@@ -38,7 +37,7 @@ void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limi
     mysql::MessageWriter writer(&stream->GetOutputBuffer(), &sequence);
     mysql::WriteError(
         exceeds_limit
-            ? MakeError(kTooManyConnections, "Too many connections: max_connections is {}",
+            ? MakeError(errors::kTooManyConnections, "Too many connections: max_connections is {}",
                         thread_.options().max_connections)
             : MakeError(errors::kRetryable, "The aggregator has not joined its cluster"),
         writer);
@@ -100,6 +99,8 @@ PeerReply ConnectionSet::HandlePeerRequest(const PeerRequest& request) {
   PeerReply reply;
   if (request.kind() == PeerRequest::LIST_STATEMENT_SHAPES) {
     thread_.statements().ListShapes(&reply);
+  } else if (request.kind() == PeerRequest::REFRESH_STATISTICS) {
+    thread_.server().table_statistics.ExpediteRefresh(request.table_id());
   } else if (request.kind() == PeerRequest::FIND_USER_LOCK) {
     UserLockTable& table = thread_.user_locks();
     table.min_map_version = std::max(table.min_map_version, request.map_version());

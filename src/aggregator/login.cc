@@ -8,8 +8,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTlsRequired{3159, "HY000"};
-
 mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view nonce,
                                     std::string_view scramble, const Identity& identity,
                                     const ServerOptions& options) {
@@ -38,7 +36,7 @@ StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, Client
 Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, SqlThread& thread,
                     ClientChannel& channel, Identity* identity) {
   if (thread.options().require_tls && !identity->uses_tls) {
-    return MakeError(kTlsRequired,
+    return MakeError(errors::kTlsRequired,
                      "Connections using insecure transport are prohibited; connect with TLS");
   }
   std::string scramble = request.authentication_data;
@@ -63,7 +61,7 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
                  mysql::AuthenticationProgress::kFastPathSucceeded);
   } else if (result == mysql::ScrambleResult::kPasswordRequired) {
     if (!identity->uses_tls) {
-      return MakeError(kTlsRequired,
+      return MakeError(errors::kTlsRequired,
                        "The password was set under another cluster secret; connect with TLS and "
                        "set it again");
     }

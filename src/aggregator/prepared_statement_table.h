@@ -41,6 +41,8 @@ class PreparedStatementTable {
   // The pointer is valid until the next Add(), Remove() or Clear().
   StatusOr<Statement*> Find(uint32_t id);
 
+  [[gnu::always_inline]] void PrefetchIndex() const { statements_.prefetch(next_id_); }
+
   // Ignores an unknown `id`.
   void Remove(uint32_t id);
   void Clear();

@@ -8,6 +8,7 @@
 #include "aggregator/aggregator_server.h"
 #include "aggregator/metadata.h"
 #include "aggregator/statistics.h"
+#include "aggregator/table_statistics.h"
 #include "execution/sequence_cache.h"
 
 namespace twinleaf::aggregator {
@@ -31,6 +32,7 @@ struct ServerState {
   ServerOptions options;
   MonotonicTime start_time;
   MetadataCache metadata;
+  TableStatisticsCache table_statistics;
   execution::SequenceCache sequences;
   std::deque<ThreadState> threads;
 };

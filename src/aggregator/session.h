@@ -138,6 +138,8 @@ class Session final : public expression::SessionAccess,
   // Whether the running statement has called SetLastInsertId().
   bool has_assigned_insert_id() const { return has_assigned_insert_id_; }
 
+  void PrefetchDataSession() const { transaction_.data().PrefetchState(); }
+
  private:
   struct UserVariable {
     Value value;

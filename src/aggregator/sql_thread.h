@@ -35,6 +35,7 @@ class SqlThread {
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
   UserLockTable& user_locks() { return user_locks_; }
+  TableAnalyzer& table_analyzer() { return table_analyzer_; }
   PeerService& peers() { return peers_; }
   topology::CopyChecker& copy_checker() { return copy_checker_; }
   MonotonicTime GetTime() const { return environment().clock->GetMonotonicTime(); }
@@ -86,6 +87,8 @@ class SqlThread {
   topology::CopyChecker copy_checker_;
   ddl::LoadStageClient load_stages_;
   ddl::SchemaService schema_service_;
+  TableAnalyzer table_analyzer_{resources_.environment, resources_.data_client,
+                                &server_->table_statistics};
 };
 
 }  // namespace twinleaf::aggregator

@@ -24,6 +24,7 @@ struct ExecutablePlan {
   execution::CompiledStatementPointer executable;
   ResultColumns columns;
   std::vector<planner::TableUse> table_uses;
+  std::shared_ptr<const planner::EstimateInputs> estimate_inputs;  // Optional.
   std::vector<std::string> into_variables;
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;

@@ -4,6 +4,8 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/tagged_number.h"
+
 namespace twinleaf {
 
 // Random, nonzero, and chosen when a data directory is created: an empty disk is a new node.
@@ -15,9 +17,9 @@ using ShardIndex = uint16_t;
 // From 0 to the cluster's partition count, exclusive.
 using PartitionId = uint32_t;
 // A partition's configuration number. Each epoch has one primary.
-using Epoch = uint64_t;
+using Epoch = TaggedNumber<struct EpochTag>;
 // A partition's log sequence number. The first record has LSN 1.
-using Lsn = uint64_t;
+using Lsn = TaggedNumber<struct LsnTag>;
 // Nonzero and never reused.
 using TableId = uint32_t;
 

@@ -62,15 +62,22 @@ void MemoryReservation::ForceResize(size_t size) {
   size_ = size;
 }
 
+void MemoryReservation::Cancel() { reserved_size -= std::exchange(size_, 0); }
+
 Status StreamReservation::Resize(size_t size) {
+  if (TryResize(size)) return OkStatus();
+  return MakeMemoryError("Beside other unread results, which get half of the memory, a long result",
+                         size);
+}
+
+bool StreamReservation::TryResize(size_t size) {
   const size_t old_size = reservation_.size();
   if ((size > old_size && stream_size + (size - old_size) > budget / 2) ||
       !reservation_.TryResize(size, MemoryPriority::kShort)) {
-    return MakeMemoryError(
-        "Beside other unread results, which get half of the memory, a long result", size);
+    return false;
   }
   stream_size += size - old_size;
-  return OkStatus();
+  return true;
 }
 
 size_t StreamReservation::GetTotalSize() { return stream_size; }

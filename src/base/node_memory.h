@@ -56,6 +56,9 @@ class MemoryReservation {
   [[nodiscard]] bool TryResize(size_t size, MemoryPriority priority = MemoryPriority::kLong);
   // For memory that is allocated already. Later reservations fail while the limit is exceeded.
   void ForceResize(size_t size);
+  // Releases a reservation that was hardly used. That is no progress for waiters, and no reason to
+  // purge the allocator.
+  void Cancel();
   size_t size() const { return size_; }
 
  private:
@@ -75,6 +78,8 @@ class StreamReservation {
 
   // Fails with errors::kOutOfMemory and changes nothing if an increase exceeds a limit.
   Status Resize(size_t size);
+  [[nodiscard]] bool TryResize(size_t size);
+  size_t size() const { return reservation_.size(); }
   // Returns the sum of all objects.
   static size_t GetTotalSize();
 

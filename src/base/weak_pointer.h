@@ -54,6 +54,7 @@ class WeakPointerFactory {
   ~WeakPointerFactory() { pointer_.state_->target = nullptr; }
 
   WeakPointer<T> GetPointer() const { return pointer_; }
+  [[gnu::always_inline]] void PrefetchState() const { __builtin_prefetch(pointer_.state_); }
 
  private:
   WeakPointer<T> pointer_;

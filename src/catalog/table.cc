@@ -196,7 +196,8 @@ Status Table::CheckLoadState(bool is_write) const {
   if (load_state == LoadState::kOpen || (load_state == LoadState::kReadOnly && !is_write)) {
     return OkStatus();
   }
-  return MakeError(kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database, name);
+  return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database,
+                   name);
 }
 
 std::string EncodeTable(const Table& table) {
@@ -226,6 +227,7 @@ std::string EncodeTable(const Table& table) {
   if (table.lock.has_value()) {
     output.set_lock_storage_id(table.lock->storage_id);
     output.set_is_lock_of_load(table.lock->is_load);
+    output.set_is_lock_a_fence(table.lock->is_fence);
   }
   output.set_load_state(static_cast<uint32_t>(table.load_state));
   if (const std::optional<ChangeSettings>& settings = table.change_settings) {
@@ -263,7 +265,8 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   table->collation = input.collation();
   table->comment = input.comment();
   if (input.lock_storage_id() != 0) {
-    table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
+    table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load(),
+                   input.is_lock_a_fence()};
   }
   table->load_state = static_cast<LoadState>(input.load_state());
   if (input.has_change_settings()) {

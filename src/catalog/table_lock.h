@@ -13,6 +13,9 @@ struct TableLock {
   TableId table_id = 0;
   uint32_t storage_id = 0;
   bool is_load = false;  // Then `storage_id` is also the id of the load.
+  // Set in the first version with a new primary key. A transaction then fences the older versions
+  // instead of sharing the lock, because a failure can release the job's lock before its own fence.
+  bool is_fence = false;
 };
 
 }  // namespace twinleaf::catalog

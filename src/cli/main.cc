@@ -246,9 +246,11 @@ int main(int argc, char** argv) {
 
   if (invocation.logs_json) twinleaf::monitoring::EnableJsonLog();
   const twinleaf::Status status = invocation.action();
+  spdlog::default_logger()->flush();
   if (status.ok()) return EXIT_SUCCESS;
   if (invocation.logs_json) {
     spdlog::error("{}", twinleaf::GetMessage(status));
+    spdlog::default_logger()->flush();
   } else {
     fmt::print(stderr, "twinleaf: {}\n", twinleaf::GetMessage(status));
   }

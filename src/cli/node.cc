@@ -24,9 +24,10 @@
 #include "io/linux/linux_runtime.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/socket_address.h"
+#include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
-#include "storage/rocksdb_row_store.h"
+#include "storage/lsm_row_store.h"
 #include "types/collation.h"
 
 // Read by jemalloc. Lookups in large caches and memtables are dominated by TLB misses.
@@ -84,18 +85,21 @@ Status CheckPlatform() {
                    io::GetDescriptorLimit(), kMinDescriptorLimit);
 }
 
-// Clients leave a quarter of the file descriptors for links to other nodes and for files.
-void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
-  const size_t max_count = io::GetDescriptorLimit() / 4 * 3;
+// Clients leave a quarter of the file descriptors for files and for the links of each thread to the
+// leaves' shards, but no more than a cluster of 2,000 shards needs.
+void FitConnectionsToDescriptorLimit(size_t thread_count, aggregator::ServerOptions& server) {
+  constexpr size_t kMaxReservedCountPerThread = 2048;
+  const size_t limit = io::GetDescriptorLimit();
+  const size_t max_count = limit - std::min(limit / 4, thread_count * kMaxReservedCountPerThread);
   if (server.max_connections <= max_count) return;
   spdlog::warn("max_connections is {} instead of {}, because RLIMIT_NOFILE is {}", max_count,
                server.max_connections, io::GetDescriptorLimit());
   server.max_connections = max_count;
 }
 
-class RocksDbPlatform final : public node::Platform {
+class LinuxPlatform final : public node::Platform {
  public:
-  RocksDbPlatform(size_t memory_limit, uint32_t shard_count)
+  LinuxPlatform(size_t memory_limit, uint32_t shard_count)
       : memory_limit_(memory_limit), shard_count_(shard_count) {}
 
   StatusOr<std::unique_ptr<storage::RowStore>> OpenRowStore(
@@ -124,7 +128,7 @@ class RocksDbPlatform final : public node::Platform {
 
   size_t memory_limit_;
   uint32_t shard_count_;
-  std::optional<storage::RocksDbStoreFactory> store_factory_;  // Only a leaf has one.
+  std::optional<storage::LsmStoreFactory> store_factory_;  // Only a leaf has one.
 };
 
 // The parts of a running node. It is never destroyed: a node stops by ending its process, so
@@ -256,7 +260,7 @@ class Process {
                            !aggregator::HasRootWithoutPassword(agent_->GetMap()->state().catalog()),
                            "a root password: twinleaf init --root-password-file, or ALTER USER"));
     TL_RETURN_IF_ERROR(LoadClientCertificate());
-    FitConnectionsToDescriptorLimit(options_.server);
+    FitConnectionsToDescriptorLimit(options_.control.shard_count, options_.server);
     return node_->OpenAggregator(options_.server);
   }
 
@@ -266,7 +270,7 @@ class Process {
   std::unique_ptr<io::TlsContext> node_tls_;
   std::unique_ptr<io::TlsContext> client_tls_;
   std::unique_ptr<membership::ControlAgent> agent_;
-  std::optional<RocksDbPlatform> platform_;
+  std::optional<LinuxPlatform> platform_;
   std::optional<node::Node> node_;
   std::unique_ptr<monitoring::HttpServer> http_server_;
 };
@@ -297,6 +301,7 @@ Status RunNode(NodeOptions options) {
   sigaddset(&stop_signals, SIGTERM);
   sigaddset(&stop_signals, SIGINT);
   pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  monitoring::EnableBackgroundLog();
 
   static Process* const process = new Process(std::move(options));
   TL_RETURN_IF_ERROR(process->Open());

@@ -1,10 +1,22 @@
 #include "consensus/acceptor.h"
 
+#include <chrono>
 #include <utility>
 
+#include "consensus/payload_codec.h"
 #include "consensus/protocol.h"
 
 namespace twinleaf::consensus {
+namespace {
+
+constexpr Duration kUrgentLeaderTimeout = std::chrono::milliseconds(300);
+// On overloaded hosts the winner of an urgent election is as slow as its predecessor. So it gets a
+// long timeout for a while, just below that at which a leader steps down.
+constexpr Duration kBackoffLeaderTimeout = std::chrono::milliseconds(1200);
+constexpr Duration kBackoffDuration = std::chrono::seconds(3);
+constexpr Duration kPreferenceDuration = std::chrono::milliseconds(400);
+
+}  // namespace
 
 Acceptor::Acceptor(const io::Environment& environment, rpc::Transport* transport, std::string path,
                    AcceptorState state)
@@ -22,21 +34,24 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
   reply.set_phase(request.phase());
   reply.set_is_verified(is_verified_);
   reply.set_promised_term(state_.promised_term());
-  Value& value = *reply.mutable_accepted();
-  value.set_index(accepted().index());
-  value.set_term(accepted().term());
-  *value.mutable_voter_ids() = accepted().voter_ids();
-  *value.mutable_previous_voter_ids() = accepted().previous_voter_ids();
+  *reply.mutable_accepted() = CopyWithoutPayload(accepted());
 
   if (request.phase() == VoteRequest::PRE_VOTE) {
-    reply.set_is_granted(request.is_handover() || !IsFollowingOtherLeader(candidate_id));
+    const bool is_preferred = PreferElection(request.election_id());
+    reply.set_is_granted(
+        request.is_handover() ||
+        (is_preferred && !IsFollowingOtherLeader(candidate_id, request.is_urgent())));
   } else if (request.phase() == VoteRequest::CONFIRM) {
     reply.set_is_granted(request.term() == state_.promised_term());
+    if (reply.is_granted()) RecordLeaderContact(candidate_id);
   } else if (request.term() >= state_.promised_term()) {
     state_.set_promised_term(request.term());
     RecordLeaderContact(candidate_id);
+    if (request.is_urgent()) backoff_end_time_ = leader_contact_time_ + kBackoffDuration;
     reply.set_is_granted(true);
-    value.set_payload(accepted().payload());
+    const std::string_view payload = accepted().payload();
+    *reply.mutable_payload() =
+        EncodePayload(payload, HashPayload(payload) == request.payload_hash() ? payload : "");
     writer_.Write([this, candidate_id, message = std::move(message)] {
       SendMessage(*transport_, candidate_id, message);
     });
@@ -56,9 +71,14 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
     return;
   }
   RecordLeaderContact(leader_id);
+  std::optional<std::string> payload;
   if (request.has_value() && (term != accepted().term() || request.index() > accepted().index())) {
+    payload = DecodePayload(request.payload(), accepted().payload());
+  }
+  if (payload) {
     state_.set_promised_term(term);
     *state_.mutable_accepted() = std::move(*request.mutable_value());
+    state_.mutable_accepted()->set_payload(*std::move(payload));
     writer_.Write([this, leader_id, term, round, index = accepted().index()] {
       durable_term_ = term;
       durable_index_ = index;
@@ -74,9 +94,23 @@ void Acceptor::HandleLinkFailure(NodeId node_id) {
   if (node_id == leader_id_) leader_id_ = 0;
 }
 
-bool Acceptor::IsFollowingOtherLeader(NodeId candidate_id) const {
-  return leader_id_ != 0 && leader_id_ != candidate_id &&
-         environment_.clock->GetMonotonicTime() - leader_contact_time_ < kLeaderTimeout;
+bool Acceptor::IsFollowingOtherLeader(NodeId candidate_id, bool is_urgent) const {
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  Duration timeout = is_urgent ? kUrgentLeaderTimeout : kLeaderTimeout;
+  if (now < backoff_end_time_) timeout = kBackoffLeaderTimeout;
+  return leader_id_ != 0 && leader_id_ != candidate_id && now - leader_contact_time_ < timeout;
+}
+
+// Dozens of candidates that all passed the pre-vote would keep overtaking each other. Election ids
+// are random and change with each attempt, so a candidate that cannot win does not block the
+// others.
+bool Acceptor::PreferElection(uint64_t election_id) {
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  if (election_id < preferred_election_id_ || now >= preference_end_time_) {
+    preferred_election_id_ = election_id;
+    preference_end_time_ = now + kPreferenceDuration;
+  }
+  return election_id == preferred_election_id_;
 }
 
 void Acceptor::RecordLeaderContact(NodeId leader_id) {

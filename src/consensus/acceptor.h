@@ -29,7 +29,9 @@ class Acceptor {
   bool is_verified() const { return is_verified_; }
 
  private:
-  bool IsFollowingOtherLeader(NodeId candidate_id) const;
+  bool IsFollowingOtherLeader(NodeId candidate_id, bool is_urgent) const;
+  // Returns whether `election_id` is the lowest of the recent ones.
+  bool PreferElection(uint64_t election_id);
   void RecordLeaderContact(NodeId leader_id);
   void SendReplicateReply(NodeId leader_id, uint64_t term, uint64_t round, bool is_rejected);
 
@@ -43,6 +45,9 @@ class Acceptor {
   bool is_verified_ = false;
   NodeId leader_id_ = 0;
   MonotonicTime leader_contact_time_;
+  uint64_t preferred_election_id_ = 0;
+  MonotonicTime preference_end_time_ = MonotonicTime::min();
+  MonotonicTime backoff_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace twinleaf::consensus

@@ -19,6 +19,8 @@ namespace twinleaf::consensus {
 enum class ElectionMode {
   // Fails while a quorum still hears from another leader.
   kAutomatic,
+  // Like kAutomatic, but a shorter silence of that leader suffices.
+  kUrgent,
   // Deposes the current leader.
   kHandover,
   // Like kHandover, but without a quorum the candidate becomes the only voter, with the newest
@@ -38,9 +40,10 @@ class Election {
   using Callback = absl::AnyInvocable<void(StatusOr<Value>)>;
 
   // `committed` is the newest value that the node knows to be committed. Its voters are asked
-  // first, and no older value is adopted. Only kForced reads its payload.
+  // first, and no older value is adopted. Only kForced reads its payload. Voters need not send
+  // `known_payload`.
   Election(const io::Environment& environment, rpc::Transport* transport, ElectionMode mode,
-           Value committed, Callback callback);
+           Value committed, std::string known_payload, Callback callback);
 
   void HandleVoteReply(NodeId voter_id, BootId boot_id, VoteReply reply);
 
@@ -55,6 +58,7 @@ class Election {
   rpc::Transport* transport_;
   ElectionMode mode_;
   Value committed_;
+  std::string known_payload_;
   Callback callback_;
   uint64_t id_;
   uint64_t term_ = 0;

@@ -11,8 +11,6 @@
 #include "ddl/statements.h"
 #include "ddl/table_editor.h"
 #include "ddl/transition.h"
-#include "planner/errors.h"
-#include "types/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::ddl {
@@ -26,15 +24,6 @@ using catalog::IndexColumn;
 using catalog::Table;
 using Kind = sql::AlterAction::Kind;
 
-constexpr ErrorCode kAllColumnsDropped{1090, "42000"};
-constexpr ErrorCode kNothingToDrop{1091, "42000"};
-constexpr ErrorCode kIndexNeededByForeignKey{1553, "HY000"};
-constexpr ErrorCode kColumnNeededByForeignKey{1828, "HY000"};
-constexpr ErrorCode kColumnNeededByChild{1829, "HY000"};
-constexpr ErrorCode kUnknownCheck{3821, "HY000"};
-constexpr ErrorCode kUnknownConstraint{3940, "HY000"};
-constexpr ErrorCode kColumnNeededByCheck{3959, "HY000"};
-
 constexpr size_t kMaxClauseCount = 2048;
 
 template <typename Element>
@@ -45,7 +34,7 @@ bool EraseByName(std::vector<Element>& elements, std::string_view name) {
 }
 
 Status MakeNothingToDropError(std::string_view name) {
-  return MakeError(kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
+  return MakeError(errors::kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
 }
 
 bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
@@ -84,7 +73,7 @@ class Alteration {
       }
     }
     if (std::ranges::all_of(table_.columns, &Column::is_hidden)) {
-      return MakeError(kAllColumnsDropped,
+      return MakeError(errors::kAllColumnsDropped,
                        "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     TL_RETURN_IF_ERROR(UpdateColumnNames());
@@ -177,7 +166,7 @@ class Alteration {
   Status RenameIndex(const sql::AlterAction& action) {
     const Index* index = table_.FindIndex(action.name);
     if (index == nullptr || index->name == kPrimaryIndexName) {
-      return MakeError(planner::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
+      return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
                        table_.name);
     }
     if (!AreNamesEqual(action.name, action.new_name)) {
@@ -198,14 +187,15 @@ class Alteration {
         return EraseByName(table_.foreign_keys, name) ? OkStatus() : MakeNothingToDropError(name);
       case Kind::kDropCheck:
         if (EraseByName(table_.checks, name)) return OkStatus();
-        return MakeError(kUnknownCheck, "Check constraint '{}' is not found in the table.", name);
+        return MakeError(errors::kUnknownCheck, "Check constraint '{}' is not found in the table.",
+                         name);
       default:
         if (EraseByName(table_.checks, name) || EraseByName(table_.foreign_keys, name))
           return OkStatus();
         if (const Index* index = table_.FindIndex(name); index != nullptr && index->is_unique) {
           return DropIndex(name);
         }
-        return MakeError(kUnknownConstraint, "Constraint '{}' does not exist.", name);
+        return MakeError(errors::kUnknownConstraint, "Constraint '{}' does not exist.", name);
     }
   }
 
@@ -258,7 +248,7 @@ class Alteration {
     const std::string name = table_.columns[position].name;
     for (const ForeignKey& key : table_.foreign_keys) {
       if (std::ranges::count(key.columns, position) == 0) continue;
-      return MakeError(kColumnNeededByForeignKey,
+      return MakeError(errors::kColumnNeededByForeignKey,
                        "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
                        key.name);
     }
@@ -305,7 +295,7 @@ class Alteration {
       if (dropped_name.empty()) {
         table_.checks.push_back(std::move(check));
       } else if (has_kept_column) {
-        return MakeError(kColumnNeededByCheck,
+        return MakeError(errors::kColumnNeededByCheck,
                          "Check constraint '{}' uses column '{}', hence column cannot be dropped "
                          "or renamed.",
                          check.name, dropped_name);
@@ -322,7 +312,7 @@ class Alteration {
       for (std::string& name : key.parent_columns) {
         const std::optional<uint32_t> position = FindOldColumn(name);
         if (!position.has_value()) {
-          return MakeError(kColumnNeededByChild,
+          return MakeError(errors::kColumnNeededByChild,
                            "Cannot drop column '{}': needed in a foreign key constraint '{}' of "
                            "table '{}'",
                            name, key.name, child.name);
@@ -427,7 +417,7 @@ class Alteration {
     Status status = ValidateReference(child, key, parent);
     if (dropped_index_name_.empty() || (status.ok() && HasIndexOn(child, key.columns)))
       return status;
-    return MakeError(kIndexNeededByForeignKey,
+    return MakeError(errors::kIndexNeededByForeignKey,
                      "Cannot drop index '{}': needed in a foreign key constraint",
                      dropped_index_name_);
   }

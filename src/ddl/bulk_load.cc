@@ -18,17 +18,17 @@ constexpr uint32_t kMaxFiberCount = 512;
 // Calls `run` for each partition, and repeats it after a transient error.
 Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
                           absl::FunctionRef<Status(PartitionId)> run) {
-  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
-                       std::clamp(fiber_count, 1U, kMaxFiberCount), [&](size_t partition) {
-                         for (int retry_count = 0;; ++retry_count) {
-                           Status status = run(partition);
-                           if (!IsTransient(status) || retry_count == kMaxRetryCount ||
-                               HasErrorCode(status, errors::kStaleSchema)) {
-                             return ConvertBatchError(status);
+  return RunInPartitions(resources.environment.loop, *resources.control_client->GetMap(),
+                         std::clamp(fiber_count, 1U, kMaxFiberCount), [&](PartitionId partition) {
+                           for (int retry_count = 0;; ++retry_count) {
+                             Status status = run(partition);
+                             if (!IsTransient(status) || retry_count == kMaxRetryCount ||
+                                 HasErrorCode(status, errors::kStaleSchema)) {
+                               return ConvertBatchError(status);
+                             }
+                             io::SleepFiber(kRetryDelay);
                            }
-                           io::SleepFiber(kRetryDelay);
-                         }
-                       });
+                         });
 }
 
 // Leaves out what another load changes.
@@ -93,9 +93,7 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
                                      job.resources().control_client->GetMap()->state().catalog()));
     return OkStatus();
   });
-  if (HasErrorCode(status, errors::kStaleSchema) || HasErrorCode(status, errors::kNoMaster)) {
-    return false;
-  }
+  if (HasErrorCode(status, errors::kStaleSchema)) return false;
   TL_RETURN_IF_ERROR(status);
 
   const catalog::TablePointer current = catalog->FindTable(table->id);

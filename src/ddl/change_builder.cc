@@ -82,11 +82,12 @@ Status ChangeBuilder::ReportProblem(Status problem, bool is_tolerated) {
 }
 
 Status MakeTableExistsError(const sql::TableName& name) {
-  return MakeError({1050, "42S01"}, "Table '{}' already exists", name.name);
+  return MakeError(errors::kTableExists, "Table '{}' already exists", name.name);
 }
 
 Status MakeWrongKindError(const sql::TableName& name, std::string_view expected_kind) {
-  return MakeError({1347, "HY000"}, "'{}.{}' is not {}", name.database, name.name, expected_kind);
+  return MakeError(errors::kWrongObjectKind, "'{}.{}' is not {}", name.database, name.name,
+                   expected_kind);
 }
 
 }  // namespace twinleaf::ddl

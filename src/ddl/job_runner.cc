@@ -141,7 +141,10 @@ StatusOr<execution::ExclusiveTableLock> JobRunner::LockTable(const Job& job,
     TL_RETURN_IF_ERROR(client.WaitForTransactions(table.id));
     TL_RETURN_IF_ERROR(CheckTask(job));
     auto lock = execution::ExclusiveTableLock::Acquire(client, *table.lock, timeout);
-    if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout)) return lock;
+    if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout) &&
+        !HasErrorCode(lock.status(), errors::kRestartStatement)) {
+      return lock;
+    }
     io::SleepFiber(timeout);
   }
 }

@@ -13,9 +13,9 @@ namespace {
 constexpr size_t kMaxFiberCount = 512;
 constexpr Duration kWatchPeriod = std::chrono::milliseconds(500);
 
-Status RunInAllPartitions(const Resources& resources, absl::FunctionRef<Status(size_t)> run) {
-  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
-                       kMaxFiberCount, run);
+Status RunInAllPartitions(const Resources& resources, absl::FunctionRef<Status(PartitionId)> run) {
+  return RunInPartitions(resources.environment.loop, *resources.control_client->GetMap(),
+                         kMaxFiberCount, run);
 }
 
 Status CheckStoredRows(const Resources& resources, const catalog::TablePointer& table,

@@ -4,25 +4,26 @@
 
 #include <array>
 
+#include "base/errors.h"
+
 namespace twinleaf::ddl {
 
 Status ValidateName(std::string_view name, NameKind kind) {
-  constexpr ErrorCode kNameTooLong{1059, "42000"};
   constexpr size_t kMaxNameLength = 64;
   struct Rule {
     ErrorCode code;
     std::string_view noun;
   };
-  constexpr std::array<Rule, 4> kRules = {{{{1102, "42000"}, "database"},
-                                           {{1103, "42000"}, "table"},
-                                           {{1166, "42000"}, "column"},
-                                           {{1280, "42000"}, "index"}}};
+  constexpr std::array<Rule, 4> kRules = {{{errors::kInvalidDatabaseName, "database"},
+                                           {errors::kInvalidTableName, "table"},
+                                           {errors::kInvalidColumnName, "column"},
+                                           {errors::kInvalidIndexName, "index"}}};
   std::array<UChar, kMaxNameLength> characters{};
   UErrorCode result = U_ZERO_ERROR;
   u_strFromUTF8(characters.data(), characters.size(), nullptr, name.data(),
                 static_cast<int32_t>(name.size()), &result);
   if (result == U_BUFFER_OVERFLOW_ERROR) {
-    return MakeError(kNameTooLong, "Identifier name '{}' is too long", name.substr(0, 100));
+    return MakeError(errors::kNameTooLong, "Identifier name '{}' is too long", name.substr(0, 100));
   }
   if (name.empty() || U_FAILURE(result) || IsInternalName(name) ||
       name.find('\0') != std::string_view::npos) {
@@ -34,8 +35,9 @@ Status ValidateName(std::string_view name, NameKind kind) {
 
 Status ValidateDefinitionSize(std::string_view name, size_t size) {
   if (size <= kMaxDefinitionSize) return OkStatus();
-  return MakeError({1117, "HY000"}, "The definition of '{}' takes {} bytes; the limit is {}", name,
-                   size, kMaxDefinitionSize);
+  return MakeError(errors::kTooManyColumns,
+                   "The definition of '{}' takes {} bytes; the limit is {}", name, size,
+                   kMaxDefinitionSize);
 }
 
 }  // namespace twinleaf::ddl

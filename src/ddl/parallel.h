@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "io/event_loop.h"
+#include "topology/cluster_map.h"
 
 // How the long-running parts of jobs share their work and survive failures.
 namespace twinleaf::ddl {
@@ -19,6 +20,11 @@ inline constexpr Duration kRetryDelay = std::chrono::milliseconds(100);
 // time, and waits. After an error it starts no further call, and returns that error.
 Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
                      absl::FunctionRef<Status(size_t index)> run);
+
+// Like RunInParallel(), for the partitions of `map`, which is used only before the first call. In a
+// large cluster the partitions of one shard are adjacent, so their requests share sends and syncs.
+Status RunInPartitions(io::EventLoop* loop, const topology::ClusterMap& map, size_t fiber_count,
+                       absl::FunctionRef<Status(PartitionId)> run);
 
 // Returns whether a failed data step can succeed if it is simply repeated later.
 bool IsTransient(const Status& status);

@@ -3,12 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "ddl/column_definition.h"
 #include "ddl/names.h"
 #include "ddl/table_editor.h"
-#include "execution/errors.h"
 #include "sql/formatter.h"
-#include "types/errors.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -18,8 +17,6 @@ using catalog::GenerationMode;
 using catalog::Index;
 using catalog::SchemaState;
 using catalog::Table;
-
-constexpr ErrorCode kInvalidUseOfNull{1138, "22004"};
 
 bool IsPlainInteger(const DataType& type) {
   return type.id >= TypeId::kTinyInt && type.id <= TypeId::kBigInt;
@@ -233,7 +230,7 @@ class TransitionPlanner {
       TL_ASSIGN_OR_RETURN(std::string expression, TranslateExpression(check.expression, merged));
       conditions.push_back(
           {check.name, std::move(expression),
-           MakeError(execution::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
+           MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
     }
     for (const catalog::ColumnId id : transition_.computed_columns) {
       const Column& column = GetColumn(merged, id);
@@ -403,6 +400,9 @@ class TransitionPlanner {
     };
     Table merged = merge_old_parts(SchemaState::kWriteOnly);
     RestrictToReadableValues(merged);
+    if (!HaveSamePrimaryIndex(old_, new_)) {
+      merged.lock = {.table_id = old_.id, .storage_id = builder_.AllocateId(), .is_fence = true};
+    }
     Step* step = job_.add_steps();
     AddDefinition(merged, *step);
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
@@ -464,7 +464,7 @@ bool CanChangeInPlace(const std::string& name, const DataType& old_type, const D
   if (old_type.nullable && !new_type.nullable) {
     conditions.push_back({fmt::format("{} is not null ", name),
                           fmt::format("{} is not null", sql::QuoteIdentifier(name)),
-                          MakeError(kInvalidUseOfNull, "Invalid use of NULL value")});
+                          MakeError(errors::kInvalidUseOfNull, "Invalid use of NULL value")});
   }
   return true;
 }

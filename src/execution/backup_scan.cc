@@ -8,7 +8,7 @@
 
 #include "access/compression.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/table_codec.h"
 

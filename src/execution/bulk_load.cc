@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/write/entry_writer.h"
 

@@ -6,8 +6,9 @@
 #include <utility>
 #include <variant>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/fragment_fields.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/write/increment_update.h"
 
@@ -73,6 +74,8 @@ class FragmentWriter {
         if (std::ranges::count(scanned_indexes_, index) == 0) scanned_indexes_.push_back(index);
       };
       add_index(scan->index);
+      has_unlocked_reads_ |= !scan->lock || !scan->lock->is_acquired ||
+                             scan->lock->wait == plan::RowLock::Wait::kSkipLocked;
       for (const plan::IndexUnion& alternative : scan->alternatives) {
         for (const plan::IndexSearch& search : alternative) add_index(search.index);
       }
@@ -103,12 +106,15 @@ class FragmentWriter {
 
   const std::vector<ScannedIndex>& scanned_indexes() const { return scanned_indexes_; }
   bool is_volatile() const { return is_volatile_; }
+  bool uses_statement_time() const { return uses_statement_time_; }
+  bool has_unlocked_reads() const { return has_unlocked_reads_; }
   bool is_write() const { return is_write_; }
   const std::vector<access::TableVersion>& tables() const { return tables_; }
 
  private:
   void CollectReferences(const expression::Expression& root) {
     is_volatile_ |= root.HasAny(expression::kVolatile);
+    uses_statement_time_ |= root.HasAny(expression::kUsesStatementTime);
     VisitNodes(root, [this](const expression::Expression& node) {
       if (node.kind() == expression::ExpressionKind::kParameter) {
         parameter_indexes_.insert(node.index());
@@ -125,7 +131,9 @@ class FragmentWriter {
   std::vector<uint32_t> subquery_indexes_;
   std::set<uint32_t> parameter_indexes_;
   bool is_write_ = false;
+  bool has_unlocked_reads_ = false;
   bool is_volatile_ = false;
+  bool uses_statement_time_ = false;
 };
 
 // After an error every read gives zero, so the traversal ends by itself.
@@ -244,11 +252,12 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
 
   using Kind = access::Program::Kind;
   const Kind read_kind = fragment.is_short ? Kind::kShortRead : Kind::kScan;
-  return {std::make_shared<access::Program>(writer.is_write() ? Kind::kWrite : read_kind,
-                                            writer.tables(), std::move(code),
-                                            GetFragmentEffect(fragment)),
-          std::move(parameter_indexes), !writer.is_write() && !writer.is_volatile(),
-          writer.scanned_indexes()};
+  const auto program = std::make_shared<access::Program>(
+      writer.is_write() ? Kind::kWrite : read_kind, writer.tables(), std::move(code),
+      GetFragmentEffect(fragment));
+  program->has_unlocked_reads = writer.has_unlocked_reads();
+  return {program, std::move(parameter_indexes), !writer.is_write() && !writer.is_volatile(),
+          writer.uses_statement_time(), writer.scanned_indexes()};
 }
 
 StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader) {

@@ -39,7 +39,9 @@ struct Fragment {
   bool is_short = false;
   // Whether one start of `root` can look for the same row in several partitions.
   bool spans_partitions = false;
-  bool locks_all_copies = false;  // See plan::Route. It is not sent to leaves.
+  bool locks_all_copies = false;       // See plan::Route. It is not sent to leaves.
+  bool releases_unused_locks = false;  // For kSelectBatch. See plan::Join.
+  bool is_resumable = false;           // See operators/resumable_read.h.
 
   // Only for the actions that write. See plan::Modify and plan::Insert.
   plan::WriteTarget target;
@@ -62,6 +64,7 @@ struct EncodedFragment {
   std::vector<uint32_t> parameter_indexes;
   // It reads the statement's snapshot, and has no volatile expression.
   bool is_repeatable = false;
+  bool uses_statement_time = false;
   std::vector<ScannedIndex> scanned_indexes;
 };
 

@@ -97,8 +97,10 @@ void Transfer(Archive& archive, plan::Scan& scan) {
   if (has_key_slot) archive.TransferSlot(scan.key_slot.emplace(scan.key_slot.value_or(0)));
   TransferOptional(archive, scan.last_key);
   archive.TransferBool(scan.has_routed_intervals);
+  archive.TransferBool(scan.is_resumable);
   TransferOptional(archive, scan.previous_key);
   Transfer(archive, scan.alternatives);
+  archive.TransferNumber(scan.first_probe_size);
   archive.TransferBool(scan.stops_early);
   archive.TransferNumber(scan.distinct_part_count);
   const std::vector<catalog::Index>& indexes = scan.table->indexes;
@@ -280,6 +282,24 @@ void Transfer(Archive& archive, plan::VirtualScan& /*scan*/) {
 }
 
 template <typename Archive>
+void Transfer(Archive& archive, plan::ValueConstraint& constraint) {
+  archive.TransferType(constraint.type);
+  Transfer(archive, constraint.terms);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::Precondition& precondition) {
+  Transfer(archive, precondition.input);
+  TransferOptional(archive, precondition.condition);
+  Transfer(archive, precondition.constraints);
+}
+
+template <typename Archive>
+void Transfer(Archive& archive, plan::Switch& /*node*/) {
+  archive.Require(false);
+}
+
+template <typename Archive>
 void Transfer(Archive& archive, plan::Remote& /*remote*/) {
   archive.Require(false);
 }
@@ -329,6 +349,8 @@ void Transfer(Archive& archive, Fragment& fragment) {
   archive.TransferBool(fragment.spans_partitions);
   if (fragment.action == Action::kSelect || fragment.action == Action::kSelectBatch) {
     TransferSlots(archive, fragment.outputs);
+    archive.TransferBool(fragment.releases_unused_locks);
+    archive.TransferBool(fragment.is_resumable);
     return;
   }
   Transfer(archive, fragment.target);

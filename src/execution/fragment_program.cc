@@ -3,10 +3,11 @@
 #include <optional>
 #include <utility>
 
-#include "execution/errors.h"
 #include "execution/fragment.h"
+#include "execution/large_row.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
-#include "execution/output_row.h"
+#include "execution/operators/resumable_read.h"
 #include "execution/program_kinds.h"
 #include "execution/write/increment_update.h"
 #include "execution/write/modification.h"
@@ -86,6 +87,7 @@ class FragmentProgram : public access::LoadedProgram {
       writer.WriteVarint(kWarningsHeader);
       evaluation.WriteDiagnostics(writer);
     }
+    if (fragment_.is_resumable) AppendResumeKey(frame.resume_key(), &context.GetOutput());
     return OkStatus();
   }
 
@@ -109,6 +111,18 @@ class FragmentProgram : public access::LoadedProgram {
     });
   }
 
+  // The output of a run that locks is one chunk, so its size tells whether there was a row.
+  Status SelectRowsOrReleaseLocks(uint64_t input_row, Frame& frame,
+                                  ReadRowReporter& reporter) const {
+    const size_t lock_count = frame.partition()->GetTriedLockCount();
+    const size_t output_size = frame.program()->GetOutput().size();
+    TL_RETURN_IF_ERROR(SelectRows(input_row, frame, reporter));
+    if (frame.program()->GetOutput().size() == output_size) {
+      frame.partition()->ReleaseTriedLocks(lock_count);
+    }
+    return OkStatus();
+  }
+
   Status SelectBatch(Frame& frame, ReadRowReporter& reporter) const {
     for (size_t index = 0; index < frame.program()->GetPartitionCount(); ++index) {
       for (ByteReader reader(frame.program()->GetPartitionArguments(index)); !reader.empty();) {
@@ -117,14 +131,16 @@ class FragmentProgram : public access::LoadedProgram {
         if (!reader.ok()) return MakeMalformedError("batch of input rows");
         frame.RestrictPartitions({index, index + 1});
         TL_RETURN_IF_ERROR(frame.CountRow());
-        TL_RETURN_IF_ERROR(SelectRows(input_row, frame, reporter));
+        TL_RETURN_IF_ERROR(fragment_.releases_unused_locks
+                               ? SelectRowsOrReleaseLocks(input_row, frame, reporter)
+                               : SelectRows(input_row, frame, reporter));
       }
     }
     return OkStatus();
   }
 
   Status WriteRows(Frame& frame) const {
-    LocalEntryWriter entries(*frame.partition(), frame.partition_count());
+    LocalEntryWriter entries(*frame.partition(), frame.partition_count(), &frame);
     WriteCounts counts;
     TL_RETURN_IF_ERROR(modification_ ? ModifyRows(frame, entries, counts)
                                      : InsertRows(frame, entries, counts));
@@ -151,8 +167,10 @@ class FragmentProgram : public access::LoadedProgram {
     Row values(fragment_.proposed_row.size());
     for (ByteReader reader(frame.program()->GetPartitionArguments(0)); !reader.empty();) {
       const NewRow row{values, reader.ReadVarint(), reader.ReadBool()};
-      ReadValues(reader, values);
-      if (!reader.ok()) return MakeMalformedError("batch of new rows");
+      TL_RETURN_IF_ERROR(DecodeNextRow(&frame, reader, values.size(), [&] {
+        ReadValues(reader, values);
+        return reader.ok() ? OkStatus() : MakeMalformedError("batch of new rows");
+      }));
       TL_RETURN_IF_ERROR(frame.CountRow());
       TL_RETURN_IF_ERROR(writer.InsertRow(row, fragment_.on_duplicate, fragment_.proposed_row));
     }

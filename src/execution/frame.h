@@ -96,10 +96,13 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   // Null on an aggregator.
   access::ProgramContext* program() { return program_; }
   access::PartitionAccess* partition() { return partition_; }
+  size_t partition_index() const { return partition_index_; }
   std::vector<IndexPatch>& index_patches() { return index_patches_; }
   std::string_view GetPartitionArguments() const {
     return program_->GetPartitionArguments(partition_index_);
   }
+  // The last key that a paused scan has read. See plan::Scan::is_resumable.
+  std::string& resume_key() { return resume_key_; }
   void SelectPartition(size_t index) {
     partition_ = &program_->GetPartition(index);
     partition_index_ = index;
@@ -199,6 +202,7 @@ class Frame final : private expression::SubqueryEvaluator, private expression::E
   PartitionRange partition_range_;
   absl::InlinedVector<Value, 48> slots_;
   std::vector<IndexPatch> index_patches_;
+  std::string resume_key_;
   MemoryBudget memory_;
   std::vector<std::unique_ptr<OperatorState>> states_;
   std::map<const void*, std::shared_ptr<void>> run_states_;

@@ -1,6 +1,7 @@
 #include "execution/leaf_program.h"
 
-#include "execution/errors.h"
+#include "base/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 
 namespace twinleaf::execution {
@@ -39,6 +40,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadGuardedProgram(reader);
     case ProgramKind::kOwnWrites:
       return LoadOwnWritesProgram();
+    case ProgramKind::kSample:
+      return LoadSampleProgram(reader);
     case ProgramKind::kRowBatch:
       return LoadRowBatchProgram(reader);
   }

@@ -19,4 +19,11 @@ Status MemoryBudget::Reserve() {
   return MakeMemoryError("Buffering the statement's rows", used_);
 }
 
+void MemoryCharge::Release(size_t size) {
+  size_ -= size;
+  budget_->used_ -= size;
+  if (budget_->used_ < budget_->reservation_.size())
+    budget_->reservation_.ForceResize(budget_->used_);
+}
+
 }  // namespace twinleaf::execution

@@ -48,6 +48,8 @@ class MemoryCharge {
     return budget_->Reserve();
   }
   Status Add(size_t size) { return Resize(size_ + size); }
+  // Unlike Resize(), it also returns the memory to the node.
+  void Release(size_t size);
   size_t size() const { return size_; }
 
  private:

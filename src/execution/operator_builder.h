@@ -23,6 +23,7 @@ class OperatorBuilder {
 
   // Returns an index for Frame::GetState().
   uint32_t AllocateState() { return layout_->state_count++; }
+  uint32_t state_count() const { return layout_->state_count; }
 
   const std::vector<DataType>& slot_types() const { return layout_->slot_types; }
   std::span<const plan::Subquery> subqueries() const { return subqueries_; }
@@ -77,6 +78,8 @@ OperatorPointer MakeOperator(const plan::Window& node, OperatorBuilder& builder)
 OperatorPointer MakeOperator(const plan::Append& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Recursion& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::EachPartition& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::Precondition& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::Switch& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Remote& node, OperatorBuilder& builder);
 
 }  // namespace twinleaf::execution

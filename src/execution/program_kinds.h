@@ -23,6 +23,7 @@ enum class ProgramKind : uint8_t {
   kTableLock,
   kLoadGuard,
   kOwnWrites,
+  kSample,
 };
 
 // Returns the first bytes of the code of a program: the format version and `kind`.
@@ -40,6 +41,7 @@ LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadSampleProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
 
 }  // namespace twinleaf::execution

@@ -4,7 +4,8 @@
 #include <optional>
 #include <utility>
 
-#include "execution/errors.h"
+#include "base/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/sequence_allocators.h"
 #include "execution/write/row_writer.h"

@@ -4,7 +4,8 @@
 #include <bit>
 #include <chrono>
 
-#include "execution/errors.h"
+#include "base/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/table_codec.h"
 

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/statement_body.h"
 
 namespace twinleaf::execution {
@@ -44,7 +44,7 @@ class QueryBody : public StatementBody {
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
                                HasErrorCode(status, errors::kStaleSchema) ||
-                               HasErrorCode(status, catalog::kTableIsLoading);
+                               HasErrorCode(status, errors::kTableIsLoading);
     if (!needs_restart || result.affected_rows == 0) return status;
     return MakeError(errors::kRetryable,
                      "A concurrent change interrupted the query after its first rows: {}",
@@ -70,6 +70,7 @@ class StatementRunner : public CompiledStatement {
     TL_ASSIGN_OR_RETURN(
         body_, std::visit([&](const auto& node) { return MakeBody(node, catalog, builder); },
                           statement.body));
+    literal_checks_ = statement.literal_checks;
     table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
     has_side_effects_ = builder.has_side_effects();
@@ -79,6 +80,11 @@ class StatementRunner : public CompiledStatement {
   StatusOr<StatementResult> Execute(StatementContext& context, ResultSink* sink) const override {
     WarningList& warnings = context.evaluation->warnings;
     const WarningList earlier_warnings = warnings;
+    for (const plan::Expression& check : literal_checks_) {
+      Value unused;
+      TL_RETURN_IF_ERROR(check->Evaluate({}, *context.evaluation, &unused));
+      warnings = earlier_warnings;
+    }
     for (int attempt = 1;; ++attempt) {
       CallChannel channel(
           context.session, context.client->GetPartitionCount(),
@@ -99,7 +105,7 @@ class StatementRunner : public CompiledStatement {
         return result;
       }
       if (!HasErrorCode(status, errors::kRestartStatement) &&
-          !HasErrorCode(status, kGeneratedValueExists)) {
+          !HasErrorCode(status, errors::kGeneratedValueExists)) {
         return status;
       }
       warnings = earlier_warnings;
@@ -108,7 +114,7 @@ class StatementRunner : public CompiledStatement {
 
  private:
   static Status ConvertToFinalError(const Status& status) {
-    if (HasErrorCode(status, kGeneratedValueExists)) {
+    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
       return MakeErrorFromText(errors::kDuplicateEntry, GetMessage(status));
     }
     if (!HasErrorCode(status, errors::kRestartStatement)) return status;
@@ -118,6 +124,7 @@ class StatementRunner : public CompiledStatement {
 
   FrameLayout layout_;
   StatementBodyPointer body_;
+  std::vector<plan::Expression> literal_checks_;
   std::vector<catalog::TableLock> table_locks_;
   bool is_single_call_ = false;
   bool has_side_effects_ = false;

@@ -5,10 +5,11 @@
 #include <utility>
 #include <vector>
 
+#include "base/errors.h"
 #include "catalog/table.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
 #include "execution/leaf_program.h"
+#include "execution/malformed_error.h"
 #include "execution/program_kinds.h"
 #include "execution/table_codec.h"
 
@@ -74,7 +75,7 @@ class LoadGuardProgram : public access::LoadedProgram {
         const bool has_runs,
         partition.Get(access::MakeMarkerKey(load_id, access::LoadStage::kBuild), &value));
     if (is_committed != has_runs) return OkStatus();
-    return MakeError(catalog::kTableIsLoading, "LOAD DATA is adding rows to partition {}",
+    return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to partition {}",
                      partition.GetPartitionId());
   }
 
@@ -143,6 +144,11 @@ StatusOr<CallResultPointer> CallUnderTableLocks(access::DataSession& session,
     if (!UsesTable(*program, lock.table_id)) continue;
     if (lock.is_load) load_ids.push_back(lock.storage_id);
     if (program->kind != Program::Kind::kWrite || targets.empty()) continue;
+    if (lock.is_fence) {
+      TL_RETURN_IF_ERROR(session.EnsureFence(
+          *std::ranges::find(program->tables, lock.table_id, &access::TableVersion::table_id)));
+      continue;
+    }
     const access::Target target{targets[0].partition};
     TL_RETURN_IF_ERROR(
         session.Call(MakeLockProgram(LockAction::kShare, lock), {}, {&target, 1}).status());
@@ -196,7 +202,8 @@ Status ExclusiveTableLock::CallAllPartitions(std::string_view arguments,
                                              Duration lock_wait_timeout) {
   Targets targets;
   for (PartitionId id = 0; id < partition_count_; ++id) targets.push_back({id});
-  CallChannel channel(session_.get(), partition_count_, {.lock_wait_timeout = lock_wait_timeout});
+  CallChannel channel(session_.get(), partition_count_,
+                      {.restarts_after_deadlock = true, .lock_wait_timeout = lock_wait_timeout});
   const ProgramPointer program = MakeLockProgram(LockAction::kExclude, lock_);
   Status status = channel.Call(program, arguments, targets, /*is_last=*/true).status();
   return channel.Finish(std::move(status));

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <functional>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -98,6 +98,8 @@ class Extreme final : public Accumulator {
   Extreme(const DataType& argument, int sign) : sign_(sign) {
     // MIN and MAX compare ENUM and SET as text.
     result_type = sign == 0 ? argument.WithNullable(true) : MergeTypes(argument, DataType::Null());
+    if (sign != 0 && argument.IsInteger())
+      column_step = sign < 0 ? InlineStep::kMinColumn : InlineStep::kMaxColumn;
   }
 
   void Accumulate(const Value& value, AggregateState& state) const override {

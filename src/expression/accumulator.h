@@ -4,7 +4,7 @@
 #include <memory>
 #include <string_view>
 
-#include "expression/aggregate.h"
+#include "expression/aggregate_state.h"
 #include "expression/operand.h"
 
 // The algorithms of the aggregate functions. Internal to this library.

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/accumulator.h"
 #include "expression/function.h"
 #include "expression/key_index.h"
-#include "types/errors.h"
 #include "types/json.h"
 #include "types/row_encoding.h"
 #include "types/utf8.h"

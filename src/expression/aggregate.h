@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "expression/aggregate_state.h"
 #include "expression/expression.h"
 #include "types/key_encoding.h"
 
@@ -31,27 +32,6 @@ struct AggregateCall {
   std::string separator = ",";     // GROUP_CONCAT only.
 };
 
-// The running state of one aggregate for one group. A new object is the state of no rows. Only the
-// Aggregate interprets its members.
-struct AggregateState {
-  struct Collection {
-    virtual ~Collection() = default;
-
-    size_t heap_size = 0;
-  };
-
-  size_t GetHeapSize() const {
-    return value.GetHeapSize() + (collection == nullptr ? 0 : collection->heap_size);
-  }
-
-  Value value;
-  uint64_t count = 0;
-  std::unique_ptr<Collection> collection;
-};
-
-// See Aggregate::TryAddInline().
-enum class InlineStep : uint8_t { kNone, kCountRow, kCountColumn, kSumColumn };
-
 // A bound aggregate function. Immutable, so threads can share it. Every function, with or without
 // DISTINCT, can be split: leaves call Add() and ExportPartial(), and the aggregator calls
 // MergePartial() and Finalize().
@@ -64,9 +44,9 @@ class Aggregate {
 
   // Evaluates the arguments for `row` and accumulates them.
   virtual Status Add(RowView row, EvaluationContext& context, AggregateState& state) const = 0;
-  // Does what Add() does, without a call, in the most frequent cases: COUNT(*), and the count or
-  // exact sum of a column. The heap size of `state` stays the same. Returns false, and changes
-  // nothing, in other cases.
+  // Does what Add() does, without a call, in the most frequent cases: COUNT(*), and the count,
+  // exact sum or integer extreme of a column. The heap size of `state` stays the same. Returns
+  // false, and changes nothing, in other cases.
   bool TryAddInline(RowView row, AggregateState& state) const {
     if (inline_step_ != InlineStep::kCountRow) {
       if (inline_step_ == InlineStep::kNone || inline_slot_ >= row.size()) return false;
@@ -74,6 +54,11 @@ class Aggregate {
       if (value.is_null()) return true;
       if (inline_step_ == InlineStep::kSumColumn && !state.value.TryAddToDecimal(value))
         return false;
+      if (inline_step_ >= InlineStep::kMinColumn) {
+        if (value.kind() != ValueKind::kInt || state.value.kind() != ValueKind::kInt) return false;
+        if ((value.GetInt() < state.value.GetInt()) == (inline_step_ == InlineStep::kMinColumn))
+          state.value.SetInt(value.GetInt());
+      }
     }
     ++state.count;
     return true;

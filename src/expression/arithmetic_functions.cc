@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/errors.h"
 #include "expression/function.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -42,13 +42,25 @@ class ArithmeticNode final : public Expression {
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Value& left_value = left_->Compute(row, context, scratch);
-    if (left_value.is_null()) return left_value;
+    if (left_value.is_null()) {
+      // MySQL skips the right operand, and so its errors, only for a DECIMAL.
+      if constexpr (kIsInteger || kIsDouble) right_->Compute(row, context, scratch);
+      scratch.SetNull();
+      return scratch;
+    }
     const Number left = Load(left_value);
     const Value& right_value = right_->Compute(row, context, scratch);
     if (right_value.is_null()) return right_value;
     const Number right = Load(right_value);
     if (Operation >= kDivide && right == Number()) return ReportDivisionByZero(context);
-    return Store(Calculate(left, right), context, scratch);
+    const Number result = Calculate(left, right);
+    if constexpr (!kIsInteger && !kIsDouble) {
+      // In MySQL such a zero has no fractional digits, which shows in JSON and in a text column.
+      if (result.is_zero() && (Operation != kAdd || !left.is_zero())) [[unlikely]] {
+        return Store(Decimal(), context, scratch);
+      }
+    }
+    return Store(result, context, scratch);
   }
 
  private:
@@ -92,6 +104,8 @@ class ArithmeticNode final : public Expression {
 
   const Value& Store(const Number& number, EvaluationContext& context, Value& scratch) const {
     if constexpr (kIsInteger) {
+      // MySQL checks the magnitude of a quotient.
+      if (Operation == kIntegerDivide && number == INT64_MIN) return FailOnOverflow(*this, context);
       return StoreInteger(number, *this, context, scratch);
     } else if constexpr (kIsDouble) {
       if (!std::isfinite(number)) return FailOnOverflow(*this, context);
@@ -118,6 +132,10 @@ class ArithmeticNode final : public Expression {
 DataType InferDecimalResult(Operator operation, const Definition& definition) {
   const auto get_type = [&](size_t index) {
     const DataType& type = definition.arguments[index]->type();
+    // The digits of a constant decide whether FLOOR(price * 100) is an integer.
+    const Value& constant = definition.arguments[index]->constant();
+    if (constant.kind() == ValueKind::kInt)
+      return GetLiteralType(Value::FromDecimal(ConvertToDecimal(constant)));
     return DataType::Numeric(type.IsHexLiteral() ? 20 : GetNumericPrecision(type), type.scale);
   };
   const DataType left = get_type(0);
@@ -173,13 +191,14 @@ StatusOr<ExpressionPtr> BindArithmetic(Definition definition) {
 DataType InferNegation(const TypeInput& input) {
   DataType type = GetArithmeticType(input.GetType(0));
   if (!type.IsInteger()) return type;
-  // The negation of a constant that would overflow is a DECIMAL.
+  // The negation of a constant that is negative or would overflow is a DECIMAL.
   const Expression& operand = *input.arguments[0];
-
+  if (GetConstantInteger(operand).value_or(0) < 0) return DataType::Numeric(20, 0);
   const bool is_lowest = operand.kind() == ExpressionKind::kConstant &&
                          operand.constant() == Value::Uint(uint64_t{1} << 63);
-  const bool is_literal =
-      operand.kind() == ExpressionKind::kConstant || operand.kind() == ExpressionKind::kParameter;
+  const bool is_literal = operand.kind() == ExpressionKind::kConstant ||
+                          GetConstantInteger(operand) == INT64_MAX ||
+                          operand.kind() == ExpressionKind::kParameter;
   return is_literal && type.is_unsigned && !is_lowest ? DataType::Numeric(20, 0)
                                                       : DataType::BigInt();
 }

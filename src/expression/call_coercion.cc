@@ -6,46 +6,19 @@
 #include "expression/float_comparison.h"
 #include "expression/function.h"
 #include "expression/operand.h"
+#include "expression/operand_checks.h"
+#include "expression/operand_traits.h"
 #include "expression/parameter_checks.h"
-#include "expression/parameter_derivation.h"
 #include "types/latin1.h"
 #include "types/temporal.h"
-#include "types/utf8.h"
 
 namespace twinleaf::expression {
 namespace {
 
-using Operands = std::span<ExpressionPtr>;
-
-bool IsColumn(const ExpressionPtr& operand) { return operand->kind() == ExpressionKind::kColumn; }
-bool IsConstant(const ExpressionPtr& operand) {
-  return !operand->HasAny(kUsesColumns | kUsesOuterReferences | kVolatile);
-}
-// Unlike IsConstant(), excludes prepared parameters, variables, subqueries and the current time.
-bool DependsOnlyOnLiterals(const ExpressionPtr& operand) {
-  if (operand->kind() == ExpressionKind::kParameter)
-    return operand->label() == kLiteralParameterLabel;
-  return !operand->HasAny(~unsigned{kUsesParameters}) &&
-         std::ranges::all_of(operand->arguments(), DependsOnlyOnLiterals);
-}
-bool IsNumber(const ExpressionPtr& operand) { return operand->type().IsNumeric(); }
-bool IsDouble(const ExpressionPtr& operand) { return operand->type().IsFloatingPoint(); }
-bool IsText(const ExpressionPtr& operand) { return operand->type().IsString(); }
-bool IsJson(const ExpressionPtr& operand) { return operand->type().id == TypeId::kJson; }
-bool IsTime(const ExpressionPtr& operand) { return operand->type().id == TypeId::kTime; }
-bool HasDate(const ExpressionPtr& operand) { return operand->type().HasDate(); }
-
 bool IsPlainText(const ExpressionPtr& operand) {
   return IsText(operand) && !operand->type().HasMembers() && !operand->type().IsHexLiteral();
 }
-bool IsTemporal(const ExpressionPtr& operand) { return operand->type().IsTemporal(); }
 bool HasLatin1(const ExpressionPtr& operand) { return IsLatin1(operand->type().collation); }
-bool IsBinary(const ExpressionPtr& operand) { return operand->type().IsBinaryString(); }
-
-bool IsChoice(const ExpressionPtr& operand) {
-  return operand->IsCall("if") || operand->IsCall("case") || operand->IsCall("simple_case");
-}
-bool IsTextChoice(const ExpressionPtr& operand) { return IsText(operand) && IsChoice(operand); }
 
 void CastToDouble(ExpressionPtr& operand) {
   if (!IsDouble(operand)) operand = MakeCast(operand, DataType::Double());
@@ -104,7 +77,31 @@ Status CheckTemporalNumbers(const ExpressionPtr& column, Operands others) {
   const ExpressionPtr sample = MakeConstant(Value::Null(), column->type().WithNullable(true));
   for (ExpressionPtr& other : others) {
     if (IsNumber(other) && IsConstant(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("temporal_number", {other, sample}));
+      TL_ASSIGN_OR_RETURN(other,
+                          MakeCall("temporal_number",
+                                   {other, sample, MakeConstant(Value::Bool(others.size() > 1))}));
+    }
+  }
+  return OkStatus();
+}
+
+// If `column` is a BIGINT column, makes each DOUBLE of `others` exact.
+Status ConvertDoubles(const ExpressionPtr& column, Operands others) {
+  if (!IsColumn(column) || column->type().id != TypeId::kBigInt) return OkStatus();
+  for (ExpressionPtr& other : others) {
+    if (IsDouble(other)) {
+      TL_ASSIGN_OR_RETURN(other, MakeCall("exact_operand", {other}));
+    }
+  }
+  return OkStatus();
+}
+
+// If `column` is a text column, makes each binary literal of `others` check its encoding.
+Status CheckBinaryLiterals(const ExpressionPtr& column, Operands others) {
+  if (!IsColumn(column) || !IsText(column) || IsBinary(column)) return OkStatus();
+  for (ExpressionPtr& other : others) {
+    if (IsBinary(other) && other->arguments().empty() && DependsOnlyOnLiterals(other)) {
+      TL_ASSIGN_OR_RETURN(other, MakeCall("utf8_operand", {other}));
     }
   }
   return OkStatus();
@@ -136,19 +133,47 @@ void RoundTimeConstant(const ExpressionPtr& column, ExpressionPtr& other) {
   }
 }
 
-// A TIME compares with text as text, except for a TIME column with a constant.
+// A TIME compares with text as text, except for a TIME column with a constant that no function
+// computes from a parameter.
 bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
-  return IsTime(time) && IsText(other) && !(IsColumn(time) && IsConstant(other));
+  if (!IsTime(time) || !IsText(other)) return false;
+  return !IsColumn(time) || !IsConstant(other) ||
+         (!IsUnparsedParameter(other) &&
+          std::ranges::any_of(other->arguments(), HasPreparedParameter));
+}
+
+// Returns whether the number of a text can differ from the one that it spells, as for a date or an
+// ENUM that IF chooses.
+bool HasOwnNumber(const ExpressionPtr& operand) {
+  return IsText(operand) && MakeSpecialOperand(operand, Conversion::kDouble) != nullptr;
+}
+
+// If `column` is a TIME, makes each text of `others` check that it is a time.
+Status CheckTimeTexts(const ExpressionPtr& column, Operands others) {
+  for (ExpressionPtr& other : others) {
+    const ExpressionPtr value = RemoveParameterCast(other);
+    if (IsTime(column) && IsText(value)) {
+      TL_ASSIGN_OR_RETURN(other, MakeCall("time_item", {value}));
+    }
+  }
+  return OkStatus();
 }
 
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
-  if (IsTextChoice(operand) && HasDate(other) && name != "nullif") {
+  if (IsTextChoice(operand) && HasDate(other) && !IsConstant(operand) && !IsConstant(other) &&
+      name != "nullif") {
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
   }
-  // The cast converts the chosen branch, which can be a date or an ENUM.
-  if ((IsTextChoice(operand) || operand->IsCall("elt")) && IsNumber(other) && name != "nullif")
-    CastToDouble(operand);
+  // The cast converts the chosen operand, which can have another type than the result.
+  if (IsTemporal(operand) && IsNumber(other) && name != "nullif" &&
+      RemoveParameterCast(operand) == operand &&
+      MakeSpecialOperand(operand, Conversion::kComparableDecimal) != nullptr) {
+    operand = MakeCast(operand, DataType::Numeric(kMaxDecimalPrecision, kMaxFractionalDigits));
+  }
+  if (HasOwnNumber(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);
+  TL_RETURN_IF_ERROR(CheckBinaryLiterals(operand, {&other, 1}));
+  if (IsConstant(other)) TL_RETURN_IF_ERROR(ConvertDoubles(operand, {&other, 1}));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(operand, {&other, 1}));
   RoundTimeConstant(operand, other);
   TL_RETURN_IF_ERROR(RoundTimeTexts(operand, {&other, 1}));
@@ -174,6 +199,7 @@ Status CoerceBetween(Operands operands) {
   ExpressionPtr& value = operands[0];
   const Operands bounds = operands.subspan(1);
   TL_RETURN_IF_ERROR(ExpandYears(value, bounds));
+  if (std::ranges::all_of(bounds, IsText)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, bounds));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, bounds));
   const bool has_number = std::ranges::any_of(operands, IsNumber);
   for (ExpressionPtr& operand : operands) {
@@ -185,7 +211,7 @@ Status CoerceBetween(Operands operands) {
       if (std::ranges::any_of(bounds, IsDouble)) std::ranges::for_each(bounds, CastToDouble);
     } else if (!IsColumn(value) || !value->type().IsTemporal() ||
                std::ranges::none_of(bounds, IsConstant)) {
-      CastToDouble(value);
+      std::ranges::for_each(operands, CastToDouble);
     } else if (!std::ranges::all_of(bounds, IsConstant)) {
       return MakeUnsupportedError("a date or time BETWEEN a constant and a column with a number");
     }
@@ -199,11 +225,12 @@ Status CoerceBetween(Operands operands) {
       if (IsTime(operand)) CastToText(operand);
     }
   }
-  return RoundTimeTexts(value, bounds);
+  TL_RETURN_IF_ERROR(RoundTimeTexts(value, bounds));
+  return CheckTimeTexts(value, bounds);
 }
 
-// CASE, and IN with a list that is not constant, compare the 64 bits of integers without their
-// sign.
+// CASE, and IN with an item that is no constant integer, compare the 64 bits of integers without
+// their sign.
 void MatchSignedness(const ExpressionPtr& value, ExpressionPtr& item) {
   const DataType& left = value->type();
   const DataType& right = item->type();
@@ -213,18 +240,35 @@ void MatchSignedness(const ExpressionPtr& value, ExpressionPtr& item) {
   }
 }
 
+// IN and CASE compute `value` once, so it cannot be both a text and its own number.
+Status CoerceOwnNumber(ExpressionPtr& value, std::span<const ExpressionPtr> items) {
+  const auto is_not_text = [](const ExpressionPtr& item) {
+    return IsTemporal(item) || item->type().HasMembers();
+  };
+  if (std::ranges::none_of(items, IsNumber) || !HasOwnNumber(value)) return OkStatus();
+  if (std::ranges::none_of(items, IsText)) {
+    CastToDouble(value);
+  } else if (!IsChoice(value) || std::ranges::any_of(value->arguments(), is_not_text)) {
+    return MakeUnsupportedError(
+        "comparison of a computed date or ENUM with both numbers and texts; apply CAST()");
+  }
+  return OkStatus();
+}
+
 // Each item has its own comparison type, except that a date makes all texts dates.
 Status CoerceIn(ExpressionPtr& value, Operands items) {
-  if (IsText(value) && std::ranges::any_of(items, HasDate) &&
-      (std::ranges::any_of(items, IsTime) || std::ranges::any_of(items, IsNumber))) {
-    return MakeUnsupportedError("text IN a list that has both a date and a time or number");
+  TL_RETURN_IF_ERROR(CoerceOwnNumber(value, items));
+  if (std::ranges::all_of(items, DependsOnlyOnLiterals)) {
+    TL_RETURN_IF_ERROR(ConvertDoubles(value, items));
   }
+  if (std::ranges::none_of(items, HasDate)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, items));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, items));
-  if (IsText(value) && std::ranges::any_of(items, HasDate) &&
-      std::ranges::all_of(items, [](const auto& item) { return IsText(item) || HasDate(item); })) {
+  if (IsText(value) && std::ranges::any_of(items, HasDate)) {
     TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));
   }
-  const bool is_constant_list = std::ranges::all_of(items, IsConstant);
+  const bool is_constant_list = std::ranges::all_of(items, [](const ExpressionPtr& item) {
+    return IsConstant(item) && (item->type().IsInteger() || IsNull(item));
+  });
   for (ExpressionPtr& item : items) {
     if (!is_constant_list) MatchSignedness(value, item);
     if (IsPlainText(value)) CoerceNumberForText(item);
@@ -234,23 +278,26 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
   if (std::ranges::all_of(items, IsPlainText)) CoerceNumberForText(value);
   if (IsTime(value) && (!IsColumn(value) || !std::ranges::all_of(items, IsConstant)))
     CastToText(value);
-  if (IsTime(value)) {
-    TL_RETURN_IF_ERROR(RoundTimeTexts(value, items));
-    for (ExpressionPtr& item : items) {
-      TL_ASSIGN_OR_RETURN(item, MakeCall("time_item", {item}));
-    }
-  }
+  TL_RETURN_IF_ERROR(RoundTimeTexts(value, items));
+  TL_RETURN_IF_ERROR(CheckTimeTexts(value, items));
   return std::ranges::all_of(items, IsConstant) ? ExpandYears(value, items) : OkStatus();
 }
 
 // CASE compares a JSON value as a number or as its text, with the quotes of a string.
 Status CoerceCase(Operands arguments) {
   ExpressionPtr& value = arguments[0];
+  ExpressionList items;
+  for (size_t i = 1; i + 1 < arguments.size(); i += 2) items.push_back(arguments[i]);
+  TL_RETURN_IF_ERROR(CoerceOwnNumber(value, items));
   bool has_number = false;
   bool has_other_type = false;
   for (size_t i = 1; i + 1 < arguments.size(); i += 2) {
     ExpressionPtr& item = arguments[i];
     MatchSignedness(value, item);
+    TL_RETURN_IF_ERROR(CheckTimeTexts(value, {&item, 1}));
+    if (IsText(value) && HasDate(item)) {
+      item = MakeCast(item, DataType::Varchar(kLongTextLength, value->type().collation));
+    }
     if (IsPlainText(value) && IsNumber(item)) CastToDouble(item);
     if (IsJson(item)) IsNumber(value) ? CastToDouble(item) : CastToText(item);
     has_number |= IsNumber(item);
@@ -261,46 +308,6 @@ Status CoerceCase(Operands arguments) {
     return MakeUnsupportedError("CASE of a JSON value with both numbers and other types");
   }
   has_number ? CastToDouble(value) : CastToText(value);
-  return OkStatus();
-}
-
-Status CheckArguments(std::string_view name, Operands arguments) {
-  if (IsOneOf(name, {"bin", "conv", "oct"}) && IsTemporal(arguments[0])) {
-    return MakeUnsupportedError(fmt::format("a date or time in {}()", name));
-  }
-  for (const ExpressionPtr& argument : arguments) {
-    if (!IsTextChoice(argument)) continue;
-    const ExpressionList& branches = argument->arguments();
-    if ((IsOneOf(name, {"date_add", "date_sub"}) &&
-         (std::ranges::any_of(branches, IsTime) || std::ranges::any_of(branches, IsDouble))) ||
-        (IsOneOf(name, {"addtime", "subtime", "timediff"}) &&
-         std::ranges::any_of(branches, IsTemporal))) {
-      return MakeUnsupportedError(
-          fmt::format("IF or CASE of a date or time and another type in {}()", name));
-    }
-  }
-  if (std::ranges::any_of(arguments, HasDate)) {
-    const auto is_fraction = [](const auto& item) {
-      return IsNumber(item) && item->type().scale > 0;
-    };
-    if (name == "timediff" && std::ranges::any_of(arguments, IsNumber)) {
-      return MakeUnsupportedError("TIMEDIFF() of a date and a number");
-    }
-    if (IsOneOf(name, {"greatest", "least"}) && std::ranges::any_of(arguments, is_fraction)) {
-      return MakeUnsupportedError("GREATEST or LEAST of a date and a number with a fraction");
-    }
-  }
-  if (name == "nullif" && IsNumber(arguments.front()) && IsTemporal(arguments.back())) {
-    return MakeUnsupportedError("NULLIF() of a number and a date or time");
-  }
-  if (name == "strcmp" && std::ranges::any_of(arguments, IsConstant) &&
-      std::ranges::any_of(arguments, [](const auto& argument) {
-        return IsColumn(argument) &&
-               (IsTemporal(argument) || argument->type().id == TypeId::kBigInt ||
-                argument->type().id == TypeId::kYear);
-      })) {
-    return MakeUnsupportedError("STRCMP() of a constant and a BIGINT, date or time column");
-  }
   return OkStatus();
 }
 
@@ -315,13 +322,32 @@ void CoerceTimestamps(std::string_view name, Operands arguments) {
 
 // Some functions read a parameter without the cast to its derived type.
 void CoerceParameters(std::string_view name, Operands arguments) {
+  const bool has_year = std::ranges::any_of(
+      arguments, [](const ExpressionPtr& item) { return item->type().id == TypeId::kYear; });
+  for (ExpressionPtr& argument : arguments) {
+    const ExpressionPtr value = RemoveParameterCast(argument);
+    if (has_year && value != argument && IsOneOf(name, {"+", "-", "*", "%", "div"})) {
+      argument = MakeCast(value, DataType::BigInt(/*is_unsigned=*/true));
+    }
+    // Text that stays text beside a BIT column is a signed number.
+    if (std::ranges::any_of(arguments, IsColumn) && argument->type().IsInteger() && IsText(value) &&
+        (IsRelationName(name) || name == "between")) {
+      argument = MakeCast(value, DataType::BigInt());
+    }
+  }
+  if (IsOneOf(name, {"bin", "conv", "oct"}) && IsText(RemoveParameterCast(arguments[0]))) {
+    arguments[0] = RemoveParameterCast(arguments[0]);
+  }
+  if (name == "time" && IsPreparedParameter(arguments[0])) {
+    arguments[0] = MakeCast(arguments[0], DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
+  }
   if (IsOneOf(name, {"addtime", "subtime", "timediff"})) {
     std::ranges::transform(arguments, arguments.begin(), RemoveParameterCast);
   }
   if (arguments.empty() || !IsOneOf(name, {"nullif", "unix_timestamp"})) return;
   ExpressionPtr& first = arguments.front();
   const ExpressionPtr value = RemoveParameterCast(first);
-  if (IsTemporal(first) && (IsText(value) || (IsNumber(value) && name != "nullif"))) first = value;
+  if (IsTemporal(first) && (IsText(value) || (HasDate(value) && name == "nullif"))) first = value;
   // NULLIF returns its parameter with the collation that it derived.
   const ExpressionPtr& peer = arguments.back();
   if (first->kind() == ExpressionKind::kParameter && !DependsOnlyOnLiterals(first) &&
@@ -332,9 +358,47 @@ void CoerceParameters(std::string_view name, Operands arguments) {
   }
 }
 
+// For the functions that read an argument as a date by its type alone.
+Status CoerceDateArguments(std::string_view name, Operands arguments) {
+  ExpressionPtr& first = arguments[0];
+  if (IsOneOf(name, {"date_add", "date_sub", "unix_timestamp"}) && IsText(first) &&
+      (IsChoice(first) || IsTextTimeSum(first))) {
+    TL_ASSIGN_OR_RETURN(first, MakeCall("date_text", {first}));
+  }
+  // For DAY_HOUR and its relatives, most functions give only their time of day.
+  if (name == "extract" && first->constant().GetString().starts_with("day_")) {
+    ExpressionPtr& date = arguments[1];
+    const bool is_reference =
+        date->kind() == ExpressionKind::kSubquery ||
+        (date->arguments().empty() && !IsConstant(date) && !date->HasAny(kVolatile)) ||
+        IsPreparedParameter(date);
+    if (HasDate(date) && !is_reference && !IsTemporalSum(date) && !date->IsCall("str_to_date"))
+      date = MakeCast(date, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
+  }
+  return OkStatus();
+}
+
+// MySQL gives the argument of a hash function a binary collation, which that call then matches by.
+Status CoerceHashedText(ExpressionPtr& text) {
+  const std::string_view name = text->GetFunctionName();
+  if (!IsOneOf(name, {"regexp_replace", "regexp_substr", "greatest", "least"}) || !IsText(text) ||
+      IsBinary(text))
+    return OkStatus();
+  const DataType type =
+      DataType::Varchar(kLongTextLength, GetBinaryCollation(text->type().collation));
+  ExpressionList arguments = text->arguments();
+  for (ExpressionPtr& argument : arguments) {
+    if (IsText(argument)) argument = MakeCast(argument, type);
+  }
+  TL_ASSIGN_OR_RETURN(text, MakeCall(name, std::move(arguments)));
+  return OkStatus();
+}
+
 Status CoerceArguments(std::string_view name, Operands arguments) {
   if (arguments.empty()) return OkStatus();
-  TL_RETURN_IF_ERROR(CheckArguments(name, arguments));
+  TL_RETURN_IF_ERROR(CoerceDateArguments(name, arguments));
+  if (IsOneOf(name, {"md5", "sha", "sha1", "sha2"}))
+    TL_RETURN_IF_ERROR(CoerceHashedText(arguments[0]));
   CoerceLatin1(name, arguments);
   CoerceTimestamps(name, arguments);
   if (IsOneOf(name, {"and", "or", "xor", "not", "is_true", "is_false"})) {
@@ -346,23 +410,26 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
     type.scale = arguments[0]->type().scale;
     arguments[0] = MakeCast(arguments[0], std::move(type));
   }
-  // The operator converts the chosen branch to bits.
-  if (name == "hex" && IsNumber(arguments[0]) && IsChoice(arguments[0])) {
+  // The operator converts the chosen branch to bits, and reports the overflow of a DOUBLE.
+  if (name == "hex" && IsNumber(arguments[0]) &&
+      (IsChoice(arguments[0]) || IsDouble(arguments[0]))) {
     TL_ASSIGN_OR_RETURN(arguments[0], MakeCall("|", {arguments[0], MakeConstant(Value::Int(0))}));
   }
+  if (name == "hex" && IsTemporal(arguments[0])) CastToText(arguments[0]);
   if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
     for (ExpressionPtr& argument : arguments) {
       if (IsJson(argument) || IsTemporal(argument)) CastToText(argument);
     }
   }
+  if (name == "field" &&
+      std::ranges::all_of(arguments, [](const auto& item) { return item->type().IsInteger(); })) {
+    for (ExpressionPtr& item : arguments.subspan(1)) MatchSignedness(arguments[0], item);
+  }
   if (arguments.size() < 2) return OkStatus();
   if (name == "between" && arguments.size() == 3) return CoerceBetween(arguments);
-  if (IsOneOf(name, {"addtime", "subtime", "timestamp"}) && HasDate(arguments[1])) {
-    return MakeUnsupportedError("a date as the second argument of ADDTIME, SUBTIME or TIMESTAMP");
-  }
   if (name == "in") return CoerceIn(arguments[0], arguments.subspan(1));
   if (name == "simple_case") return CoerceCase(arguments);
-  if (!IsOneOf(name, {"nullif", "=", "<>", "<", "<=", ">", ">=", "<=>"})) return OkStatus();
+  if (name != "nullif" && !IsRelationName(name)) return OkStatus();
   TL_RETURN_IF_ERROR(CoerceOperand(name, arguments[0], arguments[1]));
   // NULLIF returns its first argument, so that must keep its value.
   return name == "nullif" ? OkStatus() : CoerceOperand(name, arguments[1], arguments[0]);
@@ -371,25 +438,35 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
 }  // namespace
 
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments) {
-  const std::string lower_name = ToLowerAscii(name);
+  const Function* const function = FindFunction(name);
+  if (function == nullptr || !Signature(function->signature).Accepts(arguments.size())) {
+    return MakeCall(name, std::move(arguments));
+  }
+  name = function->GetName();
   const bool is_time_sum =
-      IsOneOf(lower_name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
-  TL_RETURN_IF_ERROR(CheckParameterArguments(lower_name, arguments));
-  CoerceParameters(lower_name, arguments);
+      IsOneOf(name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
+  TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
+  TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
+  CoerceParameters(name, arguments);
+  if (name == "neg" && IsPreparedParameter(RemoveParameterCast(arguments[0])) &&
+      arguments[0]->type().is_unsigned) {
+    TL_ASSIGN_OR_RETURN(ExpressionPtr negated,
+                        MakeCall("-", {MakeConstant(Value::Int(0)), arguments[0]}));
+    return MakeCast(std::move(negated), DataType::BigInt());
+  }
   // Such a parameter is not NULL, even if its cast is.
-  if (lower_name == "<=>" && std::ranges::any_of(arguments, [](const auto& item) {
+  if (name == "<=>" && std::ranges::any_of(arguments, [](const auto& item) {
         return RemoveParameterCast(item) != item;
       })) {
     TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCoercedCall("=", std::move(arguments)));
     return MakeCall("is_true", {std::move(is_equal)});
   }
-  TL_RETURN_IF_ERROR(CoerceArguments(lower_name, arguments));
-  if (IsFixedScaleComparison(lower_name, arguments)) {
-    return MakeFixedScaleComparison(lower_name, std::move(arguments));
+  TL_RETURN_IF_ERROR(CoerceArguments(name, arguments));
+  if (IsFixedScaleComparison(name, arguments)) {
+    return MakeFixedScaleComparison(name, std::move(arguments));
   }
   TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
-  if (lower_name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear))
-    CastToText(call);
+  if (name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear)) CastToText(call);
   if (is_time_sum && !IsTime(call)) {
     return MakeCall("parameter_time_sum",
                     {MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits))});
@@ -397,23 +474,20 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   return call;
 }
 
-StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column) {
-  if (column.id != TypeId::kTimestamp || !value->IsCall("now")) return value;
-  return MakeCall("statement_timestamp", value->arguments());
+Status AddDateLiteralCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool is_list_item,
+                           ExpressionList* checks) {
+  if (!HasDate(date) || !IsPlainText(text) || !DependsOnlyOnLiterals(text)) return OkStatus();
+  const ExpressionPtr sample = MakeConstant(Value::FromDate({}));
+  TL_ASSIGN_OR_RETURN(ExpressionPtr check, is_list_item
+                                               ? MakeCall("between", {sample, text, sample})
+                                               : MakeCall("=", {sample, text}));
+  checks->push_back(std::move(check));
+  return OkStatus();
 }
 
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {
   return operand->kind() == ExpressionKind::kCall ? ConvertToLocalTime(operand)
                                                   : std::move(operand);
-}
-
-bool PrintsOwnDigits(const Expression& value) {
-  const std::string_view name = value.GetFunctionName();
-  if (value.type().id == TypeId::kBit)
-    return IsOneOf(name, {"coalesce", "ifnull", "any_value", "greatest", "least"});
-  return value.type().id == TypeId::kDecimal &&
-         (value.kind() == ExpressionKind::kParameter ||
-          IsOneOf(name, {"get_user_variable", "set_user_variable"}));
 }
 
 ExpressionPtr MakeCondition(ExpressionPtr value) {

@@ -13,24 +13,15 @@ namespace twinleaf::expression {
 // arguments, so key lookups see them and rewrites keep them.
 StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList arguments);
 
-// The label of a parameter that the plan cache substituted for a literal. MySQL converts some
-// literals, but not the parameters of a prepared statement.
-inline constexpr std::string_view kLiteralParameterLabel = "literal";
-
-// MakeParameter() with kLiteralParameterLabel.
-ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type);
-
-// Returns `value` as the default or ON UPDATE value of a column. There, CURRENT_TIMESTAMP gives a
-// TIMESTAMP the instant itself, where NOW() gives a local time that the time zone can repeat.
-StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column);
+// If `date` has a date and `text` is a literal text, adds an expression to `checks` that reads no
+// row and fails as a comparison of the two would. `is_list_item` selects the rules of BETWEEN and
+// IN.
+Status AddDateLiteralCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool is_list_item,
+                           ExpressionList* checks);
 
 // Returns `operand` as a DATETIME if a function computes it as a TIMESTAMP. MySQL compares and
 // sorts such a result by its local time.
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand);
-
-// Returns whether the text of `value` is its number as it is, not in the format of its type: a
-// DECIMAL parameter or variable without padding, or a BIT from COALESCE in decimal digits.
-bool PrintsOwnDigits(const Expression& value);
 
 // Returns `value` as a condition. A JSON value is true unless it is the number 0.
 ExpressionPtr MakeCondition(ExpressionPtr value);

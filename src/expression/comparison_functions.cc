@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/errors.h"
 #include "expression/branch_search.h"
 #include "expression/call_coercion.h"
 #include "expression/comparand.h"
 #include "expression/function.h"
+#include "types/coercion.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/utf8.h"
 
@@ -71,9 +72,10 @@ class BetweenNode final : public ComparingNode {
     const Value& value = left().Compute(row, context, scratch);
     if (value.is_null()) return value;
     const int lower = comparands()[0].Compare(value, row, context);
-    if (lower == -1) return SetResult(true, false, scratch);
+    // The upper bound of a TIME can be a check that decides how both bounds compare.
+    if (lower == -1 && value.kind() != ValueKind::kTime) return SetResult(true, false, scratch);
     const int upper = comparands()[1].Compare(value, row, context);
-    if (upper == 1) return SetResult(true, false, scratch);
+    if (lower == -1 || upper == 1) return SetResult(true, false, scratch);
     return SetResult(lower != Comparand::kUnknown && upper != Comparand::kUnknown, true, scratch);
   }
 };
@@ -183,19 +185,28 @@ Value ConvertYearOperand(const Invocation& call) {
   return is_zero_year ? Value::Double(0) : number;
 }
 
-DataType InferFirstType(const TypeInput& input) { return input.GetType(0); }
-
-// One invalid item makes MySQL compare a TIME column with all items of IN as text.
+// One invalid item makes MySQL compare a TIME column with all items as text.
 Value CheckTimeItem(const Invocation& call) {
   const std::optional<ParsedTime> time = ConvertToTime(call.arguments[0], call.context);
   if (time && !time->has_trailing_text && std::abs(time->value) <= kMaxTime)
     return call.arguments[0];
-  return call.Fail(MakeUnsupportedError("a TIME column IN a list with text that is no time"));
+  return call.Fail(MakeUnsupportedError("BETWEEN, IN or CASE of a TIME and text that is no time"));
 }
 
-// temporal_number(number, sample) returns `number` for a comparison with a column that has the type
-// of `sample`. MySQL compares numbers if `number` is no date or time. Reading it as the zero date
-// gives the same order only if it is below the number of every date from the year 1000.
+// Returns whether `number` is a date but for a day after the end of its month, as 20230231 is.
+bool HasExcessDay(double number, const EvaluationContext& context) {
+  if (number < 0) return false;
+  const auto digits = static_cast<int64_t>(number);
+  const int64_t day_unit = digits < 100'000'000 ? 1 : 1'000'000;
+  const int64_t day = digits / day_unit % 100;
+  return day > 28 && day <= 31 &&
+         ConvertToDateTime(Value::Int(digits - (day - 28) * day_unit), context).has_value();
+}
+
+// temporal_number(number, sample, is_list) returns `number` for a comparison with a column that has
+// the type of `sample`. MySQL compares numbers if `number` is no date or time. Reading it as the
+// zero date gives the same order only if it is below the number of every date from the year 1000,
+// and if no other number of a list is converted.
 Value CheckTemporalNumber(const Invocation& call) {
   const Value& number = call.arguments[0];
   if (number.is_null()) return number;
@@ -205,8 +216,11 @@ Value CheckTemporalNumber(const Invocation& call) {
     const std::optional<ParsedTime> time = ConvertToTime(number, call.context);
     is_comparable = time && std::abs(time->value) <= kMaxTime;
   } else {
-    is_comparable = ConvertToDouble(number) < (id == TypeId::kDate ? 1e7 : 1e13) ||
-                    ConvertToDateTime(number, call.context);
+    const std::optional<ParsedDateTime> date = ConvertToDateTime(number, call.context);
+    is_comparable = date ? id != TypeId::kDate || date->value.GetTimeOfDay() == 0
+                         : call.GetInt(2) == 0 &&
+                               ConvertToDouble(number) < (id == TypeId::kDate ? 1e7 : 1e13) &&
+                               !HasExcessDay(ConvertToDouble(number), call.context);
   }
   if (is_comparable) return number;
   return call.Fail(MakeUnsupportedError(fmt::format(
@@ -230,6 +244,36 @@ DataType InferDateTime(const TypeInput& /*input*/) {
 
 Value ConvertDateTimeOperand(const Invocation& call) {
   return Value::FromDateTime(call.GetDateTime(0));
+}
+
+DataType InferWidestDecimal(const TypeInput& /*input*/) {
+  return DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale);
+}
+
+Value ConvertDecimalOperand(const Invocation& call) {
+  return Value::FromDecimal(ConvertToDecimal(call.arguments[0]));
+}
+
+// MySQL converts a DOUBLE to the type of a BIGINT column, so that it equals at most one integer.
+Value ConvertExactOperand(const Invocation& call) {
+  const Value& number = call.arguments[0];
+  return Value::FromDecimal(std::abs(number.GetDouble()) < 0x1p53
+                                ? ConvertToDecimal(number)
+                                : Decimal(ConvertToInteger(number), 0));
+}
+
+Value FormatDateOperand(const Invocation& call) {
+  return Value::String(FormatValue(call.arguments[0], GetLiteralType(call.arguments[0])));
+}
+
+// MySQL converts a binary literal to the character set of the column that it is compared with.
+Value CheckUtf8Operand(const Invocation& call) {
+  const std::string_view bytes = call.GetString(0);
+  if (GetRepresentablePrefixSize(bytes, kDefaultCollation) == bytes.size())
+    return call.arguments[0];
+  return call.Fail(MakeError(errors::kImpossibleConversion,
+                             "Cannot convert string x'{}' from binary to utf8mb4",
+                             FormatHex(bytes.substr(0, 32))));
 }
 
 // GREATEST if `Sign` is 1, and LEAST if it is -1.
@@ -268,6 +312,8 @@ class ExtremeNode final : public Expression {
       fractional_digits =
           std::max(fractional_digits,
                    GetFractionalDigits(is_parameter ? *MakeConstant(value) : *operands_[i]));
+      if (source.IsString() && !ParseDateTime(value.GetString()))
+        fractional_digits = kMaxFractionalDigits;
       UpdateExtreme(text, type(), &extreme);
     }
     // If the extreme is no valid date, the comparison of the texts decides.
@@ -283,7 +329,9 @@ class ExtremeNode final : public Expression {
 
  private:
   static void UpdateExtreme(const Value& value, const DataType& type, Value* extreme) {
-    if (extreme->is_null() || Sign * CompareValues(value, *extreme, type) > 0) *extreme = value;
+    const int order = extreme->is_null() ? 1 : Sign * CompareValues(value, *extreme, type);
+    // Of equal texts, GREATEST gives the last.
+    if (order > 0 || (order == 0 && Sign > 0 && type.IsString())) *extreme = value;
   }
 
   ExpressionList operands_;
@@ -303,7 +351,6 @@ StatusOr<ExpressionPtr> BindExtreme(Definition definition) {
   if (merged.IsString()) {
     const DerivedCollation derived =
         DeriveCollation(definition.arguments, definition.function->GetName());
-    TL_RETURN_IF_ERROR(derived.conflict);
     merged.collation = derived.collation;
     definition.coercibility = derived.coercibility;
     if (date_type.id == TypeId::kTimestamp) date_type.id = TypeId::kDateTime;
@@ -333,8 +380,12 @@ constexpr Function kFunctions[] = {
     // The conversions that MakeCoercedCall() adds.
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
+    {"decimal_operand", "N", InferWidestDecimal, ConvertDecimalOperand},
+    {"exact_operand", "f", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
+    {"date_text", "d", InferVarchar<26>, FormatDateOperand},
+    {"utf8_operand", "s", InferFirstType, CheckUtf8Operand, Function::kNeverNull},
     {"time_item", "v", InferFirstType, CheckTimeItem},
-    {"temporal_number", "vv", InferFirstType, CheckTemporalNumber, Function::kAcceptsNull},
+    {"temporal_number", "vvi", InferFirstType, CheckTemporalNumber, Function::kAcceptsNull},
     {"time_operand", "xi", [](const TypeInput&) { return DataType::Text(); }, RoundTimeText},
     {"like", "ss|x", InferBoolean, Like, Function::kNeverNull},
     {"strcmp", "ss", InferInteger, CompareTexts, Function::kNeverNull},

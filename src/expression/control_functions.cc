@@ -237,6 +237,25 @@ StatusOr<ExpressionPtr> BindIdentity(Definition definition) {
   return std::make_shared<CoalesceNode>(std::move(definition), std::move(results));
 }
 
+// Unlike CAST, it does not pad the DECIMAL that a text starts with.
+StatusOr<ExpressionPtr> BindParameterCast(Definition definition) {
+  ExpressionPtr result = definition.arguments[0];
+  definition.type = result->type();
+  definition.coercibility = result->coercibility();
+  if (result->kind() == ExpressionKind::kCast && result->type().id == TypeId::kDecimal) {
+    TL_ASSIGN_OR_RETURN(result, MakeCall("decimal_operand", result->arguments()));
+  }
+  return std::make_shared<CoalesceNode>(std::move(definition), ExpressionList{result});
+}
+
+// The text of a CAST in the statement has the rank of a column, unlike that of an internal cast.
+StatusOr<ExpressionPtr> BindExplicitCast(Definition definition) {
+  ExpressionList results = definition.arguments;
+  definition.type = results[0]->type();
+  definition.coercibility = Coercibility::kImplicit;
+  return std::make_shared<CoalesceNode>(std::move(definition), std::move(results));
+}
+
 // assign_to_column(value, sample, 'column_name', is_strict) converts `value` for storage in a
 // column that has the type of `sample`.
 Value AssignToSampleColumn(const Invocation& call) {
@@ -281,7 +300,8 @@ constexpr Function kFunctions[] = {
     {"ifnull", "vv", BindCoalesce},
     {"nullif", "vv", BindNullIf},
     {"any_value", "v", BindIdentity},
-    {"parameter_cast", "v", BindIdentity},
+    {"explicit_cast", "v", BindExplicitCast},
+    {"parameter_cast", "v", BindParameterCast},
     {"parameter_time_sum", "v", BindIdentity},
     {"assign_to_column", "vvxi", BindAssignment, Function::kAcceptsNull},
 };

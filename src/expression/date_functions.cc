@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/calendar.h"
 #include "expression/function.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -53,14 +53,15 @@ StatusOr<ExpressionPtr> BindClock(Definition definition) {
 
 // A number of seconds with the fractional digits of the argument.
 DataType InferSeconds(const TypeInput& input) {
-  const int digits = input.arguments.empty() ? 0 : GetFractionalDigits(*input.arguments[0]);
+  const int digits =
+      input.arguments.empty() ? 0 : GetFractionalDigits(*input.arguments[0], /*needs_date=*/true);
   return digits == 0 ? DataType::BigInt() : DataType::Numeric(12 + digits, digits);
 }
 
 Value MakeSeconds(const Invocation& call, int64_t microseconds) {
   if (call.node.type().IsInteger()) return Value::Int(microseconds / kMicrosecondsPerSecond);
   // Whole seconds have no fraction in MySQL, which decides the digits of a quotient.
-  const int scale = microseconds % kMicrosecondsPerSecond == 0 ? 0 : call.node.type().scale;
+  const int scale = microseconds % kMicrosecondsPerSecond == 0 ? 0 : kMaxFractionalDigits;
   return Value::FromDecimal(Decimal(microseconds, kMaxFractionalDigits).Rescale(scale));
 }
 
@@ -173,12 +174,20 @@ Value MakeDate(const Invocation& call) {
 Value MakeTime(const Invocation& call) {
   const int64_t hours = std::clamp<int64_t>(call.GetInt(0), -1000, 1000);
   const int64_t microseconds = ConvertSecondsToMicroseconds(call.arguments[2]);
-  if (call.GetInt(1) < 0 || call.GetInt(1) > 59 || microseconds < 0 ||
+  if (call.GetInt(1) < 0 || call.GetInt(1) > 59 || ConvertToDouble(call.arguments[2]) <= -1e-9 ||
       microseconds >= kMicrosecondsPerMinute)
     return Value::Null();
   const int64_t magnitude = std::abs(hours) * kMicrosecondsPerHour +
                             call.GetInt(1) * kMicrosecondsPerMinute + microseconds;
   return MakeClampedTime(call, hours < 0 ? -magnitude : magnitude);
+}
+
+Value ConvertSecondsToTime(const Invocation& call) {
+  const int64_t microseconds = ConvertSecondsToMicroseconds(call.arguments[0]);
+  if (microseconds < 0 && RoundTime(microseconds, call.node.type().scale) == 0) {
+    return call.Fail(MakeUnsupportedError("a negative TIME that is rounded to zero"));
+  }
+  return MakeClampedTime(call, microseconds);
 }
 
 // A period is YYMM or YYYYMM. Returns the months since the year 0.
@@ -264,10 +273,7 @@ constexpr Function kFunctions[] = {
     {"maketime", "iin", InferFromSeconds<TypeId::kTime, 2>, MakeTime},
     {"time_to_sec", "t", InferInteger,
      [](const Invocation& call) { return MakeSeconds(call, call.GetInt(0)); }},
-    {"sec_to_time", "n", InferFromSeconds<TypeId::kTime>,
-     [](const Invocation& call) {
-       return MakeClampedTime(call, ConvertSecondsToMicroseconds(call.arguments[0]));
-     }},
+    {"sec_to_time", "n", InferFromSeconds<TypeId::kTime>, ConvertSecondsToTime},
     {"period_add", "ii", InferInteger, UnwrapResult<AddToPeriod>},
     {"period_diff", "ii", InferInteger, UnwrapResult<SubtractPeriods>},
 };

@@ -15,8 +15,8 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "expression/function.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/utf8.h"
 
@@ -81,9 +81,9 @@ Value ChangeBase(std::string_view text, int64_t from_base, int64_t to_base) {
   const bool overflows = std::from_chars(text.data(), text.data() + text.size(), number,
                                          static_cast<int>(std::abs(from_base)))
                              .ec == std::errc::result_out_of_range;
-  if (overflows) number = std::numeric_limits<uint64_t>::max();
+  if (overflows) number = negative && from_base > 0 ? 0 : std::numeric_limits<uint64_t>::max();
   if (from_base < 0) number = std::min(number, (uint64_t{1} << 63) - (negative ? 0 : 1));
-  if (negative && (!overflows || from_base < 0)) number = -number;
+  if (negative) number = -number;
   const bool prints_sign = to_base < 0 && static_cast<int64_t>(number) < 0;
   return Value::String(
       (prints_sign ? "-" : "") +

@@ -34,13 +34,15 @@ void EvaluationContext::RunStep(StepCost cost, absl::FunctionRef<void()> step) {
   CheckInterrupt();
 }
 
-void EvaluationContext::WriteSettings(ByteWriter& writer) const {
+void EvaluationContext::WriteSettings(ByteWriter& writer, bool is_deterministic) const {
   writer.WriteFixed<uint8_t>((strict ? kStrict : 0) | (allow_zero_dates ? kAllowZeroDates : 0) |
                              (allow_zero_date_parts ? kAllowZeroDateParts : 0) |
                              (allow_division_by_zero ? kAllowDivisionByZero : 0) |
                              (time_zone.is_utc() ? 0 : kHasTimeZone));
-  writer.WriteFixed<int64_t>(statement_time.time_since_epoch().count());
-  writer.WriteFixed(random_state);
+  const WallTime time =
+      is_deterministic ? std::chrono::floor<std::chrono::seconds>(statement_time) : statement_time;
+  writer.WriteFixed<int64_t>(time.time_since_epoch().count());
+  writer.WriteFixed<uint64_t>(is_deterministic ? 0 : random_state);
   writer.WriteVarint(group_concat_max_length);
   if (!time_zone.is_utc()) writer.WriteString(time_zone.GetName());
 }

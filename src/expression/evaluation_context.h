@@ -78,7 +78,9 @@ struct EvaluationContext : ConversionContext {
   // The wire format of the settings that a leaf needs: statement_time, time_zone, strict,
   // the allow_* flags, random_state and group_concat_max_length. With default settings it takes
   // about 20 bytes. Parameters travel separately (WriteValues).
-  void WriteSettings(ByteWriter& writer) const;
+  // With `is_deterministic`, the expressions need no random numbers, and of the time only the date.
+  // Concurrent statements then get equal bytes, so that a leaf can answer them with one run.
+  void WriteSettings(ByteWriter& writer, bool is_deterministic = false) const;
   void ReadSettings(ByteReader& reader);
 
   // The wire format of what a leaf reports beside its rows: warnings and skipped_row_count.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "expression/call_coercion.h"
 #include "expression/call_cost.h"
 #include "expression/function.h"
 #include "expression/operand.h"
@@ -66,7 +65,7 @@ Conversion GetConversionForCast(const DataType& target) {
   if (target.IsFloatingPoint()) return Conversion::kDouble;
   if (target.id == TypeId::kDecimal) return Conversion::kComparableDecimal;
   if (target.id == TypeId::kBigInt) return Conversion::kBits;
-  if (target.HasDate()) return Conversion::kDateFields;
+  if (target.HasDate()) return Conversion::kCastDate;
   return target.id == TypeId::kTime ? Conversion::kTime : Conversion::kNone;
 }
 
@@ -238,7 +237,10 @@ ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionLis
 ExpressionPtr MakeCast(ExpressionPtr argument, DataType target) {
   const DataType& source = argument->type();
   if (target.id == TypeId::kVarchar && target.length == kLongTextLength) {
-    target = MakeStringType(TypeInput{{argument}, target.collation}.GetLength(0), target.collation);
+    // The text of such a TIME can have a date.
+    const uint64_t date_length = argument->IsCall("parameter_time_sum") ? 11 : 0;
+    target = MakeStringType(TypeInput{{argument}, target.collation}.GetLength(0) + date_length,
+                            target.collation);
   }
   const bool is_always_valid =
       target.IsNumeric() ? target.id != TypeId::kYear && !source.IsTemporal()

@@ -128,6 +128,13 @@ ExpressionPtr MakeOuterReference(uint32_t index, DataType type, std::string labe
 ExpressionPtr MakeParameter(uint32_t index, DataType type);
 ExpressionPtr MakeSubquery(uint32_t subquery_index, DataType type, ExpressionList arguments);
 
+// The label of a parameter that the plan cache substituted for a literal. MySQL converts some
+// literals, but not the parameters of a prepared statement.
+inline constexpr std::string_view kLiteralParameterLabel = "literal";
+
+// MakeParameter() with kLiteralParameterLabel.
+ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type);
+
 // CAST. A kVarchar target of length kLongTextLength means CHAR or BINARY without a length.
 ExpressionPtr MakeCast(ExpressionPtr argument, DataType target);
 

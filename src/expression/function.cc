@@ -7,9 +7,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "expression/call_cost.h"
-#include "expression/parameter_checks.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
@@ -79,11 +78,11 @@ const Function* FindFunction(std::string_view name) {
   static const auto& functions = *[] {
     auto* by_name = new absl::flat_hash_map<std::string, const Function*>;
     for (const auto group :
-         {GetArithmeticFunctions(), GetBitFunctions(), GetComparisonFunctions(),
-          GetControlFunctions(), GetDateFunctions(), GetDateFormatFunctions(),
-          GetEncodingFunctions(), GetFloatComparisonFunctions(), GetIntervalFunctions(),
-          GetJsonFunctions(), GetMathFunctions(), GetParameterFunctions(), GetRegexFunctions(),
-          GetSessionFunctions(), GetStringFunctions()}) {
+         {GetArithmeticFunctions(), GetBitFunctions(), GetColumnValueFunctions(),
+          GetComparisonFunctions(), GetControlFunctions(), GetDateFunctions(),
+          GetDateFormatFunctions(), GetEncodingFunctions(), GetFloatComparisonFunctions(),
+          GetIntervalFunctions(), GetJsonFunctions(), GetMathFunctions(), GetParameterFunctions(),
+          GetRegexFunctions(), GetSessionFunctions(), GetStringFunctions()}) {
       for (const Function& function : group) {
         for (const absl::string_view synonym : absl::StrSplit(std::string(function.names), ' ')) {
           TL_CHECK(by_name->emplace(synonym, &function).second, "duplicate name in {}",

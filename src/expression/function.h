@@ -118,6 +118,7 @@ inline DataType InferInteger(const TypeInput& /*input*/) { return DataType::BigI
 inline DataType InferUnsigned(const TypeInput& /*input*/) { return DataType::BigInt(true); }
 inline DataType InferBoolean(const TypeInput& /*input*/) { return DataType::Boolean(); }
 inline DataType InferDouble(const TypeInput& /*input*/) { return DataType::Double(); }
+inline DataType InferFirstType(const TypeInput& input) { return input.GetType(0); }
 inline DataType InferFirstString(const TypeInput& input) {
   return MakeStringType(input.GetLength(0), input.collation);
 }
@@ -157,6 +158,7 @@ Value MakeClampedTime(const Invocation& call, int64_t microseconds);
 // Each is defined by the file that implements the functions.
 std::span<const Function> GetArithmeticFunctions();
 std::span<const Function> GetBitFunctions();
+std::span<const Function> GetColumnValueFunctions();
 std::span<const Function> GetComparisonFunctions();
 std::span<const Function> GetControlFunctions();
 std::span<const Function> GetDateFunctions();
@@ -166,6 +168,7 @@ std::span<const Function> GetFloatComparisonFunctions();
 std::span<const Function> GetIntervalFunctions();
 std::span<const Function> GetJsonFunctions();
 std::span<const Function> GetMathFunctions();
+std::span<const Function> GetParameterFunctions();
 std::span<const Function> GetRegexFunctions();
 std::span<const Function> GetSessionFunctions();
 std::span<const Function> GetStringFunctions();

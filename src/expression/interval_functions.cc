@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/calendar.h"
 #include "expression/function.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
@@ -185,7 +185,8 @@ Value CountUnitsBetween(const Invocation& call) {
 }
 
 // Converts an argument to a date and time if it has a date, and otherwise to a TIME.
-Value ReadDateOrTime(const Invocation& call, size_t index) {
+Value ReadDateOrTime(const Invocation& call, size_t index,
+                     Conversion date_conversion = Conversion::kDateTime) {
   Value value = call.arguments[index];
   const DataType& type = call.GetType(index);
   bool has_date = type.HasDate();
@@ -194,13 +195,14 @@ Value ReadDateOrTime(const Invocation& call, size_t index) {
     has_date = parsed && parsed->has_time && (!type.IsString() || value.GetString().size() >= 12) &&
                (!type.IsNumeric() || ConvertToDouble(value) >= 1);
   }
-  ApplyConversion(type, has_date ? Conversion::kDateTime : Conversion::kTime, call.context, &value);
+  ApplyConversion(type, has_date ? date_conversion : Conversion::kTime, call.context, &value);
   return value;
 }
 
 Value Extract(const Invocation& call) {
   const Unit& unit = *FindUnit(*call.node.arguments()[0]);
-  Value value = unit.last > kDay ? ReadDateOrTime(call, 1) : call.arguments[1];
+  Value value = unit.last > kDay ? ReadDateOrTime(call, 1, Conversion::kComparableDateTime)
+                                 : call.arguments[1];
   if (unit.last <= kDay)
     ApplyConversion(call.GetType(1), Conversion::kDateFields, call.context, &value);
   if (value.is_null()) return value;
@@ -247,8 +249,16 @@ Value AddTime(const Invocation& call) {
 }
 
 Value SubtractTimes(const Invocation& call) {
-  const Value left = ReadDateOrTime(call, 0);
-  const Value right = ReadDateOrTime(call, 1);
+  const bool has_date = call.GetType(0).HasDate() || call.GetType(1).HasDate();
+  const auto read_argument = [&](size_t index) {
+    if (!has_date || !call.GetType(index).IsString())
+      return ReadDateOrTime(call, index, Conversion::kDateFields);
+    Value date = call.arguments[index];
+    ApplyConversion(call.GetType(index), Conversion::kDateFields, call.context, &date);
+    return date;
+  };
+  const Value left = read_argument(0);
+  const Value right = read_argument(1);
   if (left.is_null() || left.kind() != right.kind()) return Value::Null();
   if (left.kind() == ValueKind::kTime) return MakeClampedTime(call, left.GetInt() - right.GetInt());
   return MakeClampedTime(

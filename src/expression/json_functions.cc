@@ -4,9 +4,9 @@
 #include <limits>
 #include <set>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "expression/json_path.h"
-#include "types/errors.h"
 #include "types/json.h"
 #include "types/utf8.h"
 
@@ -79,8 +79,7 @@ StatusOr<Value> Extract(const Invocation& call) {
 }
 
 Status MakeArgumentTypeError(const Invocation& call) {
-  constexpr ErrorCode kIncorrectArgumentType{3064, "HY000"};
-  return MakeError(kIncorrectArgumentType, "Incorrect type for argument 1 in function {}.",
+  return MakeError(errors::kIncorrectArgumentType, "Incorrect type for argument 1 in function {}.",
                    call.node.GetFunctionName());
 }
 
@@ -115,8 +114,10 @@ Value Quote(const Invocation& call) {
 
 Value IsValid(const Invocation& call) {
   const DataType& type = call.GetType(0);
+  if (type.HasMembers() || type.IsNumeric() || type.IsTemporal()) return Value::Bool(false);
+  if (call.arguments[0].is_null()) return Value::Null();
   return Value::Bool(type.id == TypeId::kJson ||
-                     (type.IsString() && ParseJson(call.GetString(0)).ok()));
+                     (!type.IsBinaryString() && ParseJson(call.GetString(0)).ok()));
 }
 
 Value GetType(const Invocation& call) {
@@ -397,7 +398,7 @@ constexpr Function kFunctions[] = {
     {"json_unquote", "x", InferJsonText, UnwrapResult<Unquote>},
     {"json_quote", "x", InferJsonText, Quote},
     {"json_pretty", "j", InferJsonText, FormatPretty},
-    {"json_valid", "v", InferBoolean, IsValid},
+    {"json_valid", "v", InferBoolean, IsValid, kAcceptsNull},
     {"json_type", "j", InferVarchar<17, Collation::kUtf8mb4Bin>, GetType},
     {"json_depth", "j", InferInteger,
      [](const Invocation& call) { return Value::Int(GetDepth(GetDocument(call, 0))); }},

@@ -6,7 +6,7 @@
 #include <cctype>
 #include <charconv>
 
-#include "types/errors.h"
+#include "base/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {

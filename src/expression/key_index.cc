@@ -24,7 +24,12 @@ KeyLayout::KeyLayout(std::span<const DataType> row_types, std::span<const uint32
 }
 
 size_t KeyIndex::InsertScalar(int64_t scalar) {
+  constexpr size_t kSmallScalarCount = 256;
   scalar_indexes_.emplace(scalar, size_);
+  if (static_cast<uint64_t>(scalar) < kSmallScalarCount) {
+    small_indexes_.resize(kSmallScalarCount, kNotFound);
+    small_indexes_[scalar] = size_;
+  }
   heap_size_ += kSlotsPerKey * sizeof(decltype(scalar_indexes_)::value_type);
   return size_++;
 }

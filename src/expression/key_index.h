@@ -76,6 +76,9 @@ class KeyIndex {
       return LookUpInCache(row, ShouldInsert);
     }
     const int64_t scalar = row[parts_[0].slot].GetInt();
+    if (static_cast<uint64_t>(scalar) < small_indexes_.size()) {
+      if (const size_t index = small_indexes_[scalar]; index != kNotFound) return index;
+    }
     if (const auto found = scalar_indexes_.find(scalar); found != scalar_indexes_.end()) {
       return found->second;
     }
@@ -91,6 +94,7 @@ class KeyIndex {
   size_t size_ = 0;
   size_t heap_size_ = 0;
   absl::flat_hash_map<int64_t, size_t> scalar_indexes_;
+  std::vector<size_t> small_indexes_;  // Repeats those of small scalars, by scalar.
   absl::flat_hash_map<std::string, size_t> encoded_indexes_;
   std::string key_;
   // The lookups of encoded keys since the cache was last sized.

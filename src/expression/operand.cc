@@ -3,10 +3,9 @@
 #include <algorithm>
 #include <limits>
 
-#include "expression/call_coercion.h"
+#include "base/errors.h"
 #include "expression/call_cost.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/utf8.h"
@@ -64,11 +63,13 @@ Status ConvertToLocalDate(const DataType& source, Conversion conversion, Evaluat
                           Value* value) {
   const std::optional<ParsedDateTime> parsed = ConvertToDateTime(*value, context);
   const bool is_comparison =
-      conversion != Conversion::kDateTime && conversion != Conversion::kDateFields;
+      conversion == Conversion::kComparableDateTime || conversion == Conversion::kDateLiteral;
   const bool is_refused_zero =
       parsed && parsed->value == DateTime() && source.IsString() && !context.allow_zero_dates;
-  const bool allows_zero_part =
-      is_comparison || (conversion == Conversion::kDateFields && !is_refused_zero);
+  const bool is_allowed_by_mode = parsed && (source.IsTemporal() || context.Allows(parsed->value));
+  const bool allows_zero_part = (is_comparison && (is_allowed_by_mode || source.IsNumeric())) ||
+                                (conversion == Conversion::kDateFields && !is_refused_zero) ||
+                                (conversion == Conversion::kCastDate && is_allowed_by_mode);
   const bool is_valid = parsed && (allows_zero_part || !parsed->value.HasZeroPart());
   if (!is_valid || parsed->has_trailing_text) {
     TL_RETURN_IF_ERROR(
@@ -115,12 +116,13 @@ Status Convert(const DataType& source, Conversion conversion, EvaluationContext&
     case Conversion::kComparableDecimal:
       return ConvertToComparableDecimal(source, context, value);
     case Conversion::kDateLiteral:
-      if (!ParseDateTime(value->GetString()))
-        return MakeError(errors::kIncorrectLiteral, "Incorrect DATETIME value: '{:.128}'",
-                         value->GetString());
+      if (const auto parsed = ParseDateTime(value->GetString());
+          !context.strict && (!parsed || !context.Allows(parsed->value)))
+        return MakeDateLiteralError(value->GetString());
       [[fallthrough]];
     case Conversion::kDateTime:
     case Conversion::kDateFields:
+    case Conversion::kCastDate:
     case Conversion::kComparableDateTime:
       return ConvertToLocalDate(source, conversion, context, value);
     case Conversion::kTime:
@@ -133,10 +135,7 @@ Status Convert(const DataType& source, Conversion conversion, EvaluationContext&
       }
       if (source.IsString() && !source.HasMembers())
         return CastValue(source, DataType::Json(), context, value);
-      return MakeError(
-          errors::kInvalidJsonType,
-          "Invalid data type {} for JSON data; a JSON string or JSON type is required.",
-          GetTypeName(source));
+      return MakeJsonTypeError(source);
     case Conversion::kToJson: {
       // MySQL keeps five bits of the hours.
       if (value->kind() == ValueKind::kTime &&
@@ -188,6 +187,16 @@ DataType GetArithmeticType(const DataType& type) {
   return result.WithNullable(type.nullable);
 }
 
+Status MakeDateLiteralError(std::string_view text) {
+  return MakeError(errors::kIncorrectLiteral, "Incorrect DATETIME value: '{:.128}'", text);
+}
+
+Status MakeJsonTypeError(const DataType& source) {
+  return MakeError(errors::kInvalidJsonType,
+                   "Invalid data type {} for JSON data; a JSON string or JSON type is required.",
+                   GetTypeName(source));
+}
+
 bool NeedsConversion(const DataType& source, Conversion conversion) {
   if (source.id == TypeId::kNull) return false;
   switch (conversion) {
@@ -210,6 +219,7 @@ bool NeedsConversion(const DataType& source, Conversion conversion) {
     case Conversion::kDateLiteral:
       return true;
     case Conversion::kDateFields:
+    case Conversion::kCastDate:
     case Conversion::kComparableDateTime:
       return source.id != TypeId::kDate && source.id != TypeId::kDateTime;
     case Conversion::kTime:
@@ -287,11 +297,13 @@ DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
   for (const ExpressionPtr& operand : operands) {
     derived = CombineCollations(derived, GetDerivedCollation(*operand), operation);
   }
-  derived.coercibility = std::min(derived.coercibility, Coercibility::kNumeric);
+  if (derived.collation != Collation::kBinary) {
+    derived.coercibility = std::min(derived.coercibility, Coercibility::kNumeric);
+  }
   return derived;
 }
 
-int GetFractionalDigits(const Expression& operand) {
+int GetFractionalDigits(const Expression& operand, bool needs_date) {
   const DataType& type = operand.type();
   if (!type.IsString() && type.id != TypeId::kJson)
     return std::min<int>(type.scale, kMaxFractionalDigits);
@@ -301,7 +313,7 @@ int GetFractionalDigits(const Expression& operand) {
     const std::string_view text = value.GetString();
     const std::optional<ParsedDateTime> date = ParseDateTime(text);
     const std::optional<ParsedTime> time = ParseTime(text);
-    if (date || time)
+    if (date || (time && !needs_date))
       return std::max(date ? date->fractional_digits : 0, time ? time->fractional_digits : 0);
   }
   return kMaxFractionalDigits;
@@ -314,6 +326,13 @@ std::optional<int64_t> GetConstantInteger(const Expression& expression) {
   if (!expression.Evaluate({}, context, &value).ok() || value.is_null()) return std::nullopt;
   constexpr Int128 kLimit = std::numeric_limits<int64_t>::max();
   return static_cast<int64_t>(std::clamp(ConvertToInteger(value), -kLimit, kLimit));
+}
+
+ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand) {
+  if (!operand->IsCall("parameter_cast") ||
+      operand->arguments()[0]->kind() != ExpressionKind::kCast)
+    return operand;
+  return operand->arguments()[0]->arguments()[0];
 }
 
 }  // namespace twinleaf::expression

@@ -22,17 +22,23 @@ enum class Conversion : char {
   kNumber = 'n',      // The kind of GetArithmeticType().
   kDateTime = 'd',    // kDate or kDateTime in local time; NULL with a warning if invalid or zero.
   kDateFields = 'z',  // The same, but a zero year, month or day is valid.
+  kCastDate = 'C',    // The same if sql_mode allows them, or if the operand is a date.
   kTime = 't',        // NULL with a warning if invalid.
   kJson = 'j',        // Parses text as a document.
   kToJson = 'q',      // Makes text a JSON string.
   // For comparisons. Invalid text is zero, with a warning.
   kComparableDecimal = 'N',
   kComparableDateTime = 'D',
-  kDateLiteral = 'L',  // Like kComparableDateTime, but invalid text is error 1525.
+  kDateLiteral = 'L',  // Like kComparableDateTime, with error 1525 in place of the warning.
 };
 
 // Returns the BIGINT, DECIMAL or DOUBLE type that `type` has in arithmetic.
 DataType GetArithmeticType(const DataType& type);
+
+// Returns error 1525 for a constant that is compared with a date.
+Status MakeDateLiteralError(std::string_view text);
+// Returns error 3146 for a value of type `source` in place of a JSON document.
+Status MakeJsonTypeError(const DataType& source);
 
 // Returns whether values of type `source` change under `conversion`.
 bool NeedsConversion(const DataType& source, Conversion conversion);
@@ -79,10 +85,18 @@ inline bool IsTrue(const Value& number) {
 }
 
 // Returns the fractional digits that `operand` has as a date or time.
-int GetFractionalDigits(const Expression& operand);
+int GetFractionalDigits(const Expression& operand, bool needs_date = false);
 
 // Returns the value of a constant integer, possibly negated.
 std::optional<int64_t> GetConstantInteger(const Expression& expression);
+
+// Returns whether the text of `value` is its number as it is, not in the format of its type: a
+// DECIMAL parameter or variable without padding, or a BIT from COALESCE in decimal digits.
+bool PrintsOwnDigits(const Expression& value);
+
+// A value of another type than the derived one, such as text that is no number, decides no type but
+// is itself unchanged. If `operand` casts such a value, returns the value, and else `operand`.
+ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand);
 
 }  // namespace twinleaf::expression
 

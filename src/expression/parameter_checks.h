@@ -5,7 +5,6 @@
 #include <string_view>
 
 #include "expression/expression.h"
-#include "expression/function.h"
 
 // MySQL does not convert a parameter between a date, a TIME and a number as it converts a literal.
 // It reinterprets the fields, and returns values such as '0000-00-00 100:00:01'. These checks give
@@ -15,12 +14,6 @@ namespace twinleaf::expression {
 // Checks the parameters among the `arguments` of the function with the lower-case `name`. Where the
 // outcome depends on a value, it replaces the argument by a call that checks each execution.
 Status CheckParameterArguments(std::string_view name, std::span<ExpressionPtr> arguments);
-
-// Fails if `operand` is a TIME parameter and `target` has a date.
-Status CheckParameterCast(const ExpressionPtr& operand, const DataType& target);
-
-// Returns the internal functions that are applied to parameters.
-std::span<const Function> GetParameterFunctions();
 
 }  // namespace twinleaf::expression
 

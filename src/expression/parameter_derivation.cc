@@ -2,11 +2,15 @@
 
 #include <algorithm>
 
+#include "expression/call_coercion.h"
 #include "expression/function.h"
+#include "expression/operand_traits.h"
+#include "expression/parameter_checks.h"
 
 namespace twinleaf::expression {
 namespace {
 
+using Parsing = ParameterType::Parsing;
 using Usage = ParameterType::Usage;
 
 bool IsMarker(const ExpressionPtr& node) {
@@ -17,6 +21,11 @@ bool IsMarker(const ExpressionPtr& node) {
 bool IsUntyped(const ExpressionPtr& node) {
   return node->HasAny(kUsesParameters) &&
          (IsMarker(node) || std::ranges::any_of(node->arguments(), IsUntyped));
+}
+
+bool HasUntypedQuotient(const ExpressionPtr& node) {
+  return IsUntyped(node) &&
+         (node->IsCall("/") || std::ranges::any_of(node->arguments(), HasUntypedQuotient));
 }
 
 // Returns the arguments at `first`, `first + step`, and so on before `end`.
@@ -30,7 +39,7 @@ std::vector<ExpressionPtr*> SelectOperands(ExpressionList& arguments, size_t fir
 }
 
 // Returns the parameter type for a letter of a signature. Beside those of Conversion, 'a' is DATE,
-// 'T' is TIME and 'b' is a binary string.
+// 'D' is a pinned DATETIME, 'T' is TIME and 'b' is a binary string.
 ParameterType GetLetterType(char letter) {
   switch (letter) {
     case 'i':
@@ -44,6 +53,8 @@ ParameterType GetLetterType(char letter) {
     case 'z':
       return {DataType::Temporal(TypeId::kDateTime)};
     case 't':
+      return {DataType::Temporal(TypeId::kDateTime), Usage::kPinned, Parsing::kPrefersTime};
+    case 'D':
       return {DataType::Temporal(TypeId::kDateTime), Usage::kPinned};
     case 'j':
     case 'q':
@@ -87,6 +98,9 @@ std::string_view GetMarkerSignature(std::string_view name, const ExpressionList&
   if (IsOneOf(name, {"date_add", "date_sub"}) && arguments.size() == 3) {
     return GetIntervalSignature(arguments[2]->constant().GetString());
   }
+  if (name == "extract" && IsDateUnit(arguments[0]->constant().GetString())) {
+    return "vD";
+  }
   const std::string word = fmt::format(" {} ", name);
   for (const auto& [names, signature] : kSignatures) {
     if (names.find(word) != std::string_view::npos) return signature;
@@ -100,15 +114,32 @@ StatusOr<ExpressionPtr> MakeParameterCast(ExpressionPtr parameter, const DataTyp
   return MakeCall("parameter_cast", {MakeCast(std::move(parameter), target)});
 }
 
+// Such a parameter has the collation of text, but a value that some functions read as bytes.
+bool IsBlobInText(const ParameterType& derived) {
+  return derived.is_blob && derived.usage == Usage::kOperand && derived.type.IsString() &&
+         !derived.type.IsBinaryString();
+}
+
 // Returns the function that makes a text parameter differ from a literal, or "" if there is none.
 std::string_view GetTextFunctionName(const ParameterType& derived) {
   const DataType& type = derived.type;
+  if (IsBlobInText(derived)) return "blob_parameter";
   if (derived.usage != Usage::kInput) {
     return type.IsBinaryString() && type.length == 0 ? "null_peer" : "";
   }
+  if (type.id == TypeId::kYear) return "year_input";
   if (type.id == TypeId::kBit) return "bit_input";
   if (type.id == TypeId::kTime) return "time_input";
   return type.id == TypeId::kBigInt && type.is_unsigned ? "unsigned_input" : "";
+}
+
+// Returns the function that refuses the values of `type` that MySQL reinterprets, or "".
+std::string_view GetRangeCheckName(const DataType& type, const ParameterType& derived) {
+  if (derived.usage == Usage::kInput) {
+    return type.IsInteger() && type.is_unsigned && derived.type.id == TypeId::kTime ? "time_input"
+                                                                                    : "";
+  }
+  return type.id == TypeId::kTime && derived.type.IsNumeric() ? "nonnegative_time" : "";
 }
 
 bool IsArithmetic(std::string_view name) {
@@ -124,13 +155,25 @@ ExpressionPtr ParameterDerivation::MakeMarker(uint32_t index) {
 
 Status ParameterDerivation::DeriveFromType(const DataType& context, ExpressionPtr& operand,
                                            Usage usage) {
-  if (types_.empty() || !IsUntyped(operand)) return OkStatus();
-  const ParameterType derived =
-      ParameterType::Derive(context, IsMarker(operand) ? usage : Usage::kOperand);
+  return types_.empty() ? OkStatus() : DeriveFromContext({context, usage}, operand);
+}
+
+Status ParameterDerivation::DeriveFromContext(const ParameterType& context,
+                                              ExpressionPtr& operand) {
+  if (!IsUntyped(operand)) return OkStatus();
+  if (context.type.IsInteger() && HasUntypedQuotient(operand)) {
+    // MySQL would round the quotient to an integer.
+    return MakeUnsupportedError("'? / ?' in place of an integer; apply CAST() to a parameter");
+  }
+  ParameterType derived =
+      ParameterType::Derive(context.type, IsMarker(operand) ? context.usage : Usage::kOperand);
+  derived.parsing = context.parsing;
+  DataType marker_type = derived.type;
+  if (marker_type.IsString() && !marker_type.IsBinaryString()) marker_type.collation = collation_;
   TL_ASSIGN_OR_RETURN(operand, Rewrite(operand, [&](const ExpressionPtr& node) -> ExpressionPtr {
                         if (!IsMarker(node)) return nullptr;
                         types_[node->index()] = derived;
-                        return MakeParameter(node->index(), derived.type);
+                        return MakeParameter(node->index(), marker_type);
                       }));
   return OkStatus();
 }
@@ -165,6 +208,10 @@ Status ParameterDerivation::DeriveFromPeers(const Operands& operands) {
 }
 
 Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionList& arguments) {
+  // MakeCoercedCall() checks the arguments of the other JSON functions.
+  if (IsOneOf(name, {"json_arrayagg", "json_objectagg"})) {
+    TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
+  }
   if (types_.empty() || std::ranges::none_of(arguments, IsUntyped)) return OkStatus();
   if (const Function* function = FindFunction(name)) name = function->GetName();
   if (IsArithmetic(name) || IsOneOf(name, {"div", "&", "|", "^"})) {
@@ -178,7 +225,6 @@ Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionLis
                      "timediff"})) {
     return DeriveFromPeers(SelectOperands(arguments));
   }
-  if (IsOneOf(name, {"case", "simple_case"})) return DeriveCase(name != "case", arguments);
   if (name == "if") {
     TL_RETURN_IF_ERROR(DeriveFromType(DataType::BigInt(), arguments[0]));
     return DeriveFromTypedPeer(SelectOperands(arguments, 1));
@@ -186,7 +232,8 @@ Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionLis
   if (IsOneOf(name, {"min", "max"})) {
     const std::string_view choice = arguments[0]->GetFunctionName();
     if (IsOneOf(choice, {"if", "case", "simple_case"})) {
-      return DeriveFromType(DataType::BigInt(), arguments[0]);
+      return DeriveFromContext({.type = DataType::BigInt(), .parsing = Parsing::kIntegerPrefix},
+                               arguments[0]);
     }
     if (IsOneOf(choice, {"coalesce", "ifnull"})) {
       return DeriveFromType(DataType::Double(), arguments[0]);
@@ -198,8 +245,7 @@ Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionLis
   const Signature signature(GetMarkerSignature(name, arguments));
   if (!signature.Accepts(arguments.size())) return OkStatus();
   for (size_t i = 0; i < arguments.size(); ++i) {
-    const ParameterType expected = GetLetterType(signature.GetLetter(i));
-    TL_RETURN_IF_ERROR(DeriveFromType(expected.type, arguments[i], expected.usage));
+    TL_RETURN_IF_ERROR(DeriveFromContext(GetLetterType(signature.GetLetter(i)), arguments[i]));
   }
   return OkStatus();
 }
@@ -225,17 +271,14 @@ Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionLi
   return OkStatus();
 }
 
-Status ParameterDerivation::DeriveCase(bool has_operand, ExpressionList& arguments) {
+Status ParameterDerivation::DeriveCase(bool has_operand, bool has_else, ExpressionList& arguments) {
+  if (types_.empty()) return OkStatus();
   const size_t first_test = has_operand ? 1 : 0;
   Operands tests = SelectOperands(arguments, first_test, 2, arguments.size() - 1);
   if (has_operand) tests.push_back(arguments.data());
   TL_RETURN_IF_ERROR(DeriveFromPeers(tests));
   Operands results = SelectOperands(arguments, first_test + 1, 2);
-  // The parser adds the NULL of an omitted ELSE, which is no context.
-  ExpressionPtr& last_result = arguments.back();
-  if (last_result->type().id != TypeId::kNull || IsUntyped(last_result)) {
-    results.push_back(&last_result);
-  }
+  if (has_else) results.push_back(&arguments.back());
   return DeriveFromTypedPeer(results);
 }
 
@@ -245,18 +288,33 @@ StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
   const DataType& target = derived.type;
   DataType type = value.is_null() ? target : GetParameterType(value);
   if (type.IsString()) {
-    type.collation = fits && target.IsBinaryString() ? Collation::kBinary : collation;
+    const bool is_binary =
+        derived.is_blob ? !(fits && IsBlobInText(derived)) : fits && target.IsBinaryString();
+    type.collation = is_binary ? Collation::kBinary : collation;
   } else if (derived.usage != Usage::kOperand && type.IsTemporal() && target.IsString()) {
     // A cast shows fractional seconds only if there are some, and a text column never gets them.
+    if (!fits) type.scale = kMaxFractionalDigits;
     if (derived.usage == Usage::kInput) type.scale = 0;
   } else if (derived.usage != Usage::kInput) {
     type = ParameterType::Derive(type).type.WithNullable(type.nullable);
   }
   if (fits && target.id == TypeId::kYear && value.kind() == ValueKind::kUint) type = target;
   ExpressionPtr parameter = MakeParameter(index, type);
-  if (fits && type.IsString()) {
+  if (!fits && derived.usage == Usage::kOperand && type.IsString() &&
+      (target.IsNumeric() || target.IsTemporal())) {
+    return MakeCall("ascii_text", {std::move(parameter)});
+  }
+  const bool is_year_input = derived.usage == Usage::kInput && target.id == TypeId::kYear;
+  if ((fits || is_year_input) && type.IsString()) {
+    if (derived.parsing == Parsing::kIntegerPrefix) {
+      return MakeUnsupportedError(
+          "a text parameter outside 64 bits in MIN() or MAX() of IF or CASE");
+    }
     const std::string_view name = GetTextFunctionName(derived);
     if (!name.empty()) return MakeCall(name, {std::move(parameter)});
+  }
+  if (const std::string_view name = GetRangeCheckName(type, derived); !name.empty()) {
+    return MakeCall(name, {std::move(parameter)});
   }
   if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;
@@ -265,13 +323,6 @@ StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
                            target.IsInteger()
                                ? DataType::BigInt(target.is_unsigned && target.id != TypeId::kYear)
                                : target);
-}
-
-ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand) {
-  if (!operand->IsCall("parameter_cast") ||
-      operand->arguments()[0]->kind() != ExpressionKind::kCast)
-    return operand;
-  return operand->arguments()[0]->arguments()[0];
 }
 
 }  // namespace twinleaf::expression

@@ -17,8 +17,10 @@ namespace twinleaf::expression {
 // it is given by typed ones, and leaves all others unchanged.
 class ParameterDerivation {
  public:
-  // Records the type of each marker in `*types`, by its index.
-  explicit ParameterDerivation(std::vector<ParameterType>* types) : types_(*types) {}
+  // Records the type of each marker in `*types`, by its index. A text marker has `collation`, that
+  // of the connection.
+  ParameterDerivation(std::vector<ParameterType>* types, Collation collation)
+      : types_(*types), collation_(collation) {}
 
   ExpressionPtr MakeMarker(uint32_t index);
 
@@ -32,18 +34,21 @@ class ParameterDerivation {
   // For the arguments of an operator, or of a scalar, aggregate or window function. `name` is in
   // lower case, as MakeCall() takes it. The arguments of an untyped call stay untyped.
   Status DeriveArguments(std::string_view name, ExpressionList& arguments);
+  // The last of `arguments` is the ELSE, or a NULL that is no context unless `has_else`.
+  Status DeriveCase(bool has_operand, bool has_else, ExpressionList& arguments);
 
  private:
   using Operands = std::vector<ExpressionPtr*>;
 
+  Status DeriveFromContext(const ParameterType& context, ExpressionPtr& operand);
   // The first of `operands` that has a type is the context of all. Without one they are text.
   Status DeriveFromPeers(const Operands& operands);
   // Like DeriveFromPeers(), but does nothing if all of `operands` are untyped.
   Status DeriveFromTypedPeer(const Operands& operands);
   Status DeriveArithmetic(std::string_view name, ExpressionList& arguments);
-  Status DeriveCase(bool has_operand, ExpressionList& arguments);
 
   std::vector<ParameterType>& types_;
+  Collation collation_;
 };
 
 // Returns the node that reads parameter `index`, which has the converted `value`. `fits` is the
@@ -51,10 +56,6 @@ class ParameterDerivation {
 StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
                                              const ParameterType& derived, bool fits,
                                              Collation collation);
-
-// A value of another type than the derived one, such as text that is no number, decides no type but
-// is itself unchanged. If `operand` casts such a value, returns the value, and else `operand`.
-ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand);
 
 }  // namespace twinleaf::expression
 

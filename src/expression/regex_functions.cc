@@ -6,8 +6,8 @@
 #include <limits>
 #include <memory>
 
+#include "base/errors.h"
 #include "expression/function.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {

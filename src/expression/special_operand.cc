@@ -1,4 +1,4 @@
-// Implements MakeSpecialOperand() of operand.h.
+// Implements MakeSpecialOperand() and PrintsOwnDigits() of operand.h.
 
 #include <algorithm>
 #include <cmath>
@@ -6,12 +6,12 @@
 #include <limits>
 #include <utility>
 
+#include "base/errors.h"
 #include "expression/call_coercion.h"
 #include "expression/function.h"
 #include "expression/operand.h"
-#include "expression/parameter_derivation.h"
+#include "expression/operand_traits.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::expression {
@@ -67,15 +67,16 @@ ExpressionPtr ConvertTemporalText(const ExpressionPtr& operand, Conversion conve
       });
 }
 
-bool IsChoice(const Expression& operand) {
+bool ReturnsArgument(const Expression& operand) {
   static constexpr std::string_view kNames[] = {"if",     "case",   "simple_case", "coalesce",
                                                 "ifnull", "nullif", "greatest",    "least"};
   return std::ranges::find(kNames, operand.GetFunctionName()) != std::end(kNames);
 }
 
 bool HasArgumentOfType(const Expression& call, TypeId id) {
-  return std::ranges::any_of(call.arguments(),
-                             [id](const ExpressionPtr& item) { return item->type().id == id; });
+  return std::ranges::any_of(call.arguments(), [id](const ExpressionPtr& item) {
+    return RemoveParameterCast(item)->type().id == id;
+  });
 }
 
 // An IF or CASE that is no integer gives the 64 bits of its branch, which count as signed.
@@ -114,10 +115,13 @@ ExpressionPtr ConvertElements(const ExpressionList& arguments, Conversion conver
 // Converts the `value` of a parameter directly, not through its derived `type`.
 ExpressionPtr ConvertUncastParameter(const ExpressionPtr& value, const DataType& type,
                                      Conversion conversion) {
+  if (conversion == kText && IsText(value) && type.id != TypeId::kJson) {
+    return MakeCall("ascii_text", {value}).value_or(nullptr);
+  }
   if (conversion != kNumber && conversion != kComparableDecimal)
     return MakeOperand(value, conversion);
   if (!type.IsTemporal()) return nullptr;
-  const bool is_exact = !GetArithmeticType(value->type()).IsFloatingPoint();
+  const bool is_exact = !IsDouble(value);
   return is_exact && type.scale > 0 ? MakeOperand(value, conversion)
                                     : MakeCast(value, GetArithmeticType(type));
 }
@@ -144,10 +148,38 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
     return MakeRefusal(operand, "GREATEST or LEAST of a date or time and another type as a number");
   }
   if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&
-      HasArgumentOfType(*operand, TypeId::kDate)) {
-    return MakeRefusal(operand, "COALESCE of a DATE and a DATETIME as a number");
+      (HasArgumentOfType(*operand, TypeId::kDate) || HasArgumentOfType(*operand, TypeId::kTime))) {
+    return MakeRefusal(operand, "COALESCE of a DATE or TIME and a DATETIME as a number");
   }
   return nullptr;
+}
+
+// `conversion` is kBits or kInteger.
+ExpressionPtr MakeIntegerOperand(const ExpressionPtr& operand, Conversion conversion) {
+  const DataType& type = operand->type();
+  const bool is_cast = operand->kind() == ExpressionKind::kCast;
+  if ((!is_cast && operand->kind() != ExpressionKind::kCall) || type.IsInteger() || IsJson(operand))
+    return nullptr;
+  if (ExpressionPtr bits = ConvertBranchesToInteger(operand, conversion)) return bits;
+  // Such a sum rounds its digits, not its time: 10:00:59.9 gives 100060.
+  if (type.IsTemporal() && type.scale > 0 && IsTemporalSum(operand))
+    return MakeOperand(MakeCast(operand, GetArithmeticType(type)), conversion);
+  if (!type.IsFloatingPoint() ||
+      IsOneOf(operand->GetFunctionName(), {"nullif", "get_user_variable", "set_user_variable"})) {
+    return nullptr;
+  }
+  // A computed DOUBLE overflows where a column saturates. A cast truncates where others round.
+  return std::make_shared<TransformNode>(operand, [is_cast, conversion](EvaluationContext& context,
+                                                                        Value* value) {
+    const double number = value->GetDouble();
+    if (number < -0x1p63 || number >= 0x1p63) {
+      *value = context.Fail(MakeError(
+          errors::kResultOutOfRange, "BIGINT value is out of range in '{}'", FormatDouble(number)));
+      return;
+    }
+    if (is_cast) value->SetDouble(std::trunc(number));
+    ApplyConversion(DataType::Double(), conversion, context, value);
+  });
 }
 
 }  // namespace
@@ -165,6 +197,10 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
         operand->arguments()[0]->kind() == ExpressionKind::kCast) {
       return MakeOperand(operand->arguments()[0]->arguments()[0], kText);
     }
+    if (operand->IsCall("nullif") && IsText(RemoveParameterCast(operand->arguments()[0])) &&
+        type.IsNumeric()) {
+      return MakeRefusal(operand, "the text of NULLIF() of a parameter that is no number");
+    }
     if (PrintsOwnDigits(*operand)) {
       return std::make_shared<TransformNode>(operand, [](EvaluationContext&, Value* value) {
         value->SetString(ConvertToDecimal(*value).ToString());
@@ -178,41 +214,45 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   }
   // Only a predicate itself gives true or false in JSON.
   if (conversion == kToJson && type.WithNullable(true) == DataType::Boolean() &&
-      IsChoice(*operand)) {
+      ReturnsArgument(*operand)) {
     return MakeOperand(MakeCast(operand, DataType::BigInt()), kToJson);
   }
   const bool is_to_number = conversion == kDouble || conversion == kInteger ||
-                            conversion == kBits || conversion == kComparableDecimal;
+                            conversion == kBits || conversion == kComparableDecimal ||
+                            (conversion == kNumber && ReturnsArgument(*operand));
   const bool is_to_temporal = conversion == kDateTime || conversion == kDateFields ||
-                              conversion == kTime || conversion == kComparableDateTime;
+                              conversion == kCastDate || conversion == kTime ||
+                              conversion == kComparableDateTime;
   // MakeCoercedCall() makes NULLIF of a date or time a text, but it keeps its value.
   if (operand->kind() == ExpressionKind::kCast && type.IsString() && is_to_number &&
       operand->arguments()[0]->IsCall("nullif") && operand->arguments()[0]->type().IsTemporal()) {
     return MakeOperand(operand->arguments()[0], conversion);
   }
-  // A cast to DOUBLE truncates when it is read as an integer, where other DOUBLE values round.
-  if (operand->kind() == ExpressionKind::kCast && type.IsFloatingPoint() &&
-      (conversion == kBits || conversion == kInteger)) {
-    return std::make_shared<TransformNode>(
-        operand, [conversion](EvaluationContext& context, Value* value) {
-          value->SetDouble(std::trunc(value->GetDouble()));
-          ApplyConversion(DataType::Double(), conversion, context, value);
-        });
+  if (conversion == kBits || conversion == kInteger) {
+    if (ExpressionPtr integer = MakeIntegerOperand(operand, conversion)) return integer;
   }
   if (operand->kind() != ExpressionKind::kCall || (!is_to_number && !is_to_temporal))
     return nullptr;
-  if ((conversion == kBits || conversion == kInteger) && !type.IsInteger() &&
-      type.id != TypeId::kJson) {
-    if (ExpressionPtr bits = ConvertBranchesToInteger(operand, conversion)) return bits;
-  }
-  if (type.IsString() || (type.IsTemporal() && is_to_number)) {
+  if (type.IsString() || (type.IsTemporal() && (is_to_number || conversion == kTime))) {
     if (ExpressionPtr branches = ConvertBranches(*operand, conversion)) return branches;
   }
-  if (type.IsString() && (operand->IsCall("date_add") || operand->IsCall("date_sub") ||
-                          operand->IsCall("addtime") || operand->IsCall("subtime"))) {
-    return ConvertTemporalText(operand, conversion);
-  }
+  if (type.IsString() && IsTemporalSum(operand)) return ConvertTemporalText(operand, conversion);
   return is_to_number ? MakeNumericOperand(operand, conversion) : nullptr;
+}
+
+bool PrintsOwnDigits(const Expression& value) {
+  const std::string_view name = value.GetFunctionName();
+  if (name == "nullif" && value.type().id == TypeId::kDecimal) {
+    // A deeper choice can return a quotient, whose extra digits must not show.
+    const ExpressionPtr& first = value.arguments()[0];
+    return PrintsOwnDigits(*first) ||
+           (IsChoice(first) && (value.type().scale == kMaxDecimalScale || first->depth() == 2));
+  }
+  if (value.type().id == TypeId::kBit)
+    return IsOneOf(name, {"coalesce", "ifnull", "any_value", "greatest", "least"});
+  return value.type().id == TypeId::kDecimal &&
+         (value.kind() == ExpressionKind::kParameter ||
+          IsOneOf(name, {"get_user_variable", "set_user_variable"}));
 }
 
 }  // namespace twinleaf::expression

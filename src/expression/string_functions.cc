@@ -4,9 +4,9 @@
 #include <bit>
 #include <ranges>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 #include "types/latin1.h"
 #include "types/utf8.h"
 
@@ -179,7 +179,12 @@ Value Replace(const Invocation& call) {
 
 Value Insert(const Invocation& call) {
   const std::string_view text = call.GetString(0);
-  if (call.GetInt(1) < 1 || call.GetInt(1) > GetLength(call, text)) return call.arguments[0];
+  // MySQL checks the position against the bytes, so it appends to a text with multi-byte
+  // characters.
+  const int64_t length = GetLength(call, text);
+  const bool appends =
+      std::ssize(text) > length && GetCollationInfo(call.collation).max_bytes_per_character > 1;
+  if (call.GetInt(1) < 1 || call.GetInt(1) > length + (appends ? 1 : 0)) return call.arguments[0];
   const std::string_view head = TakePrefix(call, text, call.GetInt(1) - 1);
   const std::string_view tail =
       call.GetInt(2) < 0 ? "" : DropPrefix(call, text.substr(head.size()), call.GetInt(2));
@@ -282,11 +287,18 @@ Value FindField(const Invocation& call) {
   return Value::Int(0);
 }
 
+// Trailing spaces count in every collation.
 Value FindInSet(const Invocation& call) {
+  const auto count_trailing_spaces = [](std::string_view text) {
+    return text.size() - TrimTrailingSpaces(text).size();
+  };
+  const size_t space_count = count_trailing_spaces(call.GetString(0));
   int64_t position = 0;
   for (const auto member : std::views::split(call.GetString(1), ',')) {
     ++position;
-    if (CompareStrings({member.begin(), member.end()}, call.GetString(0), call.collation) == 0)
+    const std::string_view text(member.begin(), member.end());
+    if (count_trailing_spaces(text) == space_count &&
+        CompareStrings(text, call.GetString(0), call.collation) == 0)
       return Value::Int(position);
   }
   return Value::Int(0);
@@ -358,8 +370,8 @@ constexpr Function kFunctions[] = {
     {"right", "si", InferFirstString, TakeRight},
     {"substring substr mid", "si|i", InferFirstString, TakeSubstring},
     {"substring_index", "sxi", InferFirstString, TakeSubstringByIndex},
-    {"locate position", "ss|i", InferInteger, Locate, kNeverNull},
-    {"instr", "ss", InferInteger, LocateInString, kNeverNull},
+    {"locate position", "xs|i", InferInteger, Locate, kNeverNull},
+    {"instr", "sx", InferInteger, LocateInString, kNeverNull},
     {"replace", "sxx", InferReplacement, Replace},
     {"insert", "siix", InferConcatenation, Insert},
     {"repeat", "si", InferCountedString<true>, Repeat},
@@ -378,7 +390,7 @@ constexpr Function kFunctions[] = {
      },
      MakeCharacters, kAcceptsNull},
     {"elt", "is|s*", InferConcatenation, SelectElement, kAcceptsNull},
-    {"field", "cc|c*", InferInteger, FindField, kAcceptsNull | kNeverNull},
+    {"field", "cv|v*", InferInteger, FindField, kAcceptsNull | kNeverNull},
     {"find_in_set", "ss", InferInteger, FindInSet, kNeverNull},
     {"quote", "s",
      [](const TypeInput& input) {

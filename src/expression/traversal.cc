@@ -6,9 +6,8 @@
 #include <cctype>
 
 #include "base/errors.h"
-#include "expression/call_coercion.h"
 #include "expression/expression.h"
-#include "expression/parameter_derivation.h"
+#include "expression/operand.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
 
@@ -28,7 +27,7 @@ std::string FormatCall(const Expression& call) {
   const std::string_view name = call.GetFunctionName();
   const std::span<const ExpressionPtr> arguments = call.arguments();
   const auto format_first = [&] { return FormatExpression(*arguments[0]); };
-  if (name == "quotient") return format_first();
+  if (name == "quotient" || name == "explicit_cast") return format_first();
   if (name == "neg") return "-" + format_first();
   if (name == "is_null") return fmt::format("({} is null)", format_first());
   if (name == "is_not_null") return fmt::format("({} is not null)", format_first());

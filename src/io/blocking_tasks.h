@@ -19,14 +19,18 @@ class BlockingTasks {
   using Work = absl::AnyInvocable<Status()>;
 
   explicit BlockingTasks(const Environment& environment)
-      : loop_(environment.loop), workers_(environment.workers) {}
+      : loop_(environment.loop),
+        workers_(environment.workers),
+        compute_workers_(environment.compute_workers) {}
   BlockingTasks(const BlockingTasks&) = delete;
   BlockingTasks& operator=(const BlockingTasks&) = delete;
 
   // Runs `work` on a worker thread, and then `callback` with its result on the loop.
-  void Run(Work work, StatusCallback callback) {
+  void Run(Work work, StatusCallback callback,
+           Runtime::Priority priority = Runtime::Priority::kNormal) {
+    WorkerPool& workers = priority == Runtime::Priority::kNormal ? *workers_ : *compute_workers_;
     const auto entry = entries_.emplace(entries_.end(), std::move(work), std::move(callback));
-    workers_->Submit([this, entry] {
+    workers.Submit([this, entry] {
       loop_->Post([this, entry, status = entry->first()] {
         entry->second(status);
         entries_.erase(entry);
@@ -37,6 +41,7 @@ class BlockingTasks {
  private:
   EventLoop* loop_;
   WorkerPool* workers_;
+  WorkerPool* compute_workers_;
   std::list<std::pair<Work, StatusCallback>> entries_;
 };
 

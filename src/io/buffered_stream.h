@@ -37,6 +37,11 @@ class BufferedStream : public Stream {
   // Runs as a deferred task when the stream accepts input again.
   virtual void DeliverWithheldInput() {}
 
+  void PrefetchHandlerState() const {
+    weak_factory_.PrefetchState();
+    if (is_accepting_input()) handler_->PrefetchState();
+  }
+
   bool is_accepting_input() const { return handler_ != nullptr && !is_paused_ && !is_closed_; }
   bool is_closed() const { return is_closed_; }
   std::string TakeUnconsumedInput() { return std::move(unconsumed_input_); }

@@ -2,12 +2,14 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <boost/context/detail/fcontext.hpp>
 #include <cstdint>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -28,6 +30,7 @@ constexpr size_t kStackSize = FiberGroup::kStackSize * 8;
 constexpr size_t kStackSize = FiberGroup::kStackSize;
 #endif
 constexpr size_t kGuardSize = size_t{64} << 10;
+constexpr size_t kMaxPrefetchedStackSize = size_t{6} << 10;
 constexpr size_t kMaxIdleFiberCount = 1024;
 
 // Thrown at a cancelled fiber's suspension point to run the destructors on its stack.
@@ -91,7 +94,8 @@ class Fiber {
     // Different offsets keep the top frames of different fibers in different cache sets.
     static thread_local size_t created_count = 0;
     const size_t size = kStackSize - created_count++ % 16 * 256;
-    context_ = context::make_fcontext(stack_ + size, size, &Fiber::RunTasks);
+    stack_end_ = stack_ + size;
+    context_ = context::make_fcontext(stack_end_, size, &Fiber::RunTasks);
   }
   Fiber(const Fiber&) = delete;
   Fiber& operator=(const Fiber&) = delete;
@@ -141,6 +145,12 @@ class Fiber {
     return [fiber = self_] {
       if (!fiber->is_cancelled_) fiber->Resume();
     };
+  }
+
+  // Most of a statement's frames have left the cache while it waited.
+  [[gnu::always_inline]] void PrefetchStack() const {
+    const auto* frames = static_cast<const char*>(context_);
+    PrefetchMemory(frames, std::min<size_t>(stack_end_ - frames, kMaxPrefetchedStackSize));
   }
 
   EventLoop& loop() const { return *group_->loop_; }
@@ -200,6 +210,7 @@ class Fiber {
   friend class FiberGroup;
 
   char* stack_;
+  char* stack_end_;
   context::fcontext_t context_;
   context::fcontext_t resumer_context_ = nullptr;
   Task task_;
@@ -233,6 +244,7 @@ void FiberEvent::Notify() {
     is_notified_ = true;
     return;
   }
+  waiter_->PrefetchStack();
   waiter_->loop().Defer(waiter_->MakeWakeUpTask());
   waiter_->DetachFromEvent();
 }

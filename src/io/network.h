@@ -21,6 +21,9 @@ class StreamHandler {
   // delivered again with the next input. The handler bounds it by closing the stream.
   virtual size_t HandleInput(std::string_view input) = 0;
 
+  // Input will arrive soon. May load what HandleInput() needs into the processor's cache.
+  virtual void PrefetchState() const {}
+
   // Output that had to wait, or more than 16 KiB of output, has now been sent completely.
   virtual void HandleOutputDrained() {}
 

@@ -235,7 +235,7 @@ void Master::RunStep() {
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
-  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster());
+  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster(), lost_ids);
   ReportCompletedFailovers(editor);
   DeleteRemovedNodes(editor);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);

@@ -23,8 +23,11 @@ constexpr int kMaxRebuildsPerLeaf = 4;
 class Reconciler {
  public:
   Reconciler(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
-             const std::set<NodeId>& cut_node_ids)
-      : state_(state), fresh_leaf_ids_(fresh_leaf_ids), cut_node_ids_(cut_node_ids) {
+             const std::set<NodeId>& cut_node_ids, const std::set<NodeId>& lost_node_ids)
+      : state_(state),
+        fresh_leaf_ids_(fresh_leaf_ids),
+        cut_node_ids_(cut_node_ids),
+        lost_node_ids_(lost_node_ids) {
     for (const Node& node : state.nodes()) {
       Leaf& leaf = leaves_[node.id()];
       leaf.node = &node;
@@ -149,9 +152,10 @@ class Reconciler {
       const NodeId leaf_id = copy.node_id();
       if (leaf_id == home.id() || leaf_id == home.partner_id()) continue;
       // A stale copy is kept while there is only one other, since it may catch up from the log.
+      // And a primary that restarts before it has logged the drop needs that copy as evidence.
       const Node* leaf = FindLeaf(leaf_id);
-      const bool is_gone =
-          leaf == nullptr || (leaf->is_down() && leaf->assignment() == Node::REMOVING);
+      const bool is_gone = leaf == nullptr || (lost_node_ids_.contains(leaf_id) &&
+                                               leaf->assignment() == Node::REMOVING);
       if (is_pair_complete ||
           (!copy.in_sync() && (is_gone || CountAvailableCopies(partition, *this) >= 2))) {
         RemoveCopy(leaf_id, *this, &partition);
@@ -162,14 +166,16 @@ class Reconciler {
   ClusterState& state_;
   const std::set<NodeId>& fresh_leaf_ids_;
   const std::set<NodeId>& cut_node_ids_;
+  const std::set<NodeId>& lost_node_ids_;
   absl::flat_hash_map<NodeId, Leaf> leaves_;
 };
 
 }  // namespace
 
 void ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
-                         const std::set<NodeId>& cut_node_ids) {
-  Reconciler reconciler(state, fresh_leaf_ids, cut_node_ids);
+                         const std::set<NodeId>& cut_node_ids,
+                         const std::set<NodeId>& lost_node_ids) {
+  Reconciler reconciler(state, fresh_leaf_ids, cut_node_ids, lost_node_ids);
   for (int id = 0; id < state.home_leaf_ids_size(); ++id) reconciler.Reconcile(id);
 }
 

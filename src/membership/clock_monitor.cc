@@ -17,7 +17,6 @@ constexpr Duration kMaxOffset = 5ms;
 }  // namespace
 
 void ClockMonitor::AddSample(WallTime master_time, WallTime arrival_time, Duration round_trip) {
-  if (round_trip < 0ms) return;  // It began in an earlier boot.
   if (samples_.size() == kSampleCount) samples_.pop_front();
   samples_.push_back({arrival_time - round_trip / 2 - master_time, round_trip / 2});
   const Sample& sample = GetBestSample();
@@ -28,7 +27,7 @@ void ClockMonitor::AddSample(WallTime master_time, WallTime arrival_time, Durati
         "clock skew: the wall clock is {:.1f} ms {} the master's; reads can show commits that are "
         "closer in time out of order",
         std::chrono::abs(sample.offset) / 1.0ms, sample.offset > 0ms ? "ahead of" : "behind");
-  } else if (is_skewed_ && min_distance < kMaxOffset / 2) {
+  } else if (is_skewed_ && std::chrono::abs(sample.offset) < kMaxOffset / 2) {
     is_skewed_ = false;
     spdlog::info("clock skew ended: the wall clock agrees with the master's");
   }

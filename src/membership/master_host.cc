@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -26,11 +27,13 @@ constexpr int kOfferPeriod = 5;
 }  // namespace
 
 MasterHost::MasterHost(const io::Environment& environment, rpc::Transport* transport,
-                       MapDistributor* distributor, const MasterLink* link, const Node* description)
+                       MapDistributor* distributor, const MasterLink* link, const Prober* prober,
+                       const Node* description)
     : environment_(environment),
       transport_(transport),
       distributor_(distributor),
       link_(link),
+      prober_(prober),
       description_(description),
       term_(distributor->map()->state().term()) {}
 
@@ -50,7 +53,8 @@ void MasterHost::HandleTick() {
     return;
   }
   if (candidacy_tick_count_++ < GetCandidacyDelay()) return;
-  StartElection(ElectionMode::kAutomatic, [](const Status& status) {
+  const ElectionMode mode = IsFailoverPending() ? ElectionMode::kUrgent : ElectionMode::kAutomatic;
+  StartElection(mode, [](const Status& status) {
     if (!status.ok()) spdlog::debug("the election failed: {}", GetMessage(status));
   });
 }
@@ -145,7 +149,7 @@ void MasterHost::HandleLeadershipChange() {
   }
   master_ = std::make_unique<master::Master>(
       environment_, transport_, leader, std::move(state), *description_,
-      [this](ClusterState committed) { distributor_->Publish(std::move(committed)); });
+      [this](const ClusterState& committed) { distributor_->Publish(committed); });
 }
 
 bool MasterHost::ShouldStandForElection() const {
@@ -155,8 +159,25 @@ bool MasterHost::ShouldStandForElection() const {
       register_->is_electing()) {
     return false;
   }
-  return state.master_id() == node->id() ||
-         (link_->IsMasterLost() && !state.settings().is_election_manual());
+  if (state.master_id() == node->id()) return true;
+  return !state.settings().is_election_manual() &&
+         (link_->IsMasterLost() || (link_->IsMasterSuspected() && IsFailoverPending()));
+}
+
+bool MasterHost::IsFailoverPending() const {
+  const ClusterState& state = distributor_->map()->state();
+  std::set<NodeId> failed_ids;
+  for (const Node& node : state.nodes()) {
+    if (node.is_down() || prober_->IsSilent(node.id())) failed_ids.insert(node.id());
+  }
+  return std::ranges::any_of(state.partitions(), [&](const topology::Partition& partition) {
+    const auto has_copy = [&](bool is_failed) {
+      return std::ranges::any_of(partition.copies(), [&](const topology::Copy& copy) {
+        return copy.in_sync() && failed_ids.contains(copy.node_id()) == is_failed;
+      });
+    };
+    return has_copy(/*is_failed=*/true) && has_copy(/*is_failed=*/false);
+  });
 }
 
 int MasterHost::GetCandidacyDelay() const {

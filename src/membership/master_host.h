@@ -12,6 +12,7 @@
 #include "master/master.h"
 #include "membership/map_distributor.h"
 #include "membership/master_link.h"
+#include "membership/prober.h"
 #include "rpc/transport.h"
 
 namespace twinleaf::membership {
@@ -21,7 +22,7 @@ class MasterHost {
  public:
   // `description` is this node's. All arguments outlive the host.
   MasterHost(const io::Environment& environment, rpc::Transport* transport,
-             MapDistributor* distributor, const MasterLink* link,
+             MapDistributor* distributor, const MasterLink* link, const Prober* prober,
              const topology::Node* description);
 
   // Must succeed before any other call. Blocks.
@@ -51,6 +52,8 @@ class MasterHost {
  private:
   void HandleLeadershipChange();
   bool ShouldStandForElection() const;
+  // Returns whether partitions are out of service until a master acts on the failure of a leaf.
+  bool IsFailoverPending() const;
   // In ticks.
   int GetCandidacyDelay() const;
   void StartElection(consensus::ElectionMode mode, StatusCallback callback);
@@ -61,6 +64,7 @@ class MasterHost {
   rpc::Transport* transport_;
   MapDistributor* distributor_;
   const MasterLink* link_;
+  const Prober* prober_;
   const topology::Node* description_;
   std::unique_ptr<consensus::ReplicatedRegister> register_;
   std::unique_ptr<master::Master> master_;

@@ -9,6 +9,7 @@ namespace twinleaf::membership {
 namespace {
 
 constexpr int kSuspicionTickCount = 5;
+constexpr int kSilenceTickCount = 4;
 // The first failure can be that of a link to an earlier boot.
 constexpr int kRefusalFailureCount = 2;
 
@@ -46,6 +47,11 @@ bool Prober::HandleLinkFailure(NodeId node_id) {
   const int failure_count = ++entry->second.link_failure_count;
   if (failure_count < kRefusalFailureCount) SendProbe(node_id);
   return failure_count == kRefusalFailureCount;
+}
+
+bool Prober::IsSilent(NodeId node_id) const {
+  const auto entry = targets_.find(node_id);
+  return entry != targets_.end() && entry->second.silent_tick_count >= kSilenceTickCount;
 }
 
 void Prober::AddProbeResults(master::Heartbeat& heartbeat) const {

@@ -26,6 +26,9 @@ class Prober {
   // Returns whether the failure is the one that shows that a suspect refuses connections.
   bool HandleLinkFailure(NodeId node_id);
 
+  // Returns whether `node_id` is being probed, and has left several probes unanswered.
+  bool IsSilent(NodeId node_id) const;
+
   void AddProbeResults(master::Heartbeat& heartbeat) const;
 
  private:

@@ -55,7 +55,7 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
   AddGauge("partitions_single_copy", "Partitions that serve with one copy.",
            status.CountSingleCopyPartitions());
   AddGauge("partitions_unsettled", "Partitions whose copies are not where they belong.",
-           topology::CountUnsettledPartitions(state));
+           topology::CountMisplacedPartitions(state));
   for (const auto& [role, name] :
        {std::pair(topology::Node::AGGREGATOR, "aggregator"), {topology::Node::LEAF, "leaf"}}) {
     uint32_t unreachable_count = 0;
@@ -90,6 +90,11 @@ void MetricSet::AddLeafMetrics(const topology::ClusterStatus& status) {
              health.scheduling_delay_microseconds() / 1e6, labels);
     AddGauge("leaf_log_sync_seconds", "The mean duration of recent log writes.",
              health.log_sync_microseconds() / 1e6, labels);
+    AddGauge("leaf_disk_read_seconds", "The duration of a direct read of one block.",
+             health.disk_read_microseconds() / 1e6, labels);
+    AddGauge("leaf_link_delay_seconds",
+             "The excess of heartbeat round trips over the shortest one.",
+             health.link_delay_microseconds() / 1e6, labels);
     AddGauge("leaf_write_stalled", "Whether the leaf refuses writes until compaction catches up.",
              health.is_write_stalled(), labels);
     AddCounter("leaf_requests_total", "Requests that the leaf has answered.",

@@ -14,12 +14,14 @@ constexpr uint8_t kHasParameterCount = 0x08;
 constexpr uint8_t kUnsignedFlag = 0x80;
 
 Status MakeMalformedError(std::string_view cause) {
-  return MakeError(kMalformedPacket, "Malformed communication packet: {}", cause);
+  return MakeError(errors::kMalformedPacket, "Malformed communication packet: {}", cause);
 }
 
 Status MakeInvalidValueError(std::string_view type_name) {
   return MakeError(errors::kInvalidArgument, "A parameter holds an invalid {} value", type_name);
 }
+
+bool IsBlob(FieldType type) { return type >= FieldType::kTinyBlob && type <= FieldType::kBlob; }
 
 // Integers of one signedness share a plan, whatever their width on the wire.
 template <typename Signed>
@@ -130,9 +132,13 @@ Status ReadValues(MessageReader& reader, uint64_t count, bool has_names, Paramet
   const std::string_view null_bitmap = reader.ReadRaw((count + 7) / 8);
   if (reader.ReadBool()) {
     state->types.clear();
+    state->blob_indexes.clear();
     while (state->types.size() < count && reader.ok()) {
       state->types.push_back({reader.ReadFixed<FieldType>(), reader.ReadByte() >= kUnsignedFlag});
       if (has_names) reader.ReadLengthEncodedString();
+      if (IsBlob(state->types.back().type) && state->types.size() <= state->count) {
+        state->blob_indexes.push_back(state->types.size() - 1);
+      }
     }
   }
   if (!reader.ok() || state->types.size() < count) {
@@ -171,9 +177,7 @@ bool DecodeLatin1Parameters(const ParameterState& state, Row* values) {
   bool has_changed = false;
   for (size_t i = 0; i < values->size(); ++i) {
     Value& value = (*values)[i];
-    const FieldType type = state.types[i].type;
-    const bool is_blob = type >= FieldType::kTinyBlob && type <= FieldType::kBlob;
-    if (value.kind() != ValueKind::kString || is_blob) continue;
+    if (value.kind() != ValueKind::kString || IsBlob(state.types[i].type)) continue;
     const std::string text = DecodeLatin1(value.GetString());
     has_changed |= text.size() != value.GetString().size();
     value.SetString(text);

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_MYSQL_PARAMETERS_H_
 #define TWINLEAF_MYSQL_PARAMETERS_H_
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <map>
 #include <string>
@@ -23,7 +25,9 @@ struct ParameterType {
 struct ParameterState {
   uint16_t count = 0;
   // Clients send the types only when they change. Query attributes follow the parameters.
-  std::vector<ParameterType> types;
+  absl::InlinedVector<ParameterType, 8> types;
+  // The parameters whose type is a BLOB, in ascending order. Their values are not text.
+  std::vector<uint32_t> blob_indexes;
   // From COM_STMT_SEND_LONG_DATA, by parameter index.
   std::map<uint16_t, std::string> long_data;
 };

@@ -2,6 +2,7 @@
 #define TWINLEAF_PLAN_NODE_H_
 
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -22,7 +23,7 @@
 // read any slot that was written before it was started, which is how the right side of a join and
 // a correlated subquery see the outer row. Every node can be started again.
 //
-// Plans depend on the types of parameters, never on their values.
+// A plan is correct for all parameter values of the types that it was built for.
 namespace twinleaf::plan {
 
 using Slot = uint32_t;
@@ -51,6 +52,7 @@ inline bool IsEqualityOfKeys(const DataType& column, const DataType& operand) {
 struct Bound {
   Expression value;  // NULL selects nothing.
   bool is_inclusive = true;
+  Expression pattern = {};  // For the planner: the LIKE pattern that `value` is computed from.
 };
 
 // The index entries whose first key columns (GetKeyColumns) equal `prefix` and whose next one is
@@ -74,6 +76,12 @@ inline std::vector<catalog::IndexColumn> GetKeyColumns(const catalog::Table& tab
   }
   return columns;
 }
+
+// The values of one column that lie in a range of each of `terms`, whose key is that column.
+struct ValueConstraint {
+  DataType type;
+  std::vector<std::vector<IndexRange>> terms;
+};
 
 // Ranges of one local index. `ranges` is not empty.
 struct IndexSearch {
@@ -115,6 +123,8 @@ struct Scan {
   // Each has all rows that pass `filter`. While the scan rejects rows it counts their entries, and
   // it takes its remaining rows from one that proves short. The order of the rows stays the same.
   std::vector<IndexUnion> alternatives;
+  // If nonzero, the scan first looks for an alternative with at most this many entries.
+  uint32_t first_probe_size = 0;
   // A limit may end the scan, so the number of entries in `ranges` does not tell its cost.
   bool stops_early = false;
   // If nonzero, the scan may leave out the rows that have the same values in this many key columns
@@ -128,6 +138,9 @@ struct Scan {
   // The partition's arguments replace `ranges`. They list the begin and end keys of intervals in
   // scan order; an empty end marks a single key. Only execution::IntervalRouter sets it.
   bool has_routed_intervals = false;
+  // The scan pauses once the fragment's output is large. Unless it `has_routed_intervals`, it
+  // starts after the key in the partition's arguments. Only execution::MakeResumable() sets it.
+  bool is_resumable = false;
 };
 
 // Reads a table whose rows the aggregator generates, such as one of information_schema.
@@ -148,6 +161,14 @@ struct Filter {
   Expression condition;
 };
 
+// Does not start `input` if `condition` is false or one of `constraints` leaves no value. They read
+// no slot, and `input` would have no rows then.
+struct Precondition {
+  NodePointer input;
+  Expression condition;  // Optional.
+  std::vector<ValueConstraint> constraints;
+};
+
 struct Computation {
   Slot slot = 0;
   Expression value;
@@ -158,6 +179,42 @@ struct Project {
   NodePointer input;
   std::vector<Computation> computations;
 };
+
+// Non-negative integers, evaluated when the node starts. Their sum saturates.
+struct RowLimit {
+  Expression count;
+  Expression offset;  // Optional.
+  // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
+  bool counts_skipped_rows = false;
+};
+
+// How many rows the consumer of a node is expected to need. It sets the size of the first batch.
+struct RowGoal {
+  RowLimit limit;
+  // Bounds from estimates. The lower one prevails.
+  uint32_t min_row_count = 0;
+  double max_row_count = std::numeric_limits<double>::max();
+};
+
+// Keeps a batched join below a limit from reading all matches of a frequent key. The fragment
+// returns as many rows as the input `slot` says, always the same first ones, and the join repeats a
+// lookup with a higher number if its consumer needs more.
+struct MatchLimit {
+  Slot slot = 0;
+  uint32_t first_row_count = 0;
+};
+
+// Starts `input` until its calls have cost `max_cost` in all, and from then on `fallback`, which
+// has the same rows and keeps its tables in memory. It returns to `input` if those do not fit. Only
+// on the aggregator.
+struct Switch {
+  NodePointer input;
+  NodePointer fallback;
+  double max_cost = 0;  // See kCallCost.
+};
+
+// A row that is read costs 1, and so does each partition that a call reaches.
+inline constexpr double kCallCost = 16;
 
 // Starts `right` for each row of `left`, and keeps the order of `left`. It is an index join if
 // `right` scans with outer slots in its ranges, and a hash join if `right` is a keyed Materialize.
@@ -177,7 +234,13 @@ struct Join {
   // If set, `right` is a Remote without merge keys, and one call serves many left rows: the join
   // buffers these slots of a batch of rows, routes each row, and sends its `Remote::inputs` to its
   // partitions. The leaf runs the fragment for each. The result is that of the unbatched join.
+  // `right` can also be a Switch whose input is such a Remote.
   std::optional<Slots> batched_left_slots;
+  std::optional<RowGoal> row_goal;  // For a batched join.
+  std::optional<MatchLimit> match_limit;
+  // If `right` has no row for a left row, the locks that its kSkipLocked scans took are released.
+  // Only on the aggregator, for kInner without `condition`.
+  bool releases_unused_locks = false;
 };
 
 // `build` and `probe` have types whose values hash and compare alike under `type`.
@@ -232,14 +295,6 @@ struct SortKey {
 
   Slot slot = 0;
   bool is_descending = false;
-};
-
-// Non-negative integers, evaluated when the node starts. Their sum saturates.
-struct RowLimit {
-  Expression count;
-  Expression offset;  // Optional.
-  // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
-  bool counts_skipped_rows = false;
 };
 
 // A stable sort. `slots` includes the keys.
@@ -359,6 +414,7 @@ struct Pagination {
   // Inputs of the fragment, which returns the first `page_size` rows after `previous_key`.
   Slot previous_key = 0;
   Slot page_size = 0;
+  RowGoal row_goal;
 };
 
 // Runs `fragment` on the leaves, with the statement's parameters and the values of `inputs`, and
@@ -380,7 +436,7 @@ struct Remote {
 
 struct Node {
   std::variant<Scan, VirtualScan, Values, Filter, Project, Join, Materialize, Aggregate, Sort,
-               Limit, Window, Append, Recursion, EachPartition, Remote>
+               Limit, Window, Append, Recursion, EachPartition, Remote, Precondition, Switch>
       operation;
 };
 

@@ -76,6 +76,9 @@ struct Statement {
   std::variant<Query, Insert, Modify> body;
   std::vector<DataType> slot_types;
   std::vector<Subquery> subqueries;  // Indexed by subquery expressions.
+  // Evaluated first, only for their errors. An invalid literal must fail the statement even if its
+  // key range is empty, so that no row is compared with it.
+  std::vector<Expression> literal_checks = {};
 };
 
 }  // namespace twinleaf::plan

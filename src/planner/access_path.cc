@@ -10,25 +10,21 @@
 namespace twinleaf::planner {
 namespace {
 
-constexpr double kReferenceRowCount = 1e5;
-constexpr double kPartitionRowCount = 1e4;
-constexpr double kEqualitySelectivity = 1e-3;
-// A join column is assumed to be a foreign key with few rows for each value.
-constexpr double kJoinSelectivity = 1e-5;
-constexpr double kBoundSelectivity = 0.1;
-// These two only rank the conditions. Applications give both bounds to select few rows, and columns
-// other than integers often hold one of few states.
-constexpr double kClosedRangeSelectivity = 1.2e-3;
-constexpr double kCategorySelectivity = 1.5e-3;
-constexpr double kRowsPerShardKey = 100;  // A shard key has many values by design.
-constexpr double kOtherSelectivity = 0.3;
+constexpr double kRowsPerShardKey = 100;     // A shard key has many values by design.
 constexpr double kSecondaryIndexFactor = 2;  // Each entry leads to a read of its row.
 constexpr double kOrderedFactor = 0.4;
-constexpr double kOrderedLimitFactor = 0.01;
+constexpr double kOrderedLimitFactor = 0.01;  // Without statistics.
 constexpr double kGlobalIndexFactor = 5;
 constexpr double kAlternativeFactor = 2;  // The scan reads about as much before it changes over.
 constexpr size_t kMaxAlternativeCount = 4;
 constexpr size_t kMaxUnionTermCount = 16;
+constexpr size_t kMaxEstimatedRangeCount = 16;  // Of a longer list, so many stand for all.
+constexpr size_t kMaxSortedConjunctCount = 16;
+constexpr double kMinTableCost = 16;
+constexpr double kMaxGuessedFraction = 0.25;
+constexpr double kSkipCost = 4;  // Of finding the next value of an index's first column.
+constexpr double kProbeMargin = 4;
+constexpr double kMaxFirstProbeSize = 4096;
 // Each row of a range of a global index is fetched from another partition.
 constexpr double kMaxGlobalRangeRowCount = 1e4;
 
@@ -65,32 +61,49 @@ plan::Route FindKeyRoute(const Source& source, const plan::Slots& key,
   return route;
 }
 
-double EstimateEqualitySelectivity(const DataType& column, bool is_join) {
-  if (is_join) return kJoinSelectivity;
-  return column.IsInteger() && column.id != TypeId::kTinyInt ? kEqualitySelectivity
-                                                             : kCategorySelectivity;
+double EstimateRangeRows(const Source& source, const AccessPath& path) {
+  const catalog::Index& index = source.table->indexes[path.index];
+  const double table_rows = source.estimator->EstimateTableRows(*source.table);
+  if (path.ranges.empty()) return table_rows;
+  const plan::Slots key = GetKeySlots(source, path.index);
+  const size_t count = std::min(path.ranges.size(), kMaxEstimatedRangeCount);
+  double row_count = 0;
+  for (size_t i = 0; i < count; ++i) {
+    plan::IndexRange range = path.ranges[i * path.ranges.size() / count];
+    if (range.prefix.size() < index.columns.size() &&
+        index.columns[range.prefix.size()].prefix_length != 0) {
+      range.excluded.clear();
+      if (range.lower) range.lower->is_inclusive = true;
+      if (range.upper) range.upper->is_inclusive = true;
+    }
+    const double rows = table_rows * source.estimator->EstimateRangeSelectivity(range, key);
+    if (index.is_unique && range.prefix.size() == index.columns.size() &&
+        !(source.estimator->has_statistics() &&
+          std::ranges::any_of(range.prefix, &plan::KeyValue::matches_null))) {
+      row_count += 1;
+    } else if (rows > 0) {
+      // Of two short ranges, that with more equalities wins.
+      row_count += std::max(rows, 1.5 + 1.0 / static_cast<double>(1 + range.prefix.size()));
+    }
+  }
+  return row_count * static_cast<double>(path.ranges.size()) / static_cast<double>(count);
 }
 
-double EstimateRangeRows(const plan::IndexRange& range, const catalog::Table& table,
-                         uint32_t position, double table_rows) {
-  const catalog::Index& index = table.indexes[position];
-  if (index.is_unique && range.prefix.size() == index.columns.size()) return 1;
-  // A guard is expected to be false: the statement has a condition for that case.
-  if (range.guard) return 0;
-  double rows = table_rows;
-  if (!range.prefix.empty()) {
-    const bool is_join = std::ranges::any_of(range.prefix, [](const plan::KeyValue& part) {
-      return part.value->HasAny(expression::kUsesColumns);
-    });
-    rows *= EstimateEqualitySelectivity(table.columns[index.columns[0].position].type, is_join) *
-            std::pow(kBoundSelectivity, range.prefix.size() - 1);
+// Returns the part of its ranges that a scan with the requested order reads.
+double EstimateOrderedFraction(const Source& source, const plan::Route& route,
+                               const ExpressionList& conjuncts, const OrderRequest& order) {
+  Estimator& estimator = *source.estimator;
+  if (!order.limit) return kOrderedFactor;
+  if (!estimator.has_statistics()) return kOrderedLimitFactor;
+  const double row_count = estimator.EstimateTableRows(*source.table) *
+                           estimator.EstimateSelectivity(conjuncts, source.slots);
+  double needed_row_count = order.needed_row_count;
+  if (route.kind == plan::Route::Kind::kAll) {
+    // Each partition reads up to its first match, and some up to the limit.
+    needed_row_count =
+        estimator.partition_count() + needed_row_count * std::sqrt(estimator.partition_count());
   }
-  if (range.lower && range.upper) {
-    rows *= range.prefix.empty() ? kClosedRangeSelectivity : kBoundSelectivity * kBoundSelectivity;
-  } else if (range.lower || range.upper) {
-    rows *= kBoundSelectivity;
-  }
-  return std::max(rows, 1.5 + 1.0 / (1 + range.prefix.size()));
+  return needed_row_count / std::max(row_count, needed_row_count);
 }
 
 // Returns whether one of `ranges` only excludes values, which usually leaves most rows.
@@ -143,26 +156,26 @@ std::optional<AccessPath> EvaluateGlobalIndex(const Source& source, uint32_t pos
   AccessPath path{.index = position,
                   .ranges = FindIndexRanges(source, position, conjuncts, kUnroutableProperties),
                   .route = FindKeyRoute(source, key, conjuncts)};
-  for (const plan::IndexRange& range : path.ranges) {
-    path.row_count += EstimateRangeRows(range, *source.table, position, kTableRowCount);
-  }
-  if (path.ranges.empty()) path.row_count = kTableRowCount;
+  path.row_count = EstimateRangeRows(source, path);
   path.cost = path.row_count * kGlobalIndexFactor;
   if (!path.route.keys.empty()) return path;
-  if (source.lock || order.locks_ranges) return std::nullopt;
 
   // A condition on another column could reject any number of fetched rows.
+  const bool has_statistics = source.estimator->has_statistics();
   const SlotSet other_slots = Subtract(source.slots, {key.begin(), key.end()});
-  if (order.has_limit && !order.keys.empty() &&
-      std::ranges::none_of(
-          conjuncts, [&](const Expression& conjunct) { return ReadsAny(conjunct, other_slots); })) {
+  const bool has_order =
+      order.limit && !order.keys.empty() && MatchOrder(source, position, conjuncts, order.keys);
+  if (has_order || !path.ranges.empty()) source.estimator->NoteChoice();
+  if (has_order && (has_statistics || FindUsableConjuncts(conjuncts, other_slots) == conjuncts)) {
     const std::optional<ScanDirection> direction =
         MatchOrder(source, position, conjuncts, order.keys);
     path.is_ordered = direction.has_value();
     path.direction = direction.value_or(ScanDirection::kForward);
   }
-  if (!path.is_ordered && path.row_count > kMaxGlobalRangeRowCount) return std::nullopt;
-  path.cost = kFanOutCost + path.cost * (path.is_ordered ? kOrderedLimitFactor : 1);
+  if (!path.is_ordered && !has_statistics && path.row_count > kMaxGlobalRangeRowCount)
+    return std::nullopt;
+  if (path.is_ordered) path.cost *= EstimateOrderedFraction(source, path.route, conjuncts, order);
+  path.cost += source.estimator->GetFanOutCost();
   return path;
 }
 
@@ -172,23 +185,26 @@ AccessPath EvaluateLocalIndex(const Source& source, uint32_t position, const pla
   if (std::ranges::find(source.usable_indexes, position) != source.usable_indexes.end()) {
     path.ranges = FindIndexRanges(source, position, conjuncts);
   }
-  const double table_rows = source.table->is_reference ? kReferenceRowCount : kTableRowCount;
-  for (const plan::IndexRange& range : path.ranges) {
-    path.row_count += EstimateRangeRows(range, *source.table, position, table_rows);
-  }
-  const double reachable_rows = route.keys.empty()
-                                    ? table_rows
-                                    : std::min(table_rows, kPartitionRowCount * route.keys.size());
-  path.row_count = path.ranges.empty() || HasOnlyExclusions(path.ranges)
-                       ? reachable_rows
-                       : std::min(path.row_count, reachable_rows / 4);
+  const Estimator& estimator = *source.estimator;
+  const double table_rows = estimator.EstimateTableRows(*source.table);
+  const double routed_fraction =
+      route.keys.empty() ? 1 : static_cast<double>(route.keys.size()) / estimator.partition_count();
+  // A table can grow after it was sampled, so a short range always beats the whole table.
+  const double reachable_rows =
+      std::max(kMinTableCost, table_rows * std::min(1.0, routed_fraction));
+  path.row_count =
+      path.ranges.empty() || (!estimator.has_statistics() && HasOnlyExclusions(path.ranges))
+          ? reachable_rows
+          : std::min(EstimateRangeRows(source, path),
+                     reachable_rows * (estimator.has_statistics() ? 1 : kMaxGuessedFraction));
   path.cost = path.row_count;
   if (position != 0) {
     // A true guard would cost a lookup for every row, so such an index serves as an alternative.
     const auto can_select_all = [](const plan::IndexRange& range) {
       return range.guard && range.prefix.empty();
     };
-    if (std::ranges::any_of(path.ranges, can_select_all)) path.cost = reachable_rows;
+    if (!estimator.has_statistics() && std::ranges::any_of(path.ranges, can_select_all))
+      path.cost = reachable_rows;
     path.cost *= kSecondaryIndexFactor;
   }
   if (!order.keys.empty()) {
@@ -198,10 +214,10 @@ AccessPath EvaluateLocalIndex(const Source& source, uint32_t position, const pla
     path.direction = direction.value_or(ScanDirection::kForward);
     if (path.is_ordered) {
       path.cost =
-          std::max(1.0, path.cost * (order.has_limit ? kOrderedLimitFactor : kOrderedFactor));
+          std::max(1.0, path.cost * EstimateOrderedFraction(source, path.route, conjuncts, order));
     }
   }
-  if (route.kind == plan::Route::Kind::kAll) path.cost += kFanOutCost;
+  if (route.kind == plan::Route::Kind::kAll) path.cost += estimator.GetFanOutCost();
   return path;
 }
 
@@ -273,9 +289,18 @@ void AddAlternatives(const Source& source, const ExpressionList& conjuncts,
     chosen.alternatives.push_back(std::move(alternative.searches));
   const double row_count = alternatives[0].row_count;
   chosen.row_count = std::min(chosen.row_count, row_count);
-  chosen.cost =
-      std::min(chosen.cost, row_count * kSecondaryIndexFactor * kAlternativeFactor +
-                                (chosen.route.kind == plan::Route::Kind::kAll ? kFanOutCost : 0));
+  const Estimator& estimator = *source.estimator;
+  const double fan_out_cost =
+      chosen.route.kind == plan::Route::Kind::kAll ? estimator.GetFanOutCost() : 0;
+  double cost = row_count * kSecondaryIndexFactor;
+  if (!estimator.has_statistics()) {
+    cost *= kAlternativeFactor;
+  } else if (cost + fan_out_cost < chosen.cost) {
+    chosen.first_probe_size =
+        1 + static_cast<uint32_t>(std::min(kMaxFirstProbeSize,
+                                           kProbeMargin * row_count / std::max(1.0, fan_out_cost)));
+  }
+  chosen.cost = std::min(chosen.cost, cost + fan_out_cost);
 }
 
 // Returns the path that a scan with a limit should start with, given the cheapest of `paths`. One
@@ -304,6 +329,81 @@ AccessPath PreferOrderedPath(const Source& source, const std::vector<AccessPath>
   return *best;
 }
 
+AccessPath ChooseIndex(const Source& source, const ExpressionList& conjuncts,
+                       const OrderRequest& order) {
+  const plan::Route route = FindRoute(source, conjuncts);
+  std::vector<AccessPath> paths = {EvaluateLocalIndex(source, 0, route, conjuncts, order)};
+  for (const uint32_t position : source.usable_indexes) {
+    if (position == 0) continue;
+    if (!source.table->indexes[position].is_global) {
+      paths.push_back(EvaluateLocalIndex(source, position, route, conjuncts, order));
+    } else if (auto path = EvaluateGlobalIndex(source, position, conjuncts, order);
+               path && (route.keys.empty() || !path->route.keys.empty())) {
+      paths.push_back(*std::move(path));
+    }
+  }
+  const AccessPath& cheapest = *std::ranges::min_element(paths, {}, &AccessPath::cost);
+  const bool prefers_order = order.limit && !order.keys.empty() && !order.locks_ranges;
+  AccessPath best = prefers_order ? PreferOrderedPath(source, paths, cheapest) : cheapest;
+  if (!source.table->indexes[best.index].is_global && !IsPointLookup(source, best)) {
+    AddAlternatives(source, conjuncts, paths, best);
+  }
+  Estimator& estimator = *source.estimator;
+  const auto is_candidate = [](const AccessPath& path) {
+    return path.is_ordered || !path.ranges.empty();
+  };
+  if (!IsPointLookup(source, best) &&
+      (!best.alternatives.empty() || std::ranges::count_if(paths, is_candidate) > 1))
+    estimator.NoteChoice();
+  double row_count = best.row_count;
+  if (!route.keys.empty() && !estimator.has_statistics())
+    row_count = std::min(row_count, kRowsPerShardKey * static_cast<double>(route.keys.size()));
+  for (const AccessPath& path : paths) row_count = std::min(row_count, path.row_count);
+  best.row_count = std::min(row_count, estimator.EstimateTableRows(*source.table) *
+                                           estimator.EstimateSelectivity(conjuncts, source.slots));
+  if (!estimator.has_statistics()) best.row_count = std::max(1.0, best.row_count);
+  return best;
+}
+
+// Replaces `best` by a skip scan of index `position`, if that costs much less.
+void TrySkipScan(const Source& source, uint32_t position, const ExpressionList& conjuncts,
+                 AccessPath& best) {
+  const catalog::Index& index = source.table->indexes[position];
+  const DataType& type = source.table->columns[index.columns[0].position].type;
+  if (index.is_global || index.columns.size() < 2 || index.columns[0].prefix_length != 0 ||
+      !plan::IsEqualityOfKeys(type, type))
+    return;
+  const plan::Slots key = GetKeySlots(source, position);
+  AccessPath path{.index = position,
+                  .ranges = FindKeyRanges({key.begin() + 1, key.end()}, conjuncts, source.slots, 0),
+                  .route = FindRoute(source, conjuncts),
+                  .is_skip_scan = true,
+                  .row_count = best.row_count};
+  if (path.ranges.empty() || path.ranges.size() > kMaxEstimatedRangeCount) return;
+  Estimator& estimator = *source.estimator;
+  estimator.NoteChoice();
+  const std::optional<double> value_count = estimator.CountFewValues(key[0]);
+  if (!value_count) return;
+  double selectivity = 0;
+  for (const plan::IndexRange& range : path.ranges)
+    selectivity += estimator.EstimateRangeSelectivity(range, {key.begin() + 1, key.end()});
+  path.cost = estimator.EstimateTableRows(*source.table) * selectivity * kSecondaryIndexFactor +
+              *value_count * estimator.GetFanOutCost() *
+                  (kSkipCost + static_cast<double>(path.ranges.size()));
+  if (path.cost * kAlternativeFactor < best.cost) best = std::move(path);
+}
+
+// The alternatives of a scan cover the unions of local indexes.
+bool CanSplitDisjunction(const Source& source, const Expression& conjunct) {
+  return conjunct->IsCall("or") && conjunct->arguments().size() <= kMaxUnionTermCount &&
+         !conjunct->HasAny(kUnroutableProperties | expression::kVolatile) && !source.key_slot &&
+         std::ranges::any_of(source.usable_indexes, [&](uint32_t position) {
+           const catalog::Index& index = source.table->indexes[position];
+           return index.is_global &&
+                  ReadsAny(conjunct, {source.first_slot + index.columns[0].position});
+         });
+}
+
 }  // namespace
 
 plan::Slots GetOrderedKeySlots(const Source& source, uint32_t position) {
@@ -326,26 +426,6 @@ bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts) {
   return ranges.size() == 1 && !ranges[0].prefix.empty();
 }
 
-double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots) {
-  double selectivity = 1;
-  for (const Expression& conjunct : conjuncts) {
-    if (!ReadsAny(conjunct, own_slots)) continue;
-    if (conjunct->IsCall("=")) {
-      const bool is_join = !Subtract(GetSlots(conjunct), own_slots).empty();
-      const ExpressionList& operands = conjunct->arguments();
-      selectivity *= EstimateEqualitySelectivity(
-          operands[ReadsAny(operands[0], own_slots) ? 0 : 1]->type(), is_join);
-    } else if (conjunct->IsCall("in") || conjunct->IsCall("or")) {
-      selectivity *=
-          std::min(kBoundSelectivity,
-                   kEqualitySelectivity * static_cast<double>(conjunct->arguments().size()));
-    } else {
-      selectivity *= kOtherSelectivity;
-    }
-  }
-  return selectivity;
-}
-
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
   if (source.table->is_reference) {
     if (!source.lock) return {.kind = plan::Route::Kind::kAny};
@@ -364,28 +444,31 @@ plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts) {
 
 AccessPath ChooseAccessPath(const Source& source, const ExpressionList& conjuncts,
                             const OrderRequest& order) {
-  const plan::Route route = FindRoute(source, conjuncts);
-  std::vector<AccessPath> paths = {EvaluateLocalIndex(source, 0, route, conjuncts, order)};
+  ExpressionList sorted = conjuncts;
+  if (source.estimator->has_statistics() && sorted.size() <= kMaxSortedConjunctCount) {
+    // A range takes the first bound that it finds for a column.
+    std::ranges::stable_sort(sorted, {}, [&](const Expression& conjunct) {
+      return source.estimator->EstimateSelectivity({conjunct}, source.slots);
+    });
+  }
+  AccessPath best = ChooseIndex(source, sorted, order);
   for (const uint32_t position : source.usable_indexes) {
-    if (position == 0) continue;
-    if (!source.table->indexes[position].is_global) {
-      paths.push_back(EvaluateLocalIndex(source, position, route, conjuncts, order));
-    } else if (auto path = EvaluateGlobalIndex(source, position, conjuncts, order);
-               path && (route.keys.empty() || !path->route.keys.empty())) {
-      paths.push_back(*std::move(path));
+    if (source.lock || order.locks_ranges || (!best.is_skip_scan && IsPointLookup(source, best)))
+      break;
+    if (position != best.index || best.ranges.empty() || best.ranges[0].prefix.empty())
+      TrySkipScan(source, position, sorted, best);
+  }
+  for (const Expression& conjunct : conjuncts) {
+    if (!CanSplitDisjunction(source, conjunct)) continue;
+    source.estimator->NoteChoice();
+    double cost = 0;
+    for (const Expression& term : conjunct->arguments()) {
+      cost += plan::kCallCost + ChooseIndex(source, expression::SplitConjunction(term), {}).cost;
+    }
+    if (cost * kAlternativeFactor < best.cost) {
+      best = {.split_disjunction = conjunct, .row_count = best.row_count, .cost = cost};
     }
   }
-  const AccessPath& cheapest = *std::ranges::min_element(paths, {}, &AccessPath::cost);
-  const bool prefers_order = order.has_limit && !order.keys.empty() && !order.locks_ranges;
-  AccessPath best = prefers_order ? PreferOrderedPath(source, paths, cheapest) : cheapest;
-  if (!source.table->indexes[best.index].is_global && !IsPointLookup(source, best)) {
-    AddAlternatives(source, conjuncts, paths, best);
-  }
-  double row_count = best.row_count;
-  if (!route.keys.empty()) row_count = std::min(row_count, kRowsPerShardKey * route.keys.size());
-  for (const AccessPath& path : paths) row_count = std::min(row_count, path.row_count);
-  best.row_count = std::max(
-      1.0, std::min(row_count, kTableRowCount * EstimateSelectivity(conjuncts, source.slots)));
   return best;
 }
 

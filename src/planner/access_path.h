@@ -5,20 +5,16 @@
 
 #include "planner/bound_query.h"
 
-// Chooses indexes and partitions. There are no statistics: estimates follow from the schema and the
-// form of the predicates, so a plan changes only when the statement or the schema does. Where
-// several indexes apply, the scan gets them all and compares them on each partition's data.
+// Chooses indexes and partitions by their estimated cost. Where several indexes apply, the scan
+// gets them all and compares them on each partition's data.
 namespace twinleaf::planner {
-
-// The assumed size of a sharded table.
-inline constexpr double kTableRowCount = 1e6;
-// The cost of asking every partition, in units of one row read.
-inline constexpr double kFanOutCost = 500;
 
 // An order that would save a sort.
 struct OrderRequest {
   std::vector<plan::SortKey> keys;
-  bool has_limit = false;
+  // Set if the rows after the first in this order may not be needed.
+  std::optional<plan::RowLimit> limit;
+  double needed_row_count = 0;  // An estimate, if there is a limit.
   // The scans lock the ranges that they search, so they should search as little as possible.
   bool locks_ranges = false;
 };
@@ -30,12 +26,14 @@ struct AccessPath {
   ScanDirection direction = ScanDirection::kForward;
   plan::Route route;        // Of the index, if it is global.
   bool is_ordered = false;  // Within each partition, as requested.
-  double row_count = 0;     // After all conjuncts.
+  // If set, the path is the union of one path for each term of this conjunct.
+  Expression split_disjunction;
+  // `ranges` start at the second column of the index, and apply to each value of the first.
+  bool is_skip_scan = false;
+  uint32_t first_probe_size = 0;  // See plan::Scan.
+  double row_count = 0;           // After all conjuncts. It can be below 1.
   double cost = 0;
 };
-
-// Returns the estimated fraction of rows that pass `conjuncts`, given the slots of those rows.
-double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots);
 
 // In the following, slots that do not belong to the table `source` count as known values.
 plan::Route FindRoute(const Source& source, const ExpressionList& conjuncts);

@@ -1,212 +1,39 @@
 #ifndef TWINLEAF_PLANNER_BINDER_H_
 #define TWINLEAF_PLANNER_BINDER_H_
 
-#include <map>
-#include <set>
-#include <string>
-#include <string_view>
-#include <type_traits>
-#include <vector>
-
-#include "expression/parameter_derivation.h"
-#include "planner/bound_query.h"
-#include "planner/planner.h"
-#include "planner/scope.h"
-#include "sql/ast_query.h"
+#include "planner/expression_binder.h"
+#include "planner/from_binder.h"
+#include "planner/function_binder.h"
+#include "planner/query_binder.h"
+#include "planner/set_operation_binder.h"
 
 namespace twinleaf::planner {
 
-// A FROM clause or a part of it.
-struct BoundFrom {
-  JoinGroup group;
-  Namespace columns;
-  std::vector<sql::TableName> aliases;
-};
-
-// Resolves the names of one statement and types its expressions. It is not used after an error.
+// Resolves the names of one statement and types its expressions. Its parts call each other as the
+// syntax nests. It is not used after an error.
 class Binder {
  public:
-  // Makes the tables of a WITH clause visible while it exists.
-  class CommonTables {
-   public:
-    CommonTables(Binder& binder, const sql::WithClause& with, Scope* outer);
-    CommonTables(const CommonTables&) = delete;
-    CommonTables& operator=(const CommonTables&) = delete;
-    ~CommonTables() { binder_.common_tables_ = parent_; }
+  Binder(const PlanContext& context, PlanningState& planning, StatementPlan& result)
+      : state_{context, planning, result},
+        queries_(state_, &set_operations_, &tables_, &expressions_),
+        set_operations_(state_, &queries_),
+        tables_(state_, &queries_, &set_operations_, &expressions_),
+        expressions_(state_, &queries_, &functions_),
+        functions_(state_, &expressions_) {}
 
-   private:
-    friend class Binder;
-
-    Binder& binder_;
-    CommonTables* parent_;
-    const sql::WithClause& with_;
-    Scope* outer_;
-    size_t visible_count_;
-    std::set<size_t> used_volatile_tables_;  // Indexes into `with_`.
-  };
-
-  // Records table uses and the other properties of the statement in `result`.
-  Binder(const PlanContext& context, PlanningState& state, StatementPlan& result)
-      : context_(context), state_(state), result_(result), database_(context.database) {}
-
-  // bind_query.cc. `outer` may be null.
-  StatusOr<BoundQueryPointer> BindQuery(const sql::Query& query, Scope* outer);
-  Status BindWhere(const sql::ExpressionPointer& condition, Scope& scope);
-  Status BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const sql::Limit& limit,
-                           Scope& scope);
-  // Adds a select item to `query`, whose FROM clause has the slots `own_slots`.
-  void AddOutput(Expression value, ResultColumn column, const SlotSet& own_slots,
-                 BoundQuery& query);
-
-  // bind_from.cc
-  StatusOr<BoundFrom> BindFrom(const sql::TableReference& reference, Scope* outer,
-                               bool is_nullable = false);
-  BoundFrom BindTable(const catalog::TablePointer& table, const std::string& alias,
-                      Source::Kind kind);
-  StatusOr<sql::TableName> QualifyName(const sql::TableName& name) const;
-  void RecordTableUse(const sql::TableName& name, TableOperation operation);
-  // The tables that expression subqueries name outside derived tables, for error 1093.
-  const std::vector<TableId>& subquery_tables() const { return subquery_tables_; }
-
-  // bind_expression.cc
-  StatusOr<Expression> BindExpression(const sql::Expression& node, Scope& scope);
-  // Binds the value that a statement gives to a column of type `column`.
-  StatusOr<Expression> BindColumnValue(const sql::Expression& node, const DataType& column,
-                                       Scope& scope);
-  // Makes the select items of `query` values of `columns`, as BindColumnValue() does.
-  void SetTargetColumns(const sql::Query& query, std::span<const DataType> columns);
-  // Gives the outputs of `query` the extra digits of their quotients, which slots of their types
-  // would round: those that a column would get if `is_stored`, else enough for a DOUBLE. Returns
-  // the previous types.
-  std::vector<DataType> KeepQuotientDigits(BoundQuery& query, bool is_stored);
-  // Binds the condition of WHERE, ON or HAVING.
-  StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope);
-  // Binds SQL text from the catalog.
-  StatusOr<Expression> BindStoredExpression(std::string_view text, Scope& scope);
-  // Binds the value of a column that a statement does not give. `row` has the table's columns.
-  StatusOr<Expression> BindDefault(const catalog::Column& column, Scope& row);
-  // Makes a NOT NULL column without a default take the zero value of its type, as IGNORE does.
-  void AllowImplicitDefaults() { allows_implicit_defaults_ = true; }
-  // Makes @`name` stand for `value`, a field of LOAD DATA.
-  void SubstituteUserVariable(const std::string& name, Expression value) {
-    substituted_variables_[name] = std::move(value);
-  }
-  // Makes VALUES(column) read the slots from `first_slot` on.
-  void SetProposedRow(const Source* target, Slot first_slot) {
-    insert_target_ = target;
-    first_proposed_slot_ = first_slot;
-  }
+  BindingState& state() { return state_; }
+  QueryBinder& queries() { return queries_; }
+  FromBinder& tables() { return tables_; }
+  const FromBinder& tables() const { return tables_; }
+  ExpressionBinder& expressions() { return expressions_; }
 
  private:
-  // The common table whose recursive part is being bound.
-  struct RecursiveTable {
-    const sql::CommonTable* definition = nullptr;
-    std::vector<ScopeColumn> columns;  // The previous row. Empty while the anchor is bound.
-    int depth = 0;                     // Of the query block that may refer to it.
-    int reference_count = 0;
-  };
-
-  // Runs `bind` one level deeper. Views nest beyond what the parser has seen of the statement.
-  template <typename Bind>
-  std::invoke_result_t<Bind> Nest(int level_count, Bind bind) {
-    TL_RETURN_IF_ERROR(EnterLevels(level_count));
-    auto result = bind();
-    nesting_ -= level_count;
-    return result;
-  }
-
-  // bind_query.cc
-  Status EnterLevels(int level_count);
-  StatusOr<BoundQueryPointer> BindQueryBlock(const sql::Query& query, Scope* outer);
-  Status BindBody(const sql::Query& query, Scope& scope);
-  Status BindSelect(const sql::Select& select, Scope& scope);
-  Status BindSelectItem(const sql::SelectItem& item, const SlotSet& own_slots, Scope& scope);
-  Status BindGroupBy(const sql::Select& select, Scope& scope);
-  StatusOr<Expression> BindSortKey(const sql::Expression& node, Scope& scope, bool prefers_alias);
-  void SelectAll(BoundFrom from, Scope& scope);
-  Status ApplyLocking(const sql::LockingClause& locking, BoundQuery& query);
-
-  // bind_set_operation.cc
-  StatusOr<BoundFrom> BindSetOperation(const sql::SetOperation& operation, Scope* outer);
-  StatusOr<BoundFrom> BindAppend(const std::vector<BoundQueryPointer>& operands);
-  Status MatchOperands(const sql::SetOperation& operation, BoundFrom& from);
-  StatusOr<BoundQueryPointer> BindRecursion(const sql::CommonTable& table, Scope* outer);
-
-  // bind_from.cc
-  StatusOr<BoundFrom> BindNamedTable(const sql::TableReference& reference, Scope* outer,
-                                     bool is_nullable);
-  StatusOr<BoundFrom> BindCommonTable(CommonTables& tables, size_t index, const std::string& alias,
-                                      Scope* outer, bool is_nullable);
-  StatusOr<BoundFrom> BindView(const catalog::View& view, const std::string& alias,
-                               bool is_nullable);
-  StatusOr<BoundQueryPointer> BindDerivedQuery(const sql::Query& query, Scope* outer);
-  StatusOr<BoundFrom> BindDerived(BoundQueryPointer query, const std::string& alias,
-                                  const std::vector<std::string>& names, bool is_nullable);
-  StatusOr<BoundFrom> BindJoin(const sql::TableReference& join, Scope* outer, bool is_nullable);
-
-  // bind_expression.cc
-  // Like BindExpression(), but leaves the types of parameter markers for the caller to derive. So
-  // do BindList() and BindRow().
-  StatusOr<Expression> BindOperand(const sql::Expression& node, Scope& scope);
-  // Like BindExpression(), with `context` as the type of parameter markers that get no other.
-  StatusOr<Expression> BindInContext(const sql::Expression& node, const ParameterType& context,
-                                     Scope& scope);
-  StatusOr<Expression> BindNode(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindLiteral(const sql::Expression& node);
-  StatusOr<Expression> BindParameter(const sql::Expression& node);
-  StatusOr<Expression> BindVariable(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindColumnFunction(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindOperator(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindIn(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindCast(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindCall(std::string_view name, const sql::Expression& node, Scope& scope);
-  StatusOr<ExpressionList> BindList(const sql::ExpressionList& nodes, Scope& scope);
-  // Returns the fields of a row or row subquery, or the only value of any other expression.
-  StatusOr<ExpressionList> BindRow(const sql::Expression& node, Scope& scope);
-  // Returns BindRow() of each operand of a comparison or IN.
-  StatusOr<std::vector<ExpressionList>> BindComparedRows(const sql::ExpressionList& nodes,
-                                                         Scope& scope);
-  StatusOr<BoundSubquery> BindSubquery(const sql::Query& query, Scope& scope);
-  StatusOr<Expression> BindQuantified(const sql::Expression& node, Scope& scope);
-  Expression AddSubquery(BoundSubquery subquery, const DataType& type);
-
-  // bind_function.cc
-  // Gives `value`, which has all digits of a quotient, the DECIMAL type that it has in SQL.
-  static StatusOr<Expression> MakeQuotient(Expression value, const DataType& type);
-  StatusOr<Expression> BindFunction(const sql::Expression& node, Scope& scope);
-  StatusOr<expression::AggregatePtr> BindAggregateCall(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindAggregate(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindWindowFunction(const sql::Expression& node, Scope& scope);
-  StatusOr<DataType> BindWindowCall(const sql::Expression& node, Scope& scope,
-                                    plan::WindowFunction& function);
-  StatusOr<plan::FrameBound> BindFrameBound(const sql::FrameBound& bound, bool is_range,
-                                            const BoundWindow& window);
-
-  const PlanContext& context_;
-  PlanningState& state_;
-  StatementPlan& result_;
-  std::string_view database_;  // That of the view while one is bound.
-  // Of literals and casts. An expression from the catalog does not depend on the connection.
-  Collation collation_ = context_.settings.connection_collation;
-  std::vector<ParameterType> null_parameter_types_;  // Derived again if other values do not fit.
-  expression::ParameterDerivation derivation_{context_.parameter_stage == ParameterStage::kUntyped
-                                                  ? &result_.parameter_types
-                                                  : &null_parameter_types_};
-  bool parameters_fit_ = FitDerivedTypes(context_.parameter_types, context_.parameters);
-  std::map<const sql::Expression*, DataType> target_columns_;  // By select item.
-  CommonTables* common_tables_ = nullptr;
-  std::vector<RecursiveTable*> recursive_tables_;
-  std::vector<TableId> subquery_tables_;
-  std::map<std::string, DataType> assigned_variables_;
-  std::map<std::string, Expression> substituted_variables_;
-  bool allows_implicit_defaults_ = !context_.settings.is_strict;
-  const Source* insert_target_ = nullptr;
-  Slot first_proposed_slot_ = 0;
-  int depth_ = 0;  // Of query blocks.
-  int derived_depth_ = 0;
-  int view_depth_ = 0;
-  int expansion_depth_ = 0;  // Of views and common tables, which are bound again for each use.
-  int nesting_ = 0;
+  BindingState state_;
+  QueryBinder queries_;
+  SetOperationBinder set_operations_;
+  FromBinder tables_;
+  ExpressionBinder expressions_;
+  FunctionBinder functions_;
 };
 
 }  // namespace twinleaf::planner

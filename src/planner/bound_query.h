@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "plan/node.h"
-#include "planner/planner.h"
+#include "planner/estimator.h"
+#include "planner/plan_context.h"
 #include "planner/slots.h"
 
 // What the binder gives to the optimizer: queries whose names are resolved to slots, and which say
@@ -52,8 +53,9 @@ struct Source {
   std::string alias;
   catalog::TablePointer table;
   Slot first_slot = 0;                // Column `i` of `table` is in slot `first_slot + i`.
+  Estimator* estimator = nullptr;     // That of the statement, if it reads `table`.
   std::optional<plan::RowLock> lock;  // Of a locking clause, or of a table that is changed.
-  // For the passes of plan_locking.cc. See plan::RowLock::is_acquired and plan::Scan.
+  // For the passes of LockPlanner. See plan::RowLock::is_acquired and plan::Scan.
   bool acquires_locks = true;
   std::optional<Slot> key_slot;
   Expression last_key;
@@ -91,7 +93,7 @@ struct BoundQuery {
   JoinGroup from;
   bool is_grouped = false;
   ExpressionList group_keys;
-  bool has_grand_total = false;  // Of ROLLUP: there is a group even without input rows.
+  bool has_rollup = false;
   std::vector<plan::AggregateOutput> aggregates;
   Expression having;
   std::vector<BoundWindow> windows;
@@ -99,12 +101,18 @@ struct BoundQuery {
   bool is_distinct = false;
   std::vector<OrderKey> order;
   std::optional<plan::RowLimit> limit;
+  bool has_partial_limit = false;  // See plan::Limit::is_partial.
   // It calls a function like RAND() or assigns a variable, so as a derived table it runs once.
   bool is_volatile = false;
 };
 
 // Returns the slots of the aggregates and window functions of `query`.
 SlotSet GetComputedSlots(const BoundQuery& query);
+
+// Returns whether filtering the input of `query` by `conjunct` equals filtering its result.
+bool CanPushIntoQuery(const Expression& conjunct, const BoundQuery& query);
+
+bool HasSubqueryCondition(const JoinGroup& group);
 
 // Returns a source whose rows are those of `query`.
 SourcePointer MakeDerivedSource(BoundQueryPointer query);
@@ -122,6 +130,15 @@ struct BoundSubquery {
   bool is_deterministic = true;
 };
 
+// How the surrounding plan uses a query.
+struct QueryRequest {
+  ExpressionList conjuncts;  // Added to WHERE.
+  // If set, the query is run for this many values of `outer_slots`, so it should read its tables
+  // once and keep them on the aggregator.
+  std::optional<double> run_count;
+  SlotSet outer_slots;
+};
+
 // What the binder and the optimizer share while they plan one statement.
 struct PlanningState {
   // Counts `units` of work, and fails once views, common tables or nested subqueries have
@@ -131,9 +148,23 @@ struct PlanningState {
   // Counts one more use of `value` as work, because a shared tree is evaluated and sent for each.
   Status ChargeCopy(const Expression& value);
 
+  // These keep their error in `status`. Unwrap() then returns a NULL constant.
+  bool TryChargeWork(size_t units);
+  Expression Unwrap(StatusOr<Expression> result);
+
+  // Whether a table may be read in full, and once, instead of by lookups.
+  bool AllowsSwitch() const {
+    return estimator.has_statistics() && !default_lock && !has_locking_clause &&
+           volatile_call_count == 0;
+  }
+
+  // The optimizer's first error, after which it returns quickly, with plans that must not be used.
+  Status status;
   SlotTable slots;
+  Estimator estimator;
   std::deque<BoundSubquery> subqueries;       // It grows while its elements are being planned.
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
+  bool has_locking_clause = false;
   bool assigns_variables = false;
   size_t volatile_call_count = 0;
   size_t work = 0;

@@ -79,6 +79,8 @@ plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggr
     input = &filter->input;
   } else if (auto* project = std::get_if<plan::Project>(&node.operation)) {
     input = &project->input;
+  } else if (auto* precondition = std::get_if<plan::Precondition>(&node.operation)) {
+    input = &precondition->input;
   } else {
     return nullptr;
   }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "planner/estimate_inputs.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::planner {
@@ -271,6 +272,16 @@ class Explainer {
             {window.input});
   }
 
+  void Describe(const plan::Precondition& precondition) {
+    AddLine(fmt::format("Precondition columns={}{}", precondition.constraints.size(),
+                        FormatCondition("condition", precondition.condition)),
+            {precondition.input});
+  }
+
+  void Describe(const plan::Switch& node) {
+    AddLine(fmt::format("Switch max_cost={:.0f}", node.max_cost), {node.input, node.fallback});
+  }
+
   void Describe(const plan::Append& append) { AddLine("Append", append.inputs); }
 
   void Describe(const plan::Recursion& recursion) {
@@ -296,9 +307,16 @@ class Explainer {
 
 }  // namespace
 
-std::vector<std::string> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
+std::vector<std::string> ExplainPlan(const StatementPlan& plan, const SlotTable& slots,
                                      const PlanContext& context) {
-  return Explainer(slots, context).Explain(statement);
+  std::vector<std::string> lines = Explainer(slots, context).Explain(plan.statement);
+  const EstimateInputs* inputs = plan.estimate_inputs.get();
+  if (inputs == nullptr || inputs->statistics.empty()) return lines;
+  std::string& line = lines.emplace_back("Statistics");
+  for (size_t i = 0; i < inputs->tables.size(); ++i) {
+    line += fmt::format(" {}={:.0f}", inputs->tables[i]->name, inputs->statistics[i]->row_count);
+  }
+  return lines;
 }
 
 }  // namespace twinleaf::planner

@@ -4,14 +4,15 @@
 #include <string>
 #include <vector>
 
-#include "planner/planner.h"
+#include "planner/plan_context.h"
 #include "planner/slots.h"
 
 namespace twinleaf::planner {
 
-// Returns one line for each node of `statement`, indented below its consumer. A Remote line names
-// its partitions if they follow from constants and `context.parameters`.
-std::vector<std::string> ExplainPlan(const plan::Statement& statement, const SlotTable& slots,
+// Returns one line for each node of `plan`, indented below its consumer. A Remote line names
+// its partitions if they follow from constants and `context.parameters`. A last line gives the
+// estimated rows of each table, if the plan used statistics.
+std::vector<std::string> ExplainPlan(const StatementPlan& plan, const SlotTable& slots,
                                      const PlanContext& context);
 
 }  // namespace twinleaf::planner

@@ -11,8 +11,15 @@
 // Finds out which rows of its FROM clause a query needs, so that scans can leave out the others.
 namespace twinleaf::planner {
 
+// Returns whether `query` needs only the first rows of its input.
+bool ReadsPrefix(const BoundQuery& query);
+
+// If `group`, the input of `query`, is one derived table, returns a query for its rows within the
+// limit of `query`.
+std::optional<BoundQuery> PushLimitIntoDerived(const BoundQuery& query, const JoinGroup& group);
+
 // Returns the order of its input that would save `query` a sort, or let it stop early.
-OrderRequest GetOrderRequest(const BoundQuery& query);
+OrderRequest GetOrderRequest(const BoundQuery& query, Estimator& estimator);
 
 // If all aggregates of `query` are MIN or MAX of a column, returns the distinct orders whose first
 // rows without NULL decide them. Otherwise returns none.
@@ -26,7 +33,10 @@ void ApplyGroupLimit(const BoundQuery& query, Stream& input);
 // the result of `query`.
 void ApplyLooseScan(const BoundQuery& query, Stream& input);
 
-// If `stream` is the ordered scan of several partitions, and takes no locks, closes it so that it
+// Keeps `input`, the plan of `group`, from starting if the conditions contradict each other.
+void ApplyPrecondition(const JoinGroup& group, const SlotTable& slots, Stream& input);
+
+// If `stream` is a scan of several partitions with a row goal and no locks, closes it so that it
 // keeps its order and reads only as far as its consumer does.
 void ApplyPagination(SlotTable& slots, Stream& stream);
 

@@ -90,6 +90,15 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
   return Constraint{.lower = {{lower}}, .upper = {{upper}}};
 }
 
+std::optional<std::string_view> FindOppositeComparison(std::string_view name) {
+  constexpr std::pair<std::string_view, std::string_view> kPairs[] = {
+      {"=", "<>"}, {"<", ">="}, {">", "<="}};
+  for (const auto& [first, second] : kPairs) {
+    if (name == first || name == second) return name == first ? second : first;
+  }
+  return std::nullopt;
+}
+
 class RangeFinder {
  public:
   RangeFinder(const plan::Slots& key, const SlotSet& own_slots, unsigned excluded_properties)
@@ -125,21 +134,11 @@ class RangeFinder {
     const ExpressionList& arguments = condition->arguments();
     if (name == "and") return AnalyzeConjunction(arguments);
     if (name == "or") return AnalyzeDisjunction(arguments);
-    if (name == "=" || name == "<=>" || name == "<" || name == "<=" || name == ">" ||
-        name == ">=") {
-      Boxes boxes = AnalyzeComparison(name, arguments[0], arguments[1], /*is_mirrored=*/false);
-      if (!boxes.empty()) return boxes;
-      return AnalyzeComparison(name, arguments[1], arguments[0], /*is_mirrored=*/true);
-    }
-    if (name == "<>") {
-      Boxes boxes = AnalyzeExclusion(arguments[0], std::span(arguments).last(1));
-      if (!boxes.empty()) return boxes;
-      return AnalyzeExclusion(arguments[1], std::span(arguments).first(1));
-    }
-    if (name == "not" && arguments[0]->IsCall("in")) {
-      const std::span operands(arguments[0]->arguments());
-      return AnalyzeExclusion(operands[0], operands.subspan(1));
-    }
+    if (name == "<=>" || FindOppositeComparison(name)) return AnalyzeOperands(name, arguments);
+    if (name == "not") return AnalyzeNegation(arguments[0]);
+    if (name == "is_true") return Analyze(arguments[0]);
+    if (IsColumn(condition))
+      return AnalyzeExclusion(condition, ExpressionList{expression::MakeConstant(Value::Int(0))});
     if (name == "is_null") {
       return MakeBoxes(
           arguments[0],
@@ -159,6 +158,45 @@ class RangeFinder {
     Boxes boxes;
     for (size_t i = 1; i < arguments.size(); ++i) {
       boxes.push_back(std::move(MakeBoxes(arguments[0], {.equal = {{arguments[i]}}})[0]));
+    }
+    return boxes;
+  }
+
+  // Returns boxes with the rows for which `condition` is false.
+  Boxes AnalyzeNegation(const Expression& condition) const {
+    const std::string_view name = condition->GetFunctionName();
+    const ExpressionList& operands = condition->arguments();
+    if (const auto opposite = FindOppositeComparison(name))
+      return AnalyzeOperands(*opposite, operands);
+    if (name == "not") return Analyze(operands[0]);
+    if (name == "in") return AnalyzeExclusion(operands[0], std::span(operands).subspan(1));
+    if (name == "is_null" && operands[0]->type().nullable) {
+      return MakeBoxes(operands[0], {.excluded = {expression::MakeConstant(Value::Null())}});
+    }
+    if (name == "between" && IsUsable(operands[0], operands[1], /*is_range=*/true) &&
+        IsUsable(operands[0], operands[2], /*is_range=*/true)) {
+      return {MakeBoxes(operands[0], {.upper = {{operands[1]}}})[0],
+              MakeBoxes(operands[0], {.lower = {{operands[2]}}})[0]};
+    }
+    if (IsColumn(condition) && condition->type().IsInteger())
+      return AnalyzeOperands("=", {condition, expression::MakeConstant(Value::Int(0))});
+    if (name != "and" && name != "or") return {};
+    ExpressionList terms;
+    for (const Expression& operand : operands) {
+      StatusOr<Expression> term = expression::MakeCall("not", {operand});
+      if (!term.ok()) return {};
+      terms.push_back(*std::move(term));
+    }
+    return name == "or" ? AnalyzeConjunction(terms) : AnalyzeDisjunction(terms);
+  }
+
+  // The column can be either of the two operands of the comparison `name`.
+  Boxes AnalyzeOperands(std::string_view name, const ExpressionList& operands) const {
+    Boxes boxes;
+    for (size_t side = 0; side < 2 && boxes.empty(); ++side) {
+      boxes = name == "<>" ? AnalyzeExclusion(operands[side], {&operands[1 - side], 1})
+                           : AnalyzeComparison(name, operands[side], operands[1 - side],
+                                               /*is_mirrored=*/side == 1);
     }
     return boxes;
   }
@@ -214,7 +252,11 @@ class RangeFinder {
       return {};
     }
     StatusOr<Constraint> bounds = MakePrefixBounds(column->type(), pattern);
-    return bounds.ok() ? MakeBoxes(column, *std::move(bounds)) : Boxes();
+    if (!bounds.ok()) return {};
+    for (std::optional<plan::Bound>* bound : {&bounds->lower, &bounds->upper}) {
+      if (bound->has_value()) bound->value().pattern = pattern;
+    }
+    return MakeBoxes(column, *std::move(bounds));
   }
 
   size_t FindPosition(const Expression& column) const {

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "planner/errors.h"
+#include "base/errors.h"
+#include "expression/column_value.h"
 #include "planner/statement_planner.h"
 
 namespace twinleaf::planner {
@@ -24,7 +25,7 @@ StatusOr<std::vector<uint32_t>> FindTargetColumns(const catalog::Table& table,
   for (const std::string& name : names) {
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, name));
     if (std::ranges::find(positions, position) != positions.end()) {
-      return MakeError(kColumnSpecifiedTwice, "Column '{}' specified twice", name);
+      return MakeError(errors::kColumnSpecifiedTwice, "Column '{}' specified twice", name);
     }
     positions.push_back(position);
   }
@@ -35,7 +36,7 @@ StatusOr<std::vector<uint32_t>> FindTargetColumns(const catalog::Table& table,
 }
 
 Status MakeValueCountError(size_t row_number) {
-  return MakeError(kValueCountMismatch, "Column count doesn't match value count at row {}",
+  return MakeError(errors::kValueCountMismatch, "Column count doesn't match value count at row {}",
                    row_number);
 }
 
@@ -63,7 +64,7 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
 
 StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
     const sql::TableName& name, bool is_replace) {
-  TL_ASSIGN_OR_RETURN(const sql::TableName full_name, binder_.QualifyName(name));
+  TL_ASSIGN_OR_RETURN(const sql::TableName full_name, binder_.tables().QualifyName(name));
   const catalog::TablePointer table = context_.catalog->FindTable(full_name.database, name.name);
   if (table == nullptr) {
     if (context_.catalog->FindView(full_name.database, name.name) != nullptr) {
@@ -72,9 +73,9 @@ StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
     return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", full_name.database,
                      name.name);
   }
-  binder_.RecordTableUse(full_name, TableOperation::kInsert);
-  if (is_replace) binder_.RecordTableUse(full_name, TableOperation::kDelete);
-  InsertTarget target{.from = binder_.BindTable(table, name.name, Source::Kind::kTable)};
+  binder_.tables().RecordTableUse(full_name, TableOperation::kInsert);
+  if (is_replace) binder_.tables().RecordTableUse(full_name, TableOperation::kDelete);
+  InsertTarget target{.from = binder_.tables().BindTable(table, name.name, Source::Kind::kTable)};
   target.source = target.from.group.sources[0];
   target.row = MakeRowScope(*target.source, state_.slots);
   target.defaults.resize(table->columns.size());
@@ -87,7 +88,8 @@ Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& value
     if (values[position] != nullptr) continue;
     Expression& default_value = target.defaults[position];
     if (default_value == nullptr) {
-      TL_ASSIGN_OR_RETURN(default_value, binder_.BindDefault(table.columns[position], target.row));
+      TL_ASSIGN_OR_RETURN(default_value,
+                          binder_.expressions().BindDefault(table.columns[position], target.row));
     }
     TL_ASSIGN_OR_RETURN(values[position],
                         SubstituteColumns(default_value, *target.source, values, state_));
@@ -102,9 +104,11 @@ StatusOr<ExpressionList> StatementPlanner::BindValueRow(const sql::ExpressionLis
     if (IsDefault(*nodes[i])) continue;
     const DataType& type = target.source->table->columns[target.columns[i]].type;
     TL_ASSIGN_OR_RETURN(const Expression value,
-                        binder_.BindColumnValue(*nodes[i], type, target.row));
+                        binder_.expressions().BindColumnValue(*nodes[i], type, target.row));
+    TL_ASSIGN_OR_RETURN(const Expression assigned,
+                        expression::MakeAssignedValue(value, value, type));
     TL_ASSIGN_OR_RETURN(values[target.columns[i]],
-                        SubstituteColumns(value, *target.source, values, state_));
+                        SubstituteColumns(assigned, *target.source, values, state_));
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));
   return values;
@@ -116,8 +120,8 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
   const Source& source = *target.source;
   const catalog::Table& table = *source.table;
   insert.on_duplicate = plan::Insert::OnDuplicate::kUpdate;
-  binder_.RecordTableUse({table.database, table.name}, TableOperation::kUpdate);
-  binder_.SetProposedRow(&source, insert.proposed_row[0]);
+  binder_.tables().RecordTableUse({table.database, table.name}, TableOperation::kUpdate);
+  binder_.expressions().SetProposedRow(&source, insert.proposed_row[0]);
   Scope scope{.columns = target.from.columns};
   const auto add_column = [&](const std::string& alias, const std::string& name,
                               uint32_t position) {
@@ -131,7 +135,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
   };
   const std::vector<std::string>& aliases = statement.column_aliases;
   if (!aliases.empty() && aliases.size() != target.columns.size()) {
-    return MakeError(kColumnListMismatch, "The row alias has {} columns, expected {}",
+    return MakeError(errors::kColumnListMismatch, "The row alias has {} columns, expected {}",
                      aliases.size(), target.columns.size());
   }
   for (size_t i = 0; i < target.columns.size(); ++i) {
@@ -152,7 +156,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
     if (ReadsAny(insert.target.assignments.back().value, source.slots)) {
-      binder_.RecordTableUse({table.database, table.name}, TableOperation::kSelect);
+      binder_.tables().RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
   }
   return BindAutomaticAssignments(source, insert.target);
@@ -178,7 +182,7 @@ Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& valu
   for (size_t i = 0; i < values.size(); ++i) {
     query.outputs.push_back({values[i], insert.proposed_row[i], {}});
   }
-  insert.source = optimizer_.PlanRoot(query);
+  insert.source = PlanRoot(query);
   return Finish(&insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
                 {&insert.target, 1});
 }
@@ -189,15 +193,18 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   column_types.reserve(target.columns.size());
   for (const uint32_t position : target.columns)
     column_types.push_back(target.source->table->columns[position].type);
-  binder_.SetTargetColumns(*statement.query, column_types);
-  TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
+  binder_.queries().SetTargetColumns(*statement.query, column_types);
+  TL_ASSIGN_OR_RETURN(const BoundQueryPointer query,
+                      binder_.queries().BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
-  binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
+  binder_.expressions().KeepQuotientDigits(*query, /*is_stored=*/true);
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];
-    values[target.columns[i]] =
+    const Expression value =
         expression::MakeColumn(output.slot, output.column.type, state_.slots.GetName(output.slot));
+    TL_ASSIGN_OR_RETURN(values[target.columns[i]],
+                        expression::MakeAssignedValue(value, output.value, column_types[i]));
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
@@ -210,7 +217,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
 
 Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   state_.default_lock = plan::RowLock{access::LockMode::kShared};
-  if (statement.is_ignore) binder_.AllowImplicitDefaults();
+  if (statement.is_ignore) binder_.expressions().AllowImplicitDefaults();
   TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(statement.table, statement.is_replace));
   TL_ASSIGN_OR_RETURN(target.columns, FindTargetColumns(*target.source->table, statement.columns));
   if (statement.query != nullptr) return PlanInsertQuery(statement, target);
@@ -253,7 +260,7 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
     file->columns[i].name = fmt::format("field{}", i + 1);
     file->columns[i].type = DataType::Text(kLongTextLength);
   }
-  BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
+  BoundFrom fields = binder_.tables().BindTable(file, "file", Source::Kind::kVirtual);
   ExpressionList values(table.columns.size());
   auto position = target.columns.begin();
   for (size_t i = 0; i < file->columns.size(); ++i) {
@@ -261,7 +268,7 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
     if (load.fields.empty() || load.fields[i]->kind == sql::Expression::Kind::kColumn) {
       values[*position++] = field;
     } else {
-      binder_.SubstituteUserVariable(load.fields[i]->name, field);
+      binder_.expressions().SubstituteUserVariable(load.fields[i]->name, field);
     }
   }
   for (const sql::Assignment& assignment : load.assignments) {
@@ -271,7 +278,7 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
       continue;
     }
     TL_ASSIGN_OR_RETURN(const Expression value,
-                        binder_.BindExpression(*assignment.value, target.row));
+                        binder_.expressions().BindExpression(*assignment.value, target.row));
     TL_ASSIGN_OR_RETURN(values[column], SubstituteColumns(value, *target.source, values, state_));
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "expression/call_coercion.h"
-#include "planner/errors.h"
+#include "base/errors.h"
+#include "expression/column_value.h"
 #include "planner/statement_planner.h"
 
 namespace twinleaf::planner {
@@ -15,7 +15,7 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
   if (column.source == nullptr && !column.database.empty()) {
     return MakeUnsupportedError("changing rows through a view");
   }
-  return MakeError(kTableNotUpdatable, "The target table {} of the {} is not updatable",
+  return MakeError(errors::kTableNotUpdatable, "The target table {} of the {} is not updatable",
                    column.table_alias, statement_name);
 }
 
@@ -24,7 +24,7 @@ Status CheckJoinHasNoLimit(const sql::TableReference& tables,
   if (tables.kind != sql::TableReference::Kind::kJoin || (order.empty() && !limit.count)) {
     return OkStatus();
   }
-  return MakeError(kIncorrectUsage, "Incorrect usage of a multiple-table statement and {}",
+  return MakeError(errors::kIncorrectUsage, "Incorrect usage of a multiple-table statement and {}",
                    order.empty() ? "LIMIT" : "ORDER BY");
 }
 
@@ -38,12 +38,13 @@ Status StatementPlanner::BindRowRules(const Source& source, plan::WriteTarget& t
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const std::optional<std::string>& text = table.columns[position].generation_expression;
     if (!text) continue;
-    TL_ASSIGN_OR_RETURN(Expression value, binder_.BindStoredExpression(*text, row));
+    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(*text, row));
     target.generated_columns.push_back({position, std::move(value)});
   }
   for (const catalog::CheckConstraint& check : table.checks) {
     if (!check.is_enforced || check.state == catalog::SchemaState::kDeleteOnly) continue;
-    TL_ASSIGN_OR_RETURN(Expression condition, binder_.BindStoredExpression(check.expression, row));
+    TL_ASSIGN_OR_RETURN(Expression condition,
+                        binder_.expressions().BindStoredExpression(check.expression, row));
     target.checks.push_back({check.name, std::move(condition)});
   }
   return OkStatus();
@@ -56,10 +57,14 @@ StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source
   plan::Assignment assignment{position, nullptr};
   if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
     Scope row = MakeRowScope(source, state_.slots);
-    TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindDefault(column, row));
+    TL_ASSIGN_OR_RETURN(assignment.value, binder_.expressions().BindDefault(column, row));
     return assignment;
   }
-  TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindColumnValue(value, column.type, scope));
+  TL_ASSIGN_OR_RETURN(assignment.value,
+                      binder_.expressions().BindColumnValue(value, column.type, scope));
+  const Expression origin = assignment.value;
+  if (IsColumn(origin) && origin->index() == source.first_slot + position) return assignment;
+  TL_ASSIGN_OR_RETURN(assignment.value, expression::MakeAssignedValue(origin, origin, column.type));
   return assignment;
 }
 
@@ -72,9 +77,9 @@ Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::Wr
             target.assignments.end()) {
       continue;
     }
-    TL_ASSIGN_OR_RETURN(
-        Expression value,
-        binder_.BindStoredExpression(*columns[position].on_update_expression, empty_scope));
+    TL_ASSIGN_OR_RETURN(Expression value,
+                        binder_.expressions().BindStoredExpression(
+                            *columns[position].on_update_expression, empty_scope));
     TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
     target.automatic_assignments.push_back({position, std::move(value)});
   }
@@ -82,16 +87,16 @@ Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::Wr
 }
 
 Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const {
-  const std::vector<TableId>& tables = binder_.subquery_tables();
+  const std::vector<TableId>& tables = binder_.tables().subquery_tables();
   if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
-  return MakeError(kTargetTableInSubquery,
+  return MakeError(errors::kTargetTableInSubquery,
                    "You can't specify target table '{}' for update in FROM clause", target.name);
 }
 
 Status StatementPlanner::AddModifyTarget(Source& source, TableOperation operation,
                                          plan::Modify& modify) {
   source.lock.emplace();
-  binder_.RecordTableUse({source.table->database, source.table->name}, operation);
+  binder_.tables().RecordTableUse({source.table->database, source.table->name}, operation);
   return BindRowRules(source, modify.targets.emplace_back());
 }
 
@@ -112,15 +117,15 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
                   [](const TableUse& use) { return use.operation == TableOperation::kSelect; });
   }
   state_.default_lock = plan::RowLock{access::LockMode::kShared};
-  modify.source = optimizer_.PlanRoot(query);
+  modify.source = PlanRoot(query);
   auto& body = result_.statement.body.emplace<plan::Modify>(std::move(modify));
   return Finish(&body.source, std::move(required), body.targets);
 }
 
 Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
   TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*update.tables, update.order_by, update.limit));
-  const Binder::CommonTables common_tables(binder_, update.with, nullptr);
-  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*update.tables, nullptr));
+  const CommonTables common_tables(binder_.state(), update.with, nullptr);
+  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.tables().BindFrom(*update.tables, nullptr));
   BoundQuery query{.from = std::move(from.group)};
   Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_ignore = update.is_ignore};
@@ -143,15 +148,15 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
   for (size_t i = 0; i < sources.size(); ++i) {
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
-  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindWhere(update.where, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }
 
 Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
   TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*deletion.tables, deletion.order_by, deletion.limit));
-  const Binder::CommonTables common_tables(binder_, deletion.with, nullptr);
-  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*deletion.tables, nullptr));
+  const CommonTables common_tables(binder_.state(), deletion.with, nullptr);
+  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.tables().BindFrom(*deletion.tables, nullptr));
   BoundQuery query{.from = std::move(from.group)};
   Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_delete = true, .is_ignore = deletion.is_ignore};
@@ -161,16 +166,18 @@ Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
              (name.database.empty() || item.database == name.database);
     });
     if (column == scope.columns.qualified.end()) {
-      return MakeError(kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE", name.name);
+      return MakeError(errors::kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE",
+                       name.name);
     }
     TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(*column, "DELETE"));
-    if (source->lock) return MakeError(kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
+    if (source->lock)
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
     TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kDelete, modify));
     modify.targets.back().generated_columns.clear();
     modify.targets.back().checks.clear();
   }
-  TL_RETURN_IF_ERROR(binder_.BindWhere(deletion.where, scope));
-  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindWhere(deletion.where, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
   return PlanModify(query, std::move(modify));
 }
 

@@ -37,19 +37,34 @@ Status PlanWith(const sql::Statement& statement, StatementPlanner& planner) {
       statement.node);
 }
 
+// Plans `statement` with guesses, and again with statistics if that plan needs them.
+StatusOr<std::unique_ptr<StatementPlanner>> RunPlanner(const sql::Statement& statement,
+                                                       const PlanContext& context) {
+  constexpr size_t kMaxReplannedParameterCount = 50'000;
+  auto planner = std::make_unique<StatementPlanner>(context, /*uses_statistics=*/false);
+  TL_RETURN_IF_ERROR(PlanWith(statement, *planner));
+  if (planner->needs_statistics() && context.statistics != nullptr &&
+      context.parameter_stage != ParameterStage::kUntyped &&
+      context.parameters.size() <= kMaxReplannedParameterCount) {
+    planner = std::make_unique<StatementPlanner>(context, /*uses_statistics=*/true);
+    TL_RETURN_IF_ERROR(PlanWith(statement, *planner));
+  }
+  return planner;
+}
+
 StatusOr<StatementPlan> PlanExplain(const sql::Statement& statement, const PlanContext& context) {
-  StatementPlanner planner(context);
-  TL_RETURN_IF_ERROR(PlanWith(statement, planner));
-  StatementPlan explained = planner.TakePlan();
+  TL_ASSIGN_OR_RETURN(const auto planner, RunPlanner(statement, context));
+  StatementPlan explained = planner->TakePlan();
   plan::Values lines{.slots = {0}};
   const DataType type = DataType::Text(kMediumTextLength).WithNullable(false);
-  for (const std::string& line : ExplainPlan(explained.statement, planner.slots(), context)) {
+  for (const std::string& line : ExplainPlan(explained, planner->slots(), context)) {
     lines.rows.push_back({expression::MakeConstant(Value::String(line), type)});
   }
   return StatementPlan{
       .statement = {.body = plan::Query{MakeNode(std::move(lines)), {0}}, .slot_types = {type}},
       .columns = {{.name = "EXPLAIN", .type = type}},
       .table_uses = std::move(explained.table_uses),
+      .estimate_inputs = std::move(explained.estimate_inputs),
       .is_cacheable = false};
 }
 
@@ -59,13 +74,12 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   if (const auto* explain = std::get_if<sql::ExplainStatement>(&statement.node)) {
     return PlanExplain(*explain->statement, context);
   }
-  StatementPlanner planner(context);
-  TL_RETURN_IF_ERROR(PlanWith(statement, planner));
-  return planner.TakePlan();
+  TL_ASSIGN_OR_RETURN(const auto planner, RunPlanner(statement, context));
+  return planner->TakePlan();
 }
 
 StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& context) {
-  StatementPlanner planner(context);
+  StatementPlanner planner(context, /*uses_statistics=*/false);
   TL_RETURN_IF_ERROR(planner.Plan(query));
   return planner.TakePlan();
 }
@@ -76,10 +90,10 @@ StatusOr<expression::ExpressionPtr> BindTableExpression(const sql::Expression& e
   PlanningState state{.max_work = context.max_work};
   StatementPlan unused_plan;
   Binder binder(context, state, unused_plan);
-  const BoundFrom from =
-      binder.BindTable(std::make_shared<catalog::Table>(table), table.name, Source::Kind::kTable);
+  const BoundFrom from = binder.tables().BindTable(std::make_shared<catalog::Table>(table),
+                                                   table.name, Source::Kind::kTable);
   Scope row = StatementPlanner::MakeRowScope(*from.group.sources[0], state.slots);
-  return binder.BindExpression(expression, row);
+  return binder.expressions().BindExpression(expression, row);
 }
 
 }  // namespace twinleaf::planner

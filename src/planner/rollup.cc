@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -54,17 +54,14 @@ class RollupExpander {
     for (size_t i = 0; i <= keys_.size(); ++i) levels->rows.push_back({MakeInteger(i)});
     query_.from.sources.push_back(std::move(levels));
     const Expression level = state_.slots.MakeReference(slot);
-    // The level is NULL in the grand total of an empty input.
-    TL_ASSIGN_OR_RETURN(const Expression key_count, MakeCall("ifnull", {level, MakeInteger(0)}));
     for (size_t i = 0; i < keys_.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(),
-                          MakeCall("<=", {key_count, MakeInteger(i)}));
+      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(), MakeCall("<=", {level, MakeInteger(i)}));
       TL_ASSIGN_OR_RETURN(
           query_.group_keys[i],
           MakeCall("if", {is_rolled_up_[i], MakeConstant(Value::Null()), keys_[i]}));
     }
     query_.group_keys.push_back(level);
-    query_.has_grand_total = true;
+    query_.has_rollup = true;
     return OkStatus();
   }
 
@@ -80,7 +77,7 @@ class RollupExpander {
     for (const Expression& argument : arguments) {
       const size_t key = FindKey(argument);
       if (key == keys_.size()) {
-        return MakeError(kInvalidGroupingArgument,
+        return MakeError(errors::kInvalidGroupingArgument,
                          "Argument '{}' of GROUPING function is not in GROUP BY",
                          expression::FormatExpression(*argument));
       }

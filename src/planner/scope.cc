@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -16,8 +16,8 @@ std::string FormatReference(const sql::Expression& reference) {
 }
 
 Status MakeAmbiguityError(const sql::Expression& reference, std::string_view clause_name) {
-  return MakeError(kAmbiguousColumn, "Column '{}' in {} is ambiguous", FormatReference(reference),
-                   clause_name);
+  return MakeError(errors::kAmbiguousColumn, "Column '{}' in {} is ambiguous",
+                   FormatReference(reference), clause_name);
 }
 
 bool MatchesReference(const ScopeColumn& column, const sql::Expression& reference) {

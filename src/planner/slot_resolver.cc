@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -176,6 +176,7 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Join& join, const SlotS
   if (join.batched_left_slots) {
     join.batched_left_slots = ConvertToList(Intersect(left_required, usage.written));
   }
+  if (join.match_limit) usage.outer.erase(join.match_limit->slot);
   AddAll(right.written, &usage.written);
   return usage;
 }
@@ -273,8 +274,20 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::EachPartition& each,
   return Resolve(each.input, required);
 }
 
+SlotResolver::Usage SlotResolver::ResolveOperation(plan::Precondition& precondition,
+                                                   const SlotSet& required) {
+  return Resolve(precondition.input, required);
+}
+
+SlotResolver::Usage SlotResolver::ResolveOperation(plan::Switch& node, const SlotSet& required) {
+  Usage usage = Resolve(node.input, required);
+  AddAll(Resolve(node.fallback, required).outer, &usage.outer);
+  return usage;
+}
+
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::Remote& remote, const SlotSet& required) {
   ++fragment_count_;
+  has_unrouted_call_ |= remote.route.kind != plan::Route::Kind::kKeys;
   SlotSet outputs = required;
   AddKeys(remote.merge_keys, &outputs);
   Usage usage = Resolve(remote.fragment, outputs);

@@ -26,6 +26,9 @@ class SlotResolver {
   // Returns the renumbered subqueries, or the first error of this pass.
   StatusOr<std::vector<plan::Subquery>> TakeSubqueries();
 
+  // Whether a Remote so far has no keys that select its partitions.
+  bool has_unrouted_call() const { return has_unrouted_call_; }
+
  private:
   struct Usage {
     SlotSet written;
@@ -54,6 +57,8 @@ class SlotResolver {
   Usage ResolveOperation(plan::Append& append, const SlotSet& required);
   Usage ResolveOperation(plan::Recursion& recursion, const SlotSet& required);
   Usage ResolveOperation(plan::EachPartition& each, const SlotSet& required);
+  Usage ResolveOperation(plan::Precondition& precondition, const SlotSet& required);
+  Usage ResolveOperation(plan::Switch& node, const SlotSet& required);
   Usage ResolveOperation(plan::Remote& remote, const SlotSet& required);
 
   const SlotTable& slots_;
@@ -61,6 +66,7 @@ class SlotResolver {
   std::map<uint32_t, Expression> resolved_references_;  // By the index before renumbering.
   std::vector<plan::Subquery> subqueries_;
   size_t fragment_count_ = 0;
+  bool has_unrouted_call_ = false;
   Status status_;
 };
 

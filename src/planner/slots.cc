@@ -45,6 +45,14 @@ bool ReadsAny(const Expression& value, const SlotSet& slots) {
                              [&](const Expression& argument) { return ReadsAny(argument, slots); });
 }
 
+ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots) {
+  ExpressionList usable;
+  for (const Expression& conjunct : conjuncts) {
+    if (!ReadsAny(conjunct, unread_slots)) usable.push_back(conjunct);
+  }
+  return usable;
+}
+
 bool IsSameValue(const Expression& left, const Expression& right) {
   if (IsColumn(left) && IsColumn(right)) return left->index() == right->index();
   return left == right ||

@@ -42,6 +42,9 @@ void CollectSlots(const Expression& value, SlotSet* slots);
 SlotSet GetSlots(const Expression& value);
 bool ReadsAny(const Expression& value, const SlotSet& slots);
 
+// Returns those of `conjuncts` that read none of `unread_slots`.
+ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots);
+
 // Like AreEqual(), but two references to one slot are equal even if one is nullable.
 bool IsSameValue(const Expression& left, const Expression& right);
 

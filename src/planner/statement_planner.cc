@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "expression/call_coercion.h"
+#include "expression/operand.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {
@@ -67,18 +67,25 @@ Status StatementPlanner::Plan(const sql::SelectStatement& select) {
   return PlanSelect(*select.query, !select.into_variables.empty(), select.counts_found_rows);
 }
 
+plan::NodePointer StatementPlanner::PlanRoot(const BoundQuery& query) {
+  if (uses_statistics_ && result_.estimate_inputs == nullptr) {
+    result_.estimate_inputs = state_.estimator.UseStatistics(context_);
+  }
+  return optimizer_.PlanRoot(query);
+}
+
 Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variables,
                                     bool counts_found_rows) {
-  TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.BindQuery(query, nullptr));
+  TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.queries().BindQuery(query, nullptr));
   if (is_for_variables) {
-    binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);
+    binder_.expressions().KeepQuotientDigits(*bound, /*is_stored=*/true);
   } else {
     KeepBranchDigits(*bound, state_.slots);
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
   auto& body = result_.statement.body.emplace<plan::Query>();
-  body.root = optimizer_.PlanRoot(*bound);
+  body.root = PlanRoot(*bound);
   for (const Output& output : bound->outputs) {
     body.outputs.push_back(output.slot);
     result_.columns.push_back(output.column);
@@ -98,7 +105,7 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
   query.order_by.clear();
   query.limit = {};
   query.locking = {};
-  TL_ASSIGN_OR_RETURN(BoundQueryPointer rows, binder_.BindQuery(query, nullptr));
+  TL_ASSIGN_OR_RETURN(BoundQueryPointer rows, binder_.queries().BindQuery(query, nullptr));
   TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
                       expression::MakeAggregate({.name = "count"}));
   const Slot slot = state_.slots.Add(function->type(), "found_rows");
@@ -106,7 +113,7 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
                          .is_grouped = true,
                          .aggregates = {{slot, std::move(function)}},
                          .outputs = {{state_.slots.MakeReference(slot), slot, {}}}};
-  body.root = MakeNode(plan::Join{.left = optimizer_.PlanRoot(count), .right = body.root});
+  body.root = MakeNode(plan::Join{.left = PlanRoot(count), .right = body.root});
   body.found_row_count = slot;
   return OkStatus();
 }
@@ -118,7 +125,7 @@ Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
       assignment.value = optimizer_.LowerForAggregator(assignment.value);
     }
   }
-  TL_RETURN_IF_ERROR(optimizer_.status());
+  TL_RETURN_IF_ERROR(state_.status);
   SlotResolver resolver(state_.slots, optimizer_.subqueries());
   for (plan::WriteTarget& target : targets) {
     for (plan::Assignment& assignment : target.assignments) {
@@ -127,6 +134,7 @@ Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
   }
   *root = resolver.ResolveRoot(*root, required);
   TL_ASSIGN_OR_RETURN(result_.statement.subqueries, resolver.TakeSubqueries());
+  needs_statistics_ = state_.estimator.has_choice() && resolver.has_unrouted_call();
   result_.statement.slot_types = state_.slots.GetRuntimeTypes();
   return OkStatus();
 }

@@ -6,15 +6,18 @@
 
 #include "planner/binder.h"
 #include "planner/optimizer.h"
-#include "planner/planner.h"
+#include "planner/plan_context.h"
 
 namespace twinleaf::planner {
 
 // Takes one statement through binding, optimization and slot resolution.
 class StatementPlanner {
  public:
-  explicit StatementPlanner(const PlanContext& context)
-      : context_(context), binder_(context, state_, result_), optimizer_(state_) {}
+  StatementPlanner(const PlanContext& context, bool uses_statistics)
+      : context_(context),
+        uses_statistics_(uses_statistics),
+        binder_(context, state_, result_),
+        optimizer_(state_) {}
 
   // One of these is called once.
   Status Plan(const sql::Query& query, bool is_for_variables = false);
@@ -24,6 +27,9 @@ class StatementPlanner {
   Status Plan(const sql::UpdateStatement& update);
   Status Plan(const sql::DeleteStatement& deletion);
 
+  // Whether estimates have decided a plan with a call that no key routes. Other plans are safe at
+  // any table size.
+  bool needs_statistics() const { return needs_statistics_; }
   StatementPlan TakePlan() { return std::move(result_); }
   const SlotTable& slots() const { return state_.slots; }
 
@@ -67,11 +73,15 @@ class StatementPlanner {
   // what the assignments of `targets` read.
   Status Finish(plan::NodePointer* root, SlotSet required, std::span<plan::WriteTarget> targets);
 
+  // Optimizes `query`. The statement reads no other tables than those that are bound so far.
+  plan::NodePointer PlanRoot(const BoundQuery& query);
   Status PlanSelect(const sql::Query& query, bool is_for_variables, bool counts_found_rows);
   // Makes `body` count the rows of `query` without its LIMIT first, in the same snapshot.
   Status AddFoundRowCount(sql::Query query, plan::Query& body);
 
   const PlanContext& context_;
+  bool uses_statistics_;
+  bool needs_statistics_ = false;
   PlanningState state_{.max_work = context_.max_work};
   StatementPlan result_;
   Binder binder_;

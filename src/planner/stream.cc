@@ -100,7 +100,7 @@ void Stream::Gather(std::vector<plan::SortKey> merge_keys,
                                .route = std::exchange(route, {}),
                                .merge_keys = std::move(merge_keys),
                                .is_short = cost <= kMaxShortCost,
-                               .pagination = pagination});
+                               .pagination = std::move(pagination)});
   is_open = false;
   partition_key.clear();
 }
@@ -109,6 +109,34 @@ void Stream::Close() {
   if (!is_open) return;
   EndPartition();
   Gather();
+}
+
+void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
+                        const std::optional<plan::RowLimit>& limit, Stream& stream,
+                        bool is_partial) {
+  if (keys.empty() && !limit) return;
+  const bool is_split = stream.IsSplit();
+  const bool has_sorted_partitions = is_split && stream.is_ordered;
+  if (is_split) {
+    if (limit && stream.is_ordered) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
+    stream.EndPartition();
+    if (keys.empty()) stream.Push(plan::Limit{.limit = *limit, .is_partial = true});
+  }
+  if (!keys.empty() && !stream.is_ordered) {
+    stream.Push(
+        plan::Sort{.keys = keys, .top = limit, .has_sorted_partitions = has_sorted_partitions});
+  }
+  if (is_split) stream.Gather(keys);
+  if (!limit) return;
+  stream.Push(plan::Limit{.limit = *limit, .is_partial = is_partial});
+}
+
+void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left) {
+  left.node = MakeNode(plan::Join{.kind = kind,
+                                  .left = std::move(left.node),
+                                  .right = std::move(lookup.node),
+                                  .batched_left_slots = plan::Slots(),
+                                  .row_goal = left.row_goal});
 }
 
 }  // namespace twinleaf::planner

@@ -14,6 +14,8 @@ plan::NodePointer MakeNode(Operation operation) {
   return std::make_shared<const plan::Node>(plan::Node{std::move(operation)});
 }
 
+inline plan::RowLimit MakeSingleRowLimit() { return {expression::MakeConstant(Value::Int(1))}; }
+
 // A plan under construction, and where its rows are. While it is open, `node` runs in each
 // partition of `route`, and the union of those runs is the result. Work is added to an open stream
 // as long as that stays true; then the stream is closed, and the rest runs on the aggregator.
@@ -62,9 +64,27 @@ struct Stream {
   bool is_ordered = false;  // As requested, within each run.
   // Set if the scan of the first table has the requested order, even if the stream has lost it.
   std::optional<ScanDirection> ordered_direction;
+  // Set while a limit may end the stream early.
+  std::optional<plan::RowGoal> row_goal;
+  bool has_lost_row_goal = false;      // All partitions are read to their end nevertheless.
+  bool starts_with_full_scan = false;  // Of the partitions that it reaches.
   double row_count = 1;
   double cost = 0;
 };
+
+// Sorts `stream` by `keys` unless it is ordered, and applies `limit`. See plan::Limit::is_partial.
+void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
+                        const std::optional<plan::RowLimit>& limit, Stream& stream,
+                        bool is_partial = false);
+
+// Returns whether `lookup` reads a small part of what `scan` does.
+inline bool IsIndexedLookup(const Stream& lookup, const Stream& scan) {
+  return !lookup.starts_with_full_scan && 2 * lookup.cost < scan.cost;
+}
+
+// Keeps the rows of `left` for which `lookup` has a row (kSemi) or has none (kAnti). Both are
+// closed, and `lookup` suits plan::Join::batched_left_slots.
+void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left);
 
 }  // namespace twinleaf::planner
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "planner/row_estimates.h"
+#include "planner/stream.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::planner {
@@ -15,9 +15,6 @@ using expression::kVolatile;
 using SubqueryKind = plan::Subquery::Kind;
 
 constexpr size_t kMaxSourceCount = 8;
-constexpr double kMaxIndexLookupCost = 2 * kFanOutCost;
-// A query with a limit may stop after few rows, so only so small a subquery is read in full for it.
-constexpr double kMaxRowCountBeforeLimit = 100;
 
 // Returns whether `query`, apart from its DISTINCT and LIMIT, only filters and joins tables.
 bool IsPlainJoin(const BoundQuery& query) {
@@ -47,13 +44,14 @@ bool IsSubquery(const Expression& value) { return value->kind() == ExpressionKin
 
 }  // namespace
 
-bool SubqueryRewriter::TryConvertToJoin(const Expression& conjunct, JoinGroup& group) {
+bool SubqueryRewriter::TryConvertToJoin(const Expression& conjunct, PlanningState& state,
+                                        JoinGroup& group) {
   constexpr size_t kMaxJoinedSourceCount = 32;
   if (conjunct->kind() != ExpressionKind::kSubquery ||
       group.sources.size() >= kMaxJoinedSourceCount) {
     return false;
   }
-  const BoundSubquery& subquery = state_.subqueries[conjunct->index()];
+  const BoundSubquery& subquery = state.subqueries[conjunct->index()];
   if (subquery.in_operands.empty() || !subquery.outer_slots.empty()) return false;
   const std::vector<Output>& outputs = subquery.query->outputs;
   for (size_t i = 0; i < outputs.size(); ++i) {
@@ -67,8 +65,7 @@ bool SubqueryRewriter::TryConvertToJoin(const Expression& conjunct, JoinGroup& g
     rows = std::make_shared<BoundQuery>();
     rows->from.sources.push_back(MakeDerivedSource(subquery.query));
     for (const Output& output : outputs) {
-      rows->outputs.push_back(
-          {state_.slots.MakeReference(output.slot), output.slot, output.column});
+      rows->outputs.push_back({state.slots.MakeReference(output.slot), output.slot, output.column});
     }
   }
   rows->is_distinct = true;
@@ -78,28 +75,33 @@ bool SubqueryRewriter::TryConvertToJoin(const Expression& conjunct, JoinGroup& g
   return true;
 }
 
-void SubqueryRewriter::RewriteConditions(JoinGroup& group, bool has_limit) {
+void SubqueryRewriter::RewriteConditions(JoinGroup& group, const OrderRequest& order) {
   if (state_.volatile_call_count != 0 || group.sources.size() > kMaxSourceCount ||
-      std::ranges::none_of(group.conditions, [](const Expression& condition) {
-        return condition->HasAny(kUsesSubqueries);
-      })) {
+      !HasSubqueryCondition(group))
     return;
-  }
-  const double row_count = EstimateGroupRows(group);
-  const double max_key_count =
-      std::min(row_count / 10, has_limit ? kMaxRowCountBeforeLimit : kTableRowCount / kFanOutCost);
-  for (Expression& condition : std::exchange(group.conditions, {})) {
-    if (IsSubquery(condition) && group.sources.size() < kMaxSourceCount &&
-        TryDecorrelate(state_.subqueries[condition->index()], max_key_count, group)) {
+  SimplifyGroup(group);
+  for (const Expression& condition : ExpressionList(group.conditions)) {
+    const bool is_negated = condition->IsCall("not") && IsSubquery(condition->arguments()[0]);
+    if ((!is_negated && !IsSubquery(condition)) ||
+        !state_.TryChargeWork(1 + group.conditions.size() / 16))
+      continue;
+    JoinGroup rewritten = group;
+    std::erase(rewritten.conditions, condition);
+    if (is_negated) {
+      double run_count = orderer_.ChooseOrder(rewritten, order).total.row_count;
+      if (order.limit && state_.AllowsSwitch())
+        run_count = std::min(run_count, order.needed_row_count);
+      const ExpressionList tests = TryCorrelate(condition->arguments()[0], run_count);
+      if (tests.empty()) continue;
+      for (const Expression& test : tests) rewritten.conditions.push_back(MakeCall("not", {test}));
+    } else if (const ExpressionList tests = TryCorrelate(condition, kTableRowCount);
+               !tests.empty()) {
+      rewritten.conditions.push_back(tests[0]);
+    } else if (group.sources.size() == kMaxSourceCount ||
+               !TryDecorrelate(condition, order, rewritten)) {
       continue;
     }
-    if (condition->IsCall("not") && IsSubquery(condition->arguments()[0]) &&
-        row_count * kFanOutCost < kTableRowCount) {
-      if (Expression exists = TryCorrelate(condition->arguments()[0])) {
-        condition = expression::MakeCall("not", {std::move(exists)}).value_or(condition);
-      }
-    }
-    group.conditions.push_back(std::move(condition));
+    group = std::move(rewritten);
   }
 }
 
@@ -110,9 +112,10 @@ BoundQueryPointer SubqueryRewriter::RemoveDistinct(const Source& source) {
   return query;
 }
 
-bool SubqueryRewriter::TryDecorrelate(const BoundSubquery& subquery, double max_row_count,
+bool SubqueryRewriter::TryDecorrelate(const Expression& node, const OrderRequest& order,
                                       JoinGroup& group) {
-  // The outputs of EXISTS remain only if the statement gave it a LIMIT.
+  const BoundSubquery& subquery = state_.subqueries[node->index()];
+  // The outputs of EXISTS remain only if its LIMIT matters.
   const BoundQuery& query = *subquery.query;
   if (subquery.kind != SubqueryKind::kExists || !query.outputs.empty() || !IsPlainJoin(query))
     return false;
@@ -122,66 +125,103 @@ bool SubqueryRewriter::TryDecorrelate(const BoundSubquery& subquery, double max_
   const SlotSet inner_slots = query.from.GetSlots();
   const SlotSet outer_slots = group.GetSlots();
   ExpressionList links;
+  bool needs_recheck = false;
   for (const Expression& condition : query.from.conditions) {
     if (Subtract(GetSlots(condition), inner_slots).empty()) {
       keys->from.conditions.push_back(condition);
       continue;
     }
     const Expression key = FindCorrelationKey(condition, inner_slots, outer_slots);
-    if (key == nullptr) return false;
+    needs_recheck |= key == nullptr;
+    if (key == nullptr) continue;
     keys->outputs.push_back({key, key->index(), {.name = key->label(), .type = key->type()}});
     links.push_back(condition);
   }
-  // Without an index, reading the keys would scan a table that lookups might hardly touch.
-  const auto has_short_path = [&](const SourcePointer& table) {
-    const AccessPath path = ChooseAccessPath(
-        *table, FindUsableConjuncts(keys->from.conditions, Subtract(inner_slots, table->slots)),
-        {});
-    return path.row_count <= max_row_count && path.cost < kTableRowCount / 100;
-  };
-  const auto has_lookup = [&](const SourcePointer& table) {
-    return table->kind == Source::Kind::kTable &&
-           ChooseAccessPath(*table, links, {}).cost <= kMaxIndexLookupCost;
-  };
-  if (std::ranges::none_of(group.sources, has_lookup) ||
-      std::ranges::none_of(keys->from.sources, has_short_path)) {
-    return false;
-  }
-
+  if (links.empty()) return false;
+  if (needs_recheck) links.push_back(node);
   const SourcePointer& source = sources_.emplace_back(MakeDerivedSource(std::move(keys)));
   source->is_subquery = true;
   group.Append({{source}, std::move(links)});
-  return true;
+  SimplifyGroup(group);
+  const JoinOrder join_order = orderer_.ChooseOrder(group, order);
+  // Without an index, reading the keys would scan a table that lookups might hardly touch.
+  return !join_order.steps.empty() && join_order.steps[0].source == source &&
+         (state_.estimator.has_statistics() ||
+          join_order.steps[0].scan.cost < kTableRowCount / 100);
 }
 
-Expression SubqueryRewriter::TryCorrelate(const Expression& node) {
+Expression SubqueryRewriter::TryConvertToExists(const Expression& node, double run_count) {
+  const ExpressionList tests = TryCorrelate(node, run_count);
+  if (tests.empty()) return nullptr;
+  Expression result = tests[0];
+  for (const Expression& test : std::span(tests).subspan(1)) {
+    result =
+        MakeCall("or", {result, MakeCall("and", {test, expression::MakeConstant(Value::Null())})});
+  }
+  return result;
+}
+
+ExpressionList SubqueryRewriter::TryCorrelate(const Expression& node, double run_count) {
   const BoundSubquery& subquery = state_.subqueries[node->index()];
   const BoundQuery& query = *subquery.query;
-  const auto is_never_null = [](const Expression& value) {
-    return IsColumn(value) && !value->type().nullable;
+  const ExpressionList& operands = subquery.in_operands;
+  // The comparison of rows with some NULL fields can be false or NULL.
+  const auto is_suitable = [&](const Expression& value) {
+    return !value->HasAny(kUsesSubqueries | kVolatile) &&
+           (!value->type().nullable || operands.size() == 1);
   };
-  if (subquery.in_operands.empty() || !subquery.outer_slots.empty() || !IsPlainJoin(query) ||
-      query.limit || query.from.sources.size() != 1 || subquery.value->HasAny(kVolatile) ||
-      !std::ranges::all_of(subquery.in_operands, is_never_null) ||
+  if (operands.empty() || !IsPlainJoin(query) || query.limit || !subquery.is_deterministic ||
+      HasSubqueryCondition(query.from) || !std::ranges::all_of(operands, is_suitable) ||
       !std::ranges::all_of(query.outputs, [&](const Output& output) {
-        return is_never_null(output.value) && output.value->index() == output.slot;
+        return IsColumn(output.value) && is_suitable(output.value) &&
+               output.value->index() == output.slot;
       })) {
-    return nullptr;
+    return {};
   }
-  auto lookup = std::make_shared<BoundQuery>(BoundQuery{.from = query.from});
-  lookup->from.Append({.conditions = expression::SplitConjunction(subquery.value)});
-  lookup->limit = {expression::MakeConstant(Value::Int(1)), nullptr};
-  const Source& table = *query.from.sources[0];
-  if (ChooseAccessPath(table, lookup->from.conditions, {}).cost > kMaxIndexLookupCost ||
-      ChooseAccessPath(table, query.from.conditions, {}).cost < kTableRowCount / 10) {
-    return nullptr;
+  const auto estimate_cost = [&](ExpressionList conjuncts) {
+    JoinGroup group = query.from;
+    group.Append({.conditions = std::move(conjuncts)});
+    return orderer_.ChooseOrder(group, {}).total.cost;
+  };
+  const ExpressionList links = expression::SplitConjunction(subquery.value);
+  const Expression& output = query.outputs[0].value;
+  const Expression has_null = output->type().nullable ? MakeCall("is_null", {output}) : nullptr;
+  // A correlated query runs for each row in either form.
+  const double lookup_count = subquery.outer_slots.empty() ? std::max(2.0, run_count) : 2;
+  const double scan_cost = estimate_cost({});
+  double lookup_cost = estimate_cost(links);
+  // If an index serves the only condition, EXISTS stops at the first entry, however frequent the
+  // value is. So each partition costs one seek, one entry and one row.
+  if (state_.estimator.has_statistics() && 2 * lookup_cost < scan_cost && links.size() == 1 &&
+      query.from.conditions.empty() && query.from.sources.size() == 1 &&
+      query.from.sources[0]->kind == Source::Kind::kTable) {
+    lookup_cost = std::min(lookup_cost, 3 * state_.estimator.GetFanOutCost());
   }
-  state_.subqueries.push_back({.kind = SubqueryKind::kExists,
-                               .query = std::move(lookup),
-                               .outer_slots = GetSlots(node),
-                               .is_deterministic = subquery.is_deterministic});
-  return expression::MakeSubquery(state_.subqueries.size() - 1,
-                                  DataType::Boolean().WithNullable(false), node->arguments());
+  if (lookup_count * lookup_cost + (has_null ? estimate_cost({has_null}) : 0) >= scan_cost)
+    return {};
+
+  ExpressionList& tests = correlated_tests_[node->index()];
+  if (!tests.empty()) return tests;
+  const ExpressionList outer_values = state_.slots.MakeReferences(subquery.outer_slots);
+  tests.push_back(MakeExists(query, links, node->arguments()));
+  if (has_null) tests.push_back(MakeExists(query, {has_null}, outer_values));
+  if (operands[0]->type().nullable) {
+    tests.push_back(
+        MakeCall("and", {MakeCall("is_null", {operands[0]}), MakeExists(query, {}, outer_values)}));
+  }
+  return tests;
+}
+
+Expression SubqueryRewriter::MakeExists(const BoundQuery& query, ExpressionList conjuncts,
+                                        const ExpressionList& outer_values) {
+  auto rows =
+      std::make_shared<BoundQuery>(BoundQuery{.from = query.from, .limit = MakeSingleRowLimit()});
+  rows->from.Append({.conditions = std::move(conjuncts)});
+  Expression exists = expression::MakeSubquery(
+      state_.subqueries.size(), DataType::Boolean().WithNullable(false), outer_values);
+  state_.subqueries.push_back(
+      {.kind = SubqueryKind::kExists, .query = std::move(rows), .outer_slots = GetSlots(exists)});
+  return exists;
 }
 
 }  // namespace twinleaf::planner

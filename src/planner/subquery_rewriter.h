@@ -1,9 +1,12 @@
 #ifndef TWINLEAF_PLANNER_SUBQUERY_REWRITER_H_
 #define TWINLEAF_PLANNER_SUBQUERY_REWRITER_H_
 
+#include <map>
+#include <utility>
 #include <vector>
 
 #include "planner/bound_query.h"
+#include "planner/join_order.h"
 
 namespace twinleaf::planner {
 
@@ -11,32 +14,44 @@ namespace twinleaf::planner {
 // the side with fewer rows drives lookups in the other.
 class SubqueryRewriter {
  public:
-  explicit SubqueryRewriter(PlanningState& state) : state_(state) {}
+  SubqueryRewriter(PlanningState& state, JoinOrderer* orderer)
+      : state_(state), orderer_(*orderer) {}
 
   // Turns `columns IN (uncorrelated query)` into a join with the query's distinct rows, so that
   // either side can drive index lookups in the other. It takes over that query. Returns false for
   // any other `conjunct`.
-  bool TryConvertToJoin(const Expression& conjunct, JoinGroup& group);
+  static bool TryConvertToJoin(const Expression& conjunct, PlanningState& state, JoinGroup& group);
 
-  // Rewrites the EXISTS and NOT IN among the conditions of `group`. With `has_limit`, only the
-  // first rows of `group` are needed. It changes no query, and new sources live as long as this
-  // object.
-  void RewriteConditions(JoinGroup& group, bool has_limit);
+  // Rewrites the EXISTS and NOT IN among the conditions of `group`, whose rows are needed in
+  // `order`. It changes no query, and new sources live as long as this object.
+  void RewriteConditions(JoinGroup& group, const OrderRequest& order);
+
+  // Returns an expression with EXISTS that equals the subquery expression `node`, if that is an IN
+  // for which `run_count` lookups are cheaper. Otherwise returns null.
+  Expression TryConvertToExists(const Expression& node, double run_count);
 
   // Returns the query of `source`, which is_subquery, without DISTINCT. Returns null unless that
   // only filters and joins tables.
   static BoundQueryPointer RemoveDistinct(const Source& source);
 
  private:
-  // Adds the distinct correlation keys of the EXISTS `subquery` to `group`, if they are estimated
-  // to be at most `max_row_count`. Returns whether it did.
-  bool TryDecorrelate(const BoundSubquery& subquery, double max_row_count, JoinGroup& group);
+  // Adds the distinct correlation keys of the EXISTS `node` to `group`, if the cheapest join
+  // order then starts with them. Returns whether it did.
+  bool TryDecorrelate(const Expression& node, const OrderRequest& order, JoinGroup& group);
 
-  // Returns the EXISTS that equals the IN expression `node`, if that cannot be NULL and an index
-  // serves its lookups. Otherwise returns null.
-  Expression TryCorrelate(const Expression& node);
+  // Returns tests with EXISTS for the IN expression `node`. It is true if the first is, and else
+  // NULL if another is. Returns none unless `run_count` lookups cost less than reading its query.
+  ExpressionList TryCorrelate(const Expression& node, double run_count);
+  // Returns EXISTS of the rows of `query` that pass `conjuncts`. Both read only `outer_values`.
+  Expression MakeExists(const BoundQuery& query, ExpressionList conjuncts,
+                        const ExpressionList& outer_values);
+  Expression MakeCall(std::string_view name, ExpressionList arguments) {
+    return state_.Unwrap(expression::MakeCall(name, std::move(arguments)));
+  }
 
   PlanningState& state_;
+  JoinOrderer& orderer_;
+  std::map<uint32_t, ExpressionList> correlated_tests_;  // By the index of the subquery.
   // The optimizer remembers plans by these addresses, so they must not be reused.
   std::vector<SourcePointer> sources_;
 };

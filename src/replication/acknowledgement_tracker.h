@@ -26,12 +26,21 @@ class AcknowledgementTracker {
     positions_[partition] = std::max(positions_[partition], position);
   }
 
+  // The number of queries that have fenced a silent copy. The restarted leaf may then give up the
+  // records that this shard has not seen, so earlier snapshots must not read them from that copy.
+  uint64_t fence_count() const { return fence_count_; }
+  bool IsFencedSince(PartitionId partition, uint64_t fence_count) const {
+    return partition < fence_numbers_.size() && fence_numbers_[partition] > fence_count;
+  }
+
  private:
   void HandleQuery(const rpc::Message& message);
 
   rpc::Transport* transport_;
   topology::ControlClient* control_;
   std::vector<LogPosition> positions_;
+  uint64_t fence_count_ = 0;
+  std::vector<uint64_t> fence_numbers_;  // By partition, `fence_count_` after its last fence.
 };
 
 }  // namespace twinleaf::replication

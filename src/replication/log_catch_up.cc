@@ -5,11 +5,6 @@
 #include <map>
 
 namespace twinleaf::replication {
-namespace {
-
-constexpr size_t kMaxTotalBurstSize = size_t{4} << 20;
-
-}  // namespace
 
 void LogCatchUp::Advance() {
   if (is_reading_) return;
@@ -20,7 +15,7 @@ void LogCatchUp::Advance() {
     burst_size += stream->burst_size();
     if (!start || stream->GetReadOffset() < start) start = stream->GetReadOffset();
   }
-  if (!start || burst_size >= kMaxTotalBurstSize) return;
+  if (!start || burst_size >= 2 * context_->GetMaxBurstSize()) return;
   is_reading_ = true;
   context_->log_writer->ReadChunk(*start, [this, start](const StatusOr<storage::LogChunk>& chunk) {
     is_reading_ = false;

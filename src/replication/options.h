@@ -8,21 +8,6 @@
 
 namespace twinleaf::replication {
 
-// Tests turn these off, one at a time, to show that a checker detects the consequence. No flag or
-// configuration file reaches them.
-struct Safeguards {
-  // A primary needs a lease from each replica, and its successor waits for that lease to expire.
-  bool checks_lease = true;
-  // A successor skips that wait only once every aggregator routes by a map that names it.
-  bool checks_routing = true;
-  // A replica refuses the stream of a primary that has been replaced.
-  bool checks_epoch = true;
-  // A record commits only after every in-sync replica has stored it.
-  bool waits_for_replicas = true;
-  // A restarted copy needs evidence that its log is complete before it serves.
-  bool verifies_restart = true;
-};
-
 struct Options {
   // Limits the caches, the log on disk and the segment that recovery reads at once to a small part
   // of a shard's `memory_size`.
@@ -50,7 +35,6 @@ struct Options {
   std::function<void()> damaged_store_handler;
   // A log that is created now replaces one that was removed, and so lacks records.
   bool replaces_lost_log = false;
-  Safeguards safeguards;
 };
 
 }  // namespace twinleaf::replication

@@ -19,8 +19,7 @@ PartitionScan::PartitionScan(storage::RowStore& store, PartitionId partition)
 
 Status PartitionScan::ReadChunk() {
   if (cursor_ == nullptr) {
-    cursor_ =
-        snapshot_->Scan(partition_, {}, ScanDirection::kForward, storage::ReadMode::kBlocking);
+    cursor_ = snapshot_->ScanStoredRows(partition_);
   }
   rows_.clear();
   while (rows_.size() < kChunkSize) {

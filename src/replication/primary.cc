@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/safeguards.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
 
@@ -57,7 +58,7 @@ bool Primary::IsLeaseValid() const {
     if (stream->is_required()) expiry = std::min(expiry, stream->GetLeaseExpiry());
   }
   return expiry == MonotonicTime::max() || context_->GetTime() < expiry ||
-         !context_->options.safeguards.checks_lease;
+         !IsSafeguardEnabled(Safeguard::kChecksLease);
 }
 
 bool Primary::HasLease() {
@@ -123,7 +124,8 @@ void Primary::HandleTick() {
 
 void Primary::UpdateBlockedState() {
   const auto blocks_commits = [](const auto& stream) {
-    return stream->is_required() && (stream->peer().IsUnresponsive() || stream->IsObstructing());
+    return stream->is_required() &&
+           (stream->peer().IsUnresponsive() || stream->IsDelayingCommits());
   };
   const bool is_blocked =
       !context_->control->HasMaster() &&
@@ -139,7 +141,7 @@ void Primary::AdvanceCommit() {
   Lsn needed_lsn = PartitionLog::kNoLsn;
   for (const auto& stream : streams_) {
     needed_lsn = std::min(needed_lsn, stream->GetNeededLsn());
-    if (stream->is_required() && context_->options.safeguards.waits_for_replicas) {
+    if (stream->is_required() && IsSafeguardEnabled(Safeguard::kWaitsForReplicas)) {
       lsn = std::min(lsn, stream->acknowledged_lsn());
     }
   }
@@ -166,7 +168,7 @@ Lsn Primary::WitnessStoredRecords(Lsn stored_lsn) {
   const LogPosition stored = log_.GetRecord(stored_lsn).position;
   PublishPosition(stored);
   const LogPosition witnessed = std::min(stored, witnesses_.GetWitnessedPosition());
-  return log_.Contains(witnessed) ? witnessed.lsn : 0;
+  return log_.Contains(witnessed) ? witnessed.lsn : Lsn();
 }
 
 void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
@@ -304,6 +306,7 @@ void Primary::AdvanceStart() {
     spdlog::debug("partition {}: serving in epoch {} from LSN {}", log_.id(), epoch_,
                   log_.last().lsn);
     phase_ = Phase::kServing;
+    copy_->has_served = true;
     is_lease_awaited_ = is_blocked_ = false;
     context_->observer->HandlePrimaryStarted(log_.id(), epoch_);
   }
@@ -313,7 +316,7 @@ MonotonicTime Primary::GetGrantExpiry() const {
   // The first primary has no predecessor, and a record of this one proves that it has waited.
   MonotonicTime expiry = MonotonicTime::min();
   if (primary_epoch_ == 1 || log_.last().epoch >= primary_epoch_ ||
-      !context_->options.safeguards.checks_lease) {
+      !IsSafeguardEnabled(Safeguard::kChecksLease)) {
     return expiry;
   }
   // What an earlier boot has granted is unknown.
@@ -334,7 +337,7 @@ bool Primary::AreLeaseHoldersFenced() {
   };
   return now >= context_->boot_time + kGrantDuration &&
          std::ranges::none_of(copy_->grant_expiries, is_holder_up) &&
-         (!context_->options.safeguards.checks_routing ||
+         (!IsSafeguardEnabled(Safeguard::kChecksRouting) ||
           context_->aggregators->PollRouting(start_time_, start_map_version_));
 }
 
@@ -343,15 +346,18 @@ void Primary::AdvanceStream(ReplicaStream& stream, topology::PartitionChanges* r
   const bool is_down = context_->IsNodeDown(node_id);
   if (stream.is_required() || !is_down) {
     stream.Probe(primary_epoch_, verifier_ ? std::optional(log_.last()) : std::nullopt);
+  } else {
+    // A degraded leaf is down but still connected, and further records could fill its disk.
+    stream.CloseSession();
   }
   stream.SendBacklog();
   stream.SetAdmissionDue(false);
   if (!is_boot_confirmed_) return;
-  if (stream.is_required() && (is_down || stream.IsObstructing())) {
+  if (stream.is_required() && (is_down || stream.IsDelayingCommits())) {
     AddChange(*context_, log_.id(), PartitionChange::DROP_COPY, node_id, request);
     return;
   }
-  if (!IsStarted() || is_down || !stream.IsNearlyCaughtUp() || stream.IsObstructing()) return;
+  if (!IsStarted() || is_down || !stream.IsNearlyCaughtUp() || stream.IsDelayingCommits()) return;
   const topology::Copy& copy = *topology::FindCopy(context_->GetPartition(log_.id()), node_id);
   if (copy.in_sync() && copy.boot_id() == stream.peer().boot_id()) return;
   stream.SetRequired(true);
@@ -369,13 +375,15 @@ void Primary::AdvanceMove(topology::PartitionChanges* request) {
   const NodeId target = context_->GetPartition(log_.id()).move_target_node_id();
   if (move_ == nullptr) {
     const ReplicaStream* stream = FindStream(target);
-    if (stream != nullptr && stream->IsStreaming() && phase_ == Phase::kServing &&
+    if (stream != nullptr && stream->IsReadyToServe() && phase_ == Phase::kServing &&
         is_boot_confirmed_ && context_->GetTime() >= next_move_time_) {
       move_ = std::make_shared<Move>(Move{target});
       PrepareDrain();
     }
   } else if (move_->target_node_id != target ||
-             (phase_ == Phase::kHandingOver && context_->GetTime() >= move_->hand_over_deadline)) {
+             (phase_ == Phase::kHandingOver &&
+              context_->GetTime() - move_->hand_over_time >=
+                  (context_->control->HasMaster() ? kSlowHandOverTimeout : kHandOverTimeout))) {
     CancelMove();
   } else if (phase_ == Phase::kHandingOver && log_.committed() == log_.last()) {
     AddChange(*context_, log_.id(), PartitionChange::HAND_OVER, target, request);
@@ -395,7 +403,7 @@ void Primary::StartDrain() {
   context_->observer->HandleDrainRequested(log_.id(), [this, move = std::weak_ptr(move_)] {
     if (move.expired()) return;
     phase_ = Phase::kHandingOver;
-    move_->hand_over_deadline = context_->GetTime() + kHandOverTimeout;
+    move_->hand_over_time = context_->GetTime();
     context_->schedule_advance();
   });
 }

@@ -28,6 +28,7 @@ class Primary {
   bool IsStarted() const { return phase_ >= Phase::kServing; }
   // See PrimaryObserver::HandleBlockedChanged().
   bool is_blocked() const { return is_blocked_; }
+  bool is_only_copy() const { return is_only_copy_; }
   const std::vector<std::unique_ptr<ReplicaStream>>& streams() const { return streams_; }
 
   // Tells the observer that the partition stops. Destruction must follow.
@@ -103,7 +104,7 @@ class Primary {
   // Exists from the preparation of a planned move to its end. Callbacks hold weak references.
   struct Move {
     NodeId target_node_id = 0;
-    MonotonicTime hand_over_deadline;
+    MonotonicTime hand_over_time;
   };
   std::shared_ptr<Move> move_;
   MonotonicTime next_move_time_ = MonotonicTime::min();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/safeguards.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -16,7 +17,7 @@ Replica::Replica(ShardContext* context, CopyState* copy)
 
 bool Replica::Stop() {
   is_stopped_ = true;
-  if (context_->options.safeguards.checks_epoch || snapshot_receiver_ != nullptr) CloseSession();
+  if (IsSafeguardEnabled(Safeguard::kChecksEpoch) || snapshot_receiver_ != nullptr) CloseSession();
   return snapshot_receiver_ == nullptr;
 }
 
@@ -39,7 +40,9 @@ void Replica::HandleSection(const Peer& sender, const Section& section) {
     total_size_ = section.position.lsn == 0 ? 0 : received_size_ + section.position.lsn;
     return;
   }
-  received_size_ += section.payload.size();
+  if (section.kind == Section::Kind::kCachedRanges) return HandleCachedRanges(section);
+  received_size_ += section.kind == Section::Kind::kSnapshotRows ? uint64_t{section.position.lsn}
+                                                                 : section.payload.size();
   const bool is_valid =
       section.IsPartOfSnapshot() ? HandleSnapshotSection(section) : HandleRecord(section);
   if (!is_valid) CloseSession();
@@ -83,6 +86,7 @@ void Replica::SendProbeReply(bool includes_tail) {
     entry->set_epoch(record.position.epoch);
     entry->set_batch(std::string(record.batch));
   }
+  reply.set_has_warm_cache(copy_->has_served);
   reply.set_needs_snapshot(has_requested_snapshot_);
   reply.set_has_lost_records(context_->log_writer->HasLostRecordsOf(GetOwnCopy().boot_id()));
   peer_->Send({Section::Kind::kProbeReply, log_.id(), session_, {}, 0, reply.SerializeAsString()});
@@ -104,6 +108,11 @@ bool Replica::HandleRecord(const Section& section) {
   primary_committed_lsn_ = section.committed_lsn;
   AdvanceCommit();
   return true;
+}
+
+void Replica::HandleCachedRanges(const Section& section) {
+  if (section.position != log_.committed() || snapshot_receiver_ != nullptr) return;
+  context_->store->GetCache().ImportRanges(log_.id(), section.payload);
 }
 
 bool Replica::HandleSnapshotSection(const Section& section) {

@@ -42,6 +42,7 @@ class Replica {
   void HandleProbe(const Section& section);
   void SendProbeReply(bool includes_tail);
   bool HandleRecord(const Section& section);
+  void HandleCachedRanges(const Section& section);
   bool HandleSnapshotSection(const Section& section);
   void CloseSession();
 

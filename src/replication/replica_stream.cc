@@ -13,12 +13,12 @@
 namespace twinleaf::replication {
 namespace {
 
-constexpr size_t kMaxBurstSize = size_t{2} << 20;
 // A copy becomes required when it is sent the end of the log in a burst below this size, or for
 // this many times in any burst, so that heavy writes cannot keep it out.
 constexpr size_t kSmallBurstSize = size_t{64} << 10;
 constexpr int kMaxCatchUpCount = 4;
-// Each keeps about one worker busy on either leaf, except while it waits for its files' syncs.
+// Each keeps about one worker busy on either leaf, except while it waits for its files' syncs. A
+// busy shard sends one.
 constexpr int kMaxOutgoingSnapshotCount = 6;
 // A shorter backlog is applied within the time of a snapshot's syncs.
 constexpr uint64_t kMinSnapshotBacklogSize = uint64_t{4} << 20;
@@ -38,7 +38,7 @@ MonotonicTime ReplicaStream::GetLeaseExpiry() const {
                       : closed_session_lease_expiry_;
 }
 
-bool ReplicaStream::IsObstructing() const {
+bool ReplicaStream::IsDelayingCommits() const {
   return state_ == State::kAwaitingSnapshot || read_offset_ ||
          stalled_tick_count_ >= kReplicaTimeoutTickCount;
 }
@@ -106,6 +106,8 @@ bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
                          DecodePosition(reply.committed()), epoch_ends);
   if (divergence == Divergence::kUnexplained) return false;
   needs_archive_ = divergence == Divergence::kAccepted;
+  has_warm_cache_ = reply.has_warm_cache();
+  cache_position_.clear();
   acknowledged_lsn_ = 0;
   burst_size_ = 0;
   catch_up_count_ = 0;
@@ -124,7 +126,9 @@ bool ReplicaStream::StartStreaming(const wire::ProbeReply& reply) {
 }
 
 void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urgency) {
-  if (!is_required_ || !IsStreaming() || record.position.lsn != next_lsn_) return;
+  if (!IsStreaming()) return;
+  if (!is_required_) return context_->catch_up_monitor.CountAppendedRecord(record.batch.size());
+  if (record.position.lsn != next_lsn_) return;
   Section section = TakeRecord(record);
   if (urgency == Urgency::kLazy) section.kind = Section::Kind::kLazyRecord;
   peer_->Queue(section, urgency);
@@ -133,6 +137,7 @@ void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urg
 Section ReplicaStream::TakeRecord(const storage::LogRecord& record) {
   TL_CHECK(record.position.lsn == next_lsn_, "partition {}: the record has LSN {}, expected {}",
            log_.id(), record.position.lsn, next_lsn_);
+  if (!is_required_) context_->catch_up_monitor.CountSentRecord(record.batch.size());
   burst_size_ += sizeof(Section) + record.batch.size();
   sent_committed_lsn_ = std::min(log_.committed().lsn, next_lsn_++);
   return {Section::Kind::kRecord, log_.id(),           session_,
@@ -151,7 +156,8 @@ void ReplicaStream::SendBacklog() {
   if (next_lsn_ < log_.GetFirstCachedLsn()) return LocateStoredRecords();
   read_offset_.reset();
   const Lsn first_lsn = next_lsn_;
-  while (next_lsn_ <= log_.last().lsn && (is_required_ || burst_size_ < kMaxBurstSize)) {
+  while (next_lsn_ <= log_.last().lsn &&
+         (is_required_ || burst_size_ < context_->GetMaxBurstSize())) {
     peer_->Send(TakeRecord(log_.GetRecord(next_lsn_)));
   }
   const bool is_at_end = next_lsn_ > log_.last().lsn;
@@ -198,9 +204,10 @@ void ReplicaStream::RequireSnapshot() {
 }
 
 void ReplicaStream::StartSnapshot() {
+  const int max_count = context_->snapshot_pacer.is_busy() ? 1 : kMaxOutgoingSnapshotCount;
   // A snapshot erases the copy. So a required one must leave the in-sync set first, and a restarted
   // primary needs it until the epoch of that drop has a committed record.
-  if (is_required_ || context_->outgoing_snapshot_count >= kMaxOutgoingSnapshotCount ||
+  if (is_required_ || context_->outgoing_snapshot_count >= max_count ||
       log_.committed().epoch < context_->GetPartition(log_.id()).epoch()) {
     return;
   }
@@ -222,6 +229,26 @@ void ReplicaStream::StartSnapshot() {
 void ReplicaStream::RequestChecksum(std::string_view request) {
   SendCommit();
   peer_->Send({Section::Kind::kChecksum, log_.id(), session_, log_.committed(), 0, request});
+}
+
+bool ReplicaStream::CanSendCachedRanges() const {
+  return is_required_ && IsStreaming() && acknowledged_lsn_ >= log_.committed().lsn &&
+         !peer_->IsUnresponsive();
+}
+
+void ReplicaStream::SendCachedRanges(int min_hit_count) {
+  const std::string ranges =
+      context_->store->GetCache().ExportRanges(log_.id(), min_hit_count, &cache_position_);
+  if (cache_position_.empty() && !std::exchange(has_warm_cache_, true))
+    context_->schedule_advance();
+  if (ranges.empty()) return;
+  SendCommit();
+  peer_->Send({Section::Kind::kCachedRanges, log_.id(), session_, log_.committed(), 0, ranges});
+}
+
+bool ReplicaStream::IsReadyToServe() const {
+  const topology::Node* node = context_->control->GetMap()->FindNode(context_->local.node_id);
+  return IsStreaming() && (has_warm_cache_ || (node != nullptr && node->is_stopping()));
 }
 
 void ReplicaStream::HandleTick() {

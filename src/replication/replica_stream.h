@@ -44,7 +44,7 @@ class ReplicaStream {
   // Returns whether the copy is so close that requiring it delays commits only briefly.
   bool IsNearlyCaughtUp() const { return IsStreaming() && is_nearly_caught_up_; }
   // Returns whether commits would wait long for the copy, or have already.
-  bool IsObstructing() const;
+  bool IsDelayingCommits() const;
 
   // Opens a session unless one is open. With `unverified_end` the copy also returns its tail, if
   // that ends later.
@@ -67,10 +67,19 @@ class ReplicaStream {
   // Makes the copy, which has acknowledged all committed records, answer the encoded `request`.
   void RequestChecksum(std::string_view request);
 
+  // Returns whether the copy can apply all committed records at once, and is reading its link.
+  bool CanSendCachedRanges() const;
+  // Sends the next step of a pass over the cache. See storage::TransferableCache::ExportRanges().
+  void SendCachedRanges(int min_hit_count);
+  bool has_warm_cache() const { return has_warm_cache_; }
+  // Returns whether a planned move to the copy may begin.
+  bool IsReadyToServe() const;
+
   void HandleTick();
 
   // Returns where the next record is to be searched, if it is only in the write-ahead log.
   std::optional<storage::LogOffset> GetReadOffset() const { return read_offset_; }
+  bool IsReadingLog() const { return read_offset_.has_value(); }
   // The bytes that were sent since the copy last had acknowledged everything.
   size_t burst_size() const { return burst_size_; }
   bool IsStalled() const;
@@ -127,6 +136,8 @@ class ReplicaStream {
   // In the row store. Estimated once per session, because that can read an index block.
   std::optional<uint64_t> partition_size_;
   std::optional<storage::LogOffset> read_offset_;
+  bool has_warm_cache_ = false;
+  std::string cache_position_;
   std::unique_ptr<SnapshotSender> snapshot_sender_;
 };
 

@@ -77,6 +77,9 @@ class ReplicatedLog {
   // its witnesses do not answer.
   virtual void RunWhenWitnessed(PartitionId partition, Task task) = 0;
 
+  // Returns whether large writes must slow down, so that a copy can reach the end of the log.
+  virtual bool IsCatchUpTooSlow() const { return false; }
+
   // Reports that a read of the partition's rows gave errors::kCorruption. If another copy is in
   // sync, that copy takes over and this one is rebuilt from it.
   virtual void ReportCorruption(PartitionId partition) = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/safeguards.h"
 #include "replication/divergence.h"
 #include "replication/replica_stream.h"
 #include "replication/timing.h"
@@ -31,7 +32,7 @@ bool RestartVerifier::IsReferenceCopy(const Copy& copy) const {
 
 void RestartVerifier::CompareLogs(NodeId node_id, const wire::ProbeReply& reply) {
   const Copy* copy = topology::FindCopy(GetPartition(), node_id);
-  if (copy == nullptr || !context_->options.safeguards.verifies_restart) return;
+  if (copy == nullptr || !IsSafeguardEnabled(Safeguard::kVerifiesRestart)) return;
   const bool is_reference = IsReferenceCopy(*copy);
   answers_[node_id] = {DecodeEpochEnds(reply).back(), is_reference, !reply.has_lost_records()};
   reported_position_ = std::max(reported_position_, DecodePosition(reply.committed()));
@@ -64,7 +65,7 @@ bool RestartVerifier::AdoptTail(const wire::ProbeReply& reply) {
 }
 
 RestartVerifier::Verdict RestartVerifier::GetVerdict(MonotonicTime grant_expiry) {
-  if (!context_->options.safeguards.verifies_restart) return Verdict::kComplete;
+  if (!IsSafeguardEnabled(Safeguard::kVerifiesRestart)) return Verdict::kComplete;
   if (is_stale_ && context_->HasOtherInSyncCopy(GetPartition())) return Verdict::kStale;
   // Even if they are not needed as evidence, witnesses and aggregators get the time for a veto.
   const std::optional<WitnessState> witnessed = QueryWitnesses();

@@ -24,10 +24,11 @@ struct Section {
     kLazyRecord,    // Like kRecord. It needs no sync or acknowledgement of its own.
     kCommit,        // The logs agree up to `position.lsn`. Also sets `committed_lsn`.
     kArchive,       // Begins a snapshot. The copy has diverged, and is first saved to a file.
-    kSnapshotRows,  // `payload` is a batch of rows.
+    kSnapshotRows,  // `payload` is a compressed batch of rows, of `position.lsn` bytes.
     kSnapshotEnd,   // `payload` is a batch of the metadata at `position`.
     kChecksum,      // `payload` is a topology::ChecksumRequest for the state after `position.lsn`.
     kProgress,      // About `position.lsn` bytes of a catch-up are still to be sent.
+    kCachedRanges,  // `payload` is from the primary's cache after the record at `position`.
     // From the replica.
     kProbeReply,      // `payload` is a wire::ProbeReply. Also sent after a snapshot's installation.
     kAcknowledge,     // The records up to `position.lsn` are durable.

@@ -25,7 +25,7 @@ bool ShardContext::IsEpochCurrent(const PartitionLog& log) const {
 }
 
 void ShardContext::DiscardLog(PartitionLog& log, Task callback) const {
-  const Epoch epoch = std::max(log.last().epoch, GetPartition(log.id()).epoch());
+  const Epoch epoch = std::max<Epoch>(log.last().epoch, GetPartition(log.id()).epoch());
   log.Reset({});
   log_writer->DiscardPartition(log.id(), epoch, std::move(callback));
 }

@@ -9,6 +9,7 @@
 #include "io/blocking_tasks.h"
 #include "io/environment.h"
 #include "replication/aggregator_poller.h"
+#include "replication/catch_up_monitor.h"
 #include "replication/options.h"
 #include "replication/partition_log.h"
 #include "replication/peer.h"
@@ -29,6 +30,10 @@ struct ShardContext {
   const topology::Partition& GetPartition(PartitionId id) const {
     return control->GetMap()->GetPartition(id);
   }
+
+  // Of the records that a copy gets at once during its catch-up. It applies them in one iteration
+  // of its loop, at about 60 MB/s, and the commits of its other partitions wait meanwhile.
+  size_t GetMaxBurstSize() const { return size_t{snapshot_pacer.is_busy() ? 64U : 2048U} << 10; }
 
   bool IsNodeDown(NodeId id) const;
 
@@ -86,6 +91,7 @@ struct ShardContext {
   size_t max_cached_size_per_copy = 0;
   int outgoing_snapshot_count = 0;
   SnapshotPacer snapshot_pacer;
+  CatchUpMonitor catch_up_monitor;
 };
 
 // The state of a copy that outlasts its roles as primary and replica.
@@ -98,6 +104,8 @@ struct CopyState {
   std::map<NodeId, MonotonicTime> grant_expiries;
   // A read of the rows has found a damaged block.
   bool is_corrupt = false;
+  // It has been a started primary since this boot began and since its last snapshot.
+  bool has_served = false;
 };
 
 inline rpc::Endpoint GetEndpoint(const topology::Copy& copy) {

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <utility>
 
 #include "base/check.h"
+#include "base/safeguards.h"
 #include "replication/copy_archive.h"
 #include "replication/open_replicated_log.h"
 #include "replication/timing.h"
@@ -43,7 +45,8 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
       aggregators_(environment, transport, control, [this] { ScheduleAdvance(); }),
       witnesses_(environment, transport, control,
                  [this](PartitionId id, bool is_first) { HandleWitnessAnswer(id, is_first); }),
-      log_catch_up_(&context_, [this] { return ListReadingStreams(); }),
+      log_catch_up_(&context_, [this] { return ListStreams(&ReplicaStream::IsReadingLog); }),
+      cache_warmer_(&context_, [this] { return ListStreams(&ReplicaStream::CanSendCachedRanges); }),
       checksums_(&context_, transport, [this](PartitionId id) { ReportCorruption(id); }),
       tick_timer_(environment.loop) {}
 
@@ -93,7 +96,13 @@ Status ShardReplicator::Open(const std::string& directory) {
 }
 
 Lsn ShardReplicator::Append(PartitionId partition, std::string_view batch) {
-  return GetStartedPrimary(partition).Append(batch, Urgency::kImmediate);
+  const Lsn lsn = GetStartedPrimary(partition).Append(batch, Urgency::kImmediate);
+  // With such rare polls, the group commit windows of both copies must overlap instead of adding
+  // up.
+  if (context_.environment.loop->GetPollInterval() > std::chrono::milliseconds(1)) {
+    peers_.SendQueuedSections();
+  }
+  return lsn;
 }
 
 Lsn ShardReplicator::AppendLazily(PartitionId partition, std::string_view batch) {
@@ -173,7 +182,8 @@ void ShardReplicator::HandleSection(Peer& peer, const Section& section) {
     if (copy->primary) copy->primary->HandleSection(peer, section);
   } else if (copy->replica) {
     copy->replica->HandleSection(peer, section);
-  } else if (!context_.options.safeguards.checks_epoch && section.kind == Section::Kind::kRecord) {
+  } else if (!IsSafeguardEnabled(Safeguard::kChecksEpoch) &&
+             section.kind == Section::Kind::kRecord) {
     peer.Send({Section::Kind::kAcknowledge, section.partition, section.session, section.position});
   }
 }
@@ -230,10 +240,12 @@ void ShardReplicator::HandleWitnessAnswer(PartitionId id, bool is_first_answer) 
 void ShardReplicator::HandleLogSynced() {
   ++progress_.sync_count;
   progress_.sync_duration += context_.GetTime() - sync_start_time_;
-  for (auto& [id, copy] : copies_) {
-    if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
-    if (copy.primary) copy.primary->HandleLogSynced();
-    if (copy.replica) copy.replica->AdvanceCommit();
+  for (const PartitionId id : log_writer_->written_partitions()) {
+    LocalCopy* copy = FindCopy(id);
+    if (copy == nullptr || !copy->state.log.UpdateDurableLsn(log_writer_->durable_frame()))
+      continue;
+    if (copy->primary) copy->primary->HandleLogSynced();
+    if (copy->replica) copy->replica->AdvanceCommit();
   }
   FinishCheckpoint();
 }
@@ -248,12 +260,17 @@ void ShardReplicator::HandleTick() {
   durable_frame_at_tick_ = durable_frame;
   last_frame_at_tick_ = log_writer_->GetLastFrame();
 
+  if (const auto damaged = context_.store->TakeDamagedPartition()) ReportCorruption(*damaged);
   context_.snapshot_pacer.HandleTick();
+  context_.catch_up_monitor.HandleTick();
   peers_.HandleTick();
   witnesses_.HandleTick();
   for (auto& [id, copy] : copies_) {
     if (copy.primary) copy.primary->HandleTick();
   }
+  log_writer_->set_is_only_copy(std::ranges::all_of(copies_, [](const auto& entry) {
+    return entry.second.primary && entry.second.primary->is_only_copy();
+  }));
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();
@@ -276,6 +293,7 @@ void ShardReplicator::Advance() {
     if (!copy.primary && !copy.replica) DeleteIfRemoved(copy);
   }
   log_catch_up_.Advance();
+  cache_warmer_.Advance();
   if (!request.changes().empty()) SubmitChanges(std::move(request));
 }
 
@@ -423,12 +441,13 @@ uint64_t ShardReplicator::GetRetainedLogSize() const {
   return size;
 }
 
-std::vector<ReplicaStream*> ShardReplicator::ListReadingStreams() const {
+std::vector<ReplicaStream*> ShardReplicator::ListStreams(bool (ReplicaStream::*predicate)()
+                                                             const) const {
   std::vector<ReplicaStream*> streams;
   for (const auto& [id, copy] : copies_) {
     if (!copy.primary) continue;
     for (const auto& stream : copy.primary->streams()) {
-      if (stream->GetReadOffset()) streams.push_back(stream.get());
+      if (std::invoke(predicate, stream)) streams.push_back(stream.get());
     }
   }
   return streams;

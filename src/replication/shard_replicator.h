@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "replication/cache_warmer.h"
 #include "replication/checksum_service.h"
 #include "replication/log_catch_up.h"
 #include "replication/primary.h"
@@ -33,6 +34,7 @@ class ShardReplicator final : public ReplicatedLog {
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
   void RunWhenWitnessed(PartitionId partition, Task task) override;
+  bool IsCatchUpTooSlow() const override { return context_.catch_up_monitor.IsTooSlow(); }
   void ReportCorruption(PartitionId partition) override;
 
  private:
@@ -84,7 +86,7 @@ class ShardReplicator final : public ReplicatedLog {
   void StartCheckpoint();
   void FinishCheckpoint();
   uint64_t GetRetainedLogSize() const;
-  std::vector<ReplicaStream*> ListReadingStreams() const;
+  std::vector<ReplicaStream*> ListStreams(bool (ReplicaStream::*predicate)() const) const;
   void FillStatus(topology::NodeStatus& status) const;
 
   rpc::Transport* transport_;
@@ -95,6 +97,7 @@ class ShardReplicator final : public ReplicatedLog {
   AggregatorPoller aggregators_;
   WitnessClient witnesses_;
   LogCatchUp log_catch_up_;
+  CacheWarmer cache_warmer_;
   ChecksumService checksums_;
   std::map<PartitionId, LocalCopy> copies_;
   absl::flat_hash_map<PartitionId, LocalCopy*> copy_index_;  // For look-ups only.

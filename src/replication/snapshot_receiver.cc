@@ -2,10 +2,18 @@
 
 #include <utility>
 
+#include "access/compression.h"
+#include "base/errors.h"
 #include "replication/copy_archive.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::replication {
+namespace {
+
+// With more waiting chunks, a worker with a low priority is what limits the snapshot.
+constexpr size_t kMaxBackgroundBacklogCount = 2;
+
+}  // namespace
 
 SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer,
                                    const Section& first_section, Task completion_handler)
@@ -24,6 +32,7 @@ SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer*
 }
 
 void SnapshotReceiver::DiscardCopy() {
+  copy_->has_served = false;
   // Recovery must never apply the old copy's records to the new one.
   context_->DiscardLog(copy_->log, [this] { StartLoader(); });
 }
@@ -32,7 +41,8 @@ bool SnapshotReceiver::HandleSection(const Section& section) {
   if (position_) return false;
   if (section.kind == Section::Kind::kArchive) return true;
   if (section.kind == Section::Kind::kSnapshotRows) {
-    pending_rows_.emplace_back(section.payload);
+    if (!access::IsPlausibleUncompressedSize(section.payload, section.position.lsn)) return false;
+    pending_rows_.push_back({section.position.lsn, std::string(section.payload)});
   } else {
     const auto add_entry = [this](const storage::Mutation& entry) {
       metadata_.emplace(entry.key, entry.value);
@@ -56,17 +66,26 @@ void SnapshotReceiver::StartLoader() {
   RunNextStep();
 }
 
+Status SnapshotReceiver::LoadChunk(const Chunk& chunk) {
+  std::string rows(chunk.size, '\0');
+  if (!access::Decompress(chunk.compressed_rows, rows))
+    return MakeError(errors::kCorruption, "a compressed batch of copied rows is malformed");
+  return loader_->AddRows(rows);
+}
+
 void SnapshotReceiver::RunNextStep() {
   if (is_cancelled_) return std::exchange(completion_handler_, nullptr)();
   is_busy_ = !pending_rows_.empty() || position_;
   if (!pending_rows_.empty()) {
     context_->blocking_tasks->Run(
-        [this, rows = std::move(pending_rows_.front())] { return loader_->AddRows(rows); },
+        [this, chunk = std::move(pending_rows_.front())] { return LoadChunk(chunk); },
         [this](const Status& status) {
           if (!context_->RequireSuccess(status)) return;
           peer_->Send({Section::Kind::kSnapshotCredit, copy_->log.id(), session_});
           RunNextStep();
-        });
+        },
+        pending_rows_.size() > kMaxBackgroundBacklogCount ? io::Runtime::Priority::kNormal
+                                                          : io::Runtime::Priority::kBackground);
     pending_rows_.pop_front();
   } else if (position_) {
     context_->blocking_tasks->Run([this] { return loader_->Finish(metadata_, *position_); },

@@ -29,6 +29,12 @@ class SnapshotReceiver {
   void Cancel();
 
  private:
+  struct Chunk {
+    uint64_t size = 0;
+    std::string compressed_rows;
+  };
+
+  Status LoadChunk(const Chunk& chunk);  // On a worker.
   void DiscardCopy();
   void StartLoader();
   void RunNextStep();
@@ -40,7 +46,7 @@ class SnapshotReceiver {
   const SessionId session_;
   Task completion_handler_;
   std::unique_ptr<storage::PartitionLoader> loader_;
-  std::deque<std::string> pending_rows_;
+  std::deque<Chunk> pending_rows_;
   storage::Metadata metadata_;
   std::optional<LogPosition> position_;  // Known once the end has arrived.
   bool is_busy_ = true;

@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "access/compression.h"
+
 namespace twinleaf::replication {
 namespace {
 
-constexpr int kInitialCreditCount = 4;
+constexpr size_t kMaxChunksInFlight = 4;
 constexpr uint64_t kEstimatePeriod = 16;  // In chunks.
 
 }  // namespace
@@ -19,7 +21,6 @@ SnapshotSender::SnapshotSender(ShardContext* context, const PartitionLog& log, P
       position_(log.committed()),
       failure_handler_(std::move(failure_handler)),
       scan_(std::make_shared<PartitionScan>(*context->store, log.id())),
-      credit_count_(kInitialCreditCount),
       pacing_timer_(context->environment.loop) {
   ++context_->outgoing_snapshot_count;
   ScheduleRead();
@@ -28,38 +29,53 @@ SnapshotSender::SnapshotSender(ShardContext* context, const PartitionLog& log, P
 SnapshotSender::~SnapshotSender() { --context_->outgoing_snapshot_count; }
 
 void SnapshotSender::HandleCredit() {
-  ++credit_count_;
+  if (read_times_.empty()) return;
+  const Duration round_trip = context_->GetTime() - read_times_.front();
+  read_times_.pop_front();
+  if (scan_ != nullptr) context_->snapshot_pacer.HandleRoundTrip(round_trip);
   ScheduleRead();
 }
 
 void SnapshotSender::ScheduleRead() {
-  if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
+  if (is_reading_ || read_times_.size() == kMaxChunksInFlight || scan_ == nullptr) return;
   is_reading_ = true;
   const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
   delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReadRows(); }) : ReadRows();
 }
 
 void SnapshotSender::ReadRows() {
-  const auto remaining_size = std::make_shared<uint64_t>(remaining_size_);
+  struct Chunk {
+    uint64_t remaining_size = 0;
+    std::string compressed_rows;
+  };
+  const auto chunk = std::make_shared<Chunk>(Chunk{remaining_size_});
+  read_times_.push_back(context_->GetTime());
   context_->blocking_tasks->Run(
-      [scan = scan_, remaining_size, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
+      [scan = scan_, chunk, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
         TL_RETURN_IF_ERROR(scan->ReadChunk());
-        if (is_estimate_due) *remaining_size = scan->EstimateRemainingSize();
+        access::AppendCompressed(scan->rows(), &chunk->compressed_rows);
+        if (is_estimate_due) chunk->remaining_size = scan->EstimateRemainingSize();
         return OkStatus();
       },
-      [sender = weak_factory_.GetPointer(), remaining_size](const Status& status) {
+      [sender = weak_factory_.GetPointer(), chunk](const Status& status) {
         if (!sender) return;
-        sender->remaining_size_ = *remaining_size;
-        sender->HandleRowsRead(status);
-      });
+        sender->remaining_size_ = chunk->remaining_size;
+        sender->HandleRowsRead(status, chunk->compressed_rows);
+      },
+      context_->snapshot_pacer.IsAtMinimumRate() ? io::Runtime::Priority::kNormal
+                                                 : io::Runtime::Priority::kBackground);
 }
 
-void SnapshotSender::HandleRowsRead(const Status& status) {
+void SnapshotSender::HandleRowsRead(const Status& status, std::string_view compressed_rows) {
   if (!status.ok()) return std::exchange(failure_handler_, nullptr)(status);
   is_reading_ = false;
   if (!scan_->rows().empty()) {
-    --credit_count_;
-    peer_->Send({Section::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
+    peer_->Send({Section::Kind::kSnapshotRows,
+                 partition_,
+                 session_,
+                 {0, scan_->rows().size()},
+                 0,
+                 compressed_rows});
   }
   if (scan_->is_finished()) {
     peer_->Send(

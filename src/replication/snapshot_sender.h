@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_REPLICATION_SNAPSHOT_SENDER_H_
 #define TWINLEAF_REPLICATION_SNAPSHOT_SENDER_H_
 
+#include <deque>
 #include <memory>
 
 #include "base/weak_pointer.h"
@@ -28,7 +29,7 @@ class SnapshotSender {
  private:
   void ScheduleRead();
   void ReadRows();
-  void HandleRowsRead(const Status& status);
+  void HandleRowsRead(const Status& status, std::string_view compressed_rows);
 
   ShardContext* context_;
   Peer* peer_;
@@ -36,8 +37,8 @@ class SnapshotSender {
   const SessionId session_;
   const LogPosition position_;
   StatusCallback failure_handler_;
-  std::shared_ptr<PartitionScan> scan_;  // Null after the end has been sent.
-  int credit_count_;
+  std::shared_ptr<PartitionScan> scan_;   // Null after the end has been sent.
+  std::deque<MonotonicTime> read_times_;  // Of the chunks that have not been credited.
   uint64_t chunk_count_ = 0;
   uint64_t remaining_size_ = 0;
   bool is_reading_ = false;

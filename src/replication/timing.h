@@ -40,6 +40,9 @@ inline constexpr Duration kEvidenceReportDelay = std::chrono::seconds(4);
 
 // A drained primary serves again if the master has not completed the move within this time.
 inline constexpr Duration kHandOverTimeout = std::chrono::seconds(1);
+// Applies while the master answers. It would complete the move later, and so end the transactions
+// that had begun since.
+inline constexpr Duration kSlowHandOverTimeout = std::chrono::seconds(3);
 inline constexpr Duration kMoveRetryDelay = std::chrono::seconds(2);
 
 }  // namespace twinleaf::replication

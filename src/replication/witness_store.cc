@@ -14,7 +14,7 @@ namespace {
 // entries as a varint, the entries, and zeros.
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxEntriesSize = io::kBlockSize - 14;
-// A turn appends this many bytes of changes.
+// A generation appends this many bytes of changes.
 constexpr uint64_t kTurnSize = 15 * io::kBlockSize;
 
 class BlockEncoder {
@@ -45,7 +45,7 @@ class BlockEncoder {
   std::string blocks_;
 };
 
-// Replaces the file at `path` atomically with `blocks`, and allocates the rest of a turn.
+// Replaces the file at `path` atomically with `blocks`, and allocates the rest of a generation.
 StatusOr<std::unique_ptr<io::File>> ReplaceFile(io::Disk& disk, const std::string& path,
                                                 const std::string& blocks) {
   const std::string temporary_path = path + ".tmp";
@@ -71,7 +71,7 @@ Status WitnessStore::Open(io::Disk& disk, const std::string& directory) {
   const std::string blocks = EncodeAllStates();
   TL_ASSIGN_OR_RETURN(files_[0], ReplaceFile(disk, paths[0], blocks));
   write_offset_ = blocks.size();
-  turn_end_offset_ = blocks.size() + kTurnSize;
+  generation_end_offset_ = blocks.size() + kTurnSize;
   return OkStatus();
 }
 
@@ -108,11 +108,11 @@ void WitnessStore::WriteChanges(io::EventLoop& loop, StatusCallback callback) {
   for (const PartitionId id : changed_partitions_) encoder.AddEntry({id, states_.at(id)});
   changed_partitions_.clear();
   std::string blocks = std::move(encoder).FinishBlocks();
-  if (write_offset_ + blocks.size() > turn_end_offset_) {
+  if (write_offset_ + blocks.size() > generation_end_offset_) {
     std::swap(files_[0], files_[1]);
     blocks = EncodeAllStates();
     write_offset_ = 0;
-    turn_end_offset_ = blocks.size() + kTurnSize;
+    generation_end_offset_ = blocks.size() + kTurnSize;
   }
   TL_CHECK(blocks.size() % io::kBlockSize == 0, "the size of the blocks is {}", blocks.size());
   files_[0]->WriteDurably(write_offset_, blocks, loop, std::move(callback));

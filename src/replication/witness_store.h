@@ -16,9 +16,9 @@ namespace twinleaf::replication {
 
 // A witness's states on disk. A commit is one durable write, normally of one block.
 //
-// Two files take turns. A turn writes all states at the start of the file and then appends changes,
-// so a torn write damages no block that is needed. States only increase, so recovery merges all
-// valid blocks in any order.
+// Two files alternate. A generation writes all states at the start of the file and then appends
+// changes, so a torn write damages no block that is needed. States only increase, so recovery
+// merges all valid blocks in any order.
 class WitnessStore {
  public:
   // Reads or creates the files in `directory`. Must succeed before any other call. Blocks.
@@ -39,7 +39,7 @@ class WitnessStore {
 
   std::array<std::unique_ptr<io::File>, 2> files_;  // The first takes the next changes.
   uint64_t write_offset_ = 0;
-  uint64_t turn_end_offset_ = 0;
+  uint64_t generation_end_offset_ = 0;
   absl::btree_map<PartitionId, WitnessState> states_;
   absl::btree_set<PartitionId> changed_partitions_;
 };

@@ -184,7 +184,7 @@ struct Expression {
     // `order_by`, `window`, `text`.
     kFunction,
     // `arguments`: the operand if `has_operand`, pairs of WHEN and THEN, then ELSE, which is a
-    // NULL literal if it was omitted.
+    // NULL literal unless `has_else`.
     kCase,
     kCast,        // One argument, `type`.
     kCollate,     // One argument, `name` in lower case.
@@ -201,6 +201,7 @@ struct Expression {
   bool is_distinct = false;
   bool is_all = false;
   bool has_operand = false;
+  bool has_else = false;
   uint16_t height = 1;  // Of the tree below this node, subqueries included.
   uint32_t parameter_index = 0;
   std::string text;

@@ -7,6 +7,9 @@
 namespace twinleaf::storage {
 namespace {
 
+constexpr size_t kMaxGrowingValueSize = size_t{1} << 20;
+constexpr size_t kLargeValueCapacity = size_t{128} << 20;
+
 void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
   switch (mutation.kind) {
     case Mutation::Kind::kPut:
@@ -14,6 +17,8 @@ void ApplyToMetadata(const Mutation& mutation, Metadata& metadata) {
       break;
     case Mutation::Kind::kAppend:
       if (const auto entry = metadata.find(mutation.key); entry != metadata.end()) {
+        // Growth would copy the value. Unused capacity is never touched, so it is not resident.
+        if (entry->second.size() > kMaxGrowingValueSize) entry->second.reserve(kLargeValueCapacity);
         entry->second.append(mutation.value);
       }
       break;
@@ -74,8 +79,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
   bool has_ingested = false;
   const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
     if (mutation.kind == Mutation::Kind::kMoveToRow) [[unlikely]] {
-      StageMutation(partition,
-                    {Mutation::Kind::kPut, mutation.value, state.metadata.at(mutation.key)});
+      StageLargeRow(partition, mutation.value, std::move(state.metadata.at(mutation.key)));
     }
     if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
     if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
@@ -95,7 +99,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     StageMutation(partition,
                   {Mutation::Kind::kPut, kStateKey, EncodeState(state.metadata, position)});
   }
-  return FinishRecord();
+  return WriteStagedMutations();
 }
 
 Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Mutation& mutation,
@@ -107,7 +111,8 @@ Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Muta
     return OkStatus();
   }
   if (state.ingestion_status == nullptr) {
-    state.ingestion_status = std::make_shared<Status>(MakeErrorFromText(kIngestionPending, ""));
+    state.ingestion_status =
+        std::make_shared<Status>(MakeErrorFromText(errors::kIngestionPending, ""));
     RunLoadStage(partition, *load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
                  [this, result = state.ingestion_status](const Status& status) {
                    if (!status.ok()) *result = status;

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/errors.h"
 #include "storage/row_store.h"
 #include "storage/write_batch.h"
 
@@ -39,10 +40,11 @@ class CheckpointingRowStore : public RowStore {
   // Adds `mutation` to the next atomic write. An empty range end means the end of the partition.
   // kIngest comes once the rows are ingested, so it only deletes the range.
   virtual void StageMutation(PartitionId partition, const Mutation& mutation) = 0;
+  // The same for a put whose value should not be copied.
+  virtual void StageLargeRow(PartitionId partition, std::string_view key, std::string&& value) {
+    StageMutation(partition, {Mutation::Kind::kPut, key, value});
+  }
   virtual Status WriteStagedMutations() = 0;
-  // Runs after the mutations of a record are staged. An engine may write them with later ones, if
-  // its readers see them meanwhile.
-  virtual Status FinishRecord() { return WriteStagedMutations(); }
   // Runs before the first record of a partition that starts empty.
   virtual void HandleNewPartition(PartitionId /*partition*/) {}
   // Writes the staged mutations, makes all writes durable, and runs `callback` on the loop.
@@ -59,7 +61,8 @@ class CheckpointingRowStore : public RowStore {
     LogPosition position;
     Metadata metadata;
     bool has_changed = false;
-    // Of the ingestion that the next record waits for: null, kIngestionPending, or its failure.
+    // Of the ingestion that the next record waits for: null, errors::kIngestionPending, or its
+    // failure.
     std::shared_ptr<Status> ingestion_status;
   };
 

@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,8 +31,10 @@ struct LogOptions {
 class LogWriter {
  public:
   enum class Urgency {
-    kImmediate,  // Written at the end of the loop iteration, or after the write in flight.
-    kLazy,       // Written with the next immediate record, or after 50 ms.
+    // Written at the end of the loop iteration, or after the write in flight. A busy loop first
+    // collects as many of these as its io::DelayAllowance permits, for up to 4 ms.
+    kImmediate,
+    kLazy,  // Written with the next immediate record, or after 50 ms.
   };
   using ChunkCallback = absl::AnyInvocable<void(StatusOr<LogChunk>)>;
 
@@ -49,6 +52,11 @@ class LogWriter {
   FrameNumber Append(const LogRecord& record, Urgency urgency);
 
   FrameNumber durable_frame() const { return durable_frame_; }
+  // Within the durability handler, the partitions that have records in durable_frame(), sorted.
+  std::span<const PartitionId> written_partitions() const { return written_partitions_; }
+
+  // States whether the shard commits through witnesses. That only affects when groups are written.
+  void set_is_only_copy(bool is_only_copy) { is_only_copy_ = is_only_copy; }
   // Returns the frame of the most recent record.
   FrameNumber GetLastFrame() const { return HasBufferedRecords() ? open_frame_ : open_frame_ - 1; }
 
@@ -91,6 +99,8 @@ class LogWriter {
 
   bool HasBufferedRecords() const { return buffer_.size() > kFrameHeaderSize; }
   const SegmentInfo* FindSegment(FrameNumber frame) const;
+  bool IsGroupFull() const;
+  MonotonicTime GetWindowEnd(Duration allowed_delay) const;
   void ScheduleWrite();
   void StartWrite();
   void HandleWritten(const Status& status, uint64_t end_offset);
@@ -119,10 +129,15 @@ class LogWriter {
   std::string buffer_;  // The frame `open_frame_`, which takes new records.
   FrameNumber open_frame_ = 1;
   FrameNumber durable_frame_ = 0;
+  std::vector<PartitionId> open_partitions_;  // Of the records in `buffer_`.
+  std::vector<PartitionId> written_partitions_;
+  bool is_only_copy_ = false;
   bool is_write_requested_ = false;
   bool is_writing_ = false;
   io::Timer lazy_timer_;
-  io::Timer window_timer_;  // Pending while a requested write waits for more records.
+  io::Timer window_timer_;        // Pending while a requested write waits for more records.
+  int awaited_record_count_ = 0;  // The records of the open frame that are not lazy.
+  int full_group_size_ = 0;       // That many end the wait.
   MonotonicTime write_start_time_;
   io::BlockingTasks blocking_tasks_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 
 #include "base/check.h"
 
@@ -53,6 +54,14 @@ size_t Page::Search(std::string_view key) const {
 
 template size_t Page::Search<false>(std::string_view key) const;
 template size_t Page::Search<true>(std::string_view key) const;
+
+size_t Page::EstimateLowerBound(std::string_view key) const {
+  const uint32_t head = GetHead(key);
+  const auto indexes = std::views::iota(uint16_t{0}, entry_count_);
+  return std::ranges::partition_point(indexes,
+                                      [&](size_t index) { return LoadSlot(index).head < head; }) -
+         indexes.begin();
+}
 
 void Page::SetState(size_t index, EntryState state) {
   Slot slot = LoadSlot(index);

@@ -49,6 +49,8 @@ class Page {
   size_t FindLowerBound(std::string_view key) const { return Search<false>(key); }
   // The same for the first entry after `key`.
   size_t FindUpperBound(std::string_view key) const { return Search<true>(key); }
+  // Returns an index at or before FindLowerBound(), and reads only the slots.
+  size_t EstimateLowerBound(std::string_view key) const;
 
   Entry GetEntry(size_t index) const {
     const Slot slot = LoadSlot(index);

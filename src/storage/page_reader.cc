@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <random>
 #include <utility>
 
 #include "base/bytes.h"
@@ -18,9 +17,6 @@ constexpr size_t kMaxBatchRowCount = 2048;
 constexpr size_t kMaxSourceBatchSize = 64 << 10;
 // What a scan reads, even beyond its range, while the tree has much room.
 constexpr size_t kReadAheadSize = Page::kCapacity * 3 / 4;
-// While the tree is full, it takes the rows of one short read in this many. Rows that are read
-// often still enter soon, and the many that are read once cost less and evict less.
-constexpr uint32_t kFullTreeAdmissionPeriod = 2;
 constexpr size_t kMaxShortScanSize = Page::kCapacity;
 
 template <typename Entries>
@@ -29,6 +25,13 @@ void DecodeEntries(std::string_view rows, Entries* entries) {
   for (ByteReader reader(rows); !reader.empty();) {
     entries->push_back({reader.ReadString(), reader.ReadString()});
   }
+}
+
+// Returns the key of the tree, in `buffer`.
+std::string_view WriteKey(const PartitionKey& key, char* buffer) {
+  const uint32_t prefix = __builtin_bswap32(key.partition);
+  std::memcpy(buffer, &prefix, kPartitionPrefixSize);
+  return {buffer, std::ranges::copy(key.key, buffer + kPartitionPrefixSize).out};
 }
 
 }  // namespace
@@ -48,9 +51,9 @@ class PageReader::PageCursor final : public BatchCursor {
         partition_(partition),
         direction_(direction),
         mode_(mode),
-        range_{EncodeRocksDbKey(partition, std::max<std::string_view>(
-                                               range.begin, CheckpointingRowStore::kFirstRowKey)),
-               EncodeRocksDbRangeEnd(partition, range.end)} {}
+        range_{EncodeStoreKey(partition, std::max<std::string_view>(
+                                             range.begin, CheckpointingRowStore::kFirstRowKey)),
+               EncodeStoreRangeEnd(partition, range.end)} {}
 
   std::span<const Entry> NextBatch() override {
     while (range_.begin < range_.end) {
@@ -75,18 +78,14 @@ class PageReader::PageCursor final : public BatchCursor {
  private:
   bool is_forward() const { return direction_ == ScanDirection::kForward; }
 
-  // Reads the next batch from RocksDB. Returns false after an error.
+  // Reads the next batch from the LSM tree. Returns false after an error.
   bool ReadSource(bool may_fill) {
     if (source_ == nullptr) {
-      const StatusOr<RocksDbReader*> database = reader_.GetSource();
-      if (!database.ok()) {
-        status_ = database.status();
-        return false;
-      }
+      const TreeReader tree = reader_.GetSource();
       const bool is_first_miss = !std::exchange(has_missed_, true);
-      if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(**database))
+      if (may_fill && is_first_miss && !reader_.pages_->IsHalfFull() && ReadAhead(tree))
         return true;
-      source_ = (*database)->ScanEncodedRange(range_, direction_, mode_);
+      source_ = tree.Scan(range_, direction_, mode_);
     }
     const bool is_cacheable = ReadRows(*source_, range_, source_row_limit_, kMaxSourceBatchSize);
     // An error matters only if the caller reads as far as it.
@@ -103,20 +102,20 @@ class PageReader::PageCursor final : public BatchCursor {
 
   bool AdmitFill() {
     if (source_size_ > kMaxShortScanSize) return reader_.AdmitLongScan(fill_.rows.size());
-    if (!is_admitted_) is_admitted_ = reader_.AdmitShortRead();
+    if (!is_admitted_) is_admitted_ = reader_.AdmitShortRead(range_.begin);
     return *is_admitted_;
   }
 
   // Reads one page of rows from the start of `range_`. Returns false if it gets none.
-  bool ReadAhead(RocksDbReader& database) {
+  bool ReadAhead(const TreeReader& tree) {
     KeyRange range = range_;
     if (is_forward()) {
-      range.end = EncodeRocksDbRangeEnd(partition_, "");
+      range.end = EncodeStoreRangeEnd(partition_, "");
     } else {
-      range.begin = EncodeRocksDbKey(partition_, CheckpointingRowStore::kFirstRowKey);
+      range.begin = EncodeStoreKey(partition_, CheckpointingRowStore::kFirstRowKey);
     }
     const std::unique_ptr<Cursor> cursor =
-        database.ScanEncodedRange(range, direction_, mode_, /*is_speculative=*/true);
+        tree.Scan(range, direction_, mode_, /*is_speculative=*/true);
     const bool is_cacheable = ReadRows(*cursor, range, kMaxBatchRowCount, kReadAheadSize);
     if (fill_.range.begin >= fill_.range.end) return false;
     if (is_cacheable) reader_.OfferFill(fill_);
@@ -173,7 +172,7 @@ class PageReader::PageCursor final : public BatchCursor {
   const PartitionId partition_;
   const ScanDirection direction_;
   const ReadMode mode_;
-  KeyRange range_;  // The RocksDB keys that are left. It is empty if `end` is.
+  KeyRange range_;  // The store keys that are left. It is empty if `end` is.
   PageTree::Batch batch_;
   size_t page_row_limit_ = kFirstBatchRowCount;
   // Positioned at the start of `range_`, or null.
@@ -181,7 +180,7 @@ class PageReader::PageCursor final : public BatchCursor {
   size_t source_row_limit_ = kFirstBatchRowCount;
   PageFill fill_;
   bool has_missed_ = false;          // Since the last cached page.
-  size_t source_size_ = 0;           // Of all rows from RocksDB.
+  size_t source_size_ = 0;           // Of all rows from the LSM tree.
   std::optional<bool> is_admitted_;  // As a short read.
 };
 
@@ -193,20 +192,27 @@ std::unique_ptr<Cursor> PageReader::Scan(PartitionId partition, const KeyRange& 
 StatusOr<bool> PageReader::Get(PartitionId partition, std::string_view key, ReadMode mode,
                                std::string* value) {
   absl::FixedArray<char> buffer(kPartitionPrefixSize + key.size());
-  const uint32_t prefix = __builtin_bswap32(partition);
-  std::memcpy(buffer.data(), &prefix, kPartitionPrefixSize);
-  std::ranges::copy(key, buffer.data() + kPartitionPrefixSize);
-  const std::string_view encoded_key(buffer.data(), buffer.size());
+  const std::string_view encoded_key = WriteKey({partition, key}, buffer.data());
   bool exists = false;
   const PageTree::Lookup lookup = pages_->Get(encoded_key, GetVersion(), &exists, value);
   if (lookup == PageTree::Lookup::kHit) return exists;
-  TL_ASSIGN_OR_RETURN(RocksDbReader* const source, GetSource());
-  TL_ASSIGN_OR_RETURN(exists, source->GetEncodedKey(encoded_key, mode, value));
+  TL_ASSIGN_OR_RETURN(exists, GetSource().Get(encoded_key, mode, value));
   if (exists && lookup == PageTree::Lookup::kNotCached &&
-      PageTree::IsCacheable({encoded_key, *value}) && AdmitShortRead()) {
+      PageTree::IsCacheable({encoded_key, *value}) && AdmitShortRead(encoded_key)) {
     OfferRow(partition, {encoded_key, *value});
   }
   return exists;
+}
+
+void PageReader::PrefetchRows(std::span<const PartitionKey> keys, size_t row_count) {
+  size_t total_size = 0;
+  for (const PartitionKey& key : keys) total_size += kPartitionPrefixSize + key.key.size();
+  absl::FixedArray<char, 1024> buffer(total_size);
+  absl::FixedArray<std::string_view> encoded_keys(keys.size());
+  for (size_t i = 0, offset = 0; i < keys.size(); offset += encoded_keys[i++].size()) {
+    encoded_keys[i] = WriteKey(keys[i], buffer.data() + offset);
+  }
+  pages_->PrefetchRows(encoded_keys, row_count);
 }
 
 void PageReader::OfferRow(PartitionId partition, const Cursor::Entry& row) {
@@ -214,11 +220,6 @@ void PageReader::OfferRow(PartitionId partition, const Cursor::Entry& row) {
   ByteWriter(&fill.rows).WriteString(row.key);
   ByteWriter(&fill.rows).WriteString(row.value);
   OfferFill(fill);
-}
-
-bool PageReader::AdmitShortRead() const {
-  static thread_local std::minstd_rand random;
-  return !pages_->IsFull() || random() % kFullTreeAdmissionPeriod == 0;
 }
 
 }  // namespace twinleaf::storage

@@ -1,11 +1,13 @@
 #include "storage/page_tree.h"
 
 #include <absl/base/dynamic_annotations.h>
+#include <absl/container/fixed_array.h>
 
 #include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -14,23 +16,19 @@ using FrameId = uint32_t;
 
 constexpr size_t kFrameSize = 4096;
 constexpr size_t kMinFrameCount = 64;
-constexpr size_t kCacheLineSize = 64;
 // The header, the fence keys and the slots of a typical page.
 constexpr size_t kSearchedSize = 8 * kCacheLineSize;
 // A batch of this many rows belongs to a scan that will probably need the next page too.
 constexpr size_t kMinLongBatchRowCount = 64;
+// From batches of this many rows on, a scan does not count as a use of them. It reads them from
+// the files at a hundredth of the cost of a lookup.
+constexpr size_t kMinUncountedBatchRowCount = 2048;
 // Bounds the duration of an eviction when all pages are in use.
 constexpr size_t kMaxClockStepCount = 64;
 // Leaves room, so that the next insertion does not split the page again.
 constexpr size_t kMaxMergedSize = Page::kCapacity * 15 / 16;
 constexpr int kMaxReadAttemptCount = 3;
 constexpr uint8_t kFreeLevel = UINT8_MAX;
-
-void Prefetch(const void* address, size_t size) {
-  for (size_t offset = 0; offset < size; offset += kCacheLineSize) {
-    __builtin_prefetch(static_cast<const char*>(address) + offset);
-  }
-}
 
 // Returns whether a scan from `key` in `direction` starts before the end of `page`.
 bool StartsBeforeEnd(const Page& page, std::string_view key, ScanDirection direction) {
@@ -42,6 +40,9 @@ bool StartsInPage(const Page& page, std::string_view key, ScanDirection directio
          StartsBeforeEnd(page, key, direction);
 }
 
+// The last byte of the partition id, in which the keys of one group differ.
+uint8_t GetHintIndex(std::string_view key) { return key.size() > 3 ? key[3] : 0; }
+
 // Returns the end of the interval around `key` that no child of `parent` holds.
 std::string_view FindGapEnd(const Page& parent, std::string_view key) {
   const size_t index = parent.FindUpperBound(key);
@@ -52,8 +53,7 @@ std::string_view FindGapEnd(const Page& parent, std::string_view key) {
 
 // An entry of a page above level 0 has the `begin` key of a child and its FrameId.
 struct alignas(kFrameSize) PageTree::Frame {
-  std::atomic<uint32_t> sequence;   // Odd during a change.
-  std::atomic<bool> is_referenced;  // By a long scan, which does not count the uses of entries.
+  std::atomic<uint32_t> sequence;  // Odd during a change.
   Version version;
   Page page;
 };
@@ -108,11 +108,21 @@ PageTree::Frame& PageTree::FindFrame(std::string_view key, uint8_t level,
                                                               : frame->page.FindLowerBound(key);
     if (index == 0) break;
     Frame& child = GetChild(frame->page, index - 1);
-    Prefetch(&child, frame_level > 1 ? 2 * kSearchedSize : kSearchedSize);
+    PrefetchMemory(&child, frame_level > 1 ? 2 * kSearchedSize : kSearchedSize);
     if (!StartsBeforeEnd(child.page, key, direction)) break;
     frame = &child;
   }
   return *frame;
+}
+
+PageTree::Frame& PageTree::FindRowFrame(std::string_view key, ScanDirection direction) const {
+  std::atomic<FrameId>& hint = frame_hints_[GetHintIndex(key)];
+  if (const FrameId id = hint.load(std::memory_order_relaxed); id != 0) {
+    Frame& frame = frames_[id];
+    if (frame.page.level() == 0 && StartsInPage(frame.page, key, direction)) return frame;
+    hint.store(0, std::memory_order_relaxed);
+  }
+  return FindFrame(key, 0, direction);
 }
 
 PageTree::Frame& PageTree::FindParent(const Frame& child) const {
@@ -122,10 +132,10 @@ PageTree::Frame& PageTree::FindParent(const Frame& child) const {
 // `read` must tolerate a page that changes, and its results count only if this returns kHit.
 template <typename Reader>
 PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection direction, Version version,
-                                    bool is_long_scan, Reader read) const {
+                                    bool counts_uses, Reader read) const {
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-    Frame& frame = FindFrame(key, 0, direction);
+    Frame& frame = FindRowFrame(key, direction);
     const uint32_t sequence = frame.sequence.load(std::memory_order_acquire);
     Lookup lookup = Lookup::kNotCached;
     if (frame.page.level() == 0 && StartsInPage(frame.page, key, direction)) {
@@ -138,11 +148,8 @@ PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection directio
     if (lookup != Lookup::kHit) return lookup;
     std::atomic_thread_fence(std::memory_order_acquire);
     if (sequence % 2 != 0 || frame.sequence.load(std::memory_order_relaxed) != sequence) continue;
-    if (is_long_scan) {
-      if (!frame.is_referenced.load(std::memory_order_relaxed)) {
-        frame.is_referenced.store(true, std::memory_order_relaxed);
-      }
-    } else if (std::this_thread::get_id() == writer_thread_.load(std::memory_order_relaxed)) {
+    if (counts_uses &&
+        std::this_thread::get_id() == writer_thread_.load(std::memory_order_relaxed)) {
       for (size_t index = answer.first_index; index < answer.end_index; ++index) {
         Page::EntryState state = frame.page.GetState(index);
         if (state.use_count++ < Page::kMaxUseCount) frame.page.SetState(index, state);
@@ -156,8 +163,8 @@ PageTree::Lookup PageTree::ReadPage(std::string_view key, ScanDirection directio
 PageTree::Lookup PageTree::Get(std::string_view key, Version version, bool* exists,
                                std::string* value) const {
   row_page::FixedString<Page::kMaxValueSize> found_value;
-  const Lookup lookup = ReadPage(
-      key, ScanDirection::kForward, version, /*is_long_scan=*/false, [&](const Page& page) {
+  const Lookup lookup =
+      ReadPage(key, ScanDirection::kForward, version, /*counts_uses=*/true, [&](const Page& page) {
         std::optional<std::string_view> row_value;
         const row_page::Answer answer = row_page::FindRow(page, key, &row_value);
         *exists = row_value.has_value();
@@ -173,8 +180,8 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
   const bool is_forward = direction == ScanDirection::kForward;
   std::string& position = is_forward ? range->begin : range->end;
   row_page::Key next_position;
-  const bool is_long_scan = max_row_count >= kMinLongBatchRowCount;
-  const Lookup lookup = ReadPage(position, direction, version, is_long_scan, [&](const Page& page) {
+  const bool counts_uses = max_row_count < kMinUncountedBatchRowCount;
+  const Lookup lookup = ReadPage(position, direction, version, counts_uses, [&](const Page& page) {
     return row_page::ReadRows(page, *range, direction, max_row_count, batch, &next_position);
   });
   if (lookup != Lookup::kHit) return lookup;
@@ -183,26 +190,62 @@ PageTree::Lookup PageTree::ReadBatch(KeyRange* range, ScanDirection direction, V
     return lookup;
   }
   position.assign(next_position.view());
-  if (is_long_scan) {
+  if (max_row_count >= kMinLongBatchRowCount) {
     ABSL_ANNOTATE_IGNORE_READS_BEGIN();
-    Prefetch(&FindFrame(position, 0, direction), kFrameSize);
+    PrefetchMemory(&FindFrame(position, 0, direction), kFrameSize);
     ABSL_ANNOTATE_IGNORE_READS_END();
   }
   return lookup;
 }
 
-void PageTree::Fill(const KeyRange& range, std::span<const Entry> rows, Version version) {
-  FillRange(range.begin, range.end, rows, version);
+void PageTree::PrefetchRows(std::span<const std::string_view> keys, size_t row_count) const {
+  struct Search {
+    const Frame* frame;
+    size_t end_index;
+  };
+  absl::FixedArray<Search> searches(keys.size(), {frames_, 0});
+  ABSL_ANNOTATE_IGNORE_READS_BEGIN();
+  // A key that is not cached may lead to a wrong page, which costs only time.
+  for (uint8_t level = frames_->page.level(); level > 0; --level) {
+    for (size_t i = 0; i < keys.size(); ++i) {
+      auto& [frame, end_index] = searches[i];
+      end_index = frame->page.FindUpperBound(keys[i]);
+      if (end_index > 0) __builtin_prefetch(frame->page.GetEntry(end_index - 1).value.data());
+    }
+    for (auto& [frame, end_index] : searches) {
+      if (end_index == 0) continue;
+      frame = &GetChild(frame->page, end_index - 1);
+      PrefetchMemory(frame, level > 1 ? 2 * kSearchedSize : kSearchedSize);
+    }
+  }
+  for (size_t i = 0; i < keys.size(); ++i) {
+    const Page& page = searches[i].frame->page;
+    frame_hints_[GetHintIndex(keys[i])].store(searches[i].frame - frames_,
+                                              std::memory_order_relaxed);
+    const size_t first_index = page.EstimateLowerBound(keys[i]);
+    const size_t end_index = std::min(first_index + row_count, page.entry_count());
+    for (size_t index = first_index; index < end_index; ++index) {
+      const Entry entry = page.GetEntry(index);
+      PrefetchMemory(entry.key.data(), std::min(Page::GetEntrySize(entry), kSearchedSize));
+      __builtin_prefetch(entry.value.end());
+    }
+  }
+  ABSL_ANNOTATE_IGNORE_READS_END();
+}
+
+void PageTree::Fill(const KeyRange& range, std::span<const Entry> rows, Version version,
+                    uint8_t use_count) {
+  FillRange(range.begin, range.end, rows, version, use_count);
 }
 
 void PageTree::FillRow(const Entry& row, Version version) {
   row_page::Key end;
   end.AssignSuccessor(row.key);
-  FillRange(row.key, end.view(), {&row, 1}, version);
+  FillRange(row.key, end.view(), {&row, 1}, version, /*use_count=*/0);
 }
 
 void PageTree::FillRange(std::string_view begin, std::string_view end, std::span<const Entry> rows,
-                         Version version) {
+                         Version version, uint8_t use_count) {
   writer_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   for (row_page::Key position(begin); position.view() < end;) {
     ReserveFrames();
@@ -212,7 +255,7 @@ void PageTree::FillRange(std::string_view begin, std::string_view end, std::span
     {
       const WriteGuard guard(frame);
       frame.version = std::max(frame.version, version);
-      has_room = row_page::FillRange(frame.page, &position, end, &rows);
+      has_room = row_page::FillRange(frame.page, &position, end, &rows, use_count);
       if (!has_room && frame.page.entry_count() == 1) frame.page.Erase(0, 1);
     }
     if (!has_room && frame.page.entry_count() > 1) {
@@ -220,6 +263,15 @@ void PageTree::FillRange(std::string_view begin, std::string_view end, std::span
     } else if (&frame != &found) {
       MergeWithSiblings(frame);
     }
+  }
+}
+
+void PageTree::EncodeCachedRanges(KeyRange* range, size_t max_size, uint8_t min_use_count,
+                                  std::string* output) const {
+  for (size_t size = 0; size < max_size && range->begin < range->end; size += kFrameSize) {
+    const Page& page = FindFrame(range->begin).page;
+    if (page.level() == 0) row_page::EncodeCachedRanges(page, *range, min_use_count, output);
+    range->begin = page.level() == 0 ? page.end() : FindGapEnd(page, range->begin);
   }
 }
 
@@ -399,9 +451,6 @@ bool PageTree::MergeChildren(Frame& parent, size_t left_index) {
     if (!row_page::MergePages(left.page, right.page, kMaxMergedSize)) return false;
     left.version = std::max(left.version, right.version);
   }
-  if (right.is_referenced.load(std::memory_order_relaxed)) {
-    left.is_referenced.store(true, std::memory_order_relaxed);
-  }
   const WriteGuard guard(parent);
   parent.page.Erase(left_index + 1, left_index + 2);
   FreeFrame(right);
@@ -429,7 +478,6 @@ bool PageTree::ReserveFrames() {
     Frame& frame = frames_[clock_hand_];
     if (frame.page.level() != 0) continue;
     const bool is_forced = step_count++ % kMaxClockStepCount == 0;
-    if (frame.is_referenced.exchange(false, std::memory_order_relaxed) && !is_forced) continue;
     {
       const WriteGuard guard(frame);
       row_page::AgeEntries(frame.page);
@@ -448,7 +496,6 @@ PageTree::Frame& PageTree::AllocateFrame() {
   }
   Frame& frame = frames_[free_frame_ids_.back()];
   free_frame_ids_.pop_back();
-  frame.is_referenced.store(false, std::memory_order_relaxed);
   return frame;
 }
 

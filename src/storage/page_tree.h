@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_STORAGE_PAGE_TREE_H_
 #define TWINLEAF_STORAGE_PAGE_TREE_H_
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -66,6 +67,10 @@ class PageTree {
   Lookup ReadBatch(KeyRange* range, ScanDirection direction, Version version, size_t max_row_count,
                    Batch* batch) const;
 
+  // Group prefetching: searches all `keys` one level at a time, so that their cache misses overlap,
+  // and prefetches `row_count` entries from each.
+  void PrefetchRows(std::span<const std::string_view> keys, size_t row_count) const;
+
   // Returns whether a new page would evict another one.
   bool IsFull() const;
   bool IsHalfFull() const;
@@ -73,9 +78,15 @@ class PageTree {
 
   // Caches `range`. `rows` are all of its rows at `version` and
   // since, in key order, and are cacheable. The bounds have at most Page::kMaxKeySize bytes.
-  void Fill(const KeyRange& range, std::span<const Entry> rows, Version version);
+  void Fill(const KeyRange& range, std::span<const Entry> rows, Version version,
+            uint8_t use_count = 0);
   // The same for the key of one row.
   void FillRow(const Entry& row, Version version);
+
+  // Applies row_page::EncodeCachedRanges() to the first pages of `*range`, of `max_size` bytes
+  // together, and removes their keys from `*range`. Only on the thread that changes the tree.
+  void EncodeCachedRanges(KeyRange* range, size_t max_size, uint8_t min_use_count,
+                          std::string* output) const;
 
   // These change the pages that they concern, if any. No `value` means a deletion.
   void Update(std::string_view key, std::optional<std::string_view> value, Version version);
@@ -91,16 +102,18 @@ class PageTree {
   Frame& FindFrame(std::string_view key, uint8_t level = 0,
                    ScanDirection direction = ScanDirection::kForward) const;
   Frame& GetChild(const Page& parent, size_t index) const;
+  // Like FindFrame() for level 0, but tries `frame_hints_` first.
+  Frame& FindRowFrame(std::string_view key, ScanDirection direction) const;
   Frame& FindParent(const Frame& child) const;
   template <typename Reader>
-  Lookup ReadPage(std::string_view key, ScanDirection direction, Version version, bool is_long_scan,
+  Lookup ReadPage(std::string_view key, ScanDirection direction, Version version, bool counts_uses,
                   Reader read) const;
   // Calls `visit(frame)`, which may remove it, for each page of rows that overlaps `range`.
   template <typename Visitor>
   void VisitPages(const KeyRange& range, Visitor visit);
 
   void FillRange(std::string_view begin, std::string_view end, std::span<const Entry> rows,
-                 Version version);
+                 Version version, uint8_t use_count);
   // Adds an empty page for the keys around `key` that no page below `ancestor` holds.
   Frame& AddPage(const Page& ancestor, std::string_view key);
   void DeleteRow(Frame& frame, std::string_view key, Version version);
@@ -127,6 +140,8 @@ class PageTree {
   size_t clock_hand_ = 0;
   // Only the reads of this thread change use counts.
   std::atomic<std::thread::id> writer_thread_;
+  // By GetHintIndex(), the frame that PrefetchRows() has found, or zero.
+  mutable std::array<std::atomic<uint32_t>, 256> frame_hints_{};
 };
 
 }  // namespace twinleaf::storage

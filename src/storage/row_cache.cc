@@ -3,46 +3,72 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/checkpointing_row_store.h"
+
 namespace twinleaf::storage {
 namespace {
 
 // Long scans replace at most the tree's capacity in this period, and a tenth of it at once. Pages
 // that are read more often than that stay.
 constexpr Duration kScanReplacementPeriod = std::chrono::seconds(600);
-// Shares of the tree's capacity, with upper bounds.
-constexpr size_t kPostedFillShare = 16;
-constexpr size_t kMaxPostedFillSize = 2 << 20;
+// The filter then remembers about as many keys as the tree has rows.
+constexpr size_t kAdmissionFilterShare = 32;
+// The loop installs all posted fills in one iteration, at up to 30 ms per MiB of new pages.
+constexpr size_t kMaxPostedFillSize = 64 << 10;
+// A share of the tree's capacity, with an upper bound.
 constexpr size_t kRecentWriteShare = 32;
 constexpr size_t kMaxRecentWriteSize = 8 << 20;
-// A fill with more changed keys is dropped, because each one takes a read of RocksDB on the loop.
+// A fill with more changed keys is dropped, because each one takes a lookup on the loop.
 constexpr size_t kMaxRepeatedWriteCount = 64;
+
+// Turns the store keys of one partition into row keys.
+class RowKeyCursor final : public Cursor {
+ public:
+  explicit RowKeyCursor(std::unique_ptr<Cursor> source) : source_(std::move(source)) {}
+
+  bool Next() override {
+    if (!source_->Next()) {
+      status_ = source_->status();
+      return false;
+    }
+    key_ = source_->key().substr(kPartitionPrefixSize);
+    value_ = source_->value();
+    return true;
+  }
+
+ private:
+  const std::unique_ptr<Cursor> source_;
+};
 
 }  // namespace
 
 class RowCache::Snapshot final : public PageReader {
  public:
-  Snapshot(RowCache* cache, Status write_status)
+  explicit Snapshot(RowCache* cache)
       : PageReader(&cache->pages_),
         cache_(*cache),
         cache_reference_(cache->self_),
         version_(cache->version_++),
-        write_status_(std::move(write_status)),
-        source_(cache->database_, cache->database_->GetSnapshot()) {}
+        source_(cache->tree_.CreateSnapshot()) {}
+
+  std::unique_ptr<Cursor> ScanStoredRows(PartitionId partition) override {
+    const KeyRange range{EncodeStoreKey(partition, CheckpointingRowStore::kFirstRowKey),
+                         EncodeStoreRangeEnd(partition, "")};
+    return std::make_unique<RowKeyCursor>(
+        GetSource().Scan(range, ScanDirection::kForward, ReadMode::kBlocking));
+  }
 
  private:
   PageTree::Version GetVersion() const override { return version_; }
 
-  StatusOr<RocksDbReader*> GetSource() override {
-    TL_RETURN_IF_ERROR(write_status_);
-    return &source_;
-  }
+  TreeReader GetSource() override { return source_; }
 
   bool AdmitLongScan(size_t size) override { return cache_.AdmitLongScan(size); }
+  bool AdmitShortRead(std::string_view key) override { return cache_.AdmitShortRead(key); }
 
   void OfferFill(const PageFill& fill) override {
     const size_t size = sizeof(fill) + fill.rows.size();
-    if (cache_.posted_fill_size_ >
-        std::min(cache_.pages_.capacity() / kPostedFillShare, kMaxPostedFillSize)) {
+    if (cache_.posted_fill_size_ > kMaxPostedFillSize) {
       return;
     }
     cache_.posted_fill_size_ += size;
@@ -57,28 +83,23 @@ class RowCache::Snapshot final : public PageReader {
   RowCache& cache_;
   const std::shared_ptr<RowCache*> cache_reference_;
   const PageTree::Version version_;
-  const Status write_status_;
-  RocksDbReader source_;
+  const TreeReader source_;
 };
 
-RowCache::RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-                   const io::Environment& environment, size_t capacity)
+RowCache::RowCache(LsmTree* tree, const io::Environment& environment, size_t capacity)
     : PageReader(&pages_),
-      database_(database),
-      source_(database, nullptr),
-      write_mutations_(std::move(write_mutations)),
+      tree_(*tree),
       environment_(environment),
-      pages_(capacity, environment.workers),
+      admission_filter_(capacity / kAdmissionFilterShare),
+      pages_(capacity - capacity / kAdmissionFilterShare, environment.workers),
       scan_admission_time_(MonotonicTime::min()) {}
 
-std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
-  return std::make_shared<Snapshot>(this, write_mutations_());
-}
+std::shared_ptr<RowReader> RowCache::CreateSnapshot() { return std::make_shared<Snapshot>(this); }
 
 void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
                               std::string_view encoded_key) {
   if (mutation.kind >= Mutation::Kind::kDeleteRange) {
-    pages_.DeleteRange({std::string(encoded_key), EncodeRocksDbRangeEnd(partition, mutation.value)},
+    pages_.DeleteRange({std::string(encoded_key), EncodeStoreRangeEnd(partition, mutation.value)},
                        version_);
     ForgetRecentWrites();
     return;
@@ -94,9 +115,24 @@ void RowCache::InvalidatePartition(PartitionId partition) {
   ForgetRecentWrites();
 }
 
-StatusOr<RocksDbReader*> RowCache::GetSource() {
-  TL_RETURN_IF_ERROR(write_mutations_());
-  return &source_;
+std::string RowCache::ExportRanges(PartitionId partition, int min_hit_count,
+                                   std::string* position) {
+  KeyRange range = GetPartitionKeyRange(partition);
+  if (!position->empty()) range.begin = std::move(*position);
+  std::string ranges;
+  pages_.EncodeCachedRanges(&range, kExportStepSize, min_hit_count, &ranges);
+  *position = range.begin < range.end ? std::move(range.begin) : "";
+  return ranges;
+}
+
+void RowCache::ImportRanges(PartitionId partition, std::string_view ranges) {
+  PageFill fill{partition};
+  for (ByteReader reader(ranges); !reader.empty();) {
+    fill.range.begin = reader.ReadString();
+    fill.range.end = reader.ReadString();
+    fill.rows = reader.ReadString();
+    if (reader.ok()) pages_.Fill(fill.range, fill.DecodeRows(), version_, /*use_count=*/1);
+  }
 }
 
 bool RowCache::AdmitLongScan(size_t size) {
@@ -112,6 +148,7 @@ bool RowCache::AdmitLongScan(size_t size) {
 }
 
 void RowCache::OfferFill(const PageFill& fill) {
+  filled_size_ += fill.range.begin.size() + fill.range.end.size() + fill.rows.size();
   pages_.Fill(fill.range, fill.DecodeRows(), version_);
 }
 
@@ -126,13 +163,11 @@ void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snaps
     if (changed_keys.size() == kMaxRepeatedWriteCount) return;
     changed_keys.push_back(write->encoded_key);
   }
-  if (!changed_keys.empty() && !write_mutations_().ok()) return;
   // No snapshot has `version_` yet, so none sees the pages before their repair.
   pages_.Fill(fill.range, fill.DecodeRows(), changed_keys.empty() ? snapshot_version : version_);
   std::string value;
   for (const std::string_view key : changed_keys) {
-    const StatusOr<bool> exists =
-        source_.Get(fill.partition, key.substr(kPartitionPrefixSize), ReadMode::kCacheOnly, &value);
+    const StatusOr<bool> exists = GetSource().Get(key, ReadMode::kCacheOnly, &value);
     if (!exists.ok()) {
       pages_.Evict(fill.range);
       return;

@@ -2,7 +2,6 @@
 #define TWINLEAF_STORAGE_ROW_CACHE_H_
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/any_invocable.h>
 
 #include <atomic>
 #include <cstddef>
@@ -13,20 +12,21 @@
 #include <vector>
 
 #include "io/environment.h"
+#include "storage/admission_filter.h"
+#include "storage/lsm/lsm_tree.h"
 #include "storage/page_reader.h"
+#include "storage/transferable_cache.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::storage {
 
-// Reads the latest rows of a RocksDB database, and snapshots of them, through a write-through
+// Reads the latest rows of an LsmTree, and snapshots of them, through a write-through
 // PageTree. It has the rows and ranges that were read, and the partitions that began empty here.
 // Used on the loop of its environment.
-class RowCache final : public PageReader {
+class RowCache final : public PageReader, public TransferableCache {
  public:
-  // The owner reports every mutation of `database`, and may write it later: `write_mutations` must
-  // write all that have been reported.
-  RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
-           const io::Environment& environment, size_t capacity);
+  // The owner reports every mutation of `tree`.
+  RowCache(LsmTree* tree, const io::Environment& environment, size_t capacity);
   RowCache(const RowCache&) = delete;
   RowCache& operator=(const RowCache&) = delete;
   ~RowCache() override { *self_ = nullptr; }
@@ -34,12 +34,17 @@ class RowCache final : public PageReader {
   // See RowStore::CreateSnapshot().
   std::shared_ptr<RowReader> CreateSnapshot();
 
-  // `encoded_key` is the RocksDB key of `mutation.key`.
+  // `encoded_key` is the store key of `mutation.key`.
   void HandleMutation(PartitionId partition, const Mutation& mutation,
                       std::string_view encoded_key);
 
   // Forgets the rows of `partition`, which have changed without mutations.
   void InvalidatePartition(PartitionId partition);
+
+  uint64_t GetFilledSize() const override { return filled_size_; }
+  std::string ExportRanges(PartitionId partition, int min_hit_count,
+                           std::string* position) override;
+  void ImportRanges(PartitionId partition, std::string_view ranges) override;
 
  private:
   class Snapshot;
@@ -50,10 +55,15 @@ class RowCache final : public PageReader {
   };
 
   PageTree::Version GetVersion() const override { return version_; }
-  StatusOr<RocksDbReader*> GetSource() override;
-  bool AdmitLongScan(size_t size) override;  // Thread-safe.
+  TreeReader GetSource() override { return tree_.GetLatestReader(); }
+  // These two are thread-safe.
+  bool AdmitLongScan(size_t size) override;
+  bool AdmitShortRead(std::string_view key) override {
+    return !pages_.IsFull() || admission_filter_.AdmitKey(key);
+  }
   void OfferFill(const PageFill& fill) override;
   void OfferRow(PartitionId /*partition*/, const Cursor::Entry& row) override {
+    filled_size_ += Page::GetEntrySize(row);
     pages_.FillRow(row, version_);
   }
 
@@ -62,12 +72,12 @@ class RowCache final : public PageReader {
   void RecordWrite(PartitionId partition, std::string_view encoded_key);
   void ForgetRecentWrites();
 
-  rocksdb::DB* const database_;
-  RocksDbReader source_;
-  absl::AnyInvocable<Status()> write_mutations_;
+  LsmTree& tree_;
   const io::Environment environment_;
 
+  AdmissionFilter admission_filter_;
   PageTree pages_;
+  uint64_t filled_size_ = 0;  // By the reads on the loop.
   // Of the next write, and of the next snapshot, which increments it.
   PageTree::Version version_ = 1;
   // Shared with each snapshot and with the fills that snapshots have posted.

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/check.h"
 
 namespace twinleaf::storage::row_page {
@@ -12,7 +13,6 @@ namespace {
 using Entry = Page::Entry;
 using State = Page::EntryState;
 
-constexpr State kBeginMarker{.is_marker = true, .is_gap_cached = true};
 constexpr State kEndMarker{.is_marker = true};
 
 // Returns the indexes that delimit the entries from `begin` to `end`, a range that overlaps `page`.
@@ -154,7 +154,8 @@ Answer ReadRows(const Page& page, const KeyRange& range, ScanDirection direction
              : ReadBackward(page, first_index, end_index, writer, next_position);
 }
 
-bool FillRange(Page& page, Key* position, std::string_view end, std::span<const Entry>* rows) {
+bool FillRange(Page& page, Key* position, std::string_view end, std::span<const Entry>* rows,
+               uint8_t use_count) {
   const std::string_view begin = position->view();
   const Key limit(std::min(end, page.end()));
   const size_t first_index = page.FindLowerBound(begin);
@@ -188,16 +189,44 @@ bool FillRange(Page& page, Key* position, std::string_view end, std::span<const 
   size_t index = first_index;
   if (needs_end && !ends_with_row) TL_CHECK(page.Insert(index, {stop, {}}, kEndMarker));
   if ((row_count == 0 || rows->front().key != begin) && !IsGapCachedBefore(page, index)) {
-    TL_CHECK(page.Insert(index++, {begin, {}}, kBeginMarker));
+    TL_CHECK(page.Insert(index++, {begin, {}},
+                         {.is_marker = true, .is_gap_cached = true, .use_count = use_count}));
   }
   for (size_t i = 0; i < row_count; ++i) {
-    const State state{.is_gap_cached = i + 1 < row_count || !ends_with_row};
+    const State state{.is_gap_cached = i + 1 < row_count || !ends_with_row, .use_count = use_count};
     TL_CHECK(page.Insert(index++, (*rows)[i], state));
   }
   EraseRedundantMarker(page, index);
   position->Assign(stop);
   *rows = rows->subspan(row_count);
   return true;
+}
+
+void EncodeCachedRanges(const Page& page, const KeyRange& range, uint8_t min_use_count,
+                        std::string* output) {
+  const auto [first_index, end_index] = FindEntries(page, range.begin, range.end);
+  const auto is_selected = [&, end = end_index](size_t index) {
+    if (index == end) return false;
+    const State state = page.GetState(index);
+    return state.use_count >= min_use_count && (!state.is_marker || state.is_gap_cached);
+  };
+  ByteWriter writer(output);
+  std::string rows;
+  for (size_t index = first_index; index < end_index; ++index) {
+    if (!is_selected(index)) continue;
+    writer.WriteString(page.GetEntry(index).key);
+    for (rows.clear();; ++index) {
+      if (!page.GetState(index).is_marker) {
+        ByteWriter(&rows).WriteString(page.GetEntry(index).key);
+        ByteWriter(&rows).WriteString(page.GetEntry(index).value);
+      }
+      if (!page.GetState(index).is_gap_cached || !is_selected(index + 1)) break;
+    }
+    Key end(index + 1 < page.entry_count() ? page.GetEntry(index + 1).key : page.end());
+    if (!page.GetState(index).is_gap_cached) end.AssignSuccessor(page.GetEntry(index).key);
+    writer.WriteString(std::min<std::string_view>(end.view(), range.end));
+    writer.WriteString(rows);
+  }
 }
 
 bool PutRow(Page& page, std::string_view key, std::string_view value) {

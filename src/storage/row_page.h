@@ -67,7 +67,13 @@ Answer ReadRows(const Page& page, const KeyRange& range, ScanDirection direction
 
 // Caches the keys from `*position` towards `end`, as far as the page reaches and has room. `*rows`
 // are all of their rows. Advances both, and returns false if there is no room for any key.
-bool FillRange(Page& page, Key* position, std::string_view end, std::span<const Page::Entry>* rows);
+bool FillRange(Page& page, Key* position, std::string_view end, std::span<const Page::Entry>* rows,
+               uint8_t use_count);
+
+// Appends the cached parts of `range` whose entries have `min_use_count`. Each is three strings of
+// a ByteWriter: its begin, its end, and its rows as in PageFill.
+void EncodeCachedRanges(const Page& page, const KeyRange& range, uint8_t min_use_count,
+                        std::string* output);
 
 // `key` is cached. Returns false, and leaves the page unchanged, if the row does not fit.
 bool PutRow(Page& page, std::string_view key, std::string_view value);

@@ -9,34 +9,31 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "access/sorted_run.h"
 #include "base/cursor.h"
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
+#include "base/partition_key.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "storage/metadata.h"
-
-namespace twinleaf::io {
-class FileDescriptor;
-}
+#include "storage/transferable_cache.h"
 
 namespace twinleaf::storage {
-
-// See RowStore::Apply().
-inline constexpr ErrorCode kIngestionPending{60081, "HY000"};
 
 enum class ReadMode {
   kCacheOnly,  // Fails with errors::kCacheMiss instead of reading the disk.
   kBlocking,
 };
 
-// A part of a file that a cache-only read has needed.
+struct BlockRead;
+
+// The disk reads that a cache-only read has started.
 struct MissingBlock {
-  std::shared_ptr<const io::FileDescriptor> file;
-  uint64_t offset = 0;
-  size_t size = 0;
+  std::vector<std::shared_ptr<BlockRead>> reads;
 };
 
 // A read that has waited for this many blocks, each time to start again, should block instead.
@@ -54,6 +51,14 @@ class RowReader {
   // The cursor must not outlive this reader.
   virtual std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
                                        ScanDirection direction, ReadMode mode) = 0;
+
+  // A blocking forward scan of all rows. That of a snapshot neither reads nor fills the row cache.
+  virtual std::unique_ptr<Cursor> ScanStoredRows(PartitionId partition) {
+    return Scan(partition, {}, ScanDirection::kForward, ReadMode::kBlocking);
+  }
+  // Starts to load the first `row_count` rows from each of `keys` into the processor's cache, as
+  // far as they are in memory.
+  virtual void PrefetchRows(std::span<const PartitionKey> /*keys*/, size_t /*row_count*/) {}
 };
 
 // Builds a new copy of a partition. Its calls block, and are made one at a time on any thread.
@@ -81,9 +86,9 @@ class RowStore : public RowReader {
   // Returns the position of the last applied record of each partition in the store.
   virtual std::map<PartitionId, LogPosition> GetAppliedPositions() const = 0;
 
-  // Applies a committed record. A partition that is absent starts empty. Returns kIngestionPending
-  // for a load that has not reached LoadStage::kIngest; it then starts that stage, and the caller
-  // applies the record again when the ingestion listener runs.
+  // Applies a committed record. A partition that is absent starts empty. Returns
+  // errors::kIngestionPending for a load that has not reached LoadStage::kIngest; it then starts
+  // that stage, and the caller applies the record again when the ingestion listener runs.
   virtual Status Apply(PartitionId partition, LogPosition position, std::string_view batch) = 0;
   virtual void SetIngestionListener(std::function<void()> listener) = 0;
 
@@ -96,15 +101,17 @@ class RowStore : public RowReader {
   // The reference is valid until the next call that changes the store.
   virtual const Metadata& GetMetadata(PartitionId partition) const = 0;
 
+  virtual TransferableCache& GetCache() = 0;
+
   // Returns the present rows of all partitions. Any threads may read and destroy the snapshot,
   // which must not outlive the store.
   virtual std::shared_ptr<RowReader> CreateSnapshot() = 0;
 
   // Runs `read`, which must not suspend its fiber. Its cache-only reads of this store and its
-  // snapshots may also take some blocks from the operating system's cache. Returns the first block
-  // that was not there.
+  // snapshots may also take some blocks from the operating system's cache. Returns what it still
+  // needs from the disk.
   virtual std::optional<MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) = 0;
-  // Suspends the fiber until `block` is in that cache. Returns false at once if it cannot.
+  // Suspends the fiber until `block` is in memory. Returns false at once if it cannot.
   virtual bool WaitForBlock(const MissingBlock& block) = 0;
 
   // Returns about how many stored bytes the rows from `first_key` on take, or 0 if that is unknown.
@@ -134,6 +141,10 @@ class RowStore : public RowReader {
 
   // Returns why compactions fail, as when the disk has no room for one.
   virtual Status GetBackgroundError() const { return OkStatus(); }
+
+  // Returns a partition in which a compaction has met a damaged block since the previous call. That
+  // compaction fails until the partition is dropped or replaced.
+  virtual std::optional<PartitionId> TakeDamagedPartition() { return std::nullopt; }
 };
 
 }  // namespace twinleaf::storage

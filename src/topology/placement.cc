@@ -71,7 +71,7 @@ std::vector<PartitionMove> ListMoves(const ClusterState& state, const std::vecto
   return moves;
 }
 
-bool IsSettled(const ClusterState& state, const Partition& partition, const Node* home) {
+bool HasTargetPlacement(const ClusterState& state, const Partition& partition, const Node* home) {
   const auto get_leaf = MakeLeafLookup(state);
   if (home == nullptr || !IsServing(partition, get_leaf)) return false;
   const Node* partner = FindNode(state, home->partner_id());
@@ -121,10 +121,11 @@ std::vector<PartitionMove> PlanEvacuation(const ClusterState& state) {
   return ListMoves(state, DistributeUnpairedPartitions(state));
 }
 
-uint32_t CountUnsettledPartitions(const ClusterState& state) {
+uint32_t CountMisplacedPartitions(const ClusterState& state) {
   uint32_t count = 0;
   for (int id = 0; id < state.partitions_size(); ++id) {
-    if (!IsSettled(state, state.partitions(id), FindNode(state, GetHomeLeafId(state, id)))) ++count;
+    if (!HasTargetPlacement(state, state.partitions(id), FindNode(state, GetHomeLeafId(state, id))))
+      ++count;
   }
   return count;
 }

@@ -31,7 +31,7 @@ std::vector<PartitionMove> PlanEvacuation(const ClusterState& state);
 // Counts the partitions whose copies are not yet where `state.home_leaf_ids` and the assignments
 // of the leaves put them. A leaf that is down is not waited for. Zero means that the operator's
 // commands have taken full effect.
-uint32_t CountUnsettledPartitions(const ClusterState& state);
+uint32_t CountMisplacedPartitions(const ClusterState& state);
 
 }  // namespace twinleaf::topology
 

@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "base/tagged_number.h"
 
 // Declares the fields of a struct that Encode() and Decode() process, in this order.
 #define TL_ENCODED_FIELDS(...)                       \
@@ -31,7 +32,7 @@ class FieldWriter {
   // Unsigned integers, booleans and enums are varints.
   template <typename T>
   void Write(const T& value) {
-    if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+    if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T> || kIsTaggedNumber<T>) {
       WriteVarint(static_cast<uint64_t>(value));
     } else if constexpr (std::is_same_v<T, std::string_view>) {
       WriteVarint(value.size());
@@ -81,7 +82,7 @@ void Encode(const T& value, ByteWriter& writer) {
 // The caller tests reader.ok(). An enum can receive a value that it does not name.
 template <typename T>
 void Decode(ByteReader& reader, T& value) {
-  if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
+  if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T> || kIsTaggedNumber<T>) {
     value = static_cast<T>(reader.ReadVarint());
   } else if constexpr (std::is_same_v<T, std::string_view>) {
     value = reader.ReadString();

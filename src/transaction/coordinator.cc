@@ -1,9 +1,9 @@
 #include "transaction/coordinator.h"
 
 #include "transaction/client/map_counter.h"
-#include "transaction/client/request_batch.h"
 #include "transaction/client/router.h"
 #include "transaction/client/session.h"
+#include "transaction/client/table_fencer.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -17,7 +17,7 @@ class RoutingCoordinator final : public Coordinator {
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
 
   std::unique_ptr<access::DataSession> CreateSession() override {
-    return std::make_unique<Session>(&router_);
+    return std::make_unique<Session>(&router_, &fencer_, &rollbacks_);
   }
 
   Status FenceTable(access::TableVersion minimum,
@@ -26,24 +26,24 @@ class RoutingCoordinator final : public Coordinator {
     for (const KeyRange& range : obsolete_ranges) {
       message.obsolete_ranges.push_back({range.begin, range.end});
     }
-    return FenceAllPartitions(message);
+    return fencer_.FenceAllPartitions(message);
   }
 
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
     Fence message{
         .minimum = {owner.table_id, owner.version},
         .change_log = {log.key_prefix, {log.tracked_prefixes.begin(), log.tracked_prefixes.end()}}};
-    return FenceAllPartitions(message);
+    return fencer_.FenceAllPartitions(message);
   }
 
   Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
     Fence message{.minimum = {minimum.table_id, minimum.version}, .ingested_load_id = load_id};
-    return FenceAllPartitions(message);
+    return fencer_.FenceAllPartitions(message);
   }
 
   Status WaitForTransactions(TableId table_id) override {
     Fence message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
-    return FenceAllPartitions(message);
+    return fencer_.FenceAllPartitions(message);
   }
 
   Status RaiseMapCounter(uint32_t id, uint64_t value) override {
@@ -55,48 +55,10 @@ class RoutingCoordinator final : public Coordinator {
   }
 
  private:
-  Status FenceAllPartitions(Fence& message) {
-    List<PartitionId> partitions;
-    for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);
-    for (RetryState retry;;) {
-      TL_ASSIGN_OR_RETURN(partitions, SendFences(message, partitions));
-      if (partitions.empty()) return OkStatus();
-      TL_RETURN_IF_ERROR(router_.WaitBeforeRetry(partitions[0], retry));
-    }
-  }
-
-  // Returns the partitions that need another attempt.
-  StatusOr<List<PartitionId>> SendFences(Fence& message, const List<PartitionId>& partitions) {
-    StatementWaiter waiter;
-    RequestBatch batch(&router_, &waiter);
-    List<PartitionId> remaining;
-    for (const PartitionId id : partitions) {
-      Link* link = router_.FindLink(id);
-      IsUsable(link) ? batch.AddTarget(link, id) : remaining.push_back(id);
-    }
-    for (Request& request : batch.requests()) {
-      router_.StartRequest(request);
-      message.request_id = request.id;
-      message.partitions.clear();
-      for (const PartitionId id : request.target_indexes) {
-        message.partitions.push_back(router_.GetEpoch(id));
-      }
-      request.link->channel.Send(message);
-    }
-    batch.WaitForAll();
-    for (const Request& request : batch.requests()) {
-      if (NeedsRerouting(request)) {
-        remaining.insert(remaining.end(), request.target_indexes.begin(),
-                         request.target_indexes.end());
-      } else {
-        TL_RETURN_IF_ERROR(request.status);
-      }
-    }
-    return remaining;
-  }
-
   topology::ControlClient* control_;
   Router router_;
+  RollbackQueue rollbacks_{router_.environment().loop};
+  TableFencer fencer_{&router_};
 };
 
 }  // namespace

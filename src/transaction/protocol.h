@@ -3,12 +3,14 @@
 
 #include <chrono>
 #include <compare>
+#include <concepts>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "transaction/codec.h"
@@ -17,13 +19,6 @@
 // The messages between coordinators and leaf shards, and among leaf shards. An rpc payload is a
 // sequence of messages, so those that are not urgent travel with the next one that is.
 namespace twinleaf::transaction {
-
-// The request was not started: the shard does not serve Reply::partitions[0] at present.
-inline constexpr ErrorCode kNotServing{60020, "HY000"};
-// The request may or may not have been applied.
-inline constexpr ErrorCode kInDoubt{60021, "HY000"};
-// Reply::partitions[0] has no state as old as the lazy snapshot of the request.
-inline constexpr ErrorCode kSnapshotTooOld{60043, "HY000"};
 
 // Lazy snapshots are meant for transactions that read for no longer than this.
 inline constexpr Duration kShortSnapshotDuration = std::chrono::milliseconds(100);
@@ -38,9 +33,11 @@ inline constexpr uint32_t kProgramSlotCount = 2048;
 
 // Of CallPart and OutputPart.
 inline constexpr size_t kMessagePartSize = 256 << 10;
-// Of Call::chunk_window.
-inline constexpr size_t kChunkUnit = 32 << 10;
-// A larger chunk is sent in parts, so that other replies can pass between them.
+// Of Call::window_size.
+inline constexpr size_t kMinWindowSize = 4 << 10;
+// A chunk ends with a whole row, so it can exceed its share of the window. Beyond this factor, or
+// this size, it is sent in parts.
+inline constexpr size_t kMaxChunkOvershootFactor = 2;
 inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
 
 inline uint64_t MakeCoordinatorId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
@@ -144,18 +141,18 @@ struct Call {
     // The catalog has changed since the snapshot was pinned.
     kHasNewerCatalog = 8,
     // The program may use PartitionAccess::TryIncrement(), if its history allows that. After
-    // Reply::has_increments, the coordinator sends kSettlesLocks before any call other than an
+    // Reply::has_increments, the coordinator sends kUpgradesLocks before any call other than an
     // insertion or an increment.
     kAllowsIncrements = 16,
     // A write that runs no program. It waits for the targets' previous writers, and locks the keys
     // of their increments exclusively.
-    kSettlesLocks = 32,
+    kUpgradesLocks = 32,
     // The only call of a transaction with several participants. It never waits for a lock. If all
     // its targets succeed, it goes on like Prepare, and has the reply of that.
     kPrepares = 64,
     // The program changes one row, and may get its lock from a transaction that is still
     // committing.
-    // After Reply::has_previous_writer, the coordinator sends kSettlesLocks before any call that
+    // After Reply::has_previous_writer, the coordinator sends kUpgradesLocks before any call that
     // could read without a lock.
     kAllowsHandover = 128,
     // An increment that changes no row keeps its lock too.
@@ -164,6 +161,10 @@ struct Call {
     kRestartsAfterDeadlock = 512,
     // The statement has been such a victim, and this is its last attempt.
     kIsLastAttempt = 1024,
+    // The statement has been such a victim repeatedly. See WriterGate.
+    kHoldsBackWriters = 2048,
+    // The transaction's first write, which can be repeated after kHeldBack.
+    kMayBeHeldBack = 4096,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
   bool has_lazy_snapshot() const { return snapshot_age_microseconds != 0; }
@@ -194,15 +195,17 @@ struct Call {
   // If it is nonzero, `read_timestamp` is that of a lazy snapshot of this age. A later version is
   // then hidden if it provably became durable after the snapshot began.
   uint64_t snapshot_age_microseconds = 0;
-  uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
+  uint64_t window_size = 0;  // The bytes of output that may be unacknowledged.
   std::string_view shared_arguments;
   List<Target> targets;
   // With kPrepares. See Prepare.
   PartitionId anchor = 0;
   List<PartitionId> participants;
+  // Not encoded. If it is set, it owns the bytes of all views.
+  std::shared_ptr<const std::string> storage;
   TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
                     lock_wait_milliseconds, snapshot_id, read_timestamp, snapshot_age_microseconds,
-                    chunk_window, shared_arguments, targets, anchor, participants)
+                    window_size, shared_arguments, targets, anchor, participants)
 };
 
 // Precedes each request of a session that has a token. See DataSession::SetFencingToken().
@@ -290,7 +293,8 @@ struct OutputPart {
 struct AcknowledgeChunk {
   static constexpr MessageType kType = MessageType::kAcknowledgeChunk;
   uint64_t request_id = 0;
-  TL_ENCODED_FIELDS(request_id)
+  uint64_t window_size = 0;  // Replaces that of the Call. It never decreases.
+  TL_ENCODED_FIELDS(request_id, window_size)
 };
 
 // Asks for an early end of a request. A write is still answered.
@@ -334,7 +338,9 @@ struct Rollback {
   static constexpr MessageType kType = MessageType::kRollback;
   Timestamp transaction = 0;
   uint64_t first_call_number = 0;
-  TL_ENCODED_FIELDS(transaction, first_call_number)
+  // Instead, releases the locks that PartitionAccess::TryLock() took in those calls.
+  bool releases_tried_locks = false;
+  TL_ENCODED_FIELDS(transaction, first_call_number, releases_tried_locks)
 };
 
 // Logs the branches on `partitions`; each record is a vote. The transaction is committed once all
@@ -467,6 +473,9 @@ template <typename Message>
 class OwnedMessage {
  public:
   explicit OwnedMessage(const Message& message) : message_(message) {
+    if constexpr (std::same_as<Message, Call>) {
+      if (message.storage != nullptr) return;
+    }
     size_t size = 0;
     VisitStrings(message_, [&](std::string_view view) { size += view.size(); });
     if (size > sizeof(inline_bytes_)) heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);

@@ -5,9 +5,9 @@
 #include <limits>
 #include <ranges>
 
+#include "base/errors.h"
 #include "types/coercion.h"
 #include "types/conversion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/utf8.h"
@@ -245,7 +245,7 @@ class Assignment {
     } else if (kept.size() < text.size()) {
       // MySQL rounds the number to the digits that fit, unless it has only one: 1e40.
       const bool has_one_digit = text.find('e') == (text.starts_with('-') ? 2 : 1);
-      if (source_.IsFloatingPoint() && !context_.strict && !has_one_digit) {
+      if (source_.IsFloatingPoint() && !has_one_digit) {
         return MakeUnsupportedError(
             fmt::format("rounding {} to the length of column '{}'", text, target_.column_name));
       }
@@ -269,6 +269,7 @@ class Assignment {
     const bool is_enum = column_.id == TypeId::kEnum;
     const Int128 max_number =
         is_enum ? column_.members->size() : (Int128{1} << column_.members->size()) - 1;
+    Int128 min_number = is_enum ? 1 : 0;
     Int128 number = 0;
     bool is_valid = true;
     if (source_.IsInteger()) {
@@ -292,9 +293,10 @@ class Assignment {
         number = ParseIntegerPrefix(text, &syntax);
         is_valid = syntax == NumberSyntax::kComplete && number <= max_number && number >= 0;
         if (!is_valid) number = 0;
+        min_number = 0;  // The text '0' names the empty value of an ENUM.
       }
     }
-    if (!is_valid || number < (is_enum ? 1 : 0) || number > max_number)
+    if (!is_valid || number < min_number || number > max_number)
       TL_RETURN_IF_ERROR(ReportTruncation());
     value_.SetString(GetMemberText(column_, static_cast<uint64_t>(number)));
     return OkStatus();

@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <limits>
 
-#include "types/errors.h"
+#include "base/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/utf8.h"
@@ -125,7 +125,7 @@ void PrepareForNumericContext(const DataType& source, const ConversionContext& c
       *value = Value::FromDateTime(GetLocalDateTime(*value, context.time_zone));
     // Whole seconds have no fraction in MySQL, which decides the digits of a quotient.
     const Decimal exact = ConvertToDecimal(*value);
-    const Decimal number = exact.Rescale(exact == exact.Rescale(0) ? 0 : source.scale);
+    const Decimal number = exact.Rescale(exact == exact.Rescale(0) ? 0 : kMaxFractionalDigits);
     *value = source.scale == 0 ? Value::Int(static_cast<int64_t>(number.coefficient()))
                                : Value::FromDecimal(number);
   } else if (value->kind() == ValueKind::kJson) {
@@ -277,6 +277,10 @@ std::optional<ParsedDateTime> ConvertToDateTime(const Value& value,
           context);
       return parsed && !parsed->has_trailing_text ? parsed : std::nullopt;
     }
+    case ValueKind::kDouble:
+      // The shortest text of such a large number has fewer fractional digits than its value.
+      return ConvertNumberToDateTime(
+          ConvertToDecimal(Value::String(fmt::format("{:.6f}", value.GetDouble()))));
     default:
       return ConvertNumberToDateTime(ConvertToDecimal(value));
   }
@@ -313,7 +317,7 @@ std::optional<ParsedTime> ConvertToTime(const Value& value, const ConversionCont
       if (const Int128 digits = number.ToInteger(Rounding::kTruncate);
           digits > 8'385'959 || digits < -8'385'959)
         return ParsedTime{(number.is_negative() ? -2 : 2) * kMaxTime};
-      return ParseTime(number.ToString());
+      return ParseTime(number.Rescale(std::min(number.scale(), kMaxFractionalDigits)).ToString());
     }
   }
 }

@@ -23,7 +23,7 @@ Status MakeTruncationError(std::string_view type_name, std::string_view text);
 
 // Replaces a non-NULL `*value` of type `source` by what it means as a number, if that depends on
 // more than its kind: the member number of an ENUM or SET, the bits of a hexadecimal literal, a
-// date or time with the type's fractional digits in the session's time zone, or the scalar in a
+// date or time in the session's time zone, or the scalar in a
 // JSON document.
 void PrepareForNumericContext(const DataType& source, const ConversionContext& context,
                               Value* value);

@@ -6,8 +6,8 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "types/character_map.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 #include "types/weight_table.h"
 
@@ -105,19 +105,27 @@ const UnicodeVersion& GetUnicodeVersion(Weighting weighting) {
 }
 
 void AppendWeights(std::string_view text, const WeightTable& table, std::string* output) {
+  // The output always has room for one byte for each remaining byte of `text`.
+  size_t size = output->size();
+  output->resize(size + text.size());
   for (size_t offset = 0; offset < text.size();) {
-    char run[128];
-    size_t size = 0;
-    for (const char byte : text.substr(offset, sizeof(run))) {
-      const uint8_t weight = table.GetShortWeight(byte);
+    char* const bytes = output->data();
+    for (; offset < text.size(); ++offset) {
+      const uint8_t weight = table.GetShortWeight(text[offset]);
       if (weight == 0) break;
-      run[size++] = static_cast<char>(weight);
+      bytes[size++] = static_cast<char>(weight);
     }
-    offset += size;
-
-    output->append(run, size);
-    if (offset < text.size()) output->append(table.ReadWeight(text, &offset));
+    if (offset == text.size()) break;
+    // A copy, so that `offset` can stay in a register.
+    size_t next_offset = offset;
+    const std::string_view weight = table.ReadWeight(text, &next_offset);
+    offset = next_offset;
+    const size_t required_size = size + weight.size() + text.size() - offset;
+    if (required_size > output->size()) output->resize(required_size + text.size() / 4);
+    for (char* const grown_bytes = output->data(); const char byte : weight)
+      grown_bytes[size++] = byte;
   }
+  output->resize(size);
 }
 
 // PAD SPACE compares a string as if infinitely many spaces followed it. So each space carries a

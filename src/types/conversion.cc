@@ -5,8 +5,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/errors.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/latin1.h"
@@ -129,7 +129,11 @@ Status CastToTime(const DataType& source, const DataType& target, ConversionCont
   const Status problem = !parsed || parsed->has_trailing_text || overflows
                              ? MakeTruncationError("time", FormatValue(*value, source))
                              : OkStatus();
-  if (parsed && parsed->value < 0 && RoundTime(parsed->value, target.scale) == 0) {
+  const bool has_minus_sign = value->kind() == ValueKind::kString
+                                  ? TrimWhitespace(value->GetString()).starts_with('-')
+                                  : source.IsNumeric() && ConvertToDouble(*value) < 0;
+  if (parsed && (parsed->value < 0 || has_minus_sign) &&
+      RoundTime(parsed->value, target.scale) == 0) {
     return MakeUnsupportedError("a negative TIME that is rounded to zero");
   }
   if (value->kind() == ValueKind::kUint && value->GetInt() < 0) {

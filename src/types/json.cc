@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/errors.h"
 #include "types/conversion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 

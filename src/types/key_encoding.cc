@@ -92,7 +92,8 @@ KeyMatch ConvertToDateKey(const Value& operand, const DataType& column,
     return KeyMatch::kExact;
   }
   // A comparison reads an invalid date as the zero date.
-  const DateTime local = ConvertToDateTime(operand, context).value_or(ParsedDateTime()).value;
+  DateTime local = ConvertToDateTime(operand, context).value_or(ParsedDateTime()).value;
+  if (operand.kind() == ValueKind::kString && !context.Allows(local)) local = {};
   if (column.id == TypeId::kDate) {
     *key_value = Value::FromDate(local);
     return local.GetTimeOfDay() == 0 ? KeyMatch::kExact : KeyMatch::kRoundedDown;

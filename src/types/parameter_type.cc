@@ -9,6 +9,7 @@
 namespace twinleaf {
 namespace {
 
+using Parsing = ParameterType::Parsing;
 using Usage = ParameterType::Usage;
 
 constexpr size_t kDateLength = 10;
@@ -56,14 +57,33 @@ void ParseNumber(const DataType& type, Value* value) {
   if (syntax == NumberSyntax::kComplete) value->SetDouble(number);
 }
 
+// Such text fits, and stays text if another value does not fit.
+bool ReadsIntegerPrefix(const ParameterType& derived, const Value& value) {
+  if (value.kind() != ValueKind::kString) return false;
+  if (derived.parsing == Parsing::kIntegerPrefix) return true;
+  if (derived.type.id != TypeId::kYear || derived.usage != Usage::kOperand) return false;
+  NumberSyntax syntax{};
+  const Int128 number = ParseIntegerPrefix(value.GetString(), &syntax);
+  return number >= 0 && syntax != NumberSyntax::kNone;
+}
+
+// Leaves text outside 64 bits unchanged.
+void TruncateText(const DataType& type, Value* value) {
+  NumberSyntax syntax{};
+  const Int128 number = ParseIntegerPrefix(value->GetString(), &syntax);
+  if (number < INT64_MIN || number > INT64_MAX) return;
+  value->SetScalar(GetValueKind(type), static_cast<int64_t>(number));
+}
+
 void ParseValue(const ParameterType& derived, const ConversionContext& context, Value* value) {
   const DataType& type = derived.type;
   const bool is_text = value->kind() == ValueKind::kString;
   if (!is_text && !IsNumber(value->kind())) return;
   // MySQL would read '10:11:12' in HOUR(?) as midnight of a day in 2010.
   const bool has_date = is_text && value->GetString().find('-', 1) != std::string_view::npos;
-  const bool keeps_time = derived.usage == Usage::kPinned && !has_date;
-  if (type.id == TypeId::kTime && keeps_time) return;
+  const bool keeps_time = derived.parsing == Parsing::kPrefersTime && !has_date;
+  if (type.id == TypeId::kTime && derived.usage == Usage::kPinned && !has_date) return;
+  if (keeps_time && is_text && value->GetString().find(':') != std::string_view::npos) return;
   if (type.HasDate() ||
       (type.id == TypeId::kTime && has_date &&
        (derived.usage == Usage::kPinned || value->GetString().size() > kDateLength))) {
@@ -82,7 +102,7 @@ void ParseValue(const ParameterType& derived, const ConversionContext& context, 
   } else if (is_text && type.IsNumeric() && type.id != TypeId::kBit) {
     // A YEAR column stores '0' as 2000, and 0 as 0000.
     if (type.id == TypeId::kYear && derived.usage == Usage::kInput) return;
-    ParseNumber(type, value);
+    if (!ReadsIntegerPrefix(derived, *value)) ParseNumber(type, value);
   }
 }
 
@@ -133,6 +153,7 @@ void ConvertParameters(ParameterTypes types, const ConversionContext& context,
   for (size_t i = 0; i < types.size(); ++i) ParseValue(types[i], context, &values[i]);
   if (!FitDerivedTypes(types, values)) return;
   for (size_t i = 0; i < types.size(); ++i) {
+    if (ReadsIntegerPrefix(types[i], values[i])) TruncateText(types[i].type, &values[i]);
     if (types[i].usage == Usage::kOperand) WidenNumber(types[i].type, &values[i]);
   }
 }

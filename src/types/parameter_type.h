@@ -26,11 +26,19 @@ struct ParameterType {
     kPinned,   // Like kInput, and every value fits: the operand of CAST, or a LIMIT.
   };
 
+  enum class Parsing : uint8_t {
+    kDefault,
+    kIntegerPrefix,  // Text gives the integer that it starts with, so '3.9' fits.
+    kPrefersTime,    // '10:11:12' is a time, not a day in 2010.
+  };
+
   // Returns the widest type of the family of `context`, such as DECIMAL(65,30) for any DECIMAL.
   static ParameterType Derive(const DataType& context, Usage usage = Usage::kOperand);
 
   DataType type;
   Usage usage = Usage::kOperand;
+  Parsing parsing = Parsing::kDefault;
+  bool is_blob = false;  // Not derived: whether this execution's value is a binary string.
 };
 
 using ParameterTypes = std::span<const ParameterType>;

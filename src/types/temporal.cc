@@ -7,6 +7,7 @@
 #include <cctype>
 #include <cstdlib>
 #include <iterator>
+#include <utility>
 
 #include "types/utf8.h"
 
@@ -19,14 +20,14 @@ constexpr int kFractionUnits[] = {1'000'000, 100'000, 10'000, 1'000, 100, 10, 1}
 // Consumes the parts of a date or time from the front of a text.
 class Scanner {
  public:
-  explicit Scanner(std::string_view text) : rest_(TrimWhitespace(text)) {}
+  explicit Scanner(std::string_view text) : rest_(text) { SkipSpaces(); }
 
   char Peek(size_t index = 0) const { return index < rest_.size() ? rest_[index] : '\0'; }
-  bool IsAtEnd() const { return rest_.empty(); }
+  bool HasText() const { return !std::ranges::all_of(rest_, IsSpace); }
   std::string_view rest() const { return rest_; }
 
   bool Consume(char expected) {
-    if (IsAtEnd() || Peek() != expected) return false;
+    if (rest_.empty() || Peek() != expected) return false;
     rest_.remove_prefix(1);
     return true;
   }
@@ -43,22 +44,28 @@ class Scanner {
   }
 
   // Reads an optional fraction as microseconds. Rounding can make it a whole second.
-  int ReadFraction(int* digit_count) {
+  // MySQL rounds a date by the first excess digit, and a TIME by the last.
+  int ReadFraction(int* digit_count, bool rounds_by_last_digit = false) {
     if (!Consume('.')) return 0;
     *digit_count = static_cast<int>(std::min<size_t>(CountDigits(), 6));
     const int fraction = ReadNumber(6) * kFractionUnits[*digit_count];
-    const bool rounds_up = IsDigit(Peek()) && Peek() >= '5';
+    const bool rounds_up =
+        IsDigit(Peek()) && Peek(rounds_by_last_digit ? CountDigits() - 1 : 0) >= '5';
     ReadNumber();
     return fraction + (rounds_up ? 1 : 0);
   }
 
-  // Returns false if it finds white space that is not allowed.
-  bool SkipDelimiters(bool allow_space) {
-    for (; IsSpace(Peek()) || std::ispunct(static_cast<uint8_t>(Peek())) != 0;
-         rest_.remove_prefix(1)) {
-      if (IsSpace(Peek()) && !allow_space) return false;
-    }
-    return true;
+  std::string_view ReadDelimiters() {
+    size_t size = 0;
+    while (IsSpace(Peek(size)) || std::ispunct(static_cast<uint8_t>(Peek(size))) != 0) ++size;
+    return std::exchange(rest_, rest_.substr(size)).substr(0, size);
+  }
+
+  // Returns whether there was white space.
+  bool SkipSpaces() {
+    const size_t size = std::ranges::find_if_not(rest_, IsSpace) - rest_.begin();
+    rest_.remove_prefix(size);
+    return size > 0;
   }
 
  private:
@@ -73,9 +80,89 @@ std::optional<int> ReadUtcOffset(Scanner& scanner) {
   const int hours = attempt.ReadNumber();
   if (!attempt.Consume(':') || attempt.CountDigits() != 2) return std::nullopt;
   const int minutes = attempt.ReadNumber();
-  if (!attempt.IsAtEnd() || minutes > 59 || hours * 60 + minutes > 14 * 60) return std::nullopt;
+  if (attempt.HasText() || minutes > 59 || hours * 60 + minutes > 14 * 60) return std::nullopt;
+  if (negative && hours == 0 && minutes == 0) return std::nullopt;
   scanner = attempt;
   return (hours * 60 + minutes) * (negative ? -60 : 60);
+}
+
+// The fields of a text that has the form of a date, before their ranges are checked.
+struct DateTimeFields {
+  ParsedDateTime parsed;
+  size_t field_count = 0;
+  size_t year_digits = 0;
+  int fraction = 0;
+  bool has_delimiter = false;
+  bool has_space = false;
+};
+
+// Returns whether they include white space.
+bool ReadDelimiters(Scanner& scanner, DateTimeFields& fields) {
+  const std::string_view delimiters = scanner.ReadDelimiters();
+  const bool has_space = std::ranges::any_of(delimiters, IsSpace);
+  fields.has_delimiter |= !delimiters.empty();
+  fields.has_space |= has_space;
+  return has_space;
+}
+
+// Reads what follows the seconds. Returns false for a malformed UTC offset.
+bool ReadSecondsSuffix(Scanner& scanner, DateTimeFields& fields) {
+  const bool has_point = scanner.Peek() == '.';
+  const size_t old_size = scanner.rest().size();
+  fields.fraction = scanner.ReadFraction(&fields.parsed.fractional_digits);
+  if (has_point && fields.parsed.fractional_digits == 0) return true;
+  const bool has_excess_digits =
+      old_size - scanner.rest().size() > std::string_view(".000000").size();
+  if (scanner.Peek() == '+' || scanner.Peek() == '-') {
+    fields.parsed.utc_offset_seconds = ReadUtcOffset(scanner);
+    // After excess digits, MySQL checks the ranges of the fields first.
+    return fields.parsed.utc_offset_seconds ||
+           (has_excess_digits && !fields.parsed.value.IsValid());
+  }
+  if (has_point && !has_excess_digits) ReadDelimiters(scanner, fields);
+  return true;
+}
+
+std::optional<DateTimeFields> ReadDateTimeFields(Scanner scanner) {
+  constexpr int kMaxField = 999'999;
+  if (!IsDigit(scanner.Peek())) return std::nullopt;
+  const size_t run_size =
+      std::min(scanner.rest().find_first_not_of("0123456789T"), scanner.rest().size());
+  const bool is_compact = run_size == scanner.rest().size() || scanner.Peek(run_size) == '.';
+  DateTimeFields fields{.year_digits = scanner.CountDigits()};
+  if (is_compact) fields.year_digits = run_size == 4 || run_size == 8 || run_size >= 14 ? 4 : 2;
+  DateTime& value = fields.parsed.value;
+  int* const targets[] = {&value.year, &value.month,  &value.day,
+                          &value.hour, &value.minute, &value.second};
+  for (int* const target : targets) {
+    if (!IsDigit(scanner.Peek())) break;
+    const size_t compact_digits = fields.field_count++ == 0 ? fields.year_digits : 2;
+    *target = is_compact ? scanner.ReadNumber(compact_digits) : scanner.ReadNumber();
+    if (*target > kMaxField) return std::nullopt;
+    if (target == &value.second) {
+      if (!ReadSecondsSuffix(scanner, fields)) return std::nullopt;
+    } else if (target != &value.day || !scanner.Consume('T')) {
+      if (ReadDelimiters(scanner, fields) && target != &value.day) return std::nullopt;
+    }
+  }
+  fields.parsed.has_time = fields.field_count > 3;
+  fields.parsed.has_trailing_text = scanner.HasText();
+  return fields;
+}
+
+std::optional<ParsedDateTime> ValidateDateTimeFields(DateTimeFields fields) {
+  DateTime& value = fields.parsed.value;
+  if (fields.year_digits == 2 && value != DateTime{}) value.year += value.year < 70 ? 2000 : 1900;
+  if (fields.field_count < 3 || !value.IsValid()) return std::nullopt;
+  if (fields.fraction < kMicrosecondsPerSecond) {
+    value.microsecond = fields.fraction;
+    return fields.parsed;
+  }
+  const auto carried =
+      DateTime::FromEpochMicroseconds(value.ToEpochMicroseconds() + fields.fraction);
+  if (!carried || value.HasZeroPart()) return std::nullopt;
+  value = *carried;
+  return fields.parsed;
 }
 
 void AppendTwoDigits(char prefix, int number, std::string* output) {
@@ -136,58 +223,18 @@ int GetDaysInMonth(int year, int month) {
 }
 
 std::optional<ParsedDateTime> ParseDateTime(std::string_view text) {
-  Scanner scanner(text);
-  if (!IsDigit(scanner.Peek())) return std::nullopt;
-  const size_t run_size =
-      std::min(scanner.rest().find_first_not_of("0123456789T"), scanner.rest().size());
-  const bool is_compact =
-      run_size == scanner.rest().size() || (scanner.Peek(run_size) == '.' && run_size > 4);
-  size_t year_digits = scanner.CountDigits();
-  if (is_compact) year_digits = run_size == 4 || run_size == 8 || run_size >= 14 ? 4 : 2;
-
-  ParsedDateTime parsed;
-  DateTime& value = parsed.value;
-  int* const fields[] = {&value.year, &value.month,  &value.day,
-                         &value.hour, &value.minute, &value.second};
-  size_t field_count = 0;
-  while (IsDigit(scanner.Peek())) {
-    const size_t compact_digits = field_count == 0 ? year_digits : 2;
-    *fields[field_count++] = is_compact ? scanner.ReadNumber(compact_digits) : scanner.ReadNumber();
-    if (field_count == std::size(fields)) break;
-    if (field_count == 3 && scanner.Consume('T')) continue;
-    if (!scanner.SkipDelimiters(field_count == 3)) return std::nullopt;
-  }
-  if (field_count < 3) return std::nullopt;
-  parsed.has_time = field_count > 3;
-  int fraction = 0;
-  if (field_count == std::size(fields)) {
-    fraction = scanner.ReadFraction(&parsed.fractional_digits);
-    parsed.utc_offset_seconds = ReadUtcOffset(scanner);
-  }
-  parsed.has_trailing_text = !scanner.IsAtEnd();
-  if (year_digits == 2 && value != DateTime{}) value.year += value.year < 70 ? 2000 : 1900;
-  if (!value.IsValid()) return std::nullopt;
-  if (fraction < kMicrosecondsPerSecond) {
-    value.microsecond = fraction;
-    return parsed;
-  }
-  const auto carried = DateTime::FromEpochMicroseconds(value.ToEpochMicroseconds() + fraction);
-  if (!carried || value.HasZeroPart()) return std::nullopt;
-  value = *carried;
-  return parsed;
+  const std::optional<DateTimeFields> fields = ReadDateTimeFields(Scanner(text));
+  return fields ? ValidateDateTimeFields(*fields) : std::nullopt;
 }
 
 std::optional<ParsedTime> ParseTime(std::string_view text) {
   Scanner scanner(text);
   const bool negative = scanner.Consume('-');
-  if (scanner.rest().size() >= 12) {
-    const std::optional<ParsedDateTime> full = ParseDateTime(scanner.rest());
-    const bool has_date =
-        scanner.CountDigits() >= 12 || text.find_first_of(" T") != std::string_view::npos;
-    if (full && full->has_time && has_date) {
-      return ParsedTime{full->value.GetTimeOfDay(), full->fractional_digits,
-                        full->has_trailing_text};
-    }
+  const auto fields = scanner.rest().size() >= 12 ? ReadDateTimeFields(scanner) : std::nullopt;
+  if (fields && (fields->has_space || !fields->has_delimiter)) {
+    const std::optional<ParsedDateTime> full = ValidateDateTimeFields(*fields);
+    if (!full) return std::nullopt;
+    return ParsedTime{full->value.GetTimeOfDay(), full->fractional_digits, full->has_trailing_text};
   }
   if (!IsDigit(scanner.Peek()) && scanner.Peek() != '.' && scanner.Peek() != ':')
     return std::nullopt;
@@ -197,7 +244,9 @@ std::optional<ParsedTime> ParseTime(std::string_view text) {
   const auto consume_before_digit = [&](char delimiter) {
     return IsDigit(scanner.Peek(1)) && scanner.Consume(delimiter);
   };
-  const bool has_days = consume_before_digit(' ');
+  const bool has_days =
+      scanner.SkipSpaces() && IsDigit(scanner.Peek()) && scanner.rest().size() > 1;
+  if (has_days && scanner.CountDigits() > 10) return std::nullopt;
   if (has_days) hours = hours * 24 + scanner.ReadNumber();
   if (consume_before_digit(':')) {
     minutes = scanner.ReadNumber();
@@ -211,9 +260,13 @@ std::optional<ParsedTime> ParseTime(std::string_view text) {
   ParsedTime parsed;
   parsed.value = std::min<int64_t>(hours, 1'000'000'000) * kMicrosecondsPerHour +
                  minutes * kMicrosecondsPerMinute + seconds * kMicrosecondsPerSecond +
-                 scanner.ReadFraction(&parsed.fractional_digits);
+                 scanner.ReadFraction(&parsed.fractional_digits, /*rounds_by_last_digit=*/true);
+  const size_t sign_size = scanner.Peek(1) == '-' || scanner.Peek(1) == '+' ? 1 : 0;
+  const bool has_exponent =
+      (scanner.Peek() == 'e' || scanner.Peek() == 'E') && IsDigit(scanner.Peek(1 + sign_size));
+  if (has_exponent) return std::nullopt;
   if (negative) parsed.value = -parsed.value;
-  parsed.has_trailing_text = !scanner.IsAtEnd();
+  parsed.has_trailing_text = scanner.HasText();
   return parsed;
 }
 

@@ -8,7 +8,7 @@
 #include <map>
 #include <mutex>
 
-#include "types/errors.h"
+#include "base/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf {

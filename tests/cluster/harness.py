@@ -23,7 +23,7 @@ TWINLEAF = str(BUILD_DIRECTORY / "twinleaf")
 TWINLEAF_BENCH = str(BUILD_DIRECTORY / "twinleaf-bench")
 HOST = "127.0.0.1"
 RETRYABLE_ERROR = 1213
-CRASH_PATTERN = re.compile(r"check failed|\*\*\* SIG|Sanitizer|runtime error:")
+CRASH_PATTERN = re.compile(r"check failed|\*\*\* SIG|Sanitizer|runtime error:|the node stops: .*")
 
 T = TypeVar("T")
 
@@ -77,6 +77,7 @@ class Cluster:
         self.directory = directory
         self.base_port = base_port
         self.mysql_ports = [base_port + index for index in range(aggregators)]
+        self._accepted_stops: set[tuple[str, int]] = set()  # Node names and offsets in their logs.
         self._options: dict[str, object] = {
             "base_port": base_port,
             "aggregators": aggregators,
@@ -185,13 +186,25 @@ class Cluster:
 
         wait_until(is_redundant, "every partition to serve with two copies", timeout_seconds)
 
+    def accept_stop(self, name: str, reason: str) -> bool:
+        """Returns whether the node has stopped itself for `reason`, which is then not a crash."""
+        text = (self.directory / f"{name}.log").read_text(errors="replace")
+        stops = {
+            (name, match.start()) for match in CRASH_PATTERN.finditer(text) if reason in match[0]
+        }
+        new_stops = stops - self._accepted_stops
+        self._accepted_stops |= stops
+        return bool(new_stops)
+
     def find_crashes(self) -> list[str]:
-        """Returns the excerpts of node logs that report a failed check or a fatal signal."""
+        """Returns the log excerpts that report a failed check, a signal or a fatal error."""
         excerpts = []
         for path in sorted(self.directory.glob("*.log")):
             text = path.read_text(errors="replace")
-            if match := CRASH_PATTERN.search(text):
-                excerpts.append(f"{path.name}: {text[max(0, match.start() - 200) :][:4000]}")
+            for match in CRASH_PATTERN.finditer(text):
+                if (path.stem, match.start()) not in self._accepted_stops:
+                    excerpts.append(f"{path.name}: {text[max(0, match.start() - 200) :][:4000]}")
+                    break
         return excerpts
 
 
@@ -200,6 +213,7 @@ class Marketplace:
 
     def __init__(self, cluster: Cluster, scale: int = 1, ports: Sequence[int] = ()):
         hosts = ",".join(f"{HOST}:{port}" for port in ports or cluster.mysql_ports)
+        self._timeout_seconds = max(600, 5 * scale)
         ledger_directory = cluster.directory / "ledger"
         self._options = [f"--hosts={hosts}", f"--scale={scale}", f"--ledger={ledger_directory}"]
 
@@ -207,10 +221,10 @@ class Marketplace:
         return [TWINLEAF_BENCH, "marketplace", action, *self._options, *arguments]
 
     def load(self) -> None:
-        run_program(*self.get_command("load"))
+        run_program(*self.get_command("load"), timeout_seconds=self._timeout_seconds)
 
     def verify(self) -> None:
-        run_program(*self.get_command("verify"))
+        run_program(*self.get_command("verify"), timeout_seconds=self._timeout_seconds)
 
     def start_run(self, *arguments: str) -> subprocess.Popen[str]:
         """Returns once the load is running. SIGINT ends the run before its --duration."""

@@ -29,6 +29,7 @@ MATCH = "seller = 7 AND is_open = 1"
 SEARCHES = [
     f"SELECT id, price FROM offer WHERE {MATCH} FOR UPDATE",
     f"SELECT id, price FROM offer WHERE {MATCH} LIMIT 2 FOR SHARE",
+    "SELECT id, price FROM offer WHERE seller BETWEEN 7 AND 7 AND is_open = 1 FOR UPDATE",
     f"UPDATE offer SET mark = price WHERE {MATCH}",
     f"INSERT INTO report SELECT 8, SUM(id + price) FROM offer WHERE {MATCH}",
     f"UPDATE report SET total = (SELECT SUM(id + price) FROM offer WHERE {MATCH})",
@@ -204,6 +205,75 @@ def test_skip_locked_locks_only_returned_rows(sessions, selection):
     assert run_statements(second, "BEGIN", claim) == [(i,) for i in range(12, 21, 2)]
     query(observer, "INSERT INTO job VALUES (0, 0, 0)")
     assert list_locked_jobs(observer) == list(range(2, 21, 2))
+
+
+def list_locked_rows(connection, table):
+    free_rows = query(connection, f"SELECT id FROM {table} FOR UPDATE SKIP LOCKED")
+    return sorted(set(query(connection, f"SELECT id FROM {table}")) - set(free_rows))
+
+
+@pytest.mark.parametrize("limit", ["", "ORDER BY job.id LIMIT 5"])
+@pytest.mark.parametrize(("partner", "key"), [("payload", "job.id"), ("owner", "owner_id")])
+def test_skip_locked_releases_a_candidate_that_fails_its_recheck(sessions, partner, key, limit):
+    worker, observer, *_ = sessions
+    create_jobs(observer, 40)
+    # A volatile condition is evaluated only under the locks, where it stands for a lost race.
+    claim = (
+        f"SELECT job.id, p.id FROM job JOIN {partner} p ON p.id = {key} "
+        f"WHERE size % 2 + RAND() < 1 {limit} FOR UPDATE SKIP LOCKED"
+    )
+    rows = run_statements(worker, "BEGIN", claim)
+    assert len(rows) == (5 if limit else 20)
+    for index, table in enumerate(["job", partner]):
+        assert list_locked_rows(observer, table) == sorted((row[index],) for row in rows)
+
+
+@pytest.mark.parametrize(
+    "selection",
+    [
+        "payload p LEFT JOIN job ON job.id > p.id WHERE p.id = 4 ORDER BY job.id",
+        "job JOIN (SELECT DISTINCT size FROM owner WHERE size > 4) d ON size = id ORDER BY size",
+    ],
+)
+def test_skip_locked_locks_no_match_beyond_its_limit(sessions, selection):
+    worker, observer, *_ = sessions
+    create_jobs(observer, 40)
+    claim = f"SELECT job.id FROM {selection} LIMIT 2 FOR UPDATE OF job SKIP LOCKED"
+    assert run_statements(worker, "BEGIN", claim) == [(5,), (6,)]
+    assert list_locked_jobs(observer) == [5, 6]
+
+
+def test_order_of_a_subquery_does_not_replace_that_of_a_locking_read(connection):
+    create_jobs(connection, 40)
+    subquery = "SELECT id FROM (SELECT id FROM payload ORDER BY id LIMIT 9) d"
+    claim = f"SELECT id FROM job WHERE id IN ({subquery}) ORDER BY owner_id LIMIT 2 FOR UPDATE"
+    assert query(connection, claim) == [(9,), (8,)]
+
+
+def test_large_locking_reads_come_in_pieces(start_cluster):
+    row_count = 20_000
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=2, threads=1)
+    with cluster.connect() as connection, cluster.connect() as observer:
+        run_statements(
+            connection,
+            "CREATE DATABASE d",
+            "USE d",
+            "CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT, KEY (a))",
+            "CREATE TABLE copy (id INT AUTO_INCREMENT PRIMARY KEY, a DOUBLE)",
+            "INSERT INTO t VALUES " + ", ".join(f"({i}, {-i}, 1)" for i in range(row_count)),
+        )
+        # 80 MB from each partition, which only the aggregator reduces.
+        wide_rows = "SELECT REPEAT('x', 8000 * b) text FROM t UNION ALL SELECT ''"
+        query(connection, f"INSERT INTO copy SELECT 1, SUM(LENGTH(text)) FROM ({wide_rows}) d")
+        assert query(connection, "SELECT a FROM copy") == [(8000 * row_count,)]
+        totals = query(connection, "EXPLAIN ANALYZE SELECT REPEAT('x', 300 * b) FROM t FOR SHARE")
+        assert "calls=3 " in totals[-1][0]
+        for order, is_descending in [("id", False), ("id DESC", True), ("a", True)]:
+            select = f"SELECT id, RAND(), REPEAT('x', 300 * b) FROM t WHERE a <= 0 ORDER BY {order}"
+            rows = run_statements(connection, "BEGIN", f"{select} FOR SHARE")
+            assert [row[0] for row in rows] == sorted(range(row_count), reverse=is_descending)
+            assert len({row[1] for row in rows}) == row_count
+            assert len(list_locked_rows(observer, "d.t")) == row_count
 
 
 @pytest.mark.parametrize(

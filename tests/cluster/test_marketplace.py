@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.cluster.harness import Marketplace, query, wait_until
+from tests.cluster.harness import Marketplace, query, run_program, wait_until
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=60", "--duration=600")
 
@@ -64,10 +64,51 @@ def test_killing_every_process_loses_nothing(start_cluster):
     marketplace.verify()
 
 
+def test_instances_share_a_load_and_a_verification(cluster, tmp_path):
+    marketplace = Marketplace(cluster, scale=3)
+
+    def run_instances(action, *options):
+        return [
+            run_program(
+                *(word for word in marketplace.get_command(action) if "--ledger" not in str(word)),
+                f"--ledger={tmp_path / str(index)}",
+                f"--instance={index}",
+                "--instances=2",
+                *options,
+            )
+            for index in range(2)
+        ]
+
+    def merge_reports(reports):
+        paths = [tmp_path / f"{index}.json" for index in range(len(reports))]
+        for path, report in zip(paths, reports, strict=True):
+            path.write_text(report)
+        command = [*marketplace.get_command("merge")[:3], *paths]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    run_program(*marketplace.get_command("create"))
+    run_instances("load")
+    run_instances("run", "--duration=1", "--connections=4")
+    reports = run_instances("verify")
+    result = merge_reports(reports)
+    assert result.returncode == 0
+    assert "30000 items" in result.stdout
+    assert "expected each of 0 to 1 once" in merge_reports(reports[:1] * 2).stderr
+
+    with cluster.connect(database="marketplace") as connection:
+        query(connection, "UPDATE inventory SET stock = stock - 2 WHERE item_id = 25001")
+    result = merge_reports(run_instances("verify"))
+    assert result.returncode != 0
+    assert "item 25001 is oversold or miscounted" in result.stdout
+
+
 NEW_ORDER = "SELECT customer_id, order_id FROM orders WHERE order_id > 3 LIMIT 1"
 ORDER_KEY = "WHERE customer_id = {0} AND order_id = {1}"
 CORRUPTIONS = {
     "oversold": ["UPDATE inventory SET stock = stock + 1 WHERE item_id = 50"],
+    "several items whose id is 2 modulo 509": [
+        "UPDATE inventory SET stock = stock + IF(item_id = 2, 1, -1) WHERE item_id IN (2, 511)"
+    ],
     "is incomplete": [f"DELETE FROM payments {ORDER_KEY}"],
     "acknowledged payment": [
         f"DELETE FROM {table} {ORDER_KEY}" for table in ("payments", "orders", "order_lines")

@@ -88,27 +88,22 @@ def test_damaged_log_is_repaired(pair):
     assert "is damaged" in (pair.directory / "leaf-0.log").read_text()
 
 
-def test_damaged_rows_are_found_and_repaired(pair):
+@pytest.mark.parametrize("finder", ["check", "compaction"])
+def test_damaged_rows_are_found_and_repaired(pair, finder):
     insert_rows(pair, 0, 3000)
-    path = wait_until(
-        lambda: max((pair.directory / "leaf-0").glob("**/*.sst"), default=None), "SST"
-    )
+    # The first table is complete once the second exists.
+    path, next_path = (pair.directory / f"leaf-0/shard-0/rows/table-{n:08}.sst" for n in (1, 2))
+    wait_until(next_path.exists, "two tables")
     pair.kill_node("leaf-0")
-    invert_byte(path, path.stat().st_size // 2)
-    # The leaf exits if it cannot compact the damaged file, and relies on its supervisor. That can
-    # happen before the start has returned.
-    try:
-        pair.start_node("leaf-0")
-    except RuntimeError:
-        assert (pair.directory / "leaf-0/shard-0.damaged").is_dir()
-
-    def restart_until_equal():
-        if not pair.get_node("leaf-0")["running"]:
-            pair.start_node("leaf-0")
-        return check_replicas(pair) == ["equal"] * PARTITION_COUNT
-
-    wait_until(restart_until_equal, "the repair")
+    invert_byte(path, path.stat().st_size // 8)
+    pair.start_node("leaf-0")
+    if finder == "compaction":
+        query_with_retries(pair, "UPDATE d.t SET payload = REVERSE(payload) WHERE id < 1000")
+        query_with_retries(pair, "UPDATE d.t SET payload = REVERSE(payload) WHERE id > 2000")
+        wait_until(lambda: "be replaced" in (pair.directory / "leaf-0.log").read_text(), "a report")
+    wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "the repair")
     assert "damaged" in (pair.directory / "leaf-0.log").read_text()
+    pair.accept_stop("leaf-0", "Corruption")
     assert_repaired(pair, 3000)
     insert_rows(pair, 3000, 12000)
     assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(15000,)]

@@ -14,7 +14,7 @@ CASES = [
     ("SELECT * FROM payments WHERE customer > 5 AND created >= 19990", 10),
     ("UPDATE payments SET amount = amount WHERE status = 'paid' AND customer = 77", 5),
     ("SELECT * FROM payments WHERE customer = 77 OR created = 500", 5),
-    ("DELETE FROM payments WHERE customer = -1 OR created = -1", 10),
+    ("DELETE FROM payments WHERE (customer = 77 OR created = 500) AND amount = -1", 10),
     ("SELECT * FROM payments WHERE 7 IS NULL OR customer = 7", 5),
     ("SELECT COUNT(*) FROM payments WHERE status NOT IN ('paid', 'refunded')", 10),
     ("SELECT * FROM payments WHERE status = 'paid' AND id > 15000 ORDER BY id LIMIT 5", 6),

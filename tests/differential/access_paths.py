@@ -41,10 +41,19 @@ def create_indexed_table(generator: random.Random, name: str) -> Iterator[Statem
     yield Statement(f"INSERT INTO {name} VALUES {rows}", is_setup=True)
 
 
+def analyze_tables(*names: str) -> Iterator[Statement]:
+    """Until then, plans are likely to rest on guesses."""
+    yield Statement(f"ANALYZE TABLE {', '.join(names)}", is_setup=True)
+
+
 def generate_predicate(generator: random.Random, table: str) -> str:
     name = generator.choice([*VALUES, *VALUES, "id", "g"])
     first, second = generator.choices(VALUES.get(name, VALUES["c"]), k=2)
     low = generator.randrange(300)
+    if low % 4 == 0:
+        # The aggregator computes these operands before it calls a leaf.
+        subquery = f"(SELECT MAX(v.{name}) FROM u v WHERE v.id = {low})"
+        first = subquery if low % 8 else f"IF(@unset IS NULL, {first}, {first})"
     tests = [
         *[f"= {first}"] * 4,
         *(f"{relation} {first}" for relation in ["<", ">=", "<>", "<=>"]),
@@ -61,6 +70,8 @@ def generate_condition(generator: random.Random, table: str) -> str:
         first, second, third = (generate_predicate(generator, table) for _ in range(3))
         guard = generator.choice(["1 = 0", "2 = 2", "NULL", "7 IS NULL"])
         unions = [f"{first} OR {second}", f"{first} OR {second} AND {third}", f"{guard} OR {first}"]
+        if generator.random() < 0.2:
+            unions = [f"NOT ({term})" for term in [first, *unions]] + [f"({first}) IS TRUE"]
         conjuncts.append(f"({generator.choice([first] * 6 + unions)})")
     return " AND ".join(conjuncts) or "TRUE"
 
@@ -110,7 +121,9 @@ def generate_access_paths(generator: random.Random) -> Iterator[Statement]:
         yield from create_indexed_table(generator, name)
     yield Statement(f"CREATE {mark_extension('REFERENCE')} TABLE r (b INT, s VARCHAR(8))")
     yield Statement("INSERT INTO r SELECT b, s FROM u WHERE id < 50", is_setup=True)
-    for _ in range(25):
+    for index in range(25):
+        if index == 5:
+            yield from analyze_tables(*ROW_COUNTS, "r")
         isolation = generator.choice(["READ COMMITTED", "REPEATABLE READ"])
         yield Statement(f"SET SESSION TRANSACTION ISOLATION LEVEL {isolation}")
         if generator.random() < 0.5:

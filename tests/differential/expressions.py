@@ -56,6 +56,7 @@ CHOICE_TEMPLATES = split(
 )
 
 # These neither fail nor warn on ordinary values, so a query's answer does not depend on its plan.
+# YEAR() is unsigned in MySQL, where a negative difference is an error.
 BASIC_TEMPLATES = {
     "boolean": split(
         "(<peer> <relation> <peer>); (<peer> <relation> <peer>); (<peer> <relation> <peer>); "
@@ -66,7 +67,7 @@ BASIC_TEMPLATES = {
     ),
     "integer": split(
         "(<integer> + <integer>); (<integer> - <integer>); (<integer> * <count>); "
-        "NULLIF(<integer> + 1, <number> + 0); (<integer> % 3); (<integer> DIV 2); ABS(<integer>); "
+        "NULLIF(<integer>, <number>); (<integer> % 3); (<integer> DIV 2); ABS(<integer>); "
         "SIGN(<number>); CHAR_LENGTH(<text>); CAST(YEAR(<moment>) AS SIGNED); MONTH(<moment>); "
         "DATEDIFF(<moment>, <moment>)"
     ),
@@ -87,27 +88,28 @@ EXTENDED_TEMPLATES = {
         "(<text> REGEXP <regex>); (<number> <relation> <text>); (<time> <relation> <time>); "
         "(<json> <relation> <json>); JSON_CONTAINS(<json>, <json>); "
         "JSON_CONTAINS_PATH(<json>, 'one', <path>, <path>); JSON_OVERLAPS(<json>, <json>); "
-        "JSON_VALID(CONCAT(<text>)); (<json> = <count>)"
+        "JSON_VALID(<text>); (<json> = <count>)"
     ),
     "integer": split(
-        "(<integer> * <integer>); (-(<integer> + id)); (<exact> DIV <number>); "
+        "(<integer> * <integer>); (-(<integer>)); (<exact> DIV <number>); "
         "(<integer> % <integer>); (<integer> & <integer>); (<integer> | <exact>); "
         "(<integer> ^ <integer>); (~<integer>); (<integer> << <count>); (<integer> >> <count>); "
         "BIT_COUNT(<integer>); CRC32(<text>); CAST(<any> AS SIGNED); CAST(<exact> AS UNSIGNED); "
         "ROUND(<integer>, <count>); TRUNCATE(<integer>, <count>); GREATEST(<integer>, <integer>); "
         "LENGTH(<any>); ASCII(<text>); ORD(<text>); LOCATE(<text>, <text>, <count>); "
-        "INSTR(<text>, <text>); (STRCMP(<text>, <text>) + 0); FIELD(<integer>, 1, <number>); "
-        "FIND_IN_SET(TRIM(<text>), 'b,a,ab'); DAY(<moment>); DAYOFWEEK(<moment>); "
+        "INSTR(<text>, <text>); STRCMP(<text>, <text>); FIELD(<integer>, 1, <number>); "
+        "FIND_IN_SET(<text>, 'b,a,ab'); DAY(<moment>); DAYOFWEEK(<moment>); "
         "WEEKDAY(<moment>); DAYOFYEAR(<moment>); WEEK(<moment>, <count>); "
         "YEARWEEK(<moment>, <count>); WEEKOFYEAR(<moment>); QUARTER(<moment>); TO_DAYS(<moment>); "
         "TO_SECONDS(<moment>); HOUR(<time>); MINUTE(<datetime>); SECOND(<time>); "
         "MICROSECOND(<datetime>); TIME_TO_SEC(<time>); EXTRACT(<date_unit> FROM <moment>); "
-        "EXTRACT(<time_unit> FROM <time>); EXTRACT(HOUR_SECOND FROM <datetime>); "
+        "EXTRACT(<time_unit> FROM <time>); EXTRACT(<compound_unit> FROM <moment>); "
         "TIMESTAMPDIFF(<date_unit>, <moment>, <moment>); "
         "TIMESTAMPDIFF(<time_unit>, <moment>, <moment>); JSON_LENGTH(<json>); JSON_DEPTH(<json>); "
         "REGEXP_INSTR(<text>, <regex>); (<date> + 0)"
     ),
     "decimal": split(
+        "(<exact> / <exact>); FLOOR(<exact>); CEILING(<exact>); "
         "(<decimal> % <exact>); (-(<decimal>)); ABS(<decimal>); "
         "ROUND(<decimal>, <count>); TRUNCATE(<decimal>, <count>); "
         "CAST(<any> AS DECIMAL(12,3)); LEAST(<decimal>, <exact>); "
@@ -124,21 +126,15 @@ EXTENDED_TEMPLATES = {
         "CONCAT(<any>, <any>); CONCAT_WS(<text>, <any>, <text>); LOWER(<text>); REVERSE(<text>); "
         "RIGHT(<text>, <count>); SUBSTRING(<text>, <count>); SUBSTRING(<text>, <count>, <count>); "
         "SUBSTRING_INDEX(<text>, <text>, <count>); REPLACE(<text>, <text>, <text>); "
-        "INSERT(HEX(<text>), <count>, <count>, <text>); REPEAT(<text>, <count>); LTRIM(<text>); "
+        "INSERT(<text>, <count>, <count>, <text>); REPEAT(<text>, <count>); LTRIM(<text>); "
         "LPAD(<text>, <count>, <text>); RPAD(<any>, 9, <text>); TRIM(BOTH <text> FROM <text>); "
         "ELT(<count>, <text>, <text>); MAKE_SET(<count>, <text>, <text>); QUOTE(<text>); "
         "HEX(<text>); HEX(<integer>); BIN(<integer>); CONV(<integer>, 10, 36); "
         "SHA2(<text>, 256); TO_BASE64(<text>); FORMAT(<exact>, <count>); "
-        "COALESCE(<text>, <exact>); "
+        "COALESCE(<text>, <exact>); CAST(<any> AS CHAR); CAST(<text> AS CHAR(2)); "
         "LEAST(<text>, <text>); DATE_FORMAT(<moment>, <format>); TIME_FORMAT(<time>, '%H %i %f'); "
-        "CONCAT(DAYNAME(<moment>)); MONTHNAME(<moment>); JSON_UNQUOTE(<json>); JSON_TYPE(<json>); "
+        "DAYNAME(<moment>); MONTHNAME(<moment>); JSON_UNQUOTE(<json>); JSON_TYPE(<json>); "
         "JSON_QUOTE(<text>); REGEXP_REPLACE(<text>, <regex>, 'x'); REGEXP_SUBSTR(<text>, <regex>)"
-    ),
-    # Never operands. For example, MySQL 8 passes on more digits of a quotient than MySQL 9 does.
-    "outermost": split(
-        "(<exact> / <exact>); TIMEDIFF(CAST(<moment> AS DATETIME), CAST(<moment> AS DATETIME)); "
-        "CAST(<any> AS CHAR); CAST(<text> AS CHAR(2)); "
-        "FLOOR(CAST(<exact> AS DECIMAL(12,3))); CEILING(CAST(<exact> AS DECIMAL(30,3)))"
     ),
     "binary": split("CAST(<text> AS BINARY); CONCAT(<binary>, <binary>); UNHEX(HEX(<text>))"),
     "date": split(
@@ -154,7 +150,7 @@ EXTENDED_TEMPLATES = {
     ),
     "time": split(
         "TIME(<datetime>); CAST(<time> AS TIME); SEC_TO_TIME(<exact>); SUBTIME(<time>, <time>); "
-        "TIMEDIFF(<time>, <time>); MAKETIME(<integer>, 5, <exact>); "
+        "TIMEDIFF(<time>, <time>); TIMEDIFF(<moment>, <moment>); MAKETIME(<integer>, 5, <exact>); "
         "(<time> + INTERVAL <count> <time_unit>)"
     ),
     "json": split(

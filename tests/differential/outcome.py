@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 import unicodedata
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -14,7 +15,6 @@ from tests.cluster.harness import HOST
 from tests.differential.binary_protocol import Parameter, PreparedStatement, Result, Row
 
 BINARY_COLLATION = 63
-ER_WRONG_VALUE = 1525
 FIRST_CLIENT_ERROR = 2000
 LAST_CLIENT_ERROR = 2999
 # Widths and lengths are not compared, only what decides how a driver decodes a value.
@@ -32,6 +32,11 @@ TYPE_CLASSES = {
     FIELD_TYPE.JSON: "json",
     FIELD_TYPE.NULL: "null",
 }
+# MySQL's type, Twinleaf's type for the same digits, and the statements in which they can differ.
+EQUIVALENT_TYPES = {
+    ("integer", "decimal(0)"): "FLOOR|CEILING",
+    ("binary", "integer"): r"(MIN|MAX)\((IF|CASE).*\?",
+}
 
 
 @dataclass(frozen=True)
@@ -43,6 +48,10 @@ class Statement:
     folds_text: bool = False
     # Set if later statements test nothing without this one, so it must succeed.
     is_setup: bool = False
+    # Set for "SELECT id, expression FROM t". No plan changes the digits of its numbers.
+    is_projection: bool = False
+    # Set for "SELECT id FROM t WHERE condition".
+    is_filter: bool = False
     # Set if the statement is prepared.
     parameters: Sequence[Parameter] | None = None
 
@@ -107,30 +116,41 @@ def execute(
 
 
 def get_error_class(error: int) -> int:
-    """MySQL 8 and 9 disagree on which of these two a malformed number gets."""
-    return ER.TRUNCATED_WRONG_VALUE_FOR_FIELD if error == ER.WARN_DATA_TRUNCATED else error
+    """MySQL 8 and 9 disagree on the error for a malformed number. The one for a mix of collations
+    depends on the number of operands."""
+    synonyms = {
+        ER.WARN_DATA_TRUNCATED: ER.TRUNCATED_WRONG_VALUE_FOR_FIELD,
+        ER.CANT_AGGREGATE_3COLLATIONS: ER.CANT_AGGREGATE_2COLLATIONS,
+        ER.CANT_AGGREGATE_NCOLLATIONS: ER.CANT_AGGREGATE_2COLLATIONS,
+    }
+    return synonyms.get(error, error)
 
 
-def normalize_cell(cell: bytes | None, type_class: str, folds_text: bool) -> tuple[float, bytes]:
+def normalize_cell(
+    cell: bytes | None, type_class: str, statement: Statement
+) -> tuple[float, bytes]:
     if cell is None:
         return (-math.inf, b"")
     if type_class == "double":
         return (float(cell), b"")
-    if type_class.startswith("decimal") and b"." in cell:
-        # MySQL does not pad the result of CASE to the scale that it declares.
+    if type_class.startswith("decimal") and b"." in cell and not statement.is_projection:
+        # MySQL pads the result of CASE to its declared scale only in a temporary table.
         return (0, cell.rstrip(b"0").rstrip(b"."))
-    if folds_text and type_class == "text":
+    if statement.folds_text and type_class == "text":
         text = unicodedata.normalize("NFD", cell.decode(errors="replace").casefold())
         cell = text.encode("ascii", errors="ignore").rstrip(b" ")
     return (0, cell)
+
+
+def is_equivalent_type(statement: Statement, expected: str, actual: str) -> bool:
+    pattern = EQUIVALENT_TYPES.get((expected, actual))
+    return expected == actual or bool(pattern and re.search(pattern, statement.sql))
 
 
 def find_difference(statement: Statement, expected: Outcome, actual: Outcome) -> str | None:
     """Returns a description of the first difference, or None."""
     if statement.is_setup and expected.error:
         return f"the setup failed on the reference server: {expected.message}"
-    if expected.error == ER_WRONG_VALUE and not actual.error and not actual.rows:
-        return None  # Twinleaf refuses an invalid date only when it compares a row with it.
     if get_error_class(expected.error) != get_error_class(actual.error):
         return (
             f"expected error {expected.error} {expected.message!r}, "
@@ -148,27 +168,26 @@ def find_difference(statement: Statement, expected: Outcome, actual: Outcome) ->
     for is_compared, expected_type, actual_type in zip(
         has_value, expected.types, actual.types, strict=False
     ):
-        if is_compared and expected_type != actual_type:
+        if is_compared and not is_equivalent_type(statement, expected_type, actual_type):
             return f"expected the types {expected.types}, got {actual.types}"
 
     def normalize(outcome: Outcome) -> list[tuple[list[tuple[float, bytes]], Row]]:
         rows = [
             (
-                [
-                    normalize_cell(*pair, statement.folds_text)
-                    for pair in zip(row, outcome.types, strict=True)
-                ],
+                [normalize_cell(*pair, statement) for pair in zip(row, outcome.types, strict=True)],
                 row,
             )
             for row in outcome.rows
         ]
         return rows if statement.is_ordered else sorted(rows, key=lambda pair: pair[0])
 
+    # The order of additions changes the last digits of a floating-point sum.
+    tolerance = 0 if statement.is_projection else 1e-9
     for (expected_cells, expected_row), (actual_cells, actual_row) in zip(
         normalize(expected), normalize(actual), strict=True
     ):
         for left, right in zip(expected_cells, actual_cells, strict=True):
-            # The order of additions changes the last digits of a floating-point sum.
-            if left[1] != right[1] or not math.isclose(left[0], right[0], abs_tol=1e-9):
+            is_close = math.isclose(left[0], right[0], rel_tol=tolerance, abs_tol=tolerance)
+            if left[1] != right[1] or not is_close:
                 return f"expected the row {expected_row}, got {actual_row}"
     return None

@@ -49,18 +49,29 @@ def list_string_parameters(prefix: str | None, text: str) -> list[Parameter]:
     return [Parameter(name, decoded) for name in names.get(prefix, [str(prefix)])]
 
 
+def depends_on_preparation(sql: str, literal: re.Match[str]) -> bool:
+    """Returns whether MySQL's answer for this parameter changes when it prepares `sql` again."""
+    reads_time = re.search(r"(HOUR|MINUTE|SECOND|TIME|TIME_FORMAT)(\(| FROM)|AS TIME", sql)
+    is_date_and_time = (literal["string"] or literal["number"]) in (
+        "01:02:03",
+        "1024e0",
+    ) or "TIME(6)" in sql
+    is_validated = literal["string"] is not None and "JSON_VALID(" in sql[: literal.start()]
+    mixes_collations = re.search(r"CASE '[^']*' WHEN $", sql[: literal.start()])
+    return bool((reads_time and is_date_and_time) or is_validated or mixes_collations)
+
+
 def extract_parameters(statement: Statement, generator: random.Random) -> Statement:
     if statement.is_setup or not statement.sql.startswith(DATA_STATEMENT_PREFIXES):
         return statement
     # PHP sends only strings, Go and Node send some, and JDBC sends none.
     string_probability = generator.choice([0, 0.5, 1])
-    has_extreme_of_choice = re.search(r"(MIN|MAX)\((CASE|IF\()", statement.sql) is not None
     parameters = []
 
     def replace_literal(match: re.Match[str]) -> str:
-        # After ELSE NULL, unlike an omitted ELSE, MySQL describes a text parameter as binary.
-        is_else_null = statement.sql.endswith("ELSE NULL", 0, match.end())
-        if match["verbatim"] or (generator.random() > REPLACEMENT_PROBABILITY and not is_else_null):
+        if match["verbatim"] or generator.random() > REPLACEMENT_PROBABILITY:
+            return match[0]
+        if depends_on_preparation(statement.sql, match):
             return match[0]
         if match[0] == "NULL":
             parameters.append(Parameter("NULL"))
@@ -70,9 +81,7 @@ def extract_parameters(statement: Statement, generator: random.Random) -> Statem
             if match["number"]
             else list_string_parameters(match["prefix"], match["string"])
         )
-        # In MAX(IF(..., ?, ?)), MySQL truncates the text of a DECIMAL to an integer.
-        loses_digits = has_extreme_of_choice and not (match["number"] or "0").isdigit()
-        if generator.random() < string_probability and not loses_digits:
+        if generator.random() < string_probability:
             text = candidates[0].text.removesuffix("e0")
             parameters.append(Parameter(generator.choice(STRING_TYPES), text))
         else:

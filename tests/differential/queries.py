@@ -142,7 +142,7 @@ class QueryGenerator:
             else "IS NULL",
         ]
         if column.kind == "time":
-            del conditions[2]  # MySQL misses rows in an IN list of TIME values.
+            del conditions[2]  # Twinleaf refuses lists of TIME values of mixed precision.
         return f"{column.sql} {self._random.choice(conditions)}"
 
     def _generate_subquery_tail(self, outer: Sequence[Operand], inner: Source) -> str:

@@ -6,26 +6,66 @@ It creates and drops databases named differential_* on servers on loopback, as r
 """
 
 import argparse
+import collections
 import contextlib
+import dataclasses
 import random
 import re
 import sys
 from collections.abc import Iterator, Sequence
 
-from tests.differential.outcome import connect, execute, find_difference
+import pymysql
+from pymysql.constants import ER
+
+from tests.differential.binary_protocol import Row
+from tests.differential.outcome import Outcome, Statement, connect, execute, find_difference
 from tests.differential.parameters import extract_parameters
 from tests.differential.schema import EXTENSION_END, EXTENSION_START
 from tests.differential.values import COLLATIONS, DAYLIGHT_SAVING_ZONES
-from tests.differential.workloads import WORKLOADS
+from tests.differential.workloads import MISTYPED_WORKLOADS, WORKLOADS
 
 TIME_ZONES = ["+00:00", "-03:30", *DAYLIGHT_SAVING_ZONES[:2]]
 EXTENSION_PATTERN = re.compile(f"{re.escape(EXTENSION_START)}(.*?){re.escape(EXTENSION_END)}")
+# MySQL's errors for an invalid date, an overflow and invalid JSON. It can skip the faulty operand.
+OPERAND_ERRORS = (1525, 1690, 3064, 3141, 3146, 3153)
+
+
+def is_refusal(statement: Statement, outcome: Outcome) -> bool:
+    is_query = statement.sql.startswith("SELECT")
+    return outcome.error == ER.NOT_SUPPORTED_YET or (is_query and outcome.error in OPERAND_ERRORS)
+
+
+def execute_for_each_row(
+    mysql: pymysql.Connection, statement: Statement, rows: Sequence[Row]
+) -> Outcome:
+    """MySQL can overwrite a literal or a parameter while it computes an earlier row."""
+    queries = (f"{statement.sql} WHERE id + 0 = {int(row[0] or 0)}" for row in rows)
+    outcomes = [execute(mysql, sql, statement.parameters) for sql in queries]
+    failed_or_first = max(outcomes, key=lambda outcome: outcome.error)
+    return dataclasses.replace(
+        failed_or_first, rows=[row for outcome in outcomes for row in outcome.rows]
+    )
+
+
+def move_condition_to_select_list(sql: str) -> str:
+    """In WHERE, MySQL's optimizer can round a constant to the type of the column."""
+    query, _, condition = sql.partition(" WHERE ")
+    rows = query.replace(" FROM ", f", {condition} AS is_match FROM ")
+    return f"SELECT id FROM ({rows} LIMIT 1000000) AS materialized WHERE is_match"
 
 
 def run_workload(
-    name: str, seed: int, mysql_port: int, twinleaf_ports: Sequence[int], is_prepared: bool = False
+    name: str,
+    seed: int,
+    mysql_port: int,
+    twinleaf_ports: Sequence[int],
+    is_prepared: bool = False,
+    refusal_counts: collections.Counter[int] | None = None,
 ) -> Iterator[str]:
-    """Yields a report of each difference, and keeps the database if there is one."""
+    """Yields a report of each difference, and keeps the database if there is one.
+
+    With `refusal_counts`, a refusal is no difference, and is counted there by its error.
+    """
     database = f"differential_{name}_{seed}{'_prepared' if is_prepared else ''}"
     collation = COLLATIONS[seed % len(COLLATIONS)]
     with contextlib.ExitStack() as stack:
@@ -45,10 +85,26 @@ def run_workload(
             statements = (extract_parameters(statement, generator) for statement in statements)
         for statement in statements:
             parameters = statement.parameters
-            expected = execute(mysql, EXTENSION_PATTERN.sub("", statement.sql), parameters)
             sql = EXTENSION_PATTERN.sub(r"\1", statement.sql)
-            for port, server in zip(twinleaf_ports, servers, strict=True):
-                actual = execute(server, sql, parameters)
+            outcomes = [execute(server, sql, parameters) for server in servers]
+            if refusal_counts is not None and all(is_refusal(statement, item) for item in outcomes):
+                refusal_counts[outcomes[0].error] += 1
+                continue
+            reference = execute(mysql, EXTENSION_PATTERN.sub("", statement.sql), parameters)
+            for port, actual in zip(twinleaf_ports, outcomes, strict=True):
+                expected = reference
+                if (
+                    statement.is_projection
+                    and len(actual.rows) == len(expected.rows) > 0
+                    and find_difference(statement, expected, actual)
+                ):
+                    expected = execute_for_each_row(mysql, statement, actual.rows)
+                if (
+                    statement.is_filter
+                    and not expected.error
+                    and find_difference(statement, expected, actual)
+                ):
+                    expected = execute(mysql, move_condition_to_select_list(sql), parameters)
                 if difference := find_difference(statement, expected, actual):
                     has_difference = True
                     values = f" USING {list(parameters)}" if parameters else ""
@@ -68,12 +124,20 @@ def main() -> int:
     options = parser.parse_args()
     difference_count = 0
     for name in options.workloads:
+        refusal_counts = collections.Counter[int]() if name in MISTYPED_WORKLOADS else None
         for seed in range(options.first_seed, options.first_seed + options.seeds):
             for report in run_workload(
-                name, seed, options.mysql_port, options.twinleaf_ports, options.prepared
+                name,
+                seed,
+                options.mysql_port,
+                options.twinleaf_ports,
+                options.prepared,
+                refusal_counts,
             ):
                 print(report, flush=True)
                 difference_count += 1
+        for error, count in sorted((refusal_counts or {}).items()):
+            print(f"{name}: {count} statements refused with error {error}")
     print(f"{difference_count} differences")
     return min(difference_count, 1)
 

@@ -1,9 +1,12 @@
 """Compares the answers of Twinleaf, with one and with many partitions, with those of MySQL."""
 
+import collections
+
 import pytest
 
 from tests.conftest import FIRST_PORT, run_cluster
 from tests.differential.runner import run_workload
+from tests.differential.workloads import MISTYPED_WORKLOADS
 
 SEEDS = range(5)
 
@@ -27,6 +30,24 @@ def test_answers_equal_those_of_mysql(workload, is_prepared, mysql_port, twinlea
     assert not reports, "\n".join(reports)
 
 
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["text", "prepared"])
+@pytest.mark.parametrize("workload", MISTYPED_WORKLOADS)
+def test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal(
+    workload, is_prepared, mysql_port, twinleaf_ports
+):
+    refusal_counts = collections.Counter()
+    reports = [
+        report
+        for seed in SEEDS
+        for report in run_workload(
+            workload, 200 + seed, mysql_port, twinleaf_ports, is_prepared, refusal_counts
+        )
+    ]
+    assert not reports, "\n".join(reports)
+    # A seed has about 300 statements.
+    assert refusal_counts.total() < 45 * len(SEEDS), refusal_counts
+
+
 @pytest.mark.parametrize("workload", ["access_paths", "prefixes"])
 def test_index_searches_equal_the_table_scans_of_mysql(workload, mysql_port, twinleaf_ports):
     reports = [
@@ -37,8 +58,11 @@ def test_index_searches_equal_the_table_scans_of_mysql(workload, mysql_port, twi
     assert not reports, "\n".join(reports)
 
 
-def test_reports_over_many_rows_equal_those_of_mysql(mysql_port, twinleaf_ports):
-    reports = list(run_workload("reports", 0, mysql_port, twinleaf_ports))
+@pytest.mark.parametrize(
+    "workload", ["reports", "marketplace", "listings", "summaries", "compositions"]
+)
+def test_reports_over_many_rows_equal_those_of_mysql(workload, mysql_port, twinleaf_ports):
+    reports = list(run_workload(workload, 0, mysql_port, twinleaf_ports))
     assert not reports, "\n".join(reports)
 
 

@@ -27,3 +27,7 @@ def test_compares_the_order_only_if_the_statement_defines_it():
     reversed_rows = Outcome(types=EXPECTED.types, rows=EXPECTED.rows[::-1])
     assert not find_difference(Statement(""), EXPECTED, reversed_rows)
     assert find_difference(Statement("", is_ordered=True), EXPECTED, reversed_rows)
+
+
+def test_reports_an_empty_result_in_place_of_an_error():
+    assert find_difference(Statement(""), Outcome(error=1525), Outcome())

@@ -3,7 +3,7 @@
 import pytest
 from pymysql.constants import ER
 
-from tests.differential.binary_protocol import Parameter
+from tests.differential.binary_protocol import Parameter, PreparedStatement
 from tests.differential.outcome import Statement, connect, execute, find_difference
 
 SETUP = [
@@ -11,11 +11,16 @@ SETUP = [
     "CREATE DATABASE differential_parameters",
     "USE differential_parameters",
     "CREATE TABLE t (id INT PRIMARY KEY, bits BIT(9), quantity INT UNSIGNED, day DATE, "
-    "created DATETIME(3), duration TIME, code VARCHAR(9) COLLATE utf8mb4_bin)",
-    "INSERT INTO t VALUES (1, 3, 3, '2024-01-01', '2024-01-01 12:00:00.7', '01:02:03', 'a'), "
+    "created DATETIME(3), duration TIME, code VARCHAR(9) COLLATE utf8mb4_bin, "
+    "model YEAR DEFAULT 2024, name VARCHAR(9) DEFAULT 'é', "
+    "legacy CHAR(9) CHARSET latin1 DEFAULT 'é')",
+    "INSERT INTO t (id, bits, quantity, day, created, duration, code) VALUES "
+    "(1, 3, 3, '2024-01-01', '2024-01-01 12:00:00.7', '01:02:03', 'a'), "
     "(2, 4, 4, '2024-02-29', '2024-02-29 00:00:00', '23:00:00', 'a')",
 ]
 TIME = Parameter("TIME", "100:00:01")
+BLOB = Parameter("BLOB", "É")
+DOUBLE = Parameter("DOUBLE", "9")
 DATETIME = Parameter("DATETIME", "2024-01-02 10:00:00")
 
 
@@ -60,6 +65,23 @@ def ports(mysql_port, cluster):
         ("SELECT created - ? FROM t", [Parameter("DOUBLE", "0.5")]),
         ("SELECT UNIX_TIMESTAMP(?), UNIX_TIMESTAMP(created) | 0 FROM t", ["ab"]),
         ("SELECT ? + INTERVAL 1 HOUR", [TIME]),
+        ("UPDATE t SET model = ?", [" 12 "]),
+        ("UPDATE IGNORE t SET bits = ?", ["-0.4"]),
+        ("SELECT id FROM t WHERE bits >= ?", ["-2.5"]),
+        ("SELECT ? % model FROM t", [Parameter("TINY", "-7")]),
+        ("SELECT ? / 7.0, JSON_ARRAY(COALESCE(?, 1.5))", ["2x", ""]),
+        ("SELECT NULLIF(?, 0)", ["-100"]),
+        ("SELECT duration = CONCAT(?, ':03') FROM t", ["1:02"]),
+        ("SELECT EXTRACT(HOUR FROM ?), CAST(? AS DATE)", ["00:00:00", "10:00:00"]),
+        ("SELECT model = ?, model + ?, LEAST(model, ?) FROM t", ["2024.4", "70000", "1.5"]),
+        ("SELECT MAX(IF(id = 1, ?, ?)) FROM t GROUP BY code", ["3.9", "-1"]),
+        ("SELECT MAX(IF(id = ?, ?, ?)) FROM t GROUP BY code", [DOUBLE, "1", "3.9"]),
+        ("SELECT CHAR_LENGTH(CASE WHEN id THEN ? ELSE NULL END) FROM t", ["é"]),
+        ("SELECT CHAR_LENGTH(CASE WHEN id THEN ? END) FROM t", ["é"]),
+        ("SELECT CHAR_LENGTH(?), JSON_ARRAY(?), name = ?, legacy = ? FROM t", "ÉÉÉÉ"),
+        ("SELECT CHAR_LENGTH(?), JSON_ARRAY(?), name = ?, legacy = ? FROM t", [BLOB] * 4),
+        ("SELECT ?, LOWER(?), ? = 'é', name = ? FROM t WHERE id < ?", [BLOB] * 4 + [DOUBLE]),
+        ("UPDATE t SET name = ?, legacy = ?, code = CONCAT(code, ?)", [BLOB] * 3),
     ],
 )
 def test_answer_equals_that_of_mysql(sql, values, ports):
@@ -72,6 +94,14 @@ def test_answer_equals_that_of_mysql(sql, values, ports):
     [
         ("SELECT CAST(? AS DATETIME)", TIME),
         ("SELECT DATE(?)", TIME),
+        ("SELECT id FROM t WHERE bits IN (?, 4)", "3.14"),
+        ("SELECT id FROM t WHERE bits > ?", str(2**63)),
+        ("SELECT id FROM t WHERE bits BETWEEN 3 AND ?", "-01:30:00"),
+        ("SELECT id FROM t WHERE created <= ?", "2024-02-31"),
+        ("SELECT id FROM t WHERE duration IN (?, '01:02:03')", "23:00:00"),
+        ("SELECT id FROM t WHERE duration = ?", Parameter("DATE", "2024-01-02")),
+        ("SELECT WEEKDAY(IF(id = 1, id, ?)) FROM t", "2024-02-29"),
+        ("SELECT CHAR_LENGTH((SELECT ?))", Parameter("BLOB", "é")),
         ("SELECT WEEKDAY(?)", TIME),
         ("SELECT EXTRACT(DAY FROM ?)", TIME),
         ("SELECT id FROM t WHERE day > ?", TIME),
@@ -80,8 +110,51 @@ def test_answer_equals_that_of_mysql(sql, values, ports):
         ("SELECT LEAST(created, ?) FROM t", "ab"),
         ("SELECT day / ? FROM t", "3.14"),
         ("SELECT duration | ? FROM t", Parameter("TINY", "-1")),
+        ("SELECT LEAST(model, ?) FROM t", Parameter("TINY", "-1")),
+        ("SELECT NULLIF(?, model) FROM t", "1.5"),
+        ("SELECT id > ? FROM t", Parameter("TIME", "-01:02:03")),
+        ("SELECT MAX(CASE WHEN id THEN ? END) FROM t", "99999999999999999999"),
+        ("SELECT LEFT(?, 1)", BLOB),
+        ("SELECT CHAR_LENGTH(COALESCE(?, name)) FROM t", BLOB),
+        ("SELECT JSON_ARRAY(COALESCE(?, name)) FROM t", BLOB),
     ],
 )
 def test_mistyped_parameter_is_refused(sql, value, ports):
     outcome, _ = run_statement(ports[1], sql, [value])
     assert outcome.error == ER.NOT_SUPPORTED_YET
+
+
+@pytest.mark.parametrize("value", [str(2**63), Parameter("LONGLONG", str(2**64 - 1), True)])
+def test_time_column_refuses_a_number_outside_63_bits(value, ports):
+    outcome, _ = run_statement(ports[1], "UPDATE IGNORE t SET duration = ?", [value])
+    assert outcome.error == ER.NOT_SUPPORTED_YET
+
+
+@pytest.mark.parametrize("collation", ["utf8mb4_general_ci", "utf8mb4_unicode_ci", "utf8mb4_bin"])
+@pytest.mark.parametrize(
+    "expression",
+    ["? = ''", "? IN ('A', 'b')", "? LIKE 'A%'", "NULLIF(?, '')", "CASE ? WHEN 'A' THEN 1 END"],
+)
+def test_text_parameter_has_the_collation_of_the_connection(expression, collation, ports):
+    statement = Statement(f"SELECT {expression}")
+    outcomes = []
+    for port in ports:
+        with connect(port) as connection:
+            execute(connection, f"SET NAMES utf8mb4 COLLATE {collation}")
+            outcomes.append(execute(connection, statement.sql, [Parameter("STRING", "a")]))
+    assert not outcomes[0].error
+    assert find_difference(statement, *outcomes) is None
+
+
+def test_only_mysql_depends_on_earlier_executions(ports):
+    def execute_around_a_type_change(port):
+        sql = "SELECT HOUR(?), 9007199254740993 + ?"
+        values = [Parameter("STRING", "10:11:12"), Parameter("LONG", "0")]
+        with connect(port) as connection, PreparedStatement(connection, sql) as statement:
+            first_rows = statement.execute(values).rows
+            statement.execute([Parameter("STRING", "10:30:00"), DOUBLE])
+            return first_rows + statement.execute(values).rows
+
+    mysql_rows, twinleaf_rows = map(execute_around_a_type_change, ports)
+    assert mysql_rows == [(b"0", b"9007199254740993"), (b"10", b"9007199254740992.0")]
+    assert twinleaf_rows == [(b"10", b"9007199254740993")] * 2

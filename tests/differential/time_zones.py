@@ -55,18 +55,20 @@ def generate_time_zone_statements(generator: random.Random) -> Iterator[Statemen
     )
     for row_id in range(60):
         yield Statement(f"SET timestamp = {moments.generate_unix_time()}")
-        # Without CONCAT, MySQL would turn the instant of a parameter into a local time.
-        instant = f"CONCAT({moments.generate_text(has_offset=True)})"
+        instant = moments.generate_text(has_offset=True)
         value = generator.choice(
             [*[moments.generate_constant(), instant] * 3, "DEFAULT", "NULL", "d"]
         )
         modifier = generator.choice(["", "IGNORE"])
         old_id = generator.randint(0, row_id)
         row = f"{moments.generate_constant()}, {value}"
+        copy = generator.choice(["a", "b", "COALESCE(a, b)", "IF(id % 2, a, b)"])
         writes = [
             *[f"INSERT {modifier} INTO t (id, d, a) VALUES ({row_id}, {row})"] * 3,
             f"INSERT INTO t (id) VALUES ({old_id}) ON DUPLICATE KEY UPDATE a = {value}",
             f"UPDATE {modifier} t SET a = {value} WHERE id = {old_id}",
+            f"UPDATE t SET {generator.choice('ab')} = {copy} WHERE id = {old_id}",
+            f"INSERT INTO t (id, a) SELECT {row_id}, {copy} FROM t WHERE id = {old_id}",
         ]
         yield Statement(generator.choice(writes))
         yield Statement("SELECT *, UNIX_TIMESTAMP(a), UNIX_TIMESTAMP(b), UNIX_TIMESTAMP(d) FROM t")

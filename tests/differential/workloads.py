@@ -11,6 +11,12 @@ from tests.differential.expressions import (
     NUMBER_KINDS,
     ExpressionGenerator,
 )
+from tests.differential.marketplace import (
+    generate_composed_query,
+    generate_listing_query,
+    generate_marketplace_queries,
+    generate_summary_query,
+)
 from tests.differential.outcome import Statement
 from tests.differential.queries import MAX_ROW_ID, QueryGenerator
 from tests.differential.schema import Column, Table, generate_table, mark_extension
@@ -38,7 +44,21 @@ def generate_expressions(
         kind = generator.choice(
             [*EXTENDED_TEMPLATES, "boolean", "integer", "integer", "text", "text"]
         )
-        yield Statement(f"SELECT id, {expressions.generate(kind, generator.randint(1, 2))} FROM t")
+        expression = expressions.generate(kind, generator.randint(1, 2))
+        yield Statement(f"SELECT id, {expression} FROM t", is_projection=True)
+
+
+def generate_temporal_texts(generator: random.Random) -> Iterator[Statement]:
+    """Reads texts that resemble dates and times."""
+    numbers = split("0; 1; 02; 7; 12; 13; 29; 59; 60; 100; 2024; 240229; 20240229; 20240229123045")
+    delimiters = [*"---:::  ./Tx+e"]
+    for _ in range(300):
+        text = generator.choice(["", "", "-", " ", "2024-02-29 ", "2024-02-29 10:", "10:"])
+        for _ in range(generator.randint(1, 5)):
+            text += generator.choice(numbers) + generator.choice(delimiters)
+        text = generator.choice([text, *[text[:-1]] * 3])
+        target = generator.choice(["DATE", "DATETIME(6)", "TIME(6)"])
+        yield Statement(f"SELECT CAST('{text}' AS {target})")
 
 
 def generate_assignments(generator: random.Random) -> Iterator[Statement]:
@@ -79,7 +99,8 @@ def generate_key_lookups(generator: random.Random) -> Iterator[Statement]:
                 [f"{relation} {first}", f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"]
             )
             yield Statement(
-                f"SELECT id FROM {table.name} WHERE c {condition} /* {column_type.definition} */"
+                f"SELECT id FROM {table.name} WHERE c {condition} /* {column_type.definition} */",
+                is_filter=True,
             )
     for left, right in itertools.product(tables, repeat=2):
         types = [table.columns[0].type.definition for table in (left, right)]
@@ -196,6 +217,7 @@ def generate_reports(generator: random.Random) -> Iterator[Statement]:
 WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "expressions": generate_expressions,
     "coercions": lambda generator: generate_expressions(generator, mismatch_probability=0.3),
+    "temporal_texts": generate_temporal_texts,
     "assignments": generate_assignments,
     "floats": generate_float_comparisons,
     "keys": generate_key_lookups,
@@ -204,5 +226,15 @@ WORKLOADS: dict[str, Callable[[random.Random], Iterator[Statement]]] = {
     "reports": generate_reports,
     "access_paths": generate_access_paths,
     "prefixes": generate_prefix_searches,
+    "marketplace": generate_marketplace_queries,
+    "compositions": lambda generator: generate_marketplace_queries(
+        generator, [generate_composed_query]
+    ),
+    "summaries": lambda generator: generate_marketplace_queries(
+        generator, [generate_summary_query]
+    ),
+    "listings": lambda generator: generate_marketplace_queries(generator, [generate_listing_query]),
     "writes": lambda generator: generate_queries(generator, write_probability=0.6),
 }
+# These have operands of unrelated types, which Twinleaf may refuse.
+MISTYPED_WORKLOADS = ("coercions", "temporal_texts", "assignments", "keys")

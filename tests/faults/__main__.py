@@ -7,9 +7,11 @@ faults of links and disks need root, for namespaces of their own.
 from __future__ import annotations
 
 import argparse
+import contextlib
 import dataclasses
 import fcntl
 import json
+import math
 import os
 import shutil
 import signal
@@ -18,11 +20,14 @@ import tempfile
 import time
 import traceback
 from collections import defaultdict, deque
+from functools import partial
 from pathlib import Path
 
+from bench.file_cache import evict_files
 from tests.cluster.harness import BUILD_DIRECTORY, Marketplace
 from tests.faults.experiment import Experiment, Result, map_keys_to_partitions, read_final_state
 from tests.faults.fault_cluster import FaultCluster
+from tests.faults.heavy_clients import read_memory_limit
 from tests.faults.history import FinalState, Violation
 from tests.faults.network import Network
 from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS, STATEMENT_SCENARIOS
@@ -30,6 +35,8 @@ from tests.faults.scenarios import ROOT_SCENARIOS, SCENARIOS, STATEMENT_SCENARIO
 ALL_SCENARIOS = SCENARIOS | ROOT_SCENARIOS | STATEMENT_SCENARIOS
 KEYS_PER_PARTITION = 4
 MINIMUM_KEY_COUNT = 512
+# Of both copies of the marketplace.
+FILE_BYTES_PER_SCALE = 5_000_000
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -42,6 +49,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, default=25000)
     parser.add_argument("--client-processes", type=int, default=8)
     parser.add_argument("--rate", type=int, default=5000, help="of twinleaf-bench; 0 for none")
+    parser.add_argument(
+        "--data-ratio",
+        type=float,
+        default=0,
+        help="give each leaf this many times its memory limit of twinleaf-bench's data, and keep"
+        " the files out of the operating system's cache",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--json", type=Path, help="also write the results to this file")
     parser.add_argument("--keep", action="store_true", help="keep all histories and logs")
@@ -49,6 +63,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments.scenarios = arguments.scenarios or list(ALL_SCENARIOS)
     if unknown := set(arguments.scenarios) - set(ALL_SCENARIOS):
         parser.error(f"unknown scenarios: {', '.join(sorted(unknown))}")
+    if arguments.data_ratio and not arguments.rate:
+        parser.error("--data-ratio needs a --rate above 0")
     if os.geteuid() != 0 and (names := set(arguments.scenarios) & set(ROOT_SCENARIOS)):
         parser.error(f"these scenarios need root: {', '.join(sorted(names))}")
     return arguments
@@ -65,6 +81,8 @@ def print_result(result: Result) -> None:
         details[violation.check].append(violation.detail)
     for check, examples in details.items():
         print(f"     {len(examples)} x {check}, first: {examples[0][-1500:]}")
+    for note in result.notes if result.violations else ():
+        print(f"     {note}")
     sys.stdout.flush()
 
 
@@ -100,7 +118,9 @@ def run_scenarios(
 def run_cluster(
     cluster: FaultCluster, arguments: argparse.Namespace, pending: deque[tuple[int, str]]
 ) -> list[Result]:
-    marketplace, final_states = Marketplace(cluster), dict[str, FinalState]()
+    leaf_memory_bytes = read_memory_limit(cluster) * arguments.leaves
+    scale = max(1, math.ceil(arguments.data_ratio * leaf_memory_bytes / FILE_BYTES_PER_SCALE))
+    marketplace, final_states = Marketplace(cluster, scale), dict[str, FinalState]()
     if arguments.rate:
         marketplace.load()
         load = marketplace.start_run(f"--rate={arguments.rate}", "--duration=86400")
@@ -117,6 +137,9 @@ def run_cluster(
                 last.figures["background_statements_per_s"] = report["statements_per_second"]
         except RuntimeError as error:
             last.violations.append(Violation("background load", str(error)))
+    if arguments.data_ratio:
+        file_bytes = sum(map(cluster.measure_row_store_bytes, cluster.leaves))
+        last.figures["data_ratio"] = file_bytes / leaf_memory_bytes
     if len(final_states) == len(results):
         for database, state in final_states.items():
             if read_final_state(cluster, database) != state:
@@ -129,6 +152,12 @@ def run_cluster(
     last.violations += [Violation("crash", excerpt) for excerpt in cluster.find_crashes()]
     print_result(last)
     return [*results, last]
+
+
+def list_table_files(directory: Path) -> list[Path]:
+    """Unlike Path.glob, os.walk tolerates a disk that is erased meanwhile."""
+    paths = (Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+    return [path for path in paths if path.suffix == ".sst"]
 
 
 def main() -> int:
@@ -146,7 +175,8 @@ def main() -> int:
             for name in ("aggregators", "leaves", "threads", "memory_limit")
         }
         cluster = FaultCluster(directory, arguments.base_port, network, **layout)
-        with cluster:
+        list_files = partial(list_table_files, directory)
+        with cluster, evict_files(list_files) if arguments.data_ratio else contextlib.nullcontext():
             cluster_results = run_cluster(cluster, arguments, pending)
         results += cluster_results
         if arguments.keep or any(result.violations for result in cluster_results):

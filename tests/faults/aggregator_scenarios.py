@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pymysql
 
 from tests.cluster.harness import RETRYABLE_ERROR
-from tests.faults.availability_checks import is_deadlock
 from tests.faults.experiment import Experiment
 from tests.faults.history import Outcome
 from tests.faults.injection import (
@@ -143,7 +142,7 @@ def restart_aggregator_gracefully(run: Experiment) -> None:
         cluster.kill_node(aggregator, signal.SIGTERM)
         cluster.start_node(aggregator)
     transfer = client.operations[-1]
-    if transfer.outcome != Outcome.OK and not is_deadlock(transfer):
+    if transfer.outcome != Outcome.OK:
         run.report("transaction broken by a graceful stop", str(transfer))
     for operation in run.find_operations(Outcome.UNKNOWN):
         run.report("unknown outcome", str(operation))

@@ -24,7 +24,6 @@ PROMISED_OUTAGE_SECONDS = 10
 # An older refusal can belong to an earlier outage.
 SUSPICION_SECONDS = 0.5
 DISCONNECTION_ERRORS = (CONNECTION_ERROR, SHUTDOWN_ERROR)
-DEADLOCK_KINDS = (Kind.TRANSFER, Kind.ORDER, Kind.POSTING)
 
 
 @dataclass
@@ -52,11 +51,13 @@ def is_deadlock(operation: Operation) -> bool:
 def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iterator[Violation]:
     """Every error is one that the fault explains."""
     for operation in operations:
-        may_deadlock = operation.kind in DEADLOCK_KINDS
-        if not operation.error_code or (may_deadlock and is_deadlock(operation)):
+        if not operation.error_code:
             continue
         is_aggregator_affected = operation.aggregator in expected.affected_aggregators
-        if operation.error_code == RETRYABLE_ERROR:
+        if is_deadlock(operation):
+            if not operation.may_deadlock:
+                yield Violation("unexplained deadlock", str(operation))
+        elif operation.error_code == RETRYABLE_ERROR:
             needs_any_partition = not operation.keys or (
                 operation.kind == Kind.INSERT and expected.has_schema_changes
             )

@@ -13,7 +13,7 @@ DEMOTION_TARGET_SECONDS = 5
 DEMOTION_TIMEOUT_SECONDS = 30
 LARGE_ROW_COUNT = 1200
 LARGE_ROW_BYTES = 100_000
-# Enough for the log and for flushes, but not for a compaction of the large rows.
+# Enough for the log and for flushes, but not for a compaction.
 FREE_DISK_BYTES = 60 << 20
 
 
@@ -119,13 +119,5 @@ def deny_compaction_space(run: Experiment) -> None:
                 for row_id in run.random.sample(range(LARGE_ROW_COUNT), 2):
                     write_large_row(row_id)
                 time.sleep(0.05)
-            start_time = time.time()
-            hold_fault(run, 1)
-            # The failing compaction fills the disk for a moment, so a flush can end the process.
-            if cluster.find_running([leaf]):
-                expect_fast_demotion(run, leaf, "No space", start_time)
-            elif b"No space" not in log_path.read_bytes()[log_size:].partition(b"node stops")[2]:
-                run.report("unexpected exit", f"{leaf} did not stop for lack of space")
-        if not cluster.find_running([leaf]):
-            cluster.start_node(leaf)
+            expect_fast_demotion(run, leaf, "No space", time.time())
     run.run_sql(f"DROP TABLE {table}")

@@ -25,8 +25,10 @@ COPIED_ROW_BYTES = 4096
 
 def write_every_partition(run: Experiment) -> None:
     """Makes a saved disk old in all partitions. The others could rightly serve from it."""
-    retry_sql(run, f"CREATE REFERENCE TABLE {run.database}.marker (id INT PRIMARY KEY)")
-    retry_sql(run, f"INSERT INTO {run.database}.marker VALUES (1)")
+    retry_sql(
+        run, f"CREATE REFERENCE TABLE IF NOT EXISTS {run.database}.marker (id INT PRIMARY KEY)"
+    )
+    retry_sql(run, f"REPLACE INTO {run.database}.marker VALUES (1)")
 
 
 def save_running_disk(cluster: FaultCluster, leaf: str) -> None:
@@ -169,14 +171,11 @@ def restart_solo_leaf_with_old_disk(run: Experiment, restarts_aggregators: bool 
         cluster.kill_nodes([leaf])
         if restarts_aggregators:
             kill(cluster, cluster.aggregators)()
-        current_disk = (cluster.directory / leaf).rename(cluster.directory / f"{leaf}.current")
-        (cluster.directory / leaf).mkdir()
-        cluster.restore_disk(leaf)
+        cluster.swap_disks(leaf)
         cluster.start_node(leaf)
         time.sleep(STALL_SECONDS)
         cluster.kill_nodes(cluster.find_running([leaf]))
-        cluster.erase_node(leaf)
-        current_disk.rename(cluster.directory / leaf)
+        cluster.restore_disk(leaf)
         run.restart_outage_clock()
         cluster.start_nodes([leaf, stale_leaf])
 
@@ -248,6 +247,7 @@ def fill_disk(run: Experiment) -> None:
                 retry_sql(run, f"REPLACE INTO {table} VALUES ({key}, REPEAT('x', 500000))")
             hold_fault(run, 1)
             cluster.kill_nodes(cluster.find_running([leaf]))
+        cluster.accept_stop(leaf, "No space")
         cluster.start_node(leaf)
 
 
@@ -260,6 +260,7 @@ def fail_disk(run: Experiment) -> None:
         if cluster.find_running([leaf]):
             run.report("leaf runs without its disk", leaf)
             cluster.kill_nodes([leaf])
+        cluster.accept_stop(leaf, "Input/output error")
         disk.unmount()
         disk.mount()
         cluster.start_node(leaf)
@@ -269,6 +270,9 @@ def cut_power(cluster: FaultCluster, disk: Disk, names: Collection[str]) -> None
     cluster.freeze(names)
     disk.shut_down()
     cluster.kill_nodes(names)
+    # A thread can see the disk fail before the signal has frozen it.
+    for name in names:
+        cluster.accept_stop(name, "Input/output error")
     disk.unmount()
     disk.mount()
 

@@ -38,6 +38,7 @@ class Result:
     figures: dict[str, float] = field(default_factory=dict)
     error_counts: dict[int, int] = field(default_factory=dict)
     violations: list[Violation] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)  # Printed with the violations.
 
 
 def map_keys_to_partitions(cluster: FaultCluster, key_count: int) -> list[int]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import shutil
 import signal
 import time
@@ -107,11 +108,27 @@ class FaultCluster(Cluster):
 
     def save_disk(self, name: str) -> None:
         """Copies the data directory of a stopped or frozen node."""
-        run_program("cp", "-a", self.directory / name, self.directory / f"{name}.old")
+
+        def copy_file(source: str, target: str) -> None:
+            # Table files never change, and copying gigabytes would prolong the freeze.
+            os.link(source, target) if source.endswith(".sst") else shutil.copy2(source, target)
+
+        source, target = self.directory / name, self.directory / f"{name}.old"
+        shutil.copytree(source, target, symlinks=True, copy_function=copy_file)
+
+    def swap_disks(self, name: str) -> None:
+        """Exchanges the data directory of a stopped node and its saved one."""
+        current = (self.directory / name).rename(self.directory / f"{name}.current")
+        (self.directory / f"{name}.old").rename(self.directory / name)
+        current.rename(self.directory / f"{name}.old")
 
     def restore_disk(self, name: str) -> None:
         shutil.rmtree(self.directory / name)
         (self.directory / f"{name}.old").rename(self.directory / name)
+
+    def measure_row_store_bytes(self, leaf: str) -> int:
+        pattern = ("-ignore_readdir_race", "-name", "*.sst", "-printf", "%s\n")
+        return sum(map(int, run_program("find", self.directory / leaf, *pattern).split()))
 
     @contextlib.contextmanager
     def share_backup_directory(self) -> Iterator[None]:

@@ -29,6 +29,8 @@ class Kind(enum.StrEnum):
     POSTING = "posting"  # One autocommit INSERT of entries in several partitions.
     AUDIT = "audit"  # Reads an item's stock together with its entries.
     SCAN = "scan"  # Aggregates the entries of some or all accounts.
+    RELATIONAL = "relational"  # Reads or changes tables with indexes and foreign keys.
+    INVOICE = "invoice"  # Inserts an invoice with the next number of its series.
 
 
 class Outcome(enum.StrEnum):
@@ -79,6 +81,9 @@ class Operation:
     observations: tuple[Observation, ...] = ()
     total: Total | None = None
     is_repeatable_read: bool = False
+    # It takes or upgrades locks in no fixed order, over several statements. In a deadlock of the
+    # other operations, a single statement is the victim and runs again without an error.
+    may_deadlock: bool = False
     # Of an order: what it subtracts, and whether the stock sufficed.
     amount: int = 0
     is_sold_out: bool = False

@@ -58,7 +58,7 @@ class LedgerClient(Client):
         `suffix` is a further condition that always holds, and makes the UPDATE another statement.
         """
         with self._record(Kind.ORDER, (item, account), is_write=True) as operation:
-            operation.amount = amount
+            operation.amount, operation.may_deadlock = amount, reads_stock
             self._execute("BEGIN")
             sql = format_order(item, amount, suffix)
             operation.is_sold_out = not self._execute(sql).rowcount

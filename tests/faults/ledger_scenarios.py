@@ -23,7 +23,7 @@ TRAINING_COUNT = 10
 # Orders that read the stock use this, so that their reads end the sharing of no other order.
 READER_SUFFIX = " AND quantity < 1000000000"
 LARGE_STOCK = 1_000_000
-# The first group is small enough to be read on the leaf thread; the others exceed its cache.
+# The first group is small enough to be read on the leaf shard; the others exceed its cache.
 ENTRIES_PER_ACCOUNT = (2, 1000, 16000, 16000)
 INSERT_ROW_COUNT = 2000
 

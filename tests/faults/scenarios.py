@@ -85,6 +85,8 @@ from tests.faults.load_scenarios import (
     interrupt_loads,
     load_files,
 )
+from tests.faults.random_scenarios import combine_faults
+from tests.faults.relational_scenarios import change_related_rows
 from tests.faults.storage_scenarios import refill_large_leaf
 
 Scenario = Callable[[Experiment], None]
@@ -169,6 +171,8 @@ STATEMENT_SCENARIOS: dict[str, Scenario] = {
     "primary-key-with-faults": partial(change_keys, seconds=8, has_faults=True, is_primary=True),
     "foreign-key": partial(change_keys, seconds=3, has_faults=False, is_primary=False),
     "foreign-key-with-faults": partial(change_keys, seconds=5, has_faults=True, is_primary=False),
+    "indexes-and-foreign-keys": partial(change_related_rows, seconds=8),
+    "random-faults": partial(combine_faults, round_count=4),
 }
 
 # These need namespaces of their own.

@@ -5,7 +5,7 @@ from __future__ import annotations
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from tests.cluster.harness import run_program, wait_until
+from tests.cluster.harness import wait_until
 from tests.faults.experiment import Experiment
 from tests.faults.injection import erase, hold_fault, retry_sql
 
@@ -34,11 +34,6 @@ def load_large_table(run: Experiment, database: str, keys: list[int]) -> None:
         list(pool.map(insert_batch, range(BATCH_COUNT)))
 
 
-def measure_disk_bytes(run: Experiment, leaf: str) -> int:
-    pattern = ("-ignore_readdir_race", "-name", "*.sst", "-printf", "%s\n")
-    return sum(map(int, run_program("find", run.cluster.directory / leaf, *pattern).split()))
-
-
 def refill_large_leaf(run: Experiment) -> None:
     """Neither the refill nor the failback may cause an error, and a drop returns the space."""
     cluster, pair, database = run.cluster, run.choose_pair(), f"{run.database}_large"
@@ -55,11 +50,13 @@ def refill_large_leaf(run: Experiment) -> None:
         cluster.wait_until_healthy()
         hold_fault(run)
     table_bytes = ROW_BYTES * BATCH_ROW_COUNT * BATCH_COUNT
-    limits = {leaf: measure_disk_bytes(run, leaf) - 0.95 * table_bytes for leaf in pair}
+    limits = {leaf: cluster.measure_row_store_bytes(leaf) - 0.95 * table_bytes for leaf in pair}
     start = time.monotonic()
     run.run_sql(f"DROP DATABASE {database}")
     wait_until(
-        lambda: all(measure_disk_bytes(run, leaf) < limit for leaf, limit in limits.items()),
+        lambda: all(
+            cluster.measure_row_store_bytes(leaf) < limit for leaf, limit in limits.items()
+        ),
         "the space of the dropped table",
         SPACE_RETURN_TIMEOUT_SECONDS,
     )

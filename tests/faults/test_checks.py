@@ -139,7 +139,12 @@ def test_broken_history_is_detected(check, operations, final):
         (make_error(1213), Expectation({1}, ["aggregator-0"]), []),
         (make_error(1213, kind=Kind.TOTAL, keys=()), Expectation({1}), []),
         (make_error(1213, kind=Kind.TOTAL, keys=()), Expectation(), ["error on another partition"]),
-        (make_error(1213, kind=Kind.TRANSFER, message="Deadlock found"), Expectation(), []),
+        (
+            make_error(1213, kind=Kind.TRANSFER, message="Deadlock found"),
+            Expectation({0}),
+            ["unexplained deadlock"],
+        ),
+        (replace(make_error(1213, message="Deadlock found"), may_deadlock=True), Expectation(), []),
         (make_error(1180), Expectation({0}, ["aggregator-0"]), ["unknown outcome"]),
         (make_error(1180), Expectation({0}, allows_unknown_outcomes=True), []),
         (make_error(2013), Expectation({0}), ["unexpected error"]),

@@ -28,6 +28,14 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces n
             "leaf-starved",
         ],
         ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"],
+        # Each of these has failed in a full run.
+        ["large-transactions-with-faults", "bulk-load"],
+        ["heavy-unread-results", "heavy-idle-transactions", "heavy-large-rows"],
+        ["rebalance", "pair-freeze", "ten-leaves-kill"],
+        ["leaf-kill", "leaf-graceful-restart", "leaf-old-disk-partner-first", "master-old-disk"],
+        ["schema-changes", "missed-schema-change", "primary-key", "rebalance-with-faults"],
+        pytest.param(["disk-full", "disk-no-compaction-space"], marks=needs_root),
+        pytest.param(["overlapping-faults", "random-faults"], marks=needs_root),
         pytest.param(
             [
                 "stall-with-stale-routing",
@@ -38,7 +46,18 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces n
             marks=needs_root,
         ),
     ],
-    ids=["processes", "old-disks", "links-and-disks"],
+    ids=[
+        "processes",
+        "old-disks",
+        "large-writes",
+        "heavy-clients",
+        "many-leaves",
+        "restarts",
+        "changes",
+        "full-disks",
+        "combinations",
+        "links-and-disks",
+    ],
 )
 def test_history_keeps_the_promises(scenarios, tmp_path):
     results_path = tmp_path / "results.json"

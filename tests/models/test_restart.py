@@ -26,8 +26,17 @@ def test_restart_rule_is_safe(tmp_path: Path) -> None:
         "NO_RESTART_VERSION",
         "NO_PAUSED_AGGREGATOR",
         "NO_LINK_FENCE",
+        "NO_READ_POSITION",
+        "NO_FORMER_POSITION",
+        "NO_FORMER_FENCE",
     ],
 )
 def test_each_safeguard_is_needed(tmp_path: Path, macro: str) -> None:
     bound = SAME_AGGREGATOR_BOOT if macro == "NO_JOINT_QUORUM" else SAME_WITNESSES
     assert count_violations("restart.pml", tmp_path, bound, macro) > 0
+
+
+def test_acknowledgement_of_a_decision_needs_its_position(tmp_path: Path) -> None:
+    macros = ("TWO_PHASE_COMMIT", "MAX_CHANGES=0", SAME_WITNESSES)
+    assert count_violations("restart.pml", tmp_path, *macros) == 0
+    assert count_violations("restart.pml", tmp_path, *macros, "NO_DECISION_POSITION") > 0

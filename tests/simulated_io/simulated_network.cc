@@ -237,6 +237,11 @@ void Fabric::SetLatency(Duration minimum, Duration maximum) {
   max_latency_ = maximum;
 }
 
+void Fabric::SetRetransmissions(uint32_t percentage, Duration max_delay) {
+  retransmission_percentage_ = percentage;
+  max_retransmission_delay_ = max_delay;
+}
+
 void Fabric::SetPowered(const std::string& host, bool is_powered) {
   if (!is_powered) {
     unpowered_hosts_.insert(host);
@@ -261,8 +266,12 @@ bool Fabric::IsReachable(const std::string& source_host, const std::string& targ
 
 void Fabric::ScheduleTransmission(const std::shared_ptr<Pipe>& pipe) {
   if (std::exchange(pipe->is_scheduled, true)) return;
-  scheduler_->Schedule(scheduler_->DrawDuration(min_latency_, max_latency_),
-                       [this, pipe] { Transmit(pipe); });
+  Duration latency = scheduler_->DrawDuration(min_latency_, max_latency_);
+  if (retransmission_percentage_ != 0 &&
+      scheduler_->random()() % 100 < retransmission_percentage_) {
+    latency += scheduler_->DrawDuration({}, max_retransmission_delay_);
+  }
+  scheduler_->Schedule(latency, [this, pipe] { Transmit(pipe); });
 }
 
 void Fabric::Transmit(const std::shared_ptr<Pipe>& pipe) {

@@ -32,6 +32,8 @@ class Fabric {
 
   // Each transmission takes a random time in this range.
   void SetLatency(Duration minimum, Duration maximum);
+  // Delays `percentage` of the transmissions by up to `max_delay` more, as a lost packet does.
+  void SetRetransmissions(uint32_t percentage, Duration max_delay);
 
   // A host without power sends nothing, not even resets, until it has power again.
   void SetPowered(const std::string& host, bool is_powered);
@@ -61,6 +63,8 @@ class Fabric {
   std::map<std::pair<std::string, std::string>, std::vector<std::weak_ptr<Pipe>>> pipes_;
   Duration min_latency_ = std::chrono::microseconds(50);
   Duration max_latency_ = std::chrono::microseconds(500);
+  uint32_t retransmission_percentage_ = 0;
+  Duration max_retransmission_delay_{};
 };
 
 }  // namespace twinleaf::simulated_io

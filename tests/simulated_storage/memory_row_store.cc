@@ -98,7 +98,7 @@ class MemoryReader final : public storage::RowReader {
   int cache_miss_percent_;
 };
 
-class MemoryRowStore final : public CheckpointingRowStore {
+class MemoryRowStore final : public CheckpointingRowStore, storage::TransferableCache {
  public:
   MemoryRowStore(std::string path, const io::Environment& environment, int cache_miss_percent)
       : path_(std::move(path)),
@@ -149,6 +149,28 @@ class MemoryRowStore final : public CheckpointingRowStore {
     TL_RETURN_IF_ERROR(DropPartition(partition));
     return std::make_unique<Loader>(this, partition);
   }
+
+  storage::TransferableCache& GetCache() override { return *this; }
+
+  uint64_t GetFilledSize() const override { return write_count_ * kExportStepSize / 16; }
+
+  // A pass has one step, with the first rows.
+  std::string ExportRanges(PartitionId partition, int /*min_hit_count*/,
+                           std::string* /*position*/) override {
+    std::string batch;
+    const auto cursor = Scan(partition, {}, ScanDirection::kForward, ReadMode::kBlocking);
+    while (batch.size() < kExportStepSize / 16 && cursor->Next())
+      storage::AppendMutation({.key = cursor->key(), .value = cursor->value()}, &batch);
+    return batch;
+  }
+
+  // Overwrites the rows, so that the checkers notice an import into another state.
+  void ImportRanges(PartitionId partition, std::string_view ranges) override {
+    storage::VisitMutations(ranges, [&](const Mutation& row) { StageMutation(partition, row); });
+    imported_partitions_.insert(partition);
+  }
+
+  bool HasImported(PartitionId partition) const { return imported_partitions_.contains(partition); }
 
   bool IsWriteStalled() const override {
     const auto* disk = dynamic_cast<const simulated_io::SimulatedDisk*>(environment_.disk);
@@ -225,6 +247,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
   }
 
   Status WriteStagedMutations() override {
+    ++write_count_;
     if ((*environment_.random)() % kMeanWritesBetweenSaves == 0) Flush([](const Status&) {});
     return OkStatus();
   }
@@ -252,6 +275,8 @@ class MemoryRowStore final : public CheckpointingRowStore {
   const std::string path_;
   const io::Environment environment_;
   MemoryReader reader_;
+  uint64_t write_count_ = 0;
+  std::set<PartitionId> imported_partitions_;
   std::set<std::pair<PartitionId, access::LoadId>> ingested_loads_;
 };
 
@@ -265,6 +290,10 @@ StatusOr<std::unique_ptr<storage::RowStore>> OpenMemoryRowStore(const std::strin
       std::make_unique<MemoryRowStore>(directory + "/rows", environment, cache_miss_percent);
   TL_RETURN_IF_ERROR(store->Load());
   return store;
+}
+
+bool HasImportedCachedRanges(const storage::RowStore& store, PartitionId partition) {
+  return dynamic_cast<const MemoryRowStore&>(store).HasImported(partition);
 }
 
 }  // namespace twinleaf::simulated_storage

@@ -10,11 +10,14 @@
 namespace twinleaf::simulated_storage {
 
 // Opens a deterministic RowStore for the simulator, which keeps its rows in memory and saves them
-// in one checked file of `directory` on the environment's disk. Like RocksDB it sometimes saves
+// in one checked file of `directory` on the environment's disk. Like an LsmTree it sometimes saves
 // rows between checkpoints, and it fails `cache_miss_percent` of the cache-only reads.
 StatusOr<std::unique_ptr<storage::RowStore>> OpenMemoryRowStore(const std::string& directory,
                                                                 const io::Environment& environment,
                                                                 int cache_miss_percent = 2);
+
+// `store` is a result of OpenMemoryRowStore().
+bool HasImportedCachedRanges(const storage::RowStore& store, PartitionId partition);
 
 }  // namespace twinleaf::simulated_storage
 

@@ -57,7 +57,7 @@ TEST_F(FailureDetectionTest, OutageIsShortIfTheMasterFreezesDuringThePromotion) 
     cluster_->RunFor(milliseconds(delay_milliseconds));
     cluster_->GetMaster().SetPaused(true);
     cluster_->RunFor(seconds(3));
-    EXPECT_LE(probe.GetLongestOutage() / milliseconds(1), 1750) << delay_milliseconds;
+    EXPECT_LE(probe.GetLongestOutage() / milliseconds(1), 1400) << delay_milliseconds;
     EXPECT_EQ(CountEvents("leaf_failed"), 1);
   }
 }

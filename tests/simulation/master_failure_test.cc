@@ -86,6 +86,32 @@ TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMa
   }
 }
 
+TEST_F(MasterFailureTest, ManyCandidatesElectOneMasterOnASlowNetwork) {
+  using std::chrono::milliseconds;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    StartCluster({.seed = seed, .aggregator_count = 40, .leaf_count = 2});
+    const Duration max_latency = milliseconds(seed % 2 == 0 ? 60 : 150);
+    cluster_->fabric().SetLatency(milliseconds(20), max_latency);
+    cluster_->RunFor(milliseconds(1000));
+    // The second election needs all of the remaining voters.
+    for (int i = 0; i < 2; ++i) {
+      const uint64_t term = GetState().term();
+      cluster_->GetMaster().Kill();
+      // Meanwhile every aggregator becomes a candidate.
+      const std::vector<SimulatedNode*> voters = GetVoters();
+      for (SimulatedNode* voter : voters) cluster_->fabric().SetIsolated(voter->name(), true);
+      cluster_->RunFor(milliseconds(800));
+      cluster_->fabric().Heal();
+      const Duration start_time = cluster_->now();
+      ASSERT_TRUE(cluster_->WaitUntil([&] { return GetState().term() != term; }));
+      EXPECT_LE((cluster_->now() - start_time) / milliseconds(1), 1500) << seed;
+      const NodeId master_id = GetState().master_id();
+      cluster_->RunFor(milliseconds(1500));
+      EXPECT_EQ(GetState().master_id(), master_id) << seed;
+    }
+  }
+}
+
 TEST_F(MasterFailureTest, MapCounterIsReadWithoutMasterOnlyFromAMajorityOfTheVoters) {
   StartCluster({.aggregator_count = 8});
   SetElectionManual(true);

@@ -154,7 +154,7 @@ TEST_F(OperationsTest, NewMasterContinuesARebalance) {
   }
   EXPECT_EQ(Rebalance(), OkStatus());
   cluster_->RunFor(milliseconds(10));
-  EXPECT_NE(CountUnsettledPartitions(GetState()), 0);
+  EXPECT_NE(CountMisplacedPartitions(GetState()), 0);
   cluster_->GetMaster().Kill();
   ExpectHealthy();
   for (SimulatedNode* leaf : cluster_->leaves()) EXPECT_EQ(CountPrimaries(*leaf), 8);
@@ -193,7 +193,7 @@ TEST_F(OperationsTest, DetachedLeafCanBeKilledUnnoticedAndIsNotReplaced) {
   SimulatedNode& leaf = cluster_->GetLeaf(0);
   const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
   EXPECT_EQ(cluster_->ChangeNode(NodeChange::DETACH, leaf), OkStatus());
-  EXPECT_TRUE(cluster_->WaitUntil([&] { return CountUnsettledPartitions(GetState()) == 0; }));
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return CountMisplacedPartitions(GetState()) == 0; }));
   EXPECT_THAT(GetMessage(cluster_->ChangeNode(NodeChange::DETACH, cluster_->GetLeaf(1))),
               HasSubstr("only current copy"));
   leaf.Kill();

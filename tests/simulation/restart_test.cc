@@ -389,10 +389,22 @@ TEST_F(RestartTest, OldDiskDoesNotForgetACommitWhoseOutcomesAreDeleted) {
   EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
 }
 
-TEST_F(RestartTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
-  for (const bool is_scan : {false, true}) {
-    StartPair();
-    const Image image = leaf_->disk().CaptureImage();
+TEST_F(RestartTest, PartnerThatFailsDuringItsRemovalStaysEvidenceUntilItsDropIsLogged) {
+  StartPair({.aggregator_count = 5, .leaf_count = 4});
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::REMOVE, *partner_), OkStatus());
+  partner_->Kill();
+  while (cluster_->GetMap().GetPartition(0).drop_epoch() == 0) cluster_->RunFor(10us);
+  leaf_->LosePower();
+  cluster_->GetAggregator(4).Kill();
+  cluster_->RunFor(5s);
+  StartAllExcept(nullptr);
+  ExpectServiceWithin(10s);
+}
+
+// The reply to a committed write is lost, so only a reader can learn its position.
+class LostReplyTest : public RestartTest {
+ protected:
+  void CommitWithoutReply() {
     SimulatedNode& coordinator = cluster_->GetAggregator(1);
     coordinator.StartClient(0, [&](access::DataClient& client) {
       const auto session = client.CreateSession();
@@ -402,18 +414,98 @@ TEST_F(RestartTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
       session->Commit().IgnoreError();
     });
     cluster_->RunFor(50ms);
-    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "key"}, 0, {.is_scan = is_scan}).value_or("error"),
-              "value");
+  }
+
+  // The pair loses power, and `first` returns alone with `image`.
+  void ExpectVetoOfOldDisk(SimulatedNode& first, const Image& image, SimulatedNode& second) {
     for (SimulatedNode* node : {leaf_, partner_}) node->LosePower();
-    cluster_->fabric().BreakConnections(leaf_->name(), coordinator.name());
+    cluster_->fabric().BreakConnections(leaf_->name(), cluster_->GetAggregator(1).name());
     cluster_->fabric().Heal();
-    RestartWithDisk(*leaf_, image);
+    RestartWithDisk(first, image);
     cluster_->RunFor(10s);
     EXPECT_EQ(GetState().partitions(0).refusal(), Partition::OLD_DISK);
-    cluster_->StartNode(*partner_);
+    cluster_->StartNode(second);
     ExpectServiceWithin(3s);
     EXPECT_EQ(RunStep({Step::Kind::kGet, 0, "key"}).value_or("error"), "value");
   }
+};
+
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatOnlyAReaderHasSeen) {
+  for (const bool is_scan : {false, true}) {
+    StartPair();
+    const Image image = leaf_->disk().CaptureImage();
+    CommitWithoutReply();
+    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "key"}, 0, {.is_scan = is_scan}).value_or("error"),
+              "value");
+    ExpectVetoOfOldDisk(*leaf_, image, *partner_);
+  }
+}
+
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatOnlyAnErrorHasRevealed) {
+  StartPair();
+  const Image image = leaf_->disk().CaptureImage();
+  CommitWithoutReply();
+  const Status status =
+      cluster_->RunClient(cluster_->GetAggregator(0), [](access::DataClient& client) {
+        const auto session = client.CreateSession();
+        session->BeginTransaction(access::Isolation::kRepeatableRead);
+        return test_support::RunScript(*session, {{Step::Kind::kRequireAbsent, 0, "key"}}).status();
+      });
+  ASSERT_EQ(GetErrorCode(status), errors::kDuplicateEntry);
+  ExpectVetoOfOldDisk(*leaf_, image, *partner_);
+}
+
+TEST_F(LostReplyTest, OldDiskDoesNotForgetAWriteThatWasReadFromTheFormerPrimary) {
+  StartPair();
+  const Image image = partner_->disk().CaptureImage();
+  CommitWithoutReply();
+  const auto read_after_move = [&](access::DataClient& client) -> Status {
+    const auto session = client.CreateSession();
+    session->BeginTransaction(access::Isolation::kRepeatableRead);
+    TL_RETURN_IF_ERROR(session->AcquireTransactionSnapshot());
+    leaf_->RequestStop();
+    while (&cluster_->GetPrimary(0) == leaf_) io::SleepFiber(10us);
+    partner_->LosePower();
+    io::SleepFiber(20ms);
+    TL_ASSIGN_OR_RETURN(const auto rows,
+                        test_support::RunScript(*session, {{Step::Kind::kGet, 0, "key"}}));
+    EXPECT_EQ(rows.size(), 1);
+    return OkStatus();
+  };
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(0), read_after_move), OkStatus());
+  ExpectVetoOfOldDisk(*partner_, image, *leaf_);
+}
+
+TEST_F(LostReplyTest, LazySnapshotDoesNotReadAWriteThatARestartHasGivenUp) {
+  StartPair();
+  const Step read_key{Step::Kind::kGet, 0, "key"};
+  const Image image = partner_->disk().CaptureImage();
+  CommitWithoutReply();
+  bool is_given_up = false;
+  std::optional<Status> status;
+  cluster_->GetAggregator(0).StartClient(0, [&](access::DataClient& client) {
+    const auto session = client.CreateSession();
+    session->BeginTransaction(access::Isolation::kRepeatableRead);
+    PartitionId other_id = 1;
+    while (&cluster_->GetPrimary(other_id) != leaf_) ++other_id;
+    EXPECT_TRUE(test_support::RunScript(*session, {{Step::Kind::kGet, other_id, "key"}},
+                                        {.has_lazy_snapshot = true})
+                    .ok());
+    while (!is_given_up) io::SleepFiber(1ms);
+    status = test_support::RunScript(*session, {read_key}).status();
+  });
+  cluster_->RunFor(20ms);
+  ASSERT_EQ(cluster_->ChangeNode(NodeChange::DETACH, *leaf_), OkStatus());
+  while (&cluster_->GetPrimary(0) == leaf_) cluster_->RunFor(10us);
+  partner_->LosePower();
+  cluster_->RunFor(20ms);
+  cluster_->fabric().SetIsolated(leaf_->name(), true);
+  RestartWithDisk(*partner_, image);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return RunStep(read_key).value_or("error").empty(); }, 5s));
+  cluster_->fabric().SetIsolated(leaf_->name(), false);
+  is_given_up = true;
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return status.has_value(); }));
+  EXPECT_EQ(GetErrorCode(*status), errors::kRetryable);
 }
 
 TEST_F(RestartTest, FirstAggregatorWithItsInitialDiskAcknowledgesNoChangeWhileItIsAlone) {

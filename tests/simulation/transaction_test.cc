@@ -5,6 +5,7 @@
 #include "tests/simulation/harness/availability_probe.h"
 #include "tests/simulation/harness/data_workload.h"
 #include "tests/simulation/harness/randomized_run.h"
+#include "tests/support/safeguard_override.h"
 #include "tests/workloads/list_workload.h"
 #include "tests/workloads/transfer_workload.h"
 
@@ -194,7 +195,7 @@ TEST(TransactionSafeguardTest, CheckerDetectsRemovalOfOutcomeLookup) {
   std::vector<std::string> violations;
   for (uint64_t seed = 1; seed <= 50 && violations.empty(); ++seed) {
     RunOptions options{.cluster = DrawClusterOptions(seed), .fault_names = {"kill", "disk-stall"}};
-    options.cluster.engine.safeguards.looks_up_outcomes = false;
+    const test_support::SafeguardOverride removal(Safeguard::kLooksUpOutcomes);
     violations = RunRandomizedFaults(options).violations;
   }
   EXPECT_THAT(violations,
@@ -204,9 +205,8 @@ TEST(TransactionSafeguardTest, CheckerDetectsRemovalOfOutcomeLookup) {
 // The leaf keeps its lease up to the promotion, and one aggregator still routes to it afterwards.
 TEST_F(TransactionFailureTest, SuccessorSkipsTheLeaseOnlyOnceEveryAggregatorKnowsIt) {
   for (const bool checks_routing : {true, false}) {
-    ClusterOptions options;
-    options.replication.safeguards.checks_routing = checks_routing;
-    StartCluster(options);
+    const test_support::SafeguardOverride setting(Safeguard::kChecksRouting, checks_routing);
+    StartCluster({});
     SimulatedNode& leaf = cluster_->GetPrimary(0);
     SimulatedNode& stale = cluster_->GetAggregator(2);
     const auto run_step = [&](SimulatedNode& aggregator, const Step& step) {

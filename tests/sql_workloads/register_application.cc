@@ -14,7 +14,9 @@
 namespace twinleaf::sql_workloads {
 namespace {
 
-constexpr int kRegisterCount = 4;
+constexpr int kRegisterCount = 18;
+constexpr int kTenantCount = 3;
+constexpr int kWriteCount = 2;
 constexpr size_t kComparedSnapshotCount = 100;
 
 class RegisterApplication final : public Application {
@@ -22,10 +24,14 @@ class RegisterApplication final : public Application {
   using Application::Application;
 
   std::vector<std::string> DrawSchema() override {
-    // With the index, an increment locks its row.
-    return {fmt::format("CREATE TABLE registers (id INT PRIMARY KEY, version INT DEFAULT 0{})",
+    std::vector<std::pair<int, int>> rows(kRegisterCount);
+    for (int id = 0; id < kRegisterCount; ++id) rows[id] = {id % kTenantCount, id};
+    // With the index, an increment locks its row. A read of one tenant needs only one partition,
+    // which then chooses the timestamp.
+    return {fmt::format("CREATE TABLE registers (tenant INT, id INT, version INT DEFAULT 0, "
+                        "PRIMARY KEY (tenant, id), SHARD KEY (tenant){})",
                         DrawText({"", ", KEY (version)"})),
-            "INSERT INTO registers (id) VALUES (0), (1), (2), (3)"};
+            fmt::format("INSERT INTO registers (tenant, id) VALUES {}", fmt::join(rows, ", "))};
   }
 
   std::string DrawSchemaChange() override {
@@ -34,18 +40,12 @@ class RegisterApplication final : public Application {
   }
 
   Status RunTransaction(SqlSession& session) override {
-    if (DrawNumber(2) == 0) return CheckInvariants(session, scheduler()->now());
-    std::vector<int> ids(DrawNumber(4) == 0 ? 2 : 1);
-    for (int& id : ids) ++registers_[id = DrawNumber(kRegisterCount)].max_version;
-    Status status = IncrementVersions(session, ids);
-    for (const int id : ids) {
-      if (status.ok()) {
-        registers_[id].acknowledgement_times.push_back(scheduler()->now());
-      } else if (!IsOutcomeUnknown(status)) {
-        --registers_[id].max_version;
-      }
+    // A long fork needs two reads and a write within the commit of another write.
+    for (int i = 0; i < kWriteCount; ++i) {
+      TL_RETURN_IF_ERROR(WriteRegisters(session));
+      TL_RETURN_IF_ERROR(CheckInvariants(session, scheduler()->now()));
     }
-    return status;
+    return OkStatus();
   }
 
   Status CheckInvariants(SqlSession& session, Duration start_time) override {
@@ -81,29 +81,43 @@ class RegisterApplication final : public Application {
     });
   }
 
+  Status WriteRegisters(SqlSession& session) {
+    std::vector<int> ids(1 + DrawNumber(3));
+    for (int& id : ids) ++registers_[id = DrawNumber(kRegisterCount)].max_version;
+    Status status = IncrementVersions(session, ids);
+    for (const int id : ids) {
+      if (status.ok()) {
+        registers_[id].acknowledgement_times.push_back(scheduler()->now());
+      } else if (!IsOutcomeUnknown(status)) {
+        --registers_[id].max_version;
+      }
+    }
+    return status;
+  }
+
   Status IncrementVersions(SqlSession& session, const std::vector<int>& ids) {
     const bool is_explicit = ids.size() > 1 || DrawNumber(3) == 0;
     if (is_explicit) TL_RETURN_IF_ERROR(session.Execute("BEGIN"));
     for (const int id : ids) {
-      TL_RETURN_IF_ERROR(
-          session.Execute("UPDATE registers SET version = version + 1 WHERE id = {}", id));
+      TL_RETURN_IF_ERROR(session.Execute(
+          "UPDATE registers SET version = version + 1 WHERE tenant = {} AND id = {}",
+          id % kTenantCount, id));
     }
     return is_explicit ? session.Execute("COMMIT") : OkStatus();
   }
 
   StatusOr<Snapshot> ReadSnapshot(SqlSession& session) {
-    const bool is_explicit = DrawNumber(3) == 0;
+    const bool is_explicit = DrawNumber(2) == 0;
     if (is_explicit) TL_RETURN_IF_ERROR(BeginTransaction(session, "REPEATABLE READ"));
     Snapshot snapshot;
-    for (int count = is_explicit ? 3 : 1; count > 0; --count) {
+    for (int count = is_explicit ? 1 + DrawNumber(3) : 1; count > 0; --count) {
       TL_ASSIGN_OR_RETURN(
           const Answer answer,
-          session.Query(
-              "SELECT id, version FROM registers {}",
-              DrawStatement(
-                  kRegisterCount,
-                  {"", "WHERE id = ?", "WHERE id IN (0, 1, 2, 3)",
-                   "WHERE id = ? UNION ALL SELECT id, version FROM registers WHERE id = ?"})));
+          session.Query("SELECT id, version FROM registers {}",
+                        DrawStatement(kTenantCount, {"", "WHERE id IN (?, 1?)", "WHERE tenant = ?",
+                                                     "WHERE tenant = ?", "WHERE tenant IN (?, ?)",
+                                                     "WHERE tenant = ? UNION ALL SELECT id, "
+                                                     "version FROM registers WHERE tenant = ?"})));
       for (const std::vector<int64_t>& row : answer.rows) {
         const int64_t expected = snapshot.emplace(row[0], row[1]).first->second;
         if (row[1] == expected) continue;

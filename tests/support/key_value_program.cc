@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/errors.h"
 
 namespace twinleaf::test_support {
 namespace {
@@ -54,7 +55,7 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
       return MakeError(kNegativeBalance, "the value of {} is below {}", key, -amount);
     }
   }
-  if (kind != Kind::kGet) {
+  if (kind >= Kind::kGetShared) {
     TL_RETURN_IF_ERROR(
         partition.Lock(key, kind == Kind::kGetShared ? LockMode::kShared : LockMode::kExclusive,
                        kind == Kind::kGetForUpdateNoWait ? LockWait::kNoWait : LockWait::kWait));
@@ -63,6 +64,9 @@ Status RunStep(access::ProgramContext& context, access::PartitionAccess& partiti
   if (kind == Kind::kDelete) return partition.Delete(key);
   std::string value;
   TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &value));
+  if (kind == Kind::kRequireAbsent && exists) {
+    return MakeError(errors::kDuplicateEntry, "{} has the value {}", key, value);
+  }
   if (kind == Kind::kAdd || kind == Kind::kIncrement) {
     const int64_t sum = (exists ? std::stoll(value) : 0) + std::stoll(std::string(argument));
     if (sum < 0) return MakeError(kNegativeBalance, "the value of {} would be {}", key, sum);
@@ -130,6 +134,7 @@ StatusOr<std::vector<Row>> CallScript(access::DataSession& session, const std::v
       kind, std::vector<access::TableVersion>{{kKeyValueTableId, options.table_version}}, "",
       effect);
   if (options.tries_single_round) program->pinned_read_count = 0;
+  program->has_unlocked_reads = options.has_unlocked_reads;
   if (options.has_lazy_snapshot) program->pinned_transaction_count = 0;
   TL_ASSIGN_OR_RETURN(const auto result, session.Call(program, "", targets));
   std::vector<Row> rows;

@@ -20,8 +20,9 @@ struct Step {
   enum class Kind : uint8_t {
     // These return what they find.
     kGet,
-    kScan,          // The keys that start with `key`.
-    kScanBackward,  // The same in descending order.
+    kScan,           // The keys that start with `key`.
+    kScanBackward,   // The same in descending order.
+    kRequireAbsent,  // Fails with errors::kDuplicateEntry if `key` exists.
     kGetShared,
     kGetForUpdate,
     kGetForUpdateNoWait,
@@ -65,6 +66,7 @@ struct ScriptOptions {
   bool tries_single_round = false;
   // As the first read of a REPEATABLE READ transaction, it pins nothing.
   bool has_lazy_snapshot = false;
+  bool has_unlocked_reads = false;  // See access::Program.
   uint64_t table_version = 1;
   access::StatementOptions statement{.is_single_call = true};
 };

@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
-#include "planner/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -15,8 +14,6 @@ namespace {
 using Kind = sql::AccountStatement::Kind;
 using AccountMap = std::map<std::string, Account>;
 
-constexpr ErrorCode kAccountOperationFailed{1396, "HY000"};
-constexpr ErrorCode kNameTooLong{1470, "HY000"};
 constexpr size_t kMaxUserNameSize = 32;
 constexpr size_t kMaxHostSize = 255;
 constexpr Privileges kAdministrator = privilege::kAll | privilege::kGrantOption;
@@ -31,7 +28,7 @@ struct Target {
 };
 
 Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
-  return MakeError(kAccountOperationFailed, "Operation {} failed for '{}'@'{}': {}",
+  return MakeError(errors::kAccountOperationFailed, "Operation {} failed for '{}'@'{}': {}",
                    kOperationNames[static_cast<size_t>(kind)], target.name, target.host, cause);
 }
 
@@ -43,8 +40,9 @@ Status ValidateAccount(const sql::AccountStatement::Account& account, const Targ
   }
   if (target.name.empty()) return MakeUnsupportedError("anonymous accounts");
   if (target.name.size() > kMaxUserNameSize || target.host.size() > kMaxHostSize) {
-    return MakeError(kNameTooLong, "A user name has at most {} bytes, and a host at most {}",
-                     kMaxUserNameSize, kMaxHostSize);
+    return MakeError(errors::kAccountNameTooLong,
+                     "A user name has at most {} bytes, and a host at most {}", kMaxUserNameSize,
+                     kMaxHostSize);
   }
   if (target.host != "localhost" &&
       target.host.find_first_not_of("0123456789abcdef.:%_") != std::string::npos) {
@@ -76,7 +74,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
     privileges |= bits;
   }
   if (const Privileges excess = privileges & ~(all | privilege::kGrantOption)) {
-    return MakeError(planner::kIncorrectUsage, "{} can be granted only on *.*",
+    return MakeError(errors::kIncorrectUsage, "{} can be granted only on *.*",
                      FormatPrivileges(excess));
   }
   Account::Grant grant;
@@ -118,8 +116,9 @@ Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
     return OkStatus();
   }
   if (found == grants.end()) {
-    return MakeError(kNoSuchGrant, "There is no such grant defined for user '{}' on host '{}'",
-                     account.name(), account.host());
+    return MakeError(errors::kNoSuchGrant,
+                     "There is no such grant defined for user '{}' on host '{}'", account.name(),
+                     account.host());
   }
   found->set_privileges(found->privileges() & ~grant.privileges());
   if (found->privileges() == 0) grants.erase(found);

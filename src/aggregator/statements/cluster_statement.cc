@@ -17,8 +17,6 @@ namespace {
 
 using Kind = sql::ClusterStatement::Kind;
 
-constexpr ErrorCode kUnknownConnection{1094, "HY000"};
-constexpr ErrorCode kKillDenied{1095, "HY000"};
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 constexpr Duration kChecksumPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProgressTimeout = std::chrono::seconds(60);
@@ -66,20 +64,20 @@ Status CheckReplicas(const Request& request) {
 }
 
 // The master moves the copies whether or not anybody waits.
-Status WaitUntilSettled(Session& session) {
+Status WaitForPlacement(Session& session) {
   SqlThread& thread = session.thread();
   uint64_t map_version = 0;
   MonotonicTime deadline;
   while (true) {
     const topology::ClusterMapPointer map = thread.control().GetMap();
-    const uint32_t unsettled_count = topology::CountUnsettledPartitions(map->state());
-    if (unsettled_count == 0) return OkStatus();
+    const uint32_t misplaced_count = topology::CountMisplacedPartitions(map->state());
+    if (misplaced_count == 0) return OkStatus();
     if (std::exchange(map_version, map->version()) != map->version()) {
       deadline = thread.GetTime() + kProgressTimeout;
     } else if (thread.GetTime() > deadline) {
       session.evaluation().warnings.Add(MakeError(
           errors::kInternal, "{} partitions are still being moved or copied; see SHOW PARTITIONS",
-          unsettled_count));
+          misplaced_count));
       return OkStatus();
     }
     TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
@@ -180,14 +178,15 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
     return OkStatus();
   }
-  return WaitUntilSettled(session);
+  return WaitForPlacement(session);
 }
 
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request) {
   Session& session = request.session;
   TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions({statement.connection_id}, request));
   const Int128 id = values[0].is_null() ? 0 : ConvertToInteger(values[0]);
-  if (id <= 0 || id > UINT32_MAX) return MakeError(kUnknownConnection, "Unknown thread id: {}", id);
+  if (id <= 0 || id > UINT32_MAX)
+    return MakeError(errors::kUnknownConnection, "Unknown thread id: {}", id);
   PeerRequest kill;
   kill.set_kind(statement.is_query ? PeerRequest::KILL_QUERY : PeerRequest::KILL_CONNECTION);
   kill.set_connection_id(static_cast<uint32_t>(id));
@@ -198,9 +197,11 @@ Status ExecuteStatement(const sql::KillStatement& statement, const Request& requ
       session.thread().peers().Broadcast(kill, GetAggregatorOrdinal(kill.connection_id()));
   for (const PeerReply& reply : answers.replies) {
     if (reply.is_killed()) return session.CheckInterrupt();
-    if (reply.has_connection()) return MakeError(kKillDenied, "You are not owner of thread {}", id);
+    if (reply.has_connection())
+      return MakeError(errors::kKillDenied, "You are not owner of thread {}", id);
   }
-  if (answers.is_complete) return MakeError(kUnknownConnection, "Unknown thread id: {}", id);
+  if (answers.is_complete)
+    return MakeError(errors::kUnknownConnection, "Unknown thread id: {}", id);
   return MakeError(errors::kInternal, "The aggregator of thread {} does not answer", id);
 }
 

@@ -15,8 +15,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTableExists{1050, "42S01"};
-
 // Returns the type of a column that stores the values of an expression of `type`.
 DataType GetStoredType(const DataType& type) {
   constexpr uint32_t kMaxVarcharLength = 512;
@@ -99,7 +97,7 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   const catalog::Catalog& catalog = *session.metadata().catalog;
   if (catalog.FindTable(name.database, name.name) != nullptr ||
       catalog.FindView(name.database, name.name) != nullptr) {
-    Status problem = MakeError(kTableExists, "Table '{}' already exists", name.name);
+    Status problem = MakeError(errors::kTableExists, "Table '{}' already exists", name.name);
     if (!create.if_not_exists) return problem;
     session.evaluation().warnings.Add(problem, Warning::Level::kNote);
     return OkStatus();

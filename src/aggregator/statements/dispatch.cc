@@ -240,8 +240,8 @@ void CachePlan(std::string_view key, const planner::PlanContext& context, const 
                Session& session) {
   // A plan for an older catalog would empty the cache.
   if (plan->is_cacheable && context.catalog == session.thread().GetMetadata()->catalog.get()) {
-    session.thread().statements().plans().Insert(key, context, plan,
-                                                 session.compiler().EstimatePlanSize());
+    session.thread().statements().plans().Insert(
+        key, context, plan, session.compiler().EstimatePlanSize(), plan->estimate_inputs);
   }
 }
 

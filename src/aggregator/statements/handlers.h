@@ -18,6 +18,7 @@ struct Request {
   RowView parameters;
   std::span<const execution::RowInstance> row_instances = {};
   ParameterTypes parameter_types = {};  // Of a prepared statement that is planned when it runs.
+  std::span<const uint32_t> blob_indexes = {};  // The `parameters` that are binary strings.
 };
 
 Status ExecuteStatement(const sql::ExplainStatement& statement, const Request& request);

@@ -9,12 +9,12 @@
 #include "aggregator/statements/record_batch.h"
 #include "aggregator/statements/run_loader.h"
 #include "aggregator/statements/staged_loader.h"
+#include "base/errors.h"
 #include "mysql/row_format.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kLocalFilesDisabled{3948, "42000"};
 // A file with fewer batches is loaded in one transaction.
 constexpr size_t kMinJobBatchCount = 16;
 
@@ -53,14 +53,15 @@ class LocalFile {
 Status ValidateStatement(const sql::LoadDataStatement& statement, uint32_t capabilities) {
   if (!statement.is_local) return MakeUnsupportedError("LOAD DATA without LOCAL");
   if ((capabilities & mysql::capability::kLocalFiles) == 0) {
-    return MakeError(kLocalFilesDisabled,
+    return MakeError(errors::kLocalFilesDisabled,
                      "Loading local data is disabled; enable local_infile in the client");
   }
   if (statement.field_terminator.empty() || statement.line_terminator.empty()) {
     return MakeUnsupportedError("LOAD DATA with an empty terminator");
   }
   if (statement.enclosure.size() > 1 || statement.escape.size() > 1) {
-    return MakeError(kInvalidFileFormat, "ENCLOSED BY and ESCAPED BY take at most one character");
+    return MakeError(errors::kInvalidFileFormat,
+                     "ENCLOSED BY and ESCAPED BY take at most one character");
   }
   if (statement.character_set.empty()) return OkStatus();
   return FindDefaultCollation(statement.character_set).status();
@@ -131,19 +132,32 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
                    RecordBatchReader& batches, const Request& request) {
   Session& session = request.session;
   std::optional<execution::StatementResult> total;
+  bool lacks_master = false;
   const auto& load = std::get<sql::LoadDataStatement>(statement.node);
   if (!session.transaction().IsOpen() &&
       (table->foreign_keys.empty() || !session.settings().checks_foreign_keys)) {
     TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinJobBatchCount));
     const auto run_job = load.is_ignore || load.is_replace ? LoadThroughStaging : LoadThroughRuns;
     if (is_large) {
-      TL_ASSIGN_OR_RETURN(total, run_job(statement, table, batches, request));
+      const auto result = run_job(statement, table, batches, request);
+      lacks_master = HasErrorCode(result.status(), errors::kNoMaster) &&
+                     batches.unread_batch_count() == kMinJobBatchCount;
+      if (!lacks_master) {
+        TL_ASSIGN_OR_RETURN(total, result);
+      }
     }
   }
   if (!total) {
-    TL_RETURN_IF_ERROR(RunAtomically(session.transaction().data(), [&] {
+    const Status status = RunAtomically(session.transaction().data(), [&] {
       return WriteBatches(statement, batches, request, total.emplace());
-    }));
+    });
+    if (lacks_master && HasErrorCode(status, errors::kTransactionTooLarge)) {
+      return MakeError(
+          errors::kNoMaster,
+          "The cluster has no master, and the file is too large for one transaction: {}",
+          GetMessage(status));
+    }
+    TL_RETURN_IF_ERROR(status);
   }
   const bool is_replace = load.is_replace;
   if (total->generated_id != 0) session.SetLastInsertId(total->generated_id);

@@ -7,15 +7,13 @@
 #include <utility>
 
 #include "aggregator/statements/generated_tables.h"
-#include "planner/errors.h"
+#include "base/errors.h"
 #include "sql/parser.h"
 #include "types/format.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTooManyRows{1172, "42000"};
-constexpr ErrorCode kNoData{1329, "02000"};
 constexpr uint64_t kMaxExecutionTimeMs = UINT32_MAX;
 
 // Collects the only row of a query, for assignment to variables.
@@ -25,7 +23,8 @@ class SingleRowSink final : public execution::ResultSink {
       : columns_(columns), time_zone_(time_zone) {}
 
   Status AddRow(const execution::ResultRow& row) override {
-    if (!row_.empty()) return MakeError(kTooManyRows, "Result consisted of more than one row");
+    if (!row_.empty())
+      return MakeError(errors::kTooManyRows, "Result consisted of more than one row");
     for (size_t i = 0; i < row.size(); ++i) {
       const DataType& type = columns_->types()[i];
       const bool becomes_text =
@@ -52,7 +51,7 @@ StatusOr<Row> FetchSingleRow(const ExecutablePlan& plan, const Request& request)
 
 Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   if (plan.into_variables.size() != plan.columns.size()) {
-    return MakeError(planner::kColumnCountMismatch,
+    return MakeError(errors::kColumnCountMismatch,
                      "The used SELECT statements have a different number of columns");
   }
   TL_ASSIGN_OR_RETURN(const Row row, FetchSingleRow(plan, request));
@@ -65,7 +64,7 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
       request.result.affected_row_count + request.session.evaluation().skipped_row_count;
   if (row.empty()) {
     request.session.evaluation().warnings.Add(
-        MakeError(kNoData, "No data - zero rows fetched, selected, or processed"));
+        MakeError(errors::kNoData, "No data - zero rows fetched, selected, or processed"));
   }
   return OkStatus();
 }
@@ -133,6 +132,8 @@ planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
           .variables = &session,
           .find_virtual_table = introspection::FindVirtualTable,
           .visibility = &session,
+          .statistics = &session.thread().table_analyzer(),
+          .time_zone = session.settings().time_zone,
           .locks_all_reads = session.transaction().LocksAllReads()};
 }
 
@@ -157,6 +158,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->columns = ResultColumns(std::move(planned.columns));
   plan->table_uses = std::move(planned.table_uses);
   plan->parameter_types = std::move(planned.parameter_types);
+  plan->estimate_inputs = std::move(planned.estimate_inputs);
   plan->is_cacheable = planned.is_cacheable;
   plan->has_locking_read = planned.has_locking_read;
   if (const auto* insert = std::get_if<plan::Insert>(&planned.statement.body)) {
@@ -227,6 +229,9 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
     TL_RETURN_IF_ERROR(
         session.transaction().PrepareStatement(!plan.is_query || plan.has_locking_read));
+  }
+  if (plan.estimate_inputs != nullptr) [[unlikely]] {
+    session.thread().table_analyzer().ScheduleRefresh(plan.estimate_inputs->tables);
   }
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);

@@ -11,8 +11,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kUnsupportedInPrepare{1295, "HY000"};
-
 Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   Session& session = request.session;
   NamedStatements& named = session.named_statements();
@@ -33,7 +31,7 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   if (!prepared->is_data_statement) {
     TL_ASSIGN_OR_RETURN(const auto parsed, session.compiler().Parse(*prepared));
     if (std::holds_alternative<sql::PrepareStatement>(parsed->node)) {
-      return MakeError(kUnsupportedInPrepare,
+      return MakeError(errors::kUnsupportedInPrepare,
                        "This command is not supported in the prepared statement protocol yet");
     }
   }
@@ -49,15 +47,14 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
 
 Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
                            const ServerOptions& options) {
-  constexpr ErrorCode kTooManyStatements{1461, "42000"};
   if (existing_count >= options.max_prepared_statement_count) {
     return MakeError(
-        kTooManyStatements,
+        errors::kTooManyStatements,
         "Can't create more than max_prepared_stmt_count statements (current value: {})",
         options.max_prepared_statement_count);
   }
   if (total_text_size <= options.max_allowed_packet) return OkStatus();
-  return MakeError(kTooManyStatements,
+  return MakeError(errors::kTooManyStatements,
                    "The prepared statements of a connection can total at most max_allowed_packet "
                    "({}) bytes",
                    options.max_allowed_packet);
@@ -69,7 +66,8 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   NamedStatements& named = session.named_statements();
   const auto found = named.entries.find(statement.name);
   if (found == named.entries.end()) {
-    return MakeError(kUnknownStatement, "Unknown prepared statement handler ({})", statement.name);
+    return MakeError(errors::kUnknownStatement, "Unknown prepared statement handler ({})",
+                     statement.name);
   }
   const PreparedText& prepared = *found->second.prepared;
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {
@@ -83,10 +81,19 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
     return MakeError(errors::kInvalidArgument, "Incorrect arguments to EXECUTE");
   }
   Row parameters;
+  std::vector<uint32_t> blob_indexes;
   for (const sql::ExpressionPointer& variable : statement.arguments) {
     parameters.push_back(session.GetUserVariable(variable->name));
+    if (parameters.back().kind() == ValueKind::kString &&
+        session.GetUserVariableCollation(variable->name) == Collation::kBinary) {
+      blob_indexes.push_back(parameters.size() - 1);
+    }
   }
-  return ExecutePrepared(prepared, found->second.database, {session, request.result, parameters});
+  return ExecutePrepared(prepared, found->second.database,
+                         {.session = session,
+                          .result = request.result,
+                          .parameters = parameters,
+                          .blob_indexes = blob_indexes});
 }
 
 }  // namespace twinleaf::aggregator

@@ -7,6 +7,7 @@
 
 #include "aggregator/statements/dispatch.h"
 #include "aggregator/statements/planned_statement.h"
+#include "base/bytes.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -14,14 +15,13 @@ namespace {
 using planner::ParameterStage;
 using ParameterValues = absl::InlinedVector<Value, 8>;
 
-StatusOr<PlanPointer> FindPlan(const PreparedText& prepared, const planner::PlanContext& context,
-                               Session& session) {
-  if (PlanPointer plan = session.thread().statements().plans().Find(prepared.key, context)) {
+StatusOr<PlanPointer> FindPlan(const PreparedText& prepared, std::string_view key,
+                               const planner::PlanContext& context, Session& session) {
+  if (PlanPointer plan = session.thread().statements().plans().Find(key, context)) {
     return plan;
   }
   TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
-  return BuildAndCachePlan(*statement, prepared.text(), prepared.dialect, prepared.key, context,
-                           session);
+  return BuildAndCachePlan(*statement, prepared.text(), prepared.dialect, key, context, session);
 }
 
 // Returns the plan that has the derived types of the parameters.
@@ -29,7 +29,7 @@ StatusOr<PlanPointer> FindDescription(const PreparedText& prepared, planner::Pla
                                       Session& session) {
   context.parameters = {};
   if (prepared.parameter_count > 0) context.parameter_stage = ParameterStage::kUntyped;
-  return FindPlan(prepared, context, session);
+  return FindPlan(prepared, prepared.key, context, session);
 }
 
 ParameterValues ConvertRequestParameters(ParameterTypes types, const Request& request) {
@@ -41,6 +41,24 @@ ParameterValues ConvertRequestParameters(ParameterTypes types, const Request& re
   return values;
 }
 
+// Returns `derived` with the binary strings of `request` marked.
+std::vector<ParameterType> MarkBlobs(ParameterTypes derived, const Request& request) {
+  std::vector<ParameterType> types(derived.begin(), derived.end());
+  for (const uint32_t index : request.blob_indexes) {
+    if (index < types.size()) types[index].is_blob = true;
+  }
+  return types;
+}
+
+// Binary strings need their own plans. No other key starts with this control character.
+std::string MakeBlobKey(const PreparedText& prepared, const Request& request) {
+  std::string key = "\x1f";
+  ByteWriter writer(&key);
+  writer.WriteString(prepared.key);
+  for (const uint32_t index : request.blob_indexes) writer.WriteVarint(index);
+  return key;
+}
+
 // For values of kinds that need no conversion, one lookup gives the plan. For others it gives the
 // description, and a second one gives the plan for the converted values.
 Status ExecuteDataStatement(const PreparedText& prepared, std::string_view database,
@@ -48,24 +66,29 @@ Status ExecuteDataStatement(const PreparedText& prepared, std::string_view datab
   Session& session = request.session;
   planner::PlanContext context = MakePlanContext(session, request.parameters);
   context.database = database;
-  PlanPointer found = session.thread().statements().plans().Find(prepared.key, context);
+  const bool has_blobs = !request.blob_indexes.empty();
+  const std::string blob_key = has_blobs ? MakeBlobKey(prepared, request) : std::string();
+  const std::string_view key = has_blobs ? blob_key : prepared.key;
+  PlanPointer found = session.thread().statements().plans().Find(key, context);
   bool needs_conversion = true;
   if (found == nullptr) [[unlikely]] {
     TL_ASSIGN_OR_RETURN(found, FindDescription(prepared, context, session));
     needs_conversion = NeedsParameterConversion(found->parameter_types, request.parameters);
-    if (needs_conversion) CachePlan(prepared.key, context, found, session);
+    if (needs_conversion) CachePlan(key, context, found, session);
   }
   if (found->parameter_types.empty()) [[likely]] {
     return ExecutePlanForClient(*found, request);
   }
-  context.parameter_types = found->parameter_types;
+  std::vector<ParameterType> blob_types;
+  if (has_blobs) blob_types = MarkBlobs(found->parameter_types, request);
+  context.parameter_types = has_blobs ? blob_types : found->parameter_types;
   ParameterValues values;
   if (needs_conversion) {
     values = ConvertRequestParameters(context.parameter_types, request);
     context.parameters = values;
     context.parameter_stage = ParameterStage::kConverted;
   }
-  TL_ASSIGN_OR_RETURN(const PlanPointer plan, FindPlan(prepared, context, session));
+  TL_ASSIGN_OR_RETURN(const PlanPointer plan, FindPlan(prepared, key, context, session));
   return ExecutePlanForClient(*plan, {session, request.result, context.parameters});
 }
 
@@ -96,10 +119,11 @@ Status ExecuteOtherStatement(const sql::Statement& statement, const Request& req
     return OkStatus();
   }));
   const ParameterValues values = ConvertRequestParameters(description->parameter_types, request);
-  return ExecuteParsed(statement, {.session = session,
-                                   .result = request.result,
-                                   .parameters = values,
-                                   .parameter_types = description->parameter_types});
+  return ExecuteParsed(statement,
+                       {.session = session,
+                        .result = request.result,
+                        .parameters = values,
+                        .parameter_types = MarkBlobs(description->parameter_types, request)});
 }
 
 }  // namespace

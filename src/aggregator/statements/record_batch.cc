@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "types/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -28,7 +28,7 @@ Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t li
 Status RecordBatch::Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) {
   const size_t field_count = field_sizes_.size() / line_numbers_.size();
   if (table.columns.size() != field_count) {
-    return MakeError(kTooFewFields, "The table's columns have changed during LOAD DATA");
+    return MakeError(errors::kTooFewFields, "The table's columns have changed during LOAD DATA");
   }
   Row row(field_count);
   const char* text = text_.data();

@@ -54,6 +54,7 @@ class RecordBatchReader {
   // Returns whether the file has `batch_count` batches or more, and keeps them for ReadBatch().
   StatusOr<bool> ReadAhead(size_t batch_count);
 
+  size_t unread_batch_count() const { return parsed_batches_.size(); }
   size_t batch_size() const { return batch_size_; }
   void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
 

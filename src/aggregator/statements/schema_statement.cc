@@ -200,10 +200,20 @@ Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const R
   for (const sql::TableName& name : statement.tables) {
     TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                         OpenTable(name, privilege::kSelect, request.session));
+    std::string_view message_type = "note";
+    std::string message = "The storage engine for the table doesn't support " + statement.operation;
+    if (statement.operation == "analyze") {
+      PeerRequest refresh;
+      refresh.set_kind(PeerRequest::REFRESH_STATISTICS);
+      refresh.set_table_id(table->id);
+      request.session.thread().peers().Broadcast(refresh);
+      const Status status = request.session.thread().table_analyzer().AnalyzeTable(*table);
+      message_type = status.ok() ? "status" : "error";
+      message = status.ok() ? "OK" : GetMessage(status);
+    }
     rows.push_back({Value::String(fmt::format("{}.{}", table->database, table->name)),
-                    Value::String(statement.operation), Value::String("note"),
-                    Value::String(fmt::format("The storage engine for the table doesn't support {}",
-                                              statement.operation))});
+                    Value::String(statement.operation), Value::String(message_type),
+                    Value::String(message)});
   }
   return request.result.SendTable({"Table", "Op", "Msg_type", "Msg_text"}, rows);
 }

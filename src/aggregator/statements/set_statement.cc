@@ -3,11 +3,11 @@
 
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kGlobalVariable{1229, "HY000"};
 // By sql::IsolationLevel.
 constexpr std::string_view kIsolationNames[] = {"READ-UNCOMMITTED", "READ-COMMITTED",
                                                 "REPEATABLE-READ", "SERIALIZABLE"};
@@ -23,7 +23,7 @@ class VariableUpdate {
     const bool is_cluster_setting = name == "auto_master_election" || name == "spare_delay_seconds";
     if (scope != sql::VariableScope::kGlobal) {
       if (is_cluster_setting) {
-        return MakeError(kGlobalVariable,
+        return MakeError(errors::kGlobalVariable,
                          "Variable '{}' is a GLOBAL variable and should be set with SET GLOBAL",
                          name);
       }

@@ -3,6 +3,7 @@
 #include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -46,7 +47,8 @@ Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
       TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kCreateUser));
     }
     if (account == nullptr) {
-      return MakeError(kNoSuchGrant, "There is no such grant defined for user '{}' on host '{}'",
+      return MakeError(errors::kNoSuchGrant,
+                       "There is no such grant defined for user '{}' on host '{}'",
                        statement.user->name, statement.user->host);
     }
   }

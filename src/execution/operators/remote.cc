@@ -2,8 +2,10 @@
 #include <string>
 #include <vector>
 
-#include "execution/errors.h"
+#include "execution/large_row.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
+#include "execution/operators/batch_size.h"
 #include "execution/operators/remote_call.h"
 
 namespace twinleaf::execution {
@@ -13,7 +15,7 @@ class RemoteOperator : public Operator {
  public:
   RemoteOperator(const plan::Remote& node, OperatorBuilder& builder)
       : node_(node), call_(node_, MakeSelectFragment(node), builder) {
-    builder.CountCall(/*is_repeated=*/node.pagination.has_value());
+    builder.CountCall(/*is_repeated=*/node.pagination || call_.is_resumable());
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
@@ -22,16 +24,13 @@ class RemoteOperator : public Operator {
   }
 
  private:
-  // The sizes of the batches of a join, which therefore need no row of the next page.
-  static constexpr int64_t kFirstPageSize = 64;
-  static constexpr int64_t kMaxPageSize = 8192;
-
   Status ReadPages(const plan::Pagination& pagination, Frame& frame, RowConsumer consume) const {
     Value last_key = Value::Null();
-    for (int64_t size = kFirstPageSize;; size = std::min(4 * size, kMaxPageSize)) {
+    TL_ASSIGN_OR_RETURN(size_t size, GetFirstBatchSize(pagination.row_goal, frame));
+    for (;; size = GetNextBatchSize(size)) {
       frame[pagination.previous_key] = last_key;
-      frame[pagination.page_size] = Value::Int(size);
-      int64_t row_count = 0;
+      frame[pagination.page_size] = Value::Int(static_cast<int64_t>(size));
+      size_t row_count = 0;
       Status status = ReadRows(frame, [&]() -> Status {
         if (row_count + 1 == size) last_key = frame[pagination.key];
         TL_RETURN_IF_ERROR(consume());
@@ -48,10 +47,16 @@ class RemoteOperator : public Operator {
     }
     return ReadRecords(*result, [&](ByteReader& reader) -> Status {
       if (!ReadRecordHeader(reader, frame)) return OkStatus();
-      frame.ReadSlots(node_.outputs, reader);
-      if (!reader.ok()) return MakeMalformedError("row from a leaf");
+      TL_RETURN_IF_ERROR(DecodeRow(reader, frame));
       TL_RETURN_IF_ERROR(frame.CountRow());
       return consume();
+    });
+  }
+
+  Status DecodeRow(ByteReader& reader, Frame& frame) const {
+    return DecodeNextRow(&frame, reader, node_.outputs.size(), [&] {
+      frame.ReadSlots(node_.outputs, reader);
+      return reader.ok() ? OkStatus() : MakeMalformedError("row from a leaf");
     });
   }
 
@@ -77,8 +82,7 @@ class RemoteOperator : public Operator {
         head.reader = ByteReader(chunk);
       }
     } while (!ReadRecordHeader(head.reader, frame));
-    frame.ReadSlots(node_.outputs, head.reader);
-    if (!head.reader.ok()) return MakeMalformedError("row from a leaf");
+    TL_RETURN_IF_ERROR(DecodeRow(head.reader, frame));
     head.key.clear();
     frame.AppendKey(node_.merge_keys, &head.key);
     head.row.resize(node_.outputs.size());

@@ -1,9 +1,12 @@
 #include "execution/operators/remote_call.h"
 
 #include <algorithm>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "execution/operators/key_intervals.h"
+#include "execution/operators/resumable_read.h"
 #include "execution/own_rows.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"
@@ -43,6 +46,14 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
   return true;
 }
 
+// Thousands of statements can wait with this list, so they share it.
+std::span<const access::Target> GetAllTargets(uint32_t partition_count) {
+  thread_local std::map<uint32_t, std::vector<access::Target>> targets_by_count;
+  std::vector<access::Target>& targets = targets_by_count[partition_count];
+  for (PartitionId id = targets.size(); id < partition_count; ++id) targets.push_back({id});
+  return targets;
+}
+
 }  // namespace
 
 Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
@@ -53,8 +64,8 @@ Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
     TL_ASSIGN_OR_RETURN(is_restricted, RouteKeys(route, frame, targets));
   }
   if (!is_restricted) {
-    targets->resize(frame.partition_count());
-    for (PartitionId id = 0; id < targets->size(); ++id) (*targets)[id].partition = id;
+    const std::span all_targets = GetAllTargets(frame.partition_count());
+    targets->assign(all_targets.begin(), all_targets.end());
   }
   if (targets->empty()) targets->push_back({frame.channel()->session().ChooseAvailablePartition()});
   return OkStatus();
@@ -103,7 +114,9 @@ StatusOr<CallResultPointer> FragmentCall::Start(Frame& frame,
   ByteWriter writer(&arguments);
   writer.WriteVarint(frame.partition_count());
   writer.WriteVarint(frame.max_recursion_depth());
-  frame.evaluation().WriteSettings(writer);
+  frame.evaluation().WriteSettings(writer, encoded_.is_repeatable && !encoded_.uses_statement_time);
+  // The next call must not repeat the random numbers of this one, whose runs add a partition id.
+  if (!encoded_.is_repeatable) frame.evaluation().random_state += frame.partition_count();
   for (const uint32_t index : encoded_.parameter_indexes) {
     WriteValue(frame.evaluation().parameters[index], writer);
   }
@@ -137,7 +150,10 @@ StatusOr<CallResultPointer> FragmentCall::CallAllCopies(Frame& frame, std::strin
 
 RoutedCall::RoutedCall(const plan::Remote& remote, Fragment fragment,
                        const OperatorBuilder& builder)
-    : remote_(remote), call_(fragment, builder), interval_router_(IntervalRouter::Create(remote)) {
+    : remote_(remote),
+      is_resumable_(MakeResumable(fragment)),
+      call_(fragment, builder),
+      interval_router_(IntervalRouter::Create({.fragment = fragment.root, .route = remote.route})) {
   if (interval_router_ == nullptr) return;
   fragment.root = interval_router_->fragment();
   interval_call_.emplace(std::move(fragment), builder);
@@ -149,10 +165,24 @@ StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const 
   if (interval_call_) {
     std::string arguments;
     TL_ASSIGN_OR_RETURN(const bool is_routed, interval_router_->Route(frame, &targets, &arguments));
-    if (is_routed) return interval_call_->Start(frame, targets, is_last);
+    if (is_routed) return CallTargets(*interval_call_, frame, targets, is_last);
   }
+  if (remote_.route.kind == plan::Route::Kind::kAll)
+    return CallTargets(call_, frame, GetAllTargets(frame.partition_count()), is_last);
   TL_RETURN_IF_ERROR(FindTargets(remote_.route, frame, &targets));
-  return call_.Start(frame, targets, is_last);
+  return CallTargets(call_, frame, targets, is_last);
+}
+
+StatusOr<CallResultPointer> RoutedCall::CallTargets(const FragmentCall& call, Frame& frame,
+                                                    std::span<const access::Target> targets,
+                                                    bool is_last) const {
+  if (!is_resumable_) return call.Start(frame, targets, is_last);
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                      call.Start(frame, targets, /*is_last=*/false));
+  return ResumeReads(*result, targets, /*keeps_streams=*/!remote_.merge_keys.empty(), frame,
+                     [this, &frame](std::span<const access::Target> paused_targets) {
+                       return call_.Start(frame, paused_targets, /*is_last=*/false);
+                     });
 }
 
 }  // namespace twinleaf::execution

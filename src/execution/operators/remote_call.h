@@ -59,8 +59,16 @@ class RoutedCall {
   // Finds the targets and calls them. See CallChannel::Call() for `is_last`.
   StatusOr<CallResultPointer> Start(Frame& frame, bool is_last) const;
 
+  // Whether reading a result can make further calls. See resumable_read.h.
+  bool is_resumable() const { return is_resumable_; }
+
  private:
+  StatusOr<CallResultPointer> CallTargets(const FragmentCall& call, Frame& frame,
+                                          std::span<const access::Target> targets,
+                                          bool is_last) const;
+
   const plan::Remote& remote_;
+  bool is_resumable_;
   FragmentCall call_;
   // Both are set, or neither.
   std::unique_ptr<IntervalRouter> interval_router_;

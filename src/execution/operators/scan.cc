@@ -6,11 +6,13 @@
 #include <string>
 #include <vector>
 
-#include "execution/errors.h"
+#include "execution/large_row.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/alternative_indexes.h"
 #include "execution/operators/foldable_expression.h"
 #include "execution/operators/key_intervals.h"
+#include "execution/operators/resumable_read.h"
 #include "execution/row_buffer.h"
 #include "execution/table_codec.h"
 
@@ -26,6 +28,12 @@ constexpr size_t kMaxProbeSizeBeforeLocks = 512;
 constexpr size_t kRowsPerLookup = 4;
 // A loose index scan steps over this many entries of a group before it seeks the next group.
 constexpr size_t kMaxSkippedEntryCount = 8;
+// After this many entries, a scan without a limit takes the shared lock of the rest of its range.
+constexpr size_t kMaxStepwiseLockCount = 1024;
+// Lock escalation: the shared locks that a transaction takes in one table and partition before it
+// locks all rows there.
+constexpr size_t kMaxSharedLockCount = 16384;
+constexpr size_t kPrefetchGroupSize = 16;
 
 // The arguments of a subquery expression are the outer slots that it reads.
 absl::flat_hash_set<plan::Slot> CollectSlots(const plan::Expression& root) {
@@ -71,11 +79,17 @@ class ScanOperator : public Operator {
   }
 
   Status Run(Frame& frame, RowConsumer consume) const override {
+    if (!node_.lock && (state_index_ || node_.has_routed_intervals)) {
+      TL_RETURN_IF_ERROR(PrefetchPartitions(frame));
+    }
     Reader reader(*this, frame, consume);
-    if (node_.previous_key || node_.last_key) TL_RETURN_IF_ERROR(reader.EvaluateBounds());
+    if (node_.previous_key || node_.last_key || node_.is_resumable)
+      TL_RETURN_IF_ERROR(reader.EvaluateBounds());
     // An alternative would need the patch of its own index.
-    if (alternatives_ && frame.index_patches().empty()) return ReadWithAlternatives(reader, frame);
-    return VisitIntervals(frame, reader);
+    Status status = alternatives_ && frame.index_patches().empty()
+                        ? ReadWithAlternatives(reader, frame)
+                        : VisitIntervals(frame, reader);
+    return reader.is_finished() ? OkStatus() : std::move(status);
   }
 
  private:
@@ -128,7 +142,10 @@ class ScanOperator : public Operator {
         const plan::Expression& bound = is_last ? node_.last_key : node_.previous_key;
         Value key;
         if (bound != nullptr) TL_RETURN_IF_ERROR(frame_.Evaluate(bound, &key));
-        if (key.kind() != ValueKind::kString) continue;
+        if (node_.is_resumable && !is_last && !node_.has_routed_intervals) {
+          key.SetString(frame_.GetPartitionArguments());
+        }
+        if (key.kind() != ValueKind::kString || key.GetString().empty()) continue;
         std::string& boundary = is_last == IsForward() ? bounds.end : bounds.begin;
         if (patch_ != nullptr && !is_last) {
           // Further entries can have the previous key, so the bounds include it.
@@ -168,7 +185,7 @@ class ScanOperator : public Operator {
                          : read_keys(keys.rbegin(), keys.rend());
     }
 
-    // Whether ReadRange() has finished the scan through an alternative.
+    // Whether the scan has stopped itself, after an alternative or to be resumed.
     bool is_finished() const { return is_finished_; }
 
     Status ReadPoint(std::string_view key) {
@@ -177,7 +194,9 @@ class ScanOperator : public Operator {
       if (bounds_ && !bounds_->Contains(key)) return OkStatus();
       TL_ASSIGN_OR_RETURN(const bool exists, scan_.locks_ranges_ ? LockAndGetEntry(key)
                                                                  : partition_.Get(key, &value_));
-      return exists ? VisitEntry(key, value_) : OkStatus();
+      if (!exists) return OkStatus();
+      TL_RETURN_IF_ERROR(VisitEntry(key, value_));
+      return PauseIfOutputIsFull(key);
     }
 
     Status ReadRange(const KeyRange& range) {
@@ -192,16 +211,57 @@ class ScanOperator : public Operator {
 
     Status ReadBoundedRange(const KeyRange& range) {
       if (node_.distinct_part_count != 0) return ReadFirstRowsOfGroups(range);
+      if (!scan_.locks_ranges_) return ReadCursor(*OpenCursor(range));
+      TL_RETURN_IF_ERROR(EscalateIfNeeded());
       const std::unique_ptr<Cursor> cursor = OpenCursor(range);
-      for (auto batch = cursor->NextBatch(); !batch.empty(); batch = cursor->NextBatch()) {
-        frame_.NoteScannedRows(batch.size());
-        TL_RETURN_IF_ERROR(probe_size_ == 0 ? VisitEntries(batch) : VisitEntriesAndProbe(batch));
+      const bool can_lock_ahead = node_.lock->mode == access::LockMode::kShared &&
+                                  !node_.stops_early && !scan_.fetches_rows_;
+      for (size_t entry_count = 1; cursor->Next(); ++entry_count) {
+        const Cursor::Entry entry{cursor->key(), cursor->value()};
+        TL_RETURN_IF_ERROR(VisitBatch({&entry, 1}));
+        // An alternative may yet save most of the range.
+        const bool should_lock_ahead =
+            can_lock_ahead && probe_size_ == 0 && entry_count >= kMaxStepwiseLockCount;
+        if (is_escalated_ || should_lock_ahead) return LockAndReadRest(range, entry.key);
       }
       return cursor->status();
     }
 
+    // Saves extending the lock for each entry of `range` after `position`.
+    Status LockAndReadRest(KeyRange range, std::string_view position) {
+      (IsForward() ? range.begin : range.end) = position;
+      if (IsForward()) range.begin.push_back('\0');
+      if (range.begin >= range.end) return OkStatus();
+      TL_RETURN_IF_ERROR(LockRange(range));
+      return ReadCursor(*partition_.Scan(range, node_.direction));
+    }
+
+    Status ReadCursor(Cursor& cursor) {
+      for (auto batch = cursor.NextBatch(); !batch.empty(); batch = cursor.NextBatch()) {
+        TL_RETURN_IF_ERROR(VisitBatch(batch));
+      }
+      return cursor.status();
+    }
+
+    Status VisitBatch(std::span<const Cursor::Entry> batch) {
+      frame_.NoteScannedRows(batch.size());
+      TL_RETURN_IF_ERROR(probe_size_ == 0 ? VisitEntries(batch) : VisitEntriesAndProbe(batch));
+      return PauseIfOutputIsFull(batch.back().key);
+    }
+
+    // See plan::Scan::is_resumable. The entry `key` is the last that was visited.
+    Status PauseIfOutputIsFull(std::string_view key) {
+      if (!node_.is_resumable || frame_.program()->GetOutput().size() < GetPieceSize(frame_)) {
+        return OkStatus();
+      }
+      frame_.resume_key() = key;
+      is_finished_ = true;
+      return StopRows();
+    }
+
     Status VisitEntries(std::span<const Cursor::Entry> entries) {
-      if (!node_.lock && !node_.key_slot && !scan_.fetches_rows_) return EmitBatch(entries);
+      if (!scan_.skips_locked_rows_ && !node_.key_slot && !scan_.fetches_rows_)
+        return EmitBatch(entries);
       for (const Cursor::Entry& entry : entries)
         TL_RETURN_IF_ERROR(VisitEntry(entry.key, entry.value));
       return OkStatus();
@@ -236,6 +296,7 @@ class ScanOperator : public Operator {
     Status ReadFirstRowsOfGroups(KeyRange range) {
       std::string group_prefix;  // Of the last row that was returned.
       size_t skipped_count = 0;
+      bool has_sought = false;
       std::unique_ptr<Cursor> cursor = OpenCursor(range);
       while (cursor->Next()) {
         TL_RETURN_IF_ERROR(frame_.CountRow());
@@ -245,7 +306,8 @@ class ScanOperator : public Operator {
           if (rejected_count_ != earlier_rejected_count) continue;
           TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(cursor->value(), &entry_row_));
           scan_.codec_.EncodeKeyPrefix(entry_row_, node_.distinct_part_count, &group_prefix);
-          skipped_count = 0;
+          // A large group is likely to be followed by another.
+          skipped_count = std::exchange(has_sought, false) ? kMaxSkippedEntryCount - 2 : 0;
           continue;
         }
         frame_.CountReadRows(1);
@@ -256,6 +318,7 @@ class ScanOperator : public Operator {
           range.end = group_prefix;
         }
         if (range.begin >= range.end) break;
+        has_sought = true;
         cursor = OpenCursor(range);
       }
       return cursor->status();
@@ -271,7 +334,27 @@ class ScanOperator : public Operator {
       return partition_.ScanAndLock(range, node_.direction, lock);
     }
 
+    // Called before each lock that takes memory.
+    Status EscalateIfNeeded() {
+      if (node_.lock->mode != access::LockMode::kShared || is_escalated_ ||
+          partition_.CountSharedLock(node_.table->id) <= kMaxSharedLockCount) {
+        return OkStatus();
+      }
+      is_escalated_ = true;
+      // Rows come before their entries, as for their writers.
+      for (const IndexCodec* codec : {&scan_.primary_codec_, &scan_.codec_}) {
+        TL_RETURN_IF_ERROR(LockRange(MakePrefixRange(codec->key_prefix())));
+      }
+      return OkStatus();
+    }
+
+    Status LockRange(const KeyRange& range) {
+      return partition_.LockRange(range, node_.lock->mode, GetLockWait(*node_.lock));
+    }
+
     Status LockKey(std::string_view key) {
+      TL_RETURN_IF_ERROR(EscalateIfNeeded());
+      if (is_escalated_) return OkStatus();
       return partition_.Lock(key, node_.lock->mode, GetLockWait(*node_.lock));
     }
 
@@ -369,6 +452,11 @@ class ScanOperator : public Operator {
       return consume_();
     }
 
+    [[gnu::always_inline]] Status DecodeColumns(const EntryDecoder& decoder,
+                                                std::string_view value) {
+      return CopyRow(&frame_, value.size(), [&] { return decoder.Decode(value, frame_.slots()); });
+    }
+
     StatusOr<bool> DecodeAndFilter(std::string_view value) {
       return DecodeAndFilter(value, scan_.filter_.Get(frame_));
     }
@@ -377,14 +465,14 @@ class ScanOperator : public Operator {
                                                           const plan::Expression& filter) {
       frame_.CountReadRows(1);
       if (filter != nullptr) {
-        TL_RETURN_IF_ERROR(scan_.filter_decoder_.Decode(value, frame_.slots()));
+        TL_RETURN_IF_ERROR(DecodeColumns(scan_.filter_decoder_, value));
         TL_ASSIGN_OR_RETURN(const bool is_selected, frame_.TestCondition(filter));
         if (!is_selected) {
           ++rejected_count_;
           return false;
         }
       }
-      TL_RETURN_IF_ERROR(scan_.output_decoder_.Decode(value, frame_.slots()));
+      TL_RETURN_IF_ERROR(DecodeColumns(scan_.output_decoder_, value));
       return true;
     }
 
@@ -403,9 +491,40 @@ class ScanOperator : public Operator {
     size_t max_rejected_count_ = 0;  // At which the next probe is due.
     size_t probe_size_ = 0;          // Zero if no probe is scheduled.
     bool is_finished_ = false;
+    bool is_escalated_ = false;  // The whole index and all rows are locked.
     absl::flat_hash_set<std::string> emitted_keys_;
     MemoryCharge charge_;
   };
+
+  // At the first partition of each group, announces where the scan starts in all of the group.
+  Status PrefetchPartitions(Frame& frame) const {
+    const size_t first = frame.partition_index();
+    const size_t end = std::min(first + kPrefetchGroupSize, frame.partition_range().end);
+    if (first % kPrefetchGroupSize != 0 || first + 1 >= end) return OkStatus();
+    std::string_view begin_key;
+    std::string_view end_key;
+    if (!node_.has_routed_intervals) {
+      TL_ASSIGN_OR_RETURN(const KeyIntervals* intervals, GetCachedIntervals(frame));
+      if (intervals->size() != 1) return OkStatus();
+      begin_key = intervals->front().range.begin;
+      end_key = intervals->front().range.end;
+    }
+    access::ProgramContext& program = *frame.program();
+    absl::InlinedVector<PartitionKey, kPrefetchGroupSize> keys;
+    for (size_t index = first; index < end; ++index) {
+      if (node_.has_routed_intervals) {
+        ByteReader list(program.GetPartitionArguments(index));
+        begin_key = list.ReadString();
+        end_key = list.ReadString();
+      }
+      const bool starts_at_end = node_.direction == ScanDirection::kBackward && !end_key.empty();
+      keys.push_back(
+          {program.GetPartition(index).GetPartitionId(), starts_at_end ? end_key : begin_key});
+    }
+    program.PrefetchKeys(
+        keys, /*are_scanned=*/!end_key.empty() && node_.direction == ScanDirection::kForward);
+    return OkStatus();
+  }
 
   // Calls `reader.ReadPoint()` or `reader.ReadRange()` for each interval, in scan order.
   template <typename IntervalReader>
@@ -447,9 +566,11 @@ class ScanOperator : public Operator {
 
   Status ReadWithAlternatives(Reader& reader, Frame& frame) const {
     std::optional<size_t>& previous_choice = GetPreviousChoice(frame);
-    if (previous_choice) {
+    if (previous_choice || node_.first_probe_size != 0) {
+      const size_t size =
+          std::clamp<size_t>(node_.first_probe_size, kFirstProbeSize, kMaxProbeSize);
       TL_ASSIGN_OR_RETURN(previous_choice, alternatives_->FindShortAlternative(
-                                               frame, kFirstProbeSize, *previous_choice));
+                                               frame, size, previous_choice.value_or(0)));
       if (previous_choice) return reader.ReadAlternative(*previous_choice, {});
     }
     size_t size = kFirstProbeSize;
@@ -466,8 +587,7 @@ class ScanOperator : public Operator {
       if (alternative) return reader.ReadAlternative(*alternative, {});
     }
     reader.ScheduleProbe(size);
-    Status status = VisitIntervals(frame, reader);
-    return reader.is_finished() ? OkStatus() : std::move(status);
+    return VisitIntervals(frame, reader);
   }
 
   std::optional<size_t>& GetPreviousChoice(Frame& frame) const {

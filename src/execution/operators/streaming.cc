@@ -1,11 +1,12 @@
 // The operators that buffer no rows.
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
-#include "execution/errors.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/foldable_expression.h"
+#include "plan/value_constraint.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -63,6 +64,29 @@ class FilterOperator : public Operator {
  private:
   OperatorPointer input_;
   FoldableExpression condition_;
+};
+
+class PreconditionOperator : public Operator {
+ public:
+  PreconditionOperator(const plan::Precondition& node, OperatorBuilder& builder)
+      : input_(builder.Build(node.input)), node_(node) {}
+
+  Status Run(Frame& frame, RowConsumer consume) const override {
+    // The conditions of `input_` report the warnings and errors.
+    WarningList warnings = std::exchange(frame.evaluation().warnings, {});
+    const bool is_satisfiable =
+        frame.TestCondition(node_.condition).value_or(true) &&
+        std::ranges::none_of(node_.constraints, [&](const plan::ValueConstraint& constraint) {
+          return plan::EvaluateConstraint(constraint, frame.evaluation()).empty();
+        });
+    const bool has_warnings = frame.evaluation().warnings.count() > 0;
+    frame.evaluation().warnings = std::move(warnings);
+    return is_satisfiable || has_warnings ? input_->Run(frame, consume) : OkStatus();
+  }
+
+ private:
+  OperatorPointer input_;
+  plan::Precondition node_;
 };
 
 class ProjectOperator : public Operator {
@@ -188,6 +212,10 @@ OperatorPointer MakeOperator(const plan::Values& node, OperatorBuilder& /*builde
 
 OperatorPointer MakeOperator(const plan::Filter& node, OperatorBuilder& builder) {
   return std::make_unique<FilterOperator>(node, builder);
+}
+
+OperatorPointer MakeOperator(const plan::Precondition& node, OperatorBuilder& builder) {
+  return std::make_unique<PreconditionOperator>(node, builder);
 }
 
 OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder) {

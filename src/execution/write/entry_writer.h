@@ -14,6 +14,7 @@
 #include "access/program.h"
 #include "base/status.h"
 #include "execution/call_channel.h"
+#include "execution/frame.h"
 #include "execution/table_codec.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
@@ -58,7 +59,9 @@ struct Constraint {
 // The mutations of one key take effect in the order of the calls.
 class EntryWriter {
  public:
-  explicit EntryWriter(uint32_t partition_count) : partition_count_(partition_count) {}
+  // See CopyRow() for `frame`.
+  EntryWriter(uint32_t partition_count, Frame* frame)
+      : partition_count_(partition_count), frame_(frame) {}
   virtual ~EntryWriter() = default;
 
   // A violation of `constraint` is returned by this call or by a later one.
@@ -80,12 +83,14 @@ class EntryWriter {
   // Buffers for the callers to encode into.
   std::string& key_buffer() { return key_buffer_; }
   std::string& value_buffer() { return value_buffer_; }
+  Frame* frame() const { return frame_; }
 
  protected:
   uint32_t partition_count() const { return partition_count_; }
 
  private:
   uint32_t partition_count_;
+  Frame* frame_;
   std::string key_buffer_;
   std::string value_buffer_;
 };
@@ -93,8 +98,9 @@ class EntryWriter {
 // Writes to the partition of a running leaf program, which must be the addressed one.
 class LocalEntryWriter final : public EntryWriter {
  public:
-  LocalEntryWriter(access::PartitionAccess& partition, uint32_t partition_count)
-      : EntryWriter(partition_count), partition_(partition) {}
+  LocalEntryWriter(access::PartitionAccess& partition, uint32_t partition_count,
+                   Frame* frame = nullptr)
+      : EntryWriter(partition_count, frame), partition_(partition) {}
 
   Status Apply(PartitionId partition, const Mutation& mutation,
                const Constraint& constraint) override;
@@ -114,8 +120,8 @@ ProgramPointer MakeMutationProgram(std::vector<access::TableVersion> tables,
 // Collects mutations on an aggregator, and sends those of all partitions in one call.
 class RemoteEntryWriter final : public EntryWriter {
  public:
-  RemoteEntryWriter(CallChannel& channel, const ProgramPointer& program)
-      : EntryWriter(channel.partition_count()), channel_(channel), program_(program) {}
+  RemoteEntryWriter(CallChannel& channel, const ProgramPointer& program, Frame* frame = nullptr)
+      : EntryWriter(channel.partition_count(), frame), channel_(channel), program_(program) {}
 
   Status Apply(PartitionId partition, const Mutation& mutation,
                const Constraint& constraint) override;

@@ -6,7 +6,8 @@
 #include <variant>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
+#include "execution/large_row.h"
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
 #include "execution/write/leaf_write.h"
@@ -82,7 +83,7 @@ class InsertBody : public StatementBody {
 
   StatusOr<StatementResult> Run(Frame& frame, ResultSink* /*sink*/) const override {
     if (node_.is_ignore) frame.evaluation().strict = false;
-    RemoteEntryWriter entries(*frame.channel(), program_);
+    RemoteEntryWriter entries(*frame.channel(), program_, &frame);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
     NewRows rows(node_.proposed_row.size(), frame.memory());
@@ -98,7 +99,7 @@ class InsertBody : public StatementBody {
     if (bulk_writer != nullptr) return WriteInBulk(rows, *bulk_writer);
     const Status status = leaf_call_ ? WriteOnLeaves(rows, frame, counts)
                                      : WriteFromAggregator(rows, frame, writer, entries);
-    if (HasErrorCode(status, kGeneratedValueExists)) {
+    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
     }
@@ -298,9 +299,6 @@ class InsertBody : public StatementBody {
 
   Status WriteOnLeaves(NewRows& rows, Frame& frame, WriteCounts& counts) const {
     const IndexCodec& primary = table_.writer.codecs().front();
-    const auto is_large = [](const Value& value) {
-      return value.GetHeapSize() > kMaxLeafBatchSize;
-    };
     PartitionArguments batch;
     size_t batch_size = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -310,11 +308,10 @@ class InsertBody : public StatementBody {
       ByteWriter writer(&arguments);
       writer.WriteVarint(row.number);
       writer.WriteBool(row.has_generated_value);
-      if (std::ranges::none_of(row.values, is_large)) {
+      TL_RETURN_IF_ERROR(CopyRow(&frame, SumHeapSizes(row.values), [&] {
         WriteValues(row.values, writer);
-      } else {
-        TL_RETURN_IF_ERROR(frame.RunLongStep(0, [&] { WriteValues(row.values, writer); }));
-      }
+        return OkStatus();
+      }));
       batch_size += arguments.size();
       const bool is_last = index + 1 == rows.size();
       if (!is_last && batch_size < kMaxLeafBatchSize) continue;

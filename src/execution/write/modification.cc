@@ -7,6 +7,7 @@
 #include <string>
 
 #include "execution/row_buffer.h"
+#include "execution/row_queue.h"
 
 namespace twinleaf::execution {
 
@@ -38,16 +39,16 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
 }
 
 Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
-  RowBuffer source_rows(frame, saved_slots_);
-  TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
+  RowQueue source_rows(frame, saved_slots_);
+  TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.PushRow(); }));
 
   // The primary key of each row that was written, followed by the index of its target.
   absl::flat_hash_set<std::string> written_keys;
   MemoryCharge charge(frame.memory());
-  for (size_t source_row = 0; source_row < source_rows.size(); ++source_row) {
+  for (size_t source_row = 0; source_row < source_rows.pushed_count(); ++source_row) {
     TL_RETURN_IF_ERROR(frame.CountRow());
     for (size_t target = 0; target < tables_.size(); ++target) {
-      source_rows.RestoreRow(source_row);
+      TL_RETURN_IF_ERROR(source_rows.RestoreFrontRow());
       TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
                           counts);
       Row row = writer.LoadRow();
@@ -69,6 +70,7 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
       TL_RETURN_IF_ERROR(node_.is_delete ? writer.DeleteRow(row)
                                          : writer.UpdateRow(row, source_row + 1));
     }
+    source_rows.PopRow();
   }
   return OkStatus();
 }

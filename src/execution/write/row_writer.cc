@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "types/conversion.h"
 #include "types/key_encoding.h"
 
@@ -112,7 +112,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     // InnoDB counts the deleted row among its own children.
     if (!is_cascading && new_row.empty() && link.child == &table &&
         ReferencesItself(*link.key, link.parent_columns, old_row)) {
-      return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+      return MakeErrorFromText(errors::kRowIsReferenced, link.violation_message);
     }
     Row old_key;
     for (const uint32_t position : link.parent_columns) old_key.push_back(old_row[position]);
@@ -123,7 +123,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     }
     MemoryCharge charge(frame_.memory());
     TL_ASSIGN_OR_RETURN(const std::vector<Row> rows, link.probe->FindRows(old_key, frame_, charge));
-    if (!rows.empty()) return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+    if (!rows.empty()) return MakeErrorFromText(errors::kRowIsReferenced, link.violation_message);
   }
   return OkStatus();
 }
@@ -134,7 +134,8 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   TL_ASSIGN_OR_RETURN(std::vector<Row> rows, link.lookup->FindRows(old_key, frame_, charge));
   if (rows.empty()) return OkStatus();
   if (cascade_depth_ + 1 >= kMaxCascadeDepth) {
-    return MakeError(kCascadeTooDeep, "Foreign key cascade delete/update exceeds max depth of {}.",
+    return MakeError(errors::kCascadeTooDeep,
+                     "Foreign key cascade delete/update exceeds max depth of {}.",
                      kMaxCascadeDepth);
   }
   const WritableTable& child = *link.child;
@@ -150,7 +151,7 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     if (!AssignToColumn(parent.columns[link.parent_columns[i]].type, column.type, {column.name},
                         conversion, &new_key[i])
              .ok()) {
-      return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+      return MakeErrorFromText(errors::kRowIsReferenced, link.violation_message);
     }
   }
   // The actions of one row can change the next.

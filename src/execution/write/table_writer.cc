@@ -4,6 +4,8 @@
 #include <string>
 #include <tuple>
 
+#include "execution/large_row.h"
+
 namespace twinleaf::execution {
 namespace {
 
@@ -21,7 +23,10 @@ Status ApplyToEntry(Kind kind, const IndexCodec& codec, RowView row, EntryWriter
   codec.EncodeKey(row, &entries.key_buffer());
   entries.value_buffer().clear();
   if (kind != Kind::kDelete) {
-    codec.EncodeValue(row, &entries.value_buffer());
+    TL_RETURN_IF_ERROR(CopyRow(entries.frame(), codec.is_primary() ? SumHeapSizes(row) : 0, [&] {
+      codec.EncodeValue(row, &entries.value_buffer());
+      return OkStatus();
+    }));
   }
   return entries.Apply(entries.Locate(codec, row),
                        {kind, entries.key_buffer(), entries.value_buffer()}, constraint);
@@ -33,8 +38,11 @@ StatusOr<bool> LockEntry(const IndexCodec& codec, RowView row, EntryWriter& entr
   TL_ASSIGN_OR_RETURN(const bool exists,
                       entries.LockAndGet(entries.Locate(codec, row), entries.key_buffer(),
                                          access::LockMode::kExclusive, &entries.value_buffer()));
-  if (exists) TL_RETURN_IF_ERROR(codec.DecodeValue(entries.value_buffer(), result));
-  return exists;
+  if (!exists) return false;
+  const std::string& value = entries.value_buffer();
+  TL_RETURN_IF_ERROR(
+      CopyRow(entries.frame(), value.size(), [&] { return codec.DecodeValue(value, result); }));
+  return true;
 }
 
 // MySQL tries the primary key, then keys without nullable columns, and within each of those groups

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
 
@@ -76,7 +76,7 @@ StatusOr<bool> TargetWriter::TestChecks(std::span<const plan::Check> checks,
     TL_RETURN_IF_ERROR(check.condition->Evaluate(frame_.slots(), context, &truth));
     if (!truth.is_null() && ConvertToDouble(truth) == 0) {
       return IgnoreViolation(
-          MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name));
+          MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name));
     }
   }
   return true;
@@ -101,8 +101,8 @@ bool TargetWriter::IsRowInSlots(RowView row) {
 StatusOr<bool> TargetWriter::IgnoreViolation(const Status& status) {
   if (status.ok()) return true;
   const ErrorCode code = GetErrorCode(status);
-  const bool is_violation = code == errors::kDuplicateEntry || code == kCheckViolated ||
-                            code == kNoReferencedRow || code == kRowIsReferenced;
+  const bool is_violation = code == errors::kDuplicateEntry || code == errors::kCheckViolated ||
+                            code == errors::kNoReferencedRow || code == errors::kRowIsReferenced;
   if (!is_ignore_ || !is_violation) return status;
   frame_.evaluation().warnings.Add(status);
   ++counts_.ignored;
@@ -202,7 +202,8 @@ StatusOr<const IndexCodec*> TargetWriter::FindDuplicate(const NewRow& row, Row* 
   TL_ASSIGN_OR_RETURN(const IndexCodec* index,
                       table_.writer.FindDuplicate(row.values, {}, rows_.entries(), locator));
   if (index != nullptr && row.has_generated_value && table_.writer.HasAutoIncrementColumn(*index)) {
-    return MakeErrorFromText(kGeneratedValueExists, index->FormatDuplicateMessage(row.values));
+    return MakeErrorFromText(errors::kGeneratedValueExists,
+                             index->FormatDuplicateMessage(row.values));
   }
   return index;
 }

@@ -4,8 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include <cerrno>
+#include <chrono>
 #include <cstdlib>
 #include <cstring>
+#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -17,6 +19,7 @@ namespace twinleaf::io {
 namespace {
 
 constexpr unsigned kRingSize = 32;
+constexpr auto kSubmitRetryDelay = std::chrono::milliseconds(1);
 
 struct PendingWrite {
   PendingWrite(uint64_t offset, std::string_view data, StatusCallback finished)
@@ -60,7 +63,11 @@ class IoUringWriter final : public DurableWriter {
     io_uring_sqe* entry = io_uring_get_sqe(&ring_);
     io_uring_prep_write(entry, descriptor, write->buffer.get(), data.size(), offset);
     io_uring_sqe_set_data(entry, write);
-    const int result = io_uring_submit(&ring_);
+    int result = io_uring_submit(&ring_);
+    // The kernel lacks memory for the request, which stays in the submission queue.
+    for (; result == -EAGAIN; result = io_uring_submit(&ring_)) {
+      std::this_thread::sleep_for(kSubmitRetryDelay);
+    }
     TL_CHECK(result == 1, "io_uring_submit returned {}", result);
     ++in_flight_count_;
   }

@@ -3,15 +3,18 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
+#include <sys/epoll.h>
 
 #include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "io/clock.h"
+#include "io/linux/busy_poll_controller.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/poll_interval_controller.h"
 #include "io/phased_loop.h"
@@ -28,6 +31,8 @@ class EpollLoop final : public PhasedLoop {
     virtual ~Watcher() = default;
     // `events` is an epoll event mask. Calls can be spurious.
     virtual void HandleEvents(uint32_t events) = 0;
+    // Is called for several watchers before their events, so that their cache misses overlap.
+    virtual void PrefetchState() const {}
   };
 
   // Fails if the kernel or a seccomp filter refuses a system call that loops need.
@@ -43,6 +48,7 @@ class EpollLoop final : public PhasedLoop {
     poll_controller_.RecordRequest(interval, min_requests_per_second);
   }
   Duration GetPollInterval() const override { return poll_controller_.interval(); }
+  DelayAllowance GetDelayAllowance() const override { return poll_controller_.allowance(); }
 
   // Runs iterations on the calling thread until RequestStop(), which is thread-safe.
   void Run();
@@ -60,6 +66,11 @@ class EpollLoop final : public PhasedLoop {
  private:
   void WaitForPollInterval();
   void WaitForEvents();
+  // These two return the number of events that they have stored.
+  int PollBusily(std::span<epoll_event> events, MonotonicTime now, Duration timeout);
+  int SleepUntilEvent(std::span<epoll_event> events, MonotonicTime now);
+  Duration GetTimeout(MonotonicTime now) const;
+  void DispatchEvents(std::span<const epoll_event> events);
   void RunExpiredTimers();
   void RunPostedTasks();
 
@@ -70,6 +81,7 @@ class EpollLoop final : public PhasedLoop {
   std::unique_ptr<DurableWriter> durable_writer_;
   bool is_stopped_ = false;
   PollIntervalController poll_controller_;
+  BusyPollController busy_poll_controller_;
   MonotonicTime poll_time_;  // When the last poll returned.
 
   absl::btree_map<std::pair<MonotonicTime, TimerId>, Task> timers_;

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/prefetch.h"
 #include "io/buffered_stream.h"
 #include "io/linux/process_limits.h"
 #include "io/linux/tcp_connector.h"
@@ -182,6 +183,11 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
       may_have_input_ = true;
       ReceiveInput();
     }
+  }
+
+  void PrefetchState() const override {
+    PrefetchMemory(this, sizeof(*this));
+    PrefetchHandlerState();
   }
 
   bool HasWithheldInput() const override { return may_have_input_; }

@@ -17,7 +17,7 @@ void ThreadPool::Submit(Task task) {
       threads_.emplace_back([this] { RunTasks(); });
     }
   }
-  condition_.notify_one();
+  sem_post(&semaphore_);
 }
 
 void ThreadPool::Stop() {
@@ -25,7 +25,7 @@ void ThreadPool::Stop() {
     const std::lock_guard lock(mutex_);
     is_stopped_ = true;
   }
-  condition_.notify_all();
+  for (size_t i = 0; i < threads_.size(); ++i) sem_post(&semaphore_);
   threads_.clear();
   tasks_.clear();
 }
@@ -36,7 +36,10 @@ void ThreadPool::RunTasks() {
   for (;;) {
     std::unique_lock lock(mutex_);
     ++idle_thread_count_;
-    condition_.wait(lock, [this] { return is_stopped_ || !tasks_.empty(); });
+    lock.unlock();
+    while (sem_wait(&semaphore_) != 0) {
+    }
+    lock.lock();
     --idle_thread_count_;
     if (is_stopped_) return;
     Task task = std::move(tasks_.front());

@@ -65,8 +65,9 @@ ExpressionPointer ReadCase(TokenStream& tokens) {
     tokens.Expect("THEN");
     node.arguments.push_back(ReadExpression(tokens));
   } while (tokens.Accept("WHEN"));
-  node.arguments.push_back(tokens.Accept("ELSE") ? ReadExpression(tokens)
-                                                 : MakeLiteral(LiteralKind::kNull));
+  node.has_else = tokens.Accept("ELSE");
+  node.arguments.push_back(node.has_else ? ReadExpression(tokens)
+                                         : MakeLiteral(LiteralKind::kNull));
   tokens.Expect("END");
   return FinishNode(tokens, std::move(node));
 }

@@ -4,11 +4,6 @@
 
 namespace twinleaf::transaction {
 
-void PaceFanOut(size_t index) {
-  constexpr size_t kRequestsPerTurn = 24;
-  if (index > 0 && index % kRequestsPerTurn == 0) io::YieldFiber();
-}
-
 ClusterSnapshot::~ClusterSnapshot() {
   for (Link* link : links_) router_->Defer(*link, ReleaseSnapshot{id_});
 }
@@ -25,7 +20,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     ++available_count;
   }
   for (Request& request : batch.requests()) {
-    PaceFanOut(links_.size());
+    router_->fan_outs().PaceRequest(links_.size());
     router_->StartRequest(request);
     PinSnapshot message{request.id, id_, available_count < router_->partition_count(),
                         needs_history};
@@ -41,13 +36,15 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
       [](const Request&) { return false; });
   TL_RETURN_IF_ERROR(waiter->interruption);
   Timestamp timestamp = 0;
-  links_by_partition_.reserve(available_count);
+  links_by_partition_.resize(router_->partition_count());
+  size_t pinned_count = 0;
   for (const Request& request : batch.requests()) {
     if (!request.status.ok()) continue;
     timestamp = std::max(timestamp, request.timestamp);
     for (const PartitionId id : request.partitions) links_by_partition_[id] = request.link;
+    pinned_count += request.partitions.size();
   }
-  const bool is_partial = links_by_partition_.size() < router_->partition_count();
+  const bool is_partial = pinned_count < router_->partition_count();
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
     const SealSnapshot seal{id_, timestamp, is_partial};
@@ -57,8 +54,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
 }
 
 Link* ClusterSnapshot::FindLink(PartitionId partition) const {
-  const auto entry = links_by_partition_.find(partition);
-  return entry == links_by_partition_.end() ? nullptr : entry->second;
+  return partition < links_by_partition_.size() ? links_by_partition_[partition] : nullptr;
 }
 
 }  // namespace twinleaf::transaction

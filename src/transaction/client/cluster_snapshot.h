@@ -1,8 +1,6 @@
 #ifndef TWINLEAF_TRANSACTION_CLIENT_CLUSTER_SNAPSHOT_H_
 #define TWINLEAF_TRANSACTION_CLIENT_CLUSTER_SNAPSHOT_H_
 
-#include <absl/container/flat_hash_map.h>
-
 #include <span>
 #include <vector>
 
@@ -10,10 +8,6 @@
 #include "transaction/client/router.h"
 
 namespace twinleaf::transaction {
-
-// Called before request `index` of a round. A send takes about 20 microseconds, so a round to
-// hundreds of shards lets the other statements of the thread run in between.
-void PaceFanOut(size_t index);
 
 // One consistent state of several partitions, which their shards keep until it is destroyed.
 class ClusterSnapshot {
@@ -44,7 +38,7 @@ class ClusterSnapshot {
   const uint64_t id_;
   uint64_t catalog_version_ = 0;
   std::vector<Link*> links_;
-  absl::flat_hash_map<PartitionId, Link*> links_by_partition_;
+  std::vector<Link*> links_by_partition_;
 };
 
 }  // namespace twinleaf::transaction

@@ -24,14 +24,14 @@ constexpr Duration kClientTimeout = 20s;
 // The resolver's callbacks share it with the client's fiber, which can end first.
 struct ResolutionProgress {
   Router* router = nullptr;
-  DoubtfulCommit commit;
+  InDoubtCommit commit;
   io::FiberEvent event;
   std::optional<Resolution> outcome;
 };
 
 void Decide(ResolutionProgress& progress, Resolution resolution) {
   TL_CHECK(!progress.outcome.has_value(), "a transaction is decided twice");
-  const DoubtfulCommit& commit = progress.commit;
+  const InDoubtCommit& commit = progress.commit;
   if (resolution.state == TransactionState::kPrepared) {
     resolution.state = TransactionState::kCommitted;
   }
@@ -47,7 +47,7 @@ void Decide(ResolutionProgress& progress, Resolution resolution) {
 
 // Any earlier vote may now be withdrawn, so a commit needs a new answer of every participant.
 void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
-  const DoubtfulCommit& commit = progress->commit;
+  const InDoubtCommit& commit = progress->commit;
   progress->router->resolver().Start(
       Action::kWithdrawVote, {progress->router->coordinator_id(), commit.transaction}, commit.clock,
       commit.participants, Resolver::kNoTimeout,
@@ -57,13 +57,13 @@ void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
 }  // namespace
 
 bool IsInDoubt(const Router& router, const Request& request) {
-  if (!request.status.ok()) return HasErrorCode(request.status, kInDoubt);
+  if (!request.status.ok()) return HasErrorCode(request.status, errors::kInDoubt);
   return std::ranges::any_of(request.partitions, [&](PartitionId partition) {
     return router.FindLink(partition) != request.link;
   });
 }
 
-Resolution ResolveCommit(Router& router, DoubtfulCommit commit) {
+Resolution ResolveCommit(Router& router, InDoubtCommit commit) {
   TL_CHECK(!commit.missing_votes.empty() &&
            commit.missing_votes.size() <= commit.participants.size());
   const auto progress = std::make_shared<ResolutionProgress>();

@@ -11,7 +11,7 @@
 namespace twinleaf::transaction {
 
 // A commit for which the coordinator has no refusal, and not all votes.
-struct DoubtfulCommit {
+struct InDoubtCommit {
   Timestamp transaction = 0;
   Timestamp clock = 0;           // The coordinator's, when it requested the commit.
   Timestamp vote_timestamp = 0;  // The highest of the votes that have arrived.
@@ -27,7 +27,7 @@ bool IsInDoubt(const Router& router, const Request& request);
 // all participants to withdraw theirs, so that a lost pair blocks no rows elsewhere. It announces
 // the outcome, also if that is found only after the return. Must be called on a fiber.
 // Returns kCommitted, kAborted, or else kExpired or kUnavailable for an unknown outcome.
-Resolution ResolveCommit(Router& router, DoubtfulCommit commit);
+Resolution ResolveCommit(Router& router, InDoubtCommit commit);
 
 // Requires a vote of each of `participants`, none of which can be withdrawn any more.
 void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,

@@ -7,10 +7,9 @@
 namespace twinleaf::transaction {
 namespace {
 
-// Pinning fewer leaf threads costs too little to risk a retry.
+// Pinning fewer leaf shards costs too little to risk a retry.
 constexpr size_t kMinLinkCount = 9;
 constexpr uint32_t kPinnedCountAfterLongTransaction = 16;
-constexpr uint32_t kPinnedCountAfterFailure = 256;
 
 }  // namespace
 
@@ -20,7 +19,8 @@ LazySnapshot::LazySnapshot(Router* router)
     : router_(router),
       timestamp_(router->clock().CreateTimestamp()),
       start_time_(router->environment().clock->GetMonotonicTime()),
-      catalog_version_(router->catalog_version()) {}
+      catalog_version_(router->catalog_version()),
+      fence_count_(router->acknowledgements().fence_count()) {}
 
 void LazySnapshot::FillCall(Call& call) const {
   const Duration age = router_->environment().clock->GetMonotonicTime() - start_time_;
@@ -33,6 +33,21 @@ Link* LazySnapshot::FindLink(PartitionId partition) const {
                                         : router_->FindLink(partition);
 }
 
+bool LazySnapshot::HasTablesOf(const access::Program& program) const {
+  return std::ranges::all_of(program.tables, [this](access::TableVersion table) {
+    return router_->table_versions().NoteTable(table, router_->catalog_version()) <=
+           catalog_version_;
+  });
+}
+
+bool LazySnapshot::Advance(Timestamp timestamp, RequestBatch& batch, ReadLog::Sender send) {
+  // The uncertain interval grows with the age, and a user would notice a large step.
+  if (router_->environment().clock->GetMonotonicTime() - start_time_ > kShortSnapshotDuration)
+    return false;
+  timestamp_ = std::max(timestamp_, timestamp);
+  return read_log_.ValidateReads(batch, send);
+}
+
 SnapshotPredictor::SnapshotPredictor(const Router* router,
                                      std::shared_ptr<const access::Program> first_read)
     : router_(router),
@@ -43,7 +58,7 @@ SnapshotPredictor::SnapshotPredictor(const Router* router,
 SnapshotPredictor::~SnapshotPredictor() {
   const uint32_t count = first_read_->pinned_transaction_count;
   if (!is_short_) {
-    RequirePinnedSnapshots(kPinnedCountAfterLongTransaction);
+    first_read_->pinned_transaction_count = kPinnedCountAfterLongTransaction;
   } else if (count > 0 && UsesLazySnapshots(*router_)) {
     first_read_->pinned_transaction_count = count - 1;
   }
@@ -52,14 +67,6 @@ SnapshotPredictor::~SnapshotPredictor() {
 void SnapshotPredictor::NoteRead(bool is_wide) {
   const Duration age = router_->environment().clock->GetMonotonicTime() - start_time_;
   is_short_ &= !is_wide && age <= kShortSnapshotDuration;
-}
-
-void SnapshotPredictor::NoteLazySnapshotFailure() const {
-  RequirePinnedSnapshots(kPinnedCountAfterFailure);
-}
-
-void SnapshotPredictor::RequirePinnedSnapshots(uint32_t count) const {
-  if (first_read_->pinned_transaction_count < count) first_read_->pinned_transaction_count = count;
 }
 
 }  // namespace twinleaf::transaction

@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "access/program.h"
+#include "transaction/client/read_log.h"
 #include "transaction/client/router.h"
 
 // See journal/lazy-snapshots.md.
@@ -33,15 +34,30 @@ class LazySnapshot {
     return moved_partitions_.contains(partition);
   }
 
-  // A history does not say which definition of a table its rows have.
-  bool HasCatalogChanged() const { return catalog_version_ != router_->catalog_version(); }
+  // Returns whether a restarted leaf may have given up records of `partition` that it includes. A
+  // pinned snapshot ends with its link in that case.
+  bool IsFenced(PartitionId partition) const {
+    return router_->acknowledgements().IsFencedSince(partition, fence_count_);
+  }
+
+  // Returns whether the tables of `program` are known to be no newer than the snapshot. A history
+  // does not say which definition of a table its rows have.
+  bool HasTablesOf(const access::Program& program) const;
+
+  // Moves the snapshot of a short transaction to `timestamp`, and returns whether all its earlier
+  // reads have the same answers there. If not, the snapshot must not be used again.
+  bool Advance(Timestamp timestamp, RequestBatch& batch, ReadLog::Sender send);
+
+  ReadLog& read_log() { return read_log_; }
 
  private:
   Router* router_;
   Timestamp timestamp_;
   MonotonicTime start_time_;
   uint64_t catalog_version_;
+  uint64_t fence_count_;
   absl::flat_hash_set<PartitionId> moved_partitions_;
+  ReadLog read_log_;
 };
 
 // Chooses between the two kinds of snapshot for one transaction, from the earlier transactions that
@@ -55,14 +71,12 @@ class SnapshotPredictor {
 
   // Precedes each read, the first included.
   void NoteRead(bool is_wide);
-  void NoteLazySnapshotFailure() const;
+  void NoteLazySnapshotFailure() { is_short_ = false; }
   bool PrefersLazySnapshot() const {
     return is_short_ && first_read_->pinned_transaction_count == 0;
   }
 
  private:
-  void RequirePinnedSnapshots(uint32_t count) const;
-
   const Router* router_;
   std::shared_ptr<const access::Program> first_read_;
   MonotonicTime start_time_;

@@ -100,6 +100,15 @@ void OpenTransaction::UndoCalls(uint64_t first_call_number) {
   }
 }
 
+void OpenTransaction::ReleaseTriedLocks(uint64_t first_call_number) {
+  for (const UsedLink& used : links_) {
+    if (used.last_call_number >= first_call_number && used.link->generation == used.generation) {
+      used.link->channel.Send(
+          Rollback{start_timestamp_, first_call_number, /*releases_tried_locks=*/true});
+    }
+  }
+}
+
 void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                                    RequestBatch& batch) {
   for (const auto& [partition, link] : branch_links_) batch.AddTarget(link, partition);
@@ -115,16 +124,20 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
   }
 }
 
+Status OpenTransaction::CheckPrimaries() const {
+  for (const auto& [partition, link] : branch_links_) {
+    if (router_->FindLink(partition) != link) return MakeFailedLeafError(partition);
+  }
+  return CheckLinks();
+}
+
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
-  TL_RETURN_IF_ERROR(CheckLinks());
+  // A replaced primary can still have its lease, and would confirm locks that have passed on.
+  TL_RETURN_IF_ERROR(CheckPrimaries());
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
   absl::InlinedVector<PartitionId, 4> participants;
-  for (const auto& [partition, link] : branch_links_) {
-    // A replaced primary can still have its lease, and would confirm locks that have passed on.
-    if (router_->FindLink(partition) != link) return MakeFailedLeafError(partition);
-    participants.push_back(partition);
-  }
+  for (const auto& [partition, link] : branch_links_) participants.push_back(partition);
   const Timestamp clock = router_->clock().CreateTimestamp();
   RequestBatch batch(router_, waiter);
   SendPrepares(participants, clock, batch);
@@ -140,13 +153,13 @@ Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, 
   if (const Request* refusal = batch.Wait(
           false, [](const Request& request) { return request.is_in_flight(); },
           [](const Request& request) {
-            return !request.status.ok() && !HasErrorCode(request.status, kInDoubt);
+            return !request.status.ok() && !HasErrorCode(request.status, errors::kInDoubt);
           })) {
     links_ = std::move(links);
     AnnounceAbort(*router_, start_timestamp_, participants);
     return refusal->status;
   }
-  DoubtfulCommit commit{.transaction = start_timestamp_, .clock = clock};
+  InDoubtCommit commit{.transaction = start_timestamp_, .clock = clock};
   for (const Request& request : batch.requests()) {
     if (IsInDoubt(*router_, request)) {
       commit.missing_votes.insert(commit.missing_votes.end(), request.target_indexes.begin(),

@@ -32,11 +32,15 @@ class OpenTransaction {
 
   // Returns errors::kRetryable if a link has failed since the transaction first used it.
   Status CheckLinks() const;
+  // Also fails if the partition of a branch has another primary.
+  Status CheckPrimaries() const;
 
   // Returns the lowest partition with a branch. There must be one.
   PartitionId GetAnchor() const { return branch_links_.begin()->first; }
 
   void UndoCalls(uint64_t first_call_number);
+  // See Rollback::releases_tried_locks.
+  void ReleaseTriedLocks(uint64_t first_call_number);
 
   // Returns once each leaf shard has rolled back, or is suspected.
   void RollbackAndWait(StatementWaiter* waiter);
@@ -51,6 +55,7 @@ class OpenTransaction {
                       RequestBatch& batch);
 
   Timestamp start_timestamp() const { return start_timestamp_; }
+  size_t branch_count() const { return branch_links_.size(); }
   bool has_branches() const { return !branch_links_.empty(); }
 
   uint64_t last_dependent_call_number = 0;  // See Prepare.

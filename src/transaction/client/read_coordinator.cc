@@ -7,26 +7,17 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "base/node_memory.h"
-#include "io/long_work.h"
 #include "transaction/client/call_upload.h"
+#include "transaction/client/read_result.h"
 
 namespace twinleaf::transaction {
 namespace {
 
-// The chunks in flight are divided among the streams of a call, within these bounds per stream.
-constexpr size_t kTotalChunkWindow = 64;
-constexpr size_t kMinChunkWindow = 2;
-constexpr size_t kMaxChunkWindow = 16;
-// Once streams take this part of the memory budget, new ones get the minimum window.
-constexpr size_t kWideWindowDivisor = 8;
-// A row is received, decoded and encoded for the client. The last two account for themselves.
-constexpr size_t kRowCopyCount = 3;
 constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
-// Of a transaction's first read, each at a later timestamp. Then it pins a snapshot.
+// Of one read, each at a later timestamp. A transaction's first read then pins a snapshot.
 constexpr int kMaxLazyAttemptCount = 3;
 
 // Returns whether a read is likely to meet a concurrent write, if there are any.
@@ -53,12 +44,12 @@ void SplitRequests(List<Request>& requests) {
   requests = std::move(parts);
 }
 
-uint32_t ChooseChunkWindow(size_t stream_count) {
-  if (StreamReservation::GetTotalSize() + kTotalChunkWindow * kChunkUnit >
-      GetMemoryBudget() / kWideWindowDivisor)
-    return kMinChunkWindow;
-  return std::clamp(kTotalChunkWindow / std::max<size_t>(stream_count, 1), kMinChunkWindow,
-                    kMaxChunkWindow);
+size_t EstimateStreamCount(const Router& router, const Invocation& invocation) {
+  size_t count = router.link_count();
+  const Link* link = router.FindLink(invocation.targets[0].partition);
+  if (link != nullptr && invocation.program.kind == access::Program::Kind::kScan)
+    count = std::max(count, std::min(count * link->scan_parallelism, kMaxSplitStreamCount));
+  return std::min(count, invocation.targets.size());
 }
 
 // Returns whether a request of `invocation` may be sent in parts.
@@ -68,87 +59,14 @@ bool IsLarge(const Invocation& invocation) {
   return IsLargeCall(invocation.program, argument_size);
 }
 
-class ReadResult final : public access::CallResult {
- public:
-  explicit ReadResult(SessionState* session)
-      : session_(session), batch_(session->router, &session->waiter) {}
-
-  size_t GetStreamCount() const override { return batch_.requests().size(); }
-
-  StatusOr<std::string_view> ReadChunk(size_t stream_index) override {
-    Request& request = batch_.requests()[stream_index];
-    if (const size_t size = request.current_chunk.size(); size > kMaxUnsplitChunkSize)
-        [[unlikely]] {
-      std::string().swap(request.current_chunk);
-      split_chunk_memory_.ForceResize(split_chunk_memory_.size() -
-                                      std::min(size, split_chunk_memory_.size()));
-    }
-    TL_RETURN_IF_ERROR(ReceiveChunk(request));
-    if (request.split_chunk_size != 0) [[unlikely]] {
-      TL_RETURN_IF_ERROR(JoinChunkParts(request));
-    }
-    return request.current_chunk;
+// Returns a timestamp that includes the versions that have failed the reads of `batch`.
+Timestamp GetConflictTimestamp(const RequestBatch& batch) {
+  Timestamp timestamp = 0;
+  for (const Request& request : batch.requests()) {
+    if (!request.status.ok()) timestamp = std::max(timestamp, request.timestamp);
   }
-
-  // Accounts for the windows of the streams that have not ended with their first reply.
-  Status ReserveWindows() {
-    const size_t stream_count = std::ranges::count_if(batch_.requests(), &Request::is_in_flight);
-    // The window, and the chunk that is being read.
-    return stream_count == 0
-               ? OkStatus()
-               : stream_memory_.Resize(stream_count * ChooseChunkWindow(GetStreamCount()) *
-                                       kChunkUnit * 3 / 2);
-  }
-
-  RequestBatch& batch() { return batch_; }
-
- private:
-  Status JoinChunkParts(Request& request) {
-    const size_t size = std::exchange(request.split_chunk_size, 0);
-    MemoryReservation memory;
-    TL_RETURN_IF_ERROR(io::WaitForMemory("Receiving a large row", size * kRowCopyCount, memory));
-    std::string chunk = std::move(request.current_chunk);
-    chunk.reserve(size);
-    while (chunk.size() < size) {
-      TL_RETURN_IF_ERROR(ReceiveChunk(request));
-      if (request.current_chunk.empty())
-        return MakeError(errors::kInternal, "a stream ended within a chunk");
-      chunk.append(request.current_chunk);
-    }
-    request.current_chunk = std::move(chunk);
-    split_chunk_memory_.ForceResize(split_chunk_memory_.size() + size);
-    return OkStatus();
-  }
-
-  // Sets `request.current_chunk`, which is empty at the end of the stream.
-  Status ReceiveChunk(Request& request) {
-    request.current_chunk.clear();
-    for (StatementWaiter& waiter = session_->waiter;; waiter.event.Wait()) {
-      TL_RETURN_IF_ERROR(waiter.interruption);
-      if (!request.status.ok()) return session_->NoteFailure(TranslateLateError(request.status));
-      if (!request.outputs.empty()) break;
-      if (!request.is_in_flight()) return OkStatus();
-    }
-    request.current_chunk = std::move(request.outputs.front());
-    request.outputs.erase(request.outputs.begin());
-    if (request.is_in_flight()) request.link->channel.Send(AcknowledgeChunk{request.id});
-    return OkStatus();
-  }
-
-  // After the first chunk, the call cannot be repeated.
-  static Status TranslateLateError(const Status& status) {
-    if (!HasErrorCode(status, kInDoubt) && !HasErrorCode(status, errors::kRestartStatement)) {
-      return status;
-    }
-    return MakeError(errors::kRetryable, "a read could not be completed: {}; try again",
-                     GetMessage(status));
-  }
-
-  SessionState* session_;
-  RequestBatch batch_;
-  StreamReservation stream_memory_;
-  MemoryReservation split_chunk_memory_;
-};
+  return timestamp;
+}
 
 }  // namespace
 
@@ -176,10 +94,12 @@ Status ReadCoordinator::AcquireTransactionSnapshot() {
   return AcquireSnapshot({});
 }
 
-void ReadCoordinator::FillWriteCall(Call& call) const {
+void ReadCoordinator::FillWriteCall(Call& call) {
   if (!has_transaction_snapshot_) return;
   if (snapshot_ != nullptr) call.snapshot_id = snapshot_->id();
-  if (lazy_snapshot_) lazy_snapshot_->FillCall(call);
+  if (!lazy_snapshot_) return;
+  lazy_snapshot_->FillCall(call);
+  lazy_snapshot_->read_log().MarkIncomplete();  // Write conflicts depend on the timestamp.
 }
 
 Link* ReadCoordinator::FindLink(PartitionId partition) const {
@@ -242,13 +162,13 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
 }
 
 // Waits for the first reply of every stream, so that errors that call for a repetition precede all
-// chunks. Returns kNotServing, and sets `*refused`, if the call must be routed again.
+// chunks. Returns errors::kNotServing, and sets `*refused`, if the call must be routed again.
 Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& batch,
                                   PartitionId* refused) {
   for (uint32_t i = 0; i < invocation.targets.size(); ++i) {
     *refused = invocation.targets[i].partition;
     Link* link = FindLink(*refused);
-    if (!IsUsable(link)) return MakeErrorFromText(kNotServing, "");
+    if (!IsUsable(link)) return MakeErrorFromText(errors::kNotServing, "");
     batch.AddTarget(link, i);
   }
   // More streams would only add to the work of merging a long output.
@@ -269,14 +189,17 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
       message.flags |= Call::kHasNewerCatalog;
     }
   }
-  message.chunk_window = ChooseChunkWindow(batch.requests().size());
+  const size_t stream_count = std::max<size_t>(batch.requests().size(), 1);
+  window_size_ = std::clamp(max_total_window_size_ / stream_count, kMinWindowSize,
+                            ChooseWindowSize(stream_count));
+  message.window_size = window_size_;
   const uint8_t flags = message.flags;
   for (size_t i = 0; i < batch.requests().size(); ++i) {
     Request& request = batch.requests()[i];
     const bool is_last_on_link =
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
     message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
-    if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
+    if (is_single_call_ && !has_transaction_snapshot_) router_->fan_outs().PaceRequest(i);
     if (lazy_snapshot_) lazy_snapshot_->FillCall(message);
     state_.SendCall(invocation, message, request);
   }
@@ -294,47 +217,81 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     return state_.waiter.interruption;
   }
   *refused = invocation.GetRefusedPartition(*failed);
-  return NeedsRerouting(*failed) ? MakeErrorFromText(kNotServing, "") : failed->status;
+  return NeedsRerouting(*failed) ? MakeErrorFromText(errors::kNotServing, "") : failed->status;
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
     const std::shared_ptr<const access::Program>& program, const Invocation& invocation) {
+  std::optional<FanOutScheduler::Admission> admission;
+  if (std::min(invocation.targets.size(), router_->link_count()) > kMaxUnscheduledShardCount) {
+    admission.emplace(router_->fan_outs(), *program, state_.waiter);
+    TL_RETURN_IF_ERROR(
+        admission->Wait(invocation.targets.size(), EstimateStreamCount(*router_, invocation)));
+  }
+  max_total_window_size_ = admission ? admission->total_window_size() : SIZE_MAX;
   auto result = std::make_unique<ReadResult>(&state_);
   const bool is_first_read = has_transaction_snapshot_ && !IsSnapshotPinned();
   if (is_first_read) predictor_.emplace(router_, program);
   if (predictor_) predictor_->NoteRead(IsWide(*program, invocation.targets.size()));
-  const bool is_lazy =
-      is_first_read ? predictor_->PrefersLazySnapshot() : lazy_snapshot_.has_value();
-  TL_RETURN_IF_ERROR(is_lazy ? SendLazyReads(invocation, result->batch())
+  const bool is_lazy = is_first_read ? !std::exchange(has_lazy_snapshot_failed_, false) &&
+                                           predictor_->PrefersLazySnapshot()
+                                     : lazy_snapshot_.has_value();
+  TL_RETURN_IF_ERROR(is_lazy ? SendLazyReads(program, invocation, result->batch())
                              : SendSnapshotReads(invocation, result->batch()));
-  TL_RETURN_IF_ERROR(result->ReserveWindows());
+  TL_RETURN_IF_ERROR(result->ReserveWindows(window_size_));
   return result;
 }
 
-Status ReadCoordinator::SendLazyReads(const Invocation& invocation, RequestBatch& batch) {
+Status ReadCoordinator::SendLazyCall(const Invocation& invocation, RequestBatch& batch,
+                                     PartitionId* refused) {
+  Status status = SendReads(invocation, batch, refused);
+  for (const access::Target& target : invocation.targets) {
+    if (!lazy_snapshot_->IsFenced(target.partition)) continue;
+    return MakeError(errors::kRetryable,
+                     "partition {} has restarted since the transaction's snapshot; try again",
+                     target.partition);
+  }
+  return status;
+}
+
+Status ReadCoordinator::SendLazyReads(const std::shared_ptr<const access::Program>& program,
+                                      const Invocation& invocation, RequestBatch& batch) {
   const bool is_first_read = !lazy_snapshot_;
   int remaining_attempt_count = kMaxLazyAttemptCount;
+  const auto advance = [&](Timestamp timestamp) {
+    return --remaining_attempt_count > 0 &&
+           lazy_snapshot_->Advance(timestamp, batch,
+                                   [this](const Invocation& read, RequestBatch& requests) {
+                                     PartitionId refused = 0;
+                                     return SendLazyCall(read, requests, &refused);
+                                   });
+  };
   for (RetryState retry;;) {
     if (is_first_read) lazy_snapshot_.emplace(router_);
-    if (lazy_snapshot_->HasCatalogChanged()) {
+    if (!lazy_snapshot_->HasTablesOf(*program)) {
       return MakeError(errors::kRetryable,
-                       "the catalog has changed since the transaction's snapshot; try again");
+                       "a table may have changed since the transaction's snapshot; try again");
     }
     PartitionId partition = 0;
-    Status status = SendReads(invocation, batch, &partition);
-    const bool is_refused = HasErrorCode(status, kNotServing);
-    const bool is_too_old = HasErrorCode(status, kSnapshotTooOld);
+    Status status = SendLazyCall(invocation, batch, &partition);
+    const bool is_refused = HasErrorCode(status, errors::kNotServing);
+    const bool is_too_old = HasErrorCode(status, errors::kSnapshotTooOld);
     if (!is_refused && !is_too_old && !HasErrorCode(status, errors::kRestartStatement)) {
+      ReadLog& read_log = lazy_snapshot_->read_log();
+      status.ok() ? read_log.AddRead(program, invocation, batch) : read_log.MarkIncomplete();
       if (is_first_read && !status.ok()) lazy_snapshot_.reset();
       return status;
     }
+    const Timestamp conflict_timestamp = GetConflictTimestamp(batch);
     batch.Clear();
     if (is_first_read) lazy_snapshot_.reset();
     if (is_refused && (is_first_read || !lazy_snapshot_->UsesPreviousPrimary(partition))) {
       TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
     } else if (is_first_read) {
       if (--remaining_attempt_count == 0) return SendSnapshotReads(invocation, batch);
-    } else if (!is_too_old || !lazy_snapshot_->UsePreviousPrimary(partition)) {
+    } else if (is_too_old ? !lazy_snapshot_->UsePreviousPrimary(partition)
+                          : is_refused || !advance(conflict_timestamp)) {
+      has_lazy_snapshot_failed_ = true;
       predictor_->NoteLazySnapshotFailure();
       return MakeError(errors::kRetryable,
                        "the transaction's snapshot is not available in partition {}: {}; try again",
@@ -349,7 +306,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
   if (read_timestamp_ != 0 && !CanReadAtTimestamp(invocation)) {
     return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
   }
-  bool has_met_write = false;
+  bool has_write_conflict = false;
   for (RetryState retry;;) {
     if (!has_earlier_read && NeedsSnapshot(invocation.targets)) {
       // An unavailable target fails the call before any other shard is involved.
@@ -360,13 +317,13 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
         TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(unusable->partition, retry));
         continue;
       }
-      if (!has_met_write && CanReadAtTimestamp(invocation)) {
+      if (!has_write_conflict && CanReadAtTimestamp(invocation)) {
         read_timestamp_ = router_->clock().CreateTimestamp();
       } else {
         // Threads that race here lose a decrement at worst.
         std::atomic<uint32_t>& pinned_count = invocation.program.pinned_read_count;
-        pinned_count =
-            has_met_write ? kPinnedReadCountAfterConflict : std::max<uint32_t>(pinned_count, 1) - 1;
+        pinned_count = has_write_conflict ? kPinnedReadCountAfterConflict
+                                          : std::max<uint32_t>(pinned_count, 1) - 1;
         TL_RETURN_IF_ERROR(AcquireSnapshot(invocation.targets));
       }
     }
@@ -374,14 +331,14 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
     Status status = SendReads(invocation, batch, &refused);
     if (status.ok()) return status;
     batch.Clear();
-    const bool is_refused = HasErrorCode(status, kNotServing);
+    const bool is_refused = HasErrorCode(status, errors::kNotServing);
     if (!is_refused && !HasErrorCode(status, errors::kRestartStatement)) return status;
     if (has_earlier_read && has_transaction_snapshot_) {
       return MakeError(errors::kRetryable,
                        "the transaction's snapshot is not available in partition {}; try again",
                        refused);
     }
-    has_met_write |= !is_refused;
+    has_write_conflict |= !is_refused;
     if (!has_earlier_read) {
       snapshot_ = nullptr;
       read_timestamp_ = 0;

@@ -34,9 +34,13 @@ class ReadCoordinator {
       const std::shared_ptr<const access::Program>& program, const Invocation& invocation);
 
   // Names the transaction's snapshot in `call`, if it has one.
-  void FillWriteCall(Call& call) const;
+  void FillWriteCall(Call& call);
   // Notes the reply to a write call.
   void AddWriteConflicts(const Request& request);
+  // Earlier reads may have seen those writes, so repeating them can no longer validate them.
+  void NoteUndoneWrites() {
+    if (lazy_snapshot_) lazy_snapshot_->read_log().MarkIncomplete();
+  }
 
   // Returns false if the snapshot lacks `partition`.
   bool CanRead(PartitionId partition) const {
@@ -47,7 +51,9 @@ class ReadCoordinator {
   bool NeedsSnapshot(std::span<const access::Target> targets) const;
   bool CanReadAtTimestamp(const Invocation& invocation) const;
   Status AcquireSnapshot(std::span<const access::Target> targets);
-  Status SendLazyReads(const Invocation& invocation, RequestBatch& batch);
+  Status SendLazyCall(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
+  Status SendLazyReads(const std::shared_ptr<const access::Program>& program,
+                       const Invocation& invocation, RequestBatch& batch);
   Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch);
   Link* FindLink(PartitionId partition) const;
   Status SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
@@ -61,7 +67,12 @@ class ReadCoordinator {
   std::unique_ptr<ClusterSnapshot> snapshot_;
   std::optional<LazySnapshot> lazy_snapshot_;
   Timestamp read_timestamp_ = 0;
+  // Of the present call: the limit of the sum of its windows, and Call::window_size.
+  size_t max_total_window_size_ = 0;
+  size_t window_size_ = 0;
   std::optional<SnapshotPredictor> predictor_;
+  // The next transaction is probably the retry, which should not fail again.
+  bool has_lazy_snapshot_failed_ = false;
   access::WriteConflicts conflicts_;
 };
 

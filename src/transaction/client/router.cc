@@ -1,6 +1,7 @@
 #include "transaction/client/router.h"
 
 #include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -32,6 +33,7 @@ constexpr Duration kMaxRefusalGap = 1s;
 constexpr Duration kMaxFailoverDuration = 10s;
 
 constexpr Duration kAdmissionDelay = 3ms;
+constexpr Duration kMaxAdmissionReplyWait = 40ms;
 constexpr Duration kScanSheddingDuration = 500ms;
 
 constexpr uint64_t kRequestSlotCount = uint64_t{1} << 24;
@@ -88,6 +90,7 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
   Route& route = routes_[partition];
   if (route.last_refusal_time < now - kMaxRefusalGap) route.first_refusal_time = now;
   route.last_refusal_time = now;
+  const MonotonicTime refusal_time = std::min(route.first_refusal_time, retry.start_time);
   const char* cause = nullptr;
   Duration delay = 1ms * (1 << std::min(retry.attempt_count++, 3));
   if (route.link == nullptr) {
@@ -101,13 +104,13 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
       cause = "its leaf does not answer";
     delay = std::min(delay, kMaxFailoverRetryDelay);
   } else if (route.failure_time > now - kMaxFailoverDuration) {
-    if (now - std::min(route.first_refusal_time, retry.start_time) >= kFailoverRetryTimeout) {
+    if (now - refusal_time >= kFailoverRetryTimeout) {
       cause = "a failover is in progress";
     }
     delay = std::min(delay, kMaxFailoverRetryDelay);
   }
-  if (cause == nullptr &&
-      now - std::min(route.first_refusal_time, retry.start_time) >= kMoveRetryTimeout) {
+  // A statement of many partitions can meet one move after another. Each has its own timeout.
+  if (cause == nullptr && now - std::max(refusal_time, route.move_time) >= kMoveRetryTimeout) {
     cause = "its primary is not serving";
   }
   if (cause != nullptr) {
@@ -122,7 +125,8 @@ Status Router::WaitBeforeRetry(PartitionId partition, RetryState& retry) {
 // Waiting statements are not queued. A new one takes a free slot first, so most admitted
 // statements have not waited at all, and the sleeps slow down clients that retry at once.
 Status Router::WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count) {
-  for (;; --*remaining_wait_count) {
+  MonotonicTime start_time = kNever;
+  for (uint32_t reply_count = 0;; --*remaining_wait_count) {
     Link* link = FindLink(partition);
     if (link == nullptr || link->request_limit == 0 || link->is_suspected) return OkStatus();
     const MonotonicTime now = environment_.clock->GetMonotonicTime();
@@ -130,7 +134,16 @@ Status Router::WaitForAdmission(PartitionId partition, bool is_scan, int* remain
                 : link->request_count < link->request_limit) {
       return OkStatus();
     }
-    if (*remaining_wait_count == 0) {
+    if (start_time == kNever) {
+      start_time = now;
+      reply_count = link->reply_count;
+    }
+    // What the router knew at the start can be out of date, and a round trip can outlast the
+    // sleeps.
+    const bool is_overload_confirmed =
+        is_scan ? link->shedding_time > start_time
+                : link->reply_count != reply_count || now - start_time >= kMaxAdmissionReplyWait;
+    if (*remaining_wait_count <= 0 && is_overload_confirmed) {
       if (!is_scan) link->shedding_time = now;
       ++link->unreported_shed_count;
       ScheduleTick();
@@ -263,6 +276,7 @@ void Router::Handle(Link& link, const OutputPart& part) {
 void Router::Handle(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   link.request_limit = reply.request_limit;
+  ++link.reply_count;
   link.scan_parallelism = reply.scan_parallelism;
   Request* request = FindRequest(link, reply.request_id);
   if (request == nullptr) return;
@@ -341,6 +355,11 @@ void Router::HandleMapChanged() {
       // An earlier failover has ended, also if no statement of this thread has seen that.
       route.failure_time = kNever;
     }
+    const NodeId move_target_id = map.GetPartition(id).move_target_node_id();
+    if (std::exchange(route.move_target_id, move_target_id) != move_target_id ||
+        route.link != link) {
+      route.move_time = now;
+    }
     if (route.link != link) route.previous_link = std::exchange(route.link, link);
     route.epoch = map.GetPartition(id).epoch();
     if (link != nullptr) ++link->primary_count;
@@ -350,7 +369,7 @@ void Router::HandleMapChanged() {
     const bool was_down = std::exchange(link->is_down_in_map, is_down);
     // A write to the last copy of a lost pair would wait, and end with an unknown outcome.
     if (is_down && !was_down && link->primary_count > 0 && !link->is_suspected) {
-      SuspectLink(*link);
+      SuspectLink(*link, "declared_down");
       link->needs_ping = true;
       ScheduleTick();
     }
@@ -372,7 +391,7 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
   link.silent_tick_count = 0;
   link.channel.Restart();
   if (link.request_count > 0) {
-    const Status status = MakeError(kInDoubt, "the connection to its leaf has failed");
+    const Status status = MakeError(errors::kInDoubt, "the connection to its leaf has failed");
     for (const RequestSlot& slot : request_slots_) {
       Request* request = slot.request;
       if (request == nullptr || request->link != &link) continue;
@@ -388,13 +407,16 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
   }
   link.needs_ping = link.is_suspected;
   if (!link.is_suspected) {
-    SuspectLink(link);
+    SuspectLink(link, "connection_failure");
     SendPing(link);
   }
   ScheduleTick();
 }
 
-void Router::SuspectLink(Link& link) {
+void Router::SuspectLink(Link& link, std::string_view cause) {
+  const topology::Node* node = control_->GetMap()->FindNode(link.channel.endpoint().node_id);
+  spdlog::warn("refusing statements until a leaf answers: leaf={} shard={} cause={}",
+               node != nullptr ? node->name() : "", link.channel.endpoint().shard, cause);
   link.is_suspected = true;
   link.suspicion_time = environment_.clock->GetMonotonicTime();
   for (Route& route : routes_) {
@@ -430,7 +452,7 @@ bool Router::TickLink(Link& link) {
   link.channel.Tick();
   const int tick_count = ++link.silent_tick_count;
   if (std::exchange(link.needs_ping, false) || tick_count == kPingTickCount) SendPing(link);
-  if (tick_count == kSuspicionTickCount && !link.is_suspected) SuspectLink(link);
+  if (tick_count == kSuspicionTickCount && !link.is_suspected) SuspectLink(link, "silence");
   if (tick_count >= kLinkTimeoutTickCount) transport_->CloseLink(link.channel.endpoint());
   if (tick_count == kProbeTickCount || (link.is_suspected && tick_count_ % kReportTickCount == 0)) {
     control_->ReportUnresponsiveNode(link.channel.endpoint().node_id);

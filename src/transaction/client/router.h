@@ -10,12 +10,15 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "base/node_memory.h"
 #include "io/environment.h"
 #include "io/fiber.h"
 #include "replication/acknowledgement_tracker.h"
 #include "topology/control_client.h"
 #include "transaction/channel.h"
+#include "transaction/client/fan_out_scheduler.h"
+#include "transaction/client/table_version_tracker.h"
 #include "transaction/resolver.h"
 
 namespace twinleaf::transaction {
@@ -25,8 +28,9 @@ struct Link {
   Channel channel;
   // Counts the failures. The shard's open branches and snapshots belong to one generation.
   uint64_t generation = 0;
-  uint32_t request_count = 0;     // In flight.
-  uint32_t request_limit = 0;     // See Reply::request_limit.
+  uint32_t request_count = 0;  // In flight.
+  uint32_t request_limit = 0;  // See Reply::request_limit.
+  uint32_t reply_count = 0;
   uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
   uint32_t primary_count = 0;
   int silent_tick_count = 0;
@@ -57,7 +61,7 @@ struct Request {
   io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
 
   bool has_reply = false;
-  Status status;  // kInDoubt after a link failure.
+  Status status;  // errors::kInDoubt after a link failure.
   Timestamp timestamp = 0;
   bool has_writes = false;
   bool has_increments = false;
@@ -102,8 +106,8 @@ class Router {
   // planned move.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry);
 
-  // Returns OK once the shard of `partition` has room for a new statement, after at most
-  // `*remaining_wait_count` short sleeps. Otherwise sheds the statement with errors::kRetryable.
+  // Returns OK once the shard of `partition` has room for a new statement. Sheds the statement with
+  // errors::kRetryable if the overload has continued during `*remaining_wait_count` short sleeps.
   // Scans are shed as long as other statements are.
   Status WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count);
 
@@ -137,7 +141,10 @@ class Router {
   uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
+  const replication::AcknowledgementTracker& acknowledgements() const { return acknowledgements_; }
   Resolver& resolver() { return resolver_; }
+  TableVersionTracker& table_versions() { return table_versions_; }
+  FanOutScheduler& fan_outs() { return fan_outs_; }
 
  private:
   static constexpr MonotonicTime kNever = MonotonicTime::min();
@@ -148,6 +155,9 @@ class Router {
     Epoch epoch = 0;
     // When the partition was last known to be failing over, unless it has served since.
     MonotonicTime failure_time = kNever;
+    // When a planned move was last requested or completed.
+    MonotonicTime move_time = kNever;
+    NodeId move_target_id = 0;
     // Of the present series of refusals.
     MonotonicTime first_refusal_time = kNever;
     MonotonicTime last_refusal_time = kNever;
@@ -181,7 +191,7 @@ class Router {
   bool MayRouteBy(const topology::ClusterMap& map) const;
   void HandleMapChanged();
   void HandleLinkFailure(rpc::Endpoint endpoint);
-  void SuspectLink(Link& link);
+  void SuspectLink(Link& link, std::string_view cause);
   void SendPing(Link& link);
   void SleepWithJitter(Duration minimum) const;
   void ScheduleTick();
@@ -195,6 +205,8 @@ class Router {
   HybridClock clock_;
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
+  TableVersionTracker table_versions_;
+  FanOutScheduler fan_outs_{environment_};
 
   std::vector<Route> routes_;  // By partition.
   std::vector<std::unique_ptr<Link>> links_;

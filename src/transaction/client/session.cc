@@ -9,13 +9,16 @@
 namespace twinleaf::transaction {
 namespace {
 
-constexpr int kMaxAdmissionWaitCount = 3;
+// A statement needs room on all of its leaves, so it may sleep several times for each target.
+constexpr size_t kAdmissionWaitsPerTarget = 3;
+constexpr size_t kMaxAdmissionWaitCount = 600;
 
 }  // namespace
 
 void Session::BeginTransaction(access::Isolation isolation) {
   state_.waiter.interruption = OkStatus();
   is_in_transaction_ = true;
+  initial_catalog_version_ = router_->catalog_version();
   is_serializable_ = isolation == access::Isolation::kSerializable;
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
 }
@@ -40,7 +43,12 @@ void Session::RollbackAndWait() {
 
 Status Session::RollbackToSavepoint(uint64_t savepoint) {
   if (state_.transaction != nullptr) state_.transaction->UndoCalls(savepoint + 1);
+  reads_.NoteUndoneWrites();
   return OkStatus();
+}
+
+void Session::ReleaseTriedLocks(uint64_t savepoint) {
+  if (state_.transaction != nullptr) state_.transaction->ReleaseTriedLocks(savepoint + 1);
 }
 
 PartitionId Session::ChooseAvailablePartition() {
@@ -61,7 +69,8 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   is_single_call_ = options.is_single_call;
   reads_.BeginStatement(options);
   needs_outcome_ = options.needs_outcome;
-  deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
+  lost_deadlock_count_ = std::exchange(has_lost_deadlock_, false) ? lost_deadlock_count_ + 1 : 0;
+  deadlock_flag_ = lost_deadlock_count_ > 0 ? Call::kIsLastAttempt : 0;
   if (options.restarts_after_deadlock && state_.transaction == nullptr) {
     deadlock_flag_ = Call::kRestartsAfterDeadlock;
   }
@@ -94,9 +103,9 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   if (!std::exchange(is_admitted_, true))
     TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
   if (state_.transaction != nullptr)
-    TL_RETURN_IF_ERROR(state_.NoteFailure(SettleLocks(invocation)));
+    TL_RETURN_IF_ERROR(state_.NoteFailure(UpgradeLocks(invocation)));
   auto result = program->kind == access::Program::Kind::kWrite
-                    ? CallWrite(invocation)
+                    ? CallWriteThroughGates(invocation)
                     : reads_.CallRead(program, invocation);
   if (!result.ok()) {
     if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
@@ -110,10 +119,20 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   return result;
 }
 
+Status Session::EnsureFence(access::TableVersion minimum) {
+  // The deadlock detector does not know of this wait.
+  constexpr Duration kTimeout = std::chrono::seconds(5);
+  return state_.NoteFailure(fencer_->EnsureFence(minimum, kTimeout, state_.waiter));
+}
+
 Status Session::EndStatement(Status status) {
   timeout_timer_.Cancel();
   state_.waiter.interruption = OkStatus();
   reads_.EndStatement();
+  // Entries that were locked one after another can disagree if a failover has freed the first.
+  if (HasErrorCode(status, errors::kCorruption) && state_.transaction != nullptr) [[unlikely]] {
+    state_.NoteFailure(state_.transaction->CheckPrimaries()).IgnoreError();
+  }
   status = state_.NoteFailure(std::move(status));
   if (!state_.failure.ok()) {
     Rollback();
@@ -139,7 +158,9 @@ Status Session::AdmitCall(const Invocation& invocation) {
   // A transaction that holds locks is what others wait for.
   if (state_.transaction != nullptr && state_.transaction->has_branches()) return OkStatus();
   const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
-  int remaining_wait_count = kMaxAdmissionWaitCount;
+  int remaining_wait_count = static_cast<int>(
+      std::min(kAdmissionWaitsPerTarget * (is_scan ? 1 : invocation.targets.size()),
+               kMaxAdmissionWaitCount));
   for (const access::Target& target : invocation.targets) {
     TL_RETURN_IF_ERROR(router_->WaitForAdmission(target.partition, is_scan, &remaining_wait_count));
   }

@@ -23,13 +23,32 @@ class WriteResult final : public access::CallResult {
   }
 
   std::span<std::string> outputs() { return {outputs_.data(), outputs_.size()}; }
+  void set_memory(MemoryReservation memory) { memory_ = std::move(memory); }
 
  private:
   List<std::string> outputs_;
   List<bool> is_read_;
+  MemoryReservation memory_;
 };
 
 }  // namespace
+
+StatusOr<std::unique_ptr<access::CallResult>> Session::CallWriteThroughGates(
+    const Invocation& invocation) {
+  constexpr Duration kPollPeriod = std::chrono::milliseconds(4);
+  constexpr int kMaxPollCount = 250;
+  const bool closes_gates = lost_deadlock_count_ > 1 && invocation.program.effect == Effect::kAny;
+  for (int poll_count = 0;; ++poll_count) {
+    const bool may_wait = state_.transaction == nullptr && poll_count < kMaxPollCount;
+    gate_flag_ = closes_gates ? Call::kHoldsBackWriters : may_wait ? Call::kMayBeHeldBack : 0;
+    auto result = CallWrite(invocation);
+    gate_flag_ = 0;
+    if (result.ok() || !HasErrorCode(result.status(), errors::kHeldBack)) return result;
+    state_.transaction = nullptr;
+    io::SleepFiber(kPollPeriod);
+    TL_RETURN_IF_ERROR(state_.waiter.interruption);
+  }
+}
 
 StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocation& invocation) {
   const size_t target_count = invocation.targets.size();
@@ -68,6 +87,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
       return MakeError(errors::kStaleSchema, "the catalog changed during the wait for a lock");
     }
   }
+  result->set_memory(std::exchange(state_.output_memory, {}));
   if (status.ok()) return result;
   state_.transaction->UndoCalls(last_call_number_);
   return status;
@@ -80,35 +100,45 @@ uint8_t Session::ChooseSharingFlags(const Invocation& invocation) const {
   return Call::kAllowsHandover | (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
 }
 
-Status Session::SettleLocks(const Invocation& invocation) {
+Status Session::UpgradeLocks(const Invocation& invocation) {
   Effect effect = invocation.program.effect;
   // A key of another type can turn the lookup of a row into a scan of all partitions.
   if (effect != Effect::kInsertion && invocation.targets.size() != 1) effect = Effect::kAny;
-  if (effect == Effect::kInsertion || effect == Effect::kIncrement) return OkStatus();
-  state_.transaction->last_dependent_call_number = last_call_number_;
-  TL_RETURN_IF_ERROR(
-      SettlePartitions(invocation.program, state_.transaction->increment_partitions));
+  if (effect == Effect::kInsertion || effect == Effect::kIncrement || effect == Effect::kLockOnly)
+    return OkStatus();
+  // A schema change can turn an increment into another write, which no history predicts, so all
+  // sharers of a row would deadlock here. A write locks what it depends on, and its leaf locks
+  // the increments that it reads.
+  if (invocation.program.kind != access::Program::Kind::kWrite ||
+      invocation.program.has_unlocked_reads || state_.transaction->increment_partitions.empty() ||
+      router_->catalog_version() == initial_catalog_version_) {
+    state_.transaction->last_dependent_call_number = last_call_number_;
+    TL_RETURN_IF_ERROR(
+        UpgradePartitionLocks(invocation.program, state_.transaction->increment_partitions));
+  }
   // A previous writer still has its other locks.
   if (effect == Effect::kRowChange) return OkStatus();
-  return SettlePartitions(invocation.program, state_.transaction->handover_partitions);
+  return UpgradePartitionLocks(invocation.program, state_.transaction->handover_partitions);
 }
 
 // One at a time and in the order of the statements, which is the application's lock order.
-Status Session::SettlePartitions(const access::Program& program,
-                                 absl::InlinedVector<PartitionId, 4>& partitions) {
+Status Session::UpgradePartitionLocks(const access::Program& program,
+                                      absl::InlinedVector<PartitionId, 4>& partitions) {
   for (; !partitions.empty(); partitions.erase(partitions.begin())) {
     const access::Target target{partitions.front()};
     std::string output;
     TL_RETURN_IF_ERROR(
-        RunWrites({program, {}, {&target, 1}, Call::kSettlesLocks}, {0}, {&output, 1}));
+        RunWrites({program, {}, {&target, 1}, Call::kUpgradesLocks}, {0}, {&output, 1}));
   }
   return OkStatus();
 }
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
   transaction::Call call{
-      .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
-                                     (is_serializable_ ? Call::kIsSerializable : 0)),
+      .flags = static_cast<uint16_t>(
+          flags | deadlock_flag_ |
+          ((flags & (Call::kAutocommit | Call::kPrepares)) == 0 ? gate_flag_ : 0) |
+          (is_serializable_ ? Call::kIsSerializable : 0)),
       .transaction = transaction,
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,
@@ -124,7 +154,7 @@ Status Session::WaitForWrites(RequestBatch& batch) {
   const Request* failed = batch.Wait(
       true, [](const Request& request) { return request.is_in_flight(); },
       [](const Request& request) {
-        return !request.status.ok() && !HasErrorCode(request.status, kNotServing);
+        return !request.status.ok() && !HasErrorCode(request.status, errors::kNotServing);
       });
   Status status = failed != nullptr ? failed->status : state_.waiter.interruption;
   if (status.ok()) return status;
@@ -163,14 +193,14 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     Status status = WaitForWrites(batch);
     target_indexes.clear();
     for (Request& request : batch.requests()) {
-      if (HasErrorCode(request.status, kNotServing)) {
+      if (HasErrorCode(request.status, errors::kNotServing)) {
         refused = invocation.GetRefusedPartition(request);
         target_indexes.insert(target_indexes.end(), request.target_indexes.begin(),
                               request.target_indexes.end());
         continue;
       }
       if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
-      if (HasErrorCode(request.status, kInDoubt) ||
+      if (HasErrorCode(request.status, errors::kInDoubt) ||
           (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {
         return MakeError(errors::kRetryable,
                          "partition {} is unavailable: its leaf has failed; try again",
@@ -223,7 +253,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
   }
   Status status = transaction.FinishCommit(participants, transaction.start_timestamp(), batch);
   const bool needs_ordinary_run = HasErrorCode(status, errors::kLockNotAvailable) ||
-                                  HasErrorCode(status, kNotServing) ||
+                                  HasErrorCode(status, errors::kNotServing) ||
                                   HasErrorCode(status, errors::kRetryable);
   if (needs_ordinary_run) return std::nullopt;
   return status;
@@ -242,6 +272,9 @@ bool Session::ConfirmLink(Link* link) {
 
 Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* output) {
   const PartitionId partition = invocation.targets[0].partition;
+  const uint8_t flags =
+      Call::kAutocommit |
+      (invocation.program.effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
   for (RetryState retry;;) {
     Link* link = router_->FindLink(partition);
     // A write to a leaf that has long been dead would have an unknown outcome.
@@ -251,7 +284,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       RequestBatch batch(router_, &state_.waiter);
       batch.AddTarget(link, 0);
       Request& request = batch.requests()[0];
-      state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
+      state_.SendCall(invocation, MakeWriteCall(transaction, flags), request);
       if (!needs_outcome_) {
         batch.Wait(true, std::mem_fn(&Request::is_in_flight), NeedsRerouting);
         if (request.is_in_flight() || IsInDoubt(*router_, request)) {
@@ -275,7 +308,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
         if (!request.outputs.empty()) *output = std::move(request.outputs[0]);
         if (request.has_writes) ForgetOutcome(*router_, transaction, partition);
         return OkStatus();
-      } else if (!HasErrorCode(request.status, kNotServing)) {
+      } else if (!HasErrorCode(request.status, errors::kNotServing)) {
         const bool is_cancelled = HasErrorCode(request.status, errors::kInterrupted);
         return is_cancelled && !state_.waiter.interruption.ok() ? state_.waiter.interruption
                                                                 : request.status;

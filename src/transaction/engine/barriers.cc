@@ -1,6 +1,7 @@
 #include "transaction/engine/barriers.h"
 
 #include <algorithm>
+#include <limits>
 #include <string>
 #include <vector>
 
@@ -16,8 +17,14 @@ constexpr Duration kPollPeriod = 2ms;
 constexpr Duration kMaxFencePollPeriod = 50ms;
 constexpr Duration kDrainTimeout = 2000ms;
 constexpr Duration kSealTimeout = 200ms;
-// A transaction that was held back may have locks that an open one needs.
-constexpr Duration kDrainAdmissionPeriod = 100ms;
+// Above the default lock wait timeout. It keeps an abandoned transaction from preventing a move.
+constexpr Duration kMaxMoveDelay = 60s;
+// A transaction that was held back may have locks that an open one needs, so a drain admits such
+// transactions after this time. It doubles, so that slow ones can all end between two admissions.
+constexpr Duration kFirstAdmissionDelay = 120ms;
+// An admission lasts this long, because the next owner of such a lock can be a newer transaction.
+constexpr Duration kAdmissionDuration = 40ms;
+constexpr Duration kMaxDrainPause = 8s;
 
 // A recovered branch has no list of tables, so it may have used any. The batch of any prepared or
 // staged branch was encoded for the change logs of the older version.
@@ -46,14 +53,54 @@ StatusOr<std::string> EncodeRangeDeletions(const Fence& request) {
   return batch;
 }
 
+MonotonicTime GetTime(const ShardState& shard) {
+  return shard.environment.clock->GetMonotonicTime();
+}
+
+bool IsStopping(const ShardState& shard) {
+  const topology::Node* node = shard.control->GetMap()->FindNode(shard.control->GetNodeId());
+  return node != nullptr && node->is_stopping();
+}
+
+bool IsOpen(const BranchPointer& branch) { return !branch->has_ended() && !branch->is_prepared(); }
+
+// Delays no statement.
+void WaitForOpenBranches(ShardState& shard, const Partition& partition, MonotonicTime deadline) {
+  for (const BranchPointer& branch : shard.branches.ListPartition(partition)) {
+    while (IsOpen(branch) && GetTime(shard) < deadline && !IsStopping(shard))
+      io::SleepFiber(kPollPeriod);
+  }
+}
+
 // Prepared branches could move too, but a snapshot that stays here would not learn their outcome.
-void WaitForBranches(ShardState& shard, Partition& partition) {
-  for (Duration elapsed{}; elapsed < kDrainTimeout; elapsed += kPollPeriod) {
-    if (elapsed % kDrainAdmissionPeriod == Duration::zero()) {
-      partition.drain_timestamp = shard.clock.CreateTimestamp();
+bool WaitUntilEmpty(ShardState& shard, const Partition& partition, Duration timeout) {
+  for (const MonotonicTime deadline = GetTime(shard) + timeout;
+       !shard.branches.ListPartition(partition).empty(); io::SleepFiber(kPollPeriod)) {
+    if (GetTime(shard) >= deadline) return false;
+  }
+  return true;
+}
+
+void HoldBackNewBranches(ShardState& shard, Partition& partition) {
+  for (Duration delay = kFirstAdmissionDelay; delay < kDrainTimeout / 2; delay *= 2) {
+    partition.drain_timestamp = std::numeric_limits<Timestamp>::max();
+    if (WaitUntilEmpty(shard, partition, kAdmissionDuration)) return;
+    partition.drain_timestamp = shard.clock.CreateTimestamp();
+    if (WaitUntilEmpty(shard, partition, delay)) return;
+  }
+}
+
+void DrainBranches(ShardState& shard, Partition& partition) {
+  const MonotonicTime deadline = GetTime(shard) + kMaxMoveDelay;
+  for (Duration pause = kDrainTimeout;; pause = std::min(2 * pause, kMaxDrainPause)) {
+    WaitForOpenBranches(shard, partition, deadline);
+    HoldBackNewBranches(shard, partition);
+    if (std::ranges::none_of(shard.branches.ListPartition(partition), IsOpen) ||
+        GetTime(shard) >= deadline || IsStopping(shard)) {
+      break;
     }
-    if (shard.branches.ListPartition(partition).empty()) break;
-    io::SleepFiber(kPollPeriod);
+    partition.drain_timestamp = 0;
+    if (WaitUntilEmpty(shard, partition, pause)) break;
   }
   partition.drain_timestamp = 1;  // Below every transaction.
   for (const BranchPointer& branch : shard.branches.ListPartition(partition)) {
@@ -87,7 +134,10 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
       shard.RefuseRequest(*present_peer, request_id, partition.id());
     }
   };
-  for (const auto& partition : partitions) partition->RaiseFence(minimum, request.change_log);
+  for (const auto& partition : partitions) {
+    partition->RaiseFence(minimum, request.change_log);
+    partition->ShareFences(shard.latest_fences);
+  }
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
       for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, awaited);
@@ -121,7 +171,7 @@ void WaitForReaders(const ShardState& shard) {
 }
 
 void DrainPartition(ShardState& shard, Partition& partition, Task drained) {
-  WaitForBranches(shard, partition);
+  DrainBranches(shard, partition);
   // A snapshot outlives the move if it is sealed, below a ceiling that has been logged here.
   partition.accepts_pins = false;
   for (Duration elapsed{}; !partition.write_set_subscribers.empty() && elapsed < kSealTimeout;

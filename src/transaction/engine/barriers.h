@@ -15,8 +15,9 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request);
 // Waits until no request is running and no snapshot is open, or for a deadline.
 void WaitForReaders(const ShardState& shard);
 
-// Holds back new transactions, waits for the open ones or ends them after a deadline, stops
-// writing, and calls `drained`. Transactions that are still prepared move with the partition.
+// Waits for the open transactions, holds back new ones while the rest end, stops writing, and calls
+// `drained`. It ends open transactions only after a minute, or if the leaf is stopping.
+// Transactions that are still prepared move with the partition.
 void DrainPartition(ShardState& shard, Partition& partition, Task drained);
 
 }  // namespace twinleaf::transaction

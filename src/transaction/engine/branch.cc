@@ -94,21 +94,20 @@ WriteBuffer& Branch::GetMutableWrites() {
   return *writes;
 }
 
-void Branch::Write(std::string_view key, std::optional<std::string_view> value,
-                   uint64_t call_number) {
+void Branch::Write(std::string_view key, std::optional<std::string> value, uint64_t call_number) {
   TL_CHECK(!is_prepared());
   const auto [entry, is_new] = GetMutableWrites().try_emplace(std::string(key));
   if (call_number != 0) {
     undo_log.push_back({call_number, std::string(key), !is_new, std::move(entry->second)});
   }
-  entry->second = value;
-  value_size += value.value_or("").size();
+  if (value) value_size += value->size();
+  entry->second = std::move(value);
 }
 
 void Branch::WriteForEarlierCall(std::string_view key, std::string_view value,
                                  uint64_t call_number) {
   TL_CHECK(call_number != 0);
-  Write(key, value, call_number);
+  Write(key, std::string(value), call_number);
   const auto last = std::prev(undo_log.end());
   std::rotate(
       std::ranges::upper_bound(undo_log.begin(), last, call_number, {}, &UndoEntry::call_number),
@@ -126,6 +125,15 @@ void Branch::UndoCalls(uint64_t first_call_number) {
     } else {
       GetMutableWrites().erase(entry.key);
     }
+  }
+}
+
+void Branch::ReleaseTriedLocks(size_t first_index) {
+  for (; state_ <= State::kRunning && tried_locks.size() > first_index; tried_locks.pop_back()) {
+    const auto held = std::find(held_locks.rbegin(), held_locks.rend(), tried_locks.back().lock);
+    TL_CHECK(held != held_locks.rend());
+    if (!HasWritten((*held)->key))
+      partition->locks().ReleaseKey(*this, held_locks.rend() - held - 1);
   }
 }
 

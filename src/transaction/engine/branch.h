@@ -28,10 +28,10 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   enum class State : uint8_t {
     kIdle,            // It can take another call or a request to prepare.
     kRunning,         // A program runs.
-    kPreparePending,  // It waits for its previous writer, or for a later turn of the loop.
+    kPreparePending,  // It waits for its previous writer, or for a later loop iteration.
     kPrepared,        // Its prepare record has been appended.
     kAbortPending,    // A leaf has reported an abort, which needs a proof of primacy.
-    kEndPending,      // Its outcome is set. A large branch ends in a later turn of the loop.
+    kEndPending,      // Its outcome is set. A large branch ends in a later loop iteration.
     kEnded,           // It has no locks and has left the BranchTable.
   };
 
@@ -40,6 +40,11 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
     std::string key;
     bool was_written = false;
     std::optional<std::string> previous_value;
+  };
+
+  struct TriedLock {
+    uint64_t call_number = 0;
+    const Lock* lock = nullptr;
   };
 
   struct CallWrites {
@@ -66,10 +71,12 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   void Interrupt(const Status& reason);
 
   // Buffers a write, or a deletion if `value` is empty. With a `call_number` it can be undone.
-  void Write(std::string_view key, std::optional<std::string_view> value, uint64_t call_number);
+  void Write(std::string_view key, std::optional<std::string> value, uint64_t call_number);
   // Like Write(), for a call that later ones have followed. Undoing only those keeps the write.
   void WriteForEarlierCall(std::string_view key, std::string_view value, uint64_t call_number);
   void UndoCalls(uint64_t first_call_number);
+  // Releases `tried_locks` from `first_index` on. Does nothing unless the branch is open.
+  void ReleaseTriedLocks(size_t first_index);
 
   // Copies or replaces the writes of the last call, which must have made no increments.
   CallWrites CopyCallWrites(uint64_t call_number) const;
@@ -101,6 +108,9 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;
   std::vector<UndoEntry> undo_log;
+  // See PartitionAccess::GetTriedLockCount() and CountSharedLock().
+  std::vector<TriedLock> tried_locks;
+  absl::btree_map<TableId, size_t> shared_lock_counts;
 
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
   // known. The branch runs nothing else and is not prepared before that.

@@ -67,7 +67,8 @@ void CallAssembler::HandlePart(Peer& peer, const CallPart& part) {
 
 void CallAssembler::ReceiveCall(Peer& peer, const CallPart& first_part) {
   const uint64_t fencing_token = peer.GetFencingToken(first_part.request_id);
-  std::string bytes;
+  const auto storage = std::make_shared<std::string>();
+  std::string& bytes = *storage;
   std::optional<Upload> upload(std::in_place, &shard_, peer, first_part, &bytes);
   MemoryReservation memory;
   Status status = io::WaitForMemory(
@@ -79,11 +80,11 @@ void CallAssembler::ReceiveCall(Peer& peer, const CallPart& first_part) {
   if (upload->is_cancelled()) return upload->SendStatus(MakeCancelledError());
 
   DefineProgram definition;
-  Call call;
+  Call call{.storage = storage};
   ByteReader reader(bytes);
   Decode(reader, definition);
   Decode(reader, call);
-  if (!reader.ok())
+  if (!reader.ok() || call.targets.empty())
     return upload->SendStatus(MakeError(errors::kInternal, "a large call is malformed"));
   CachedProgramPointer program;
   io::RunOnWorker(*shard_.environment.compute_workers,

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "base/safeguards.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -33,13 +34,13 @@ void LimitResolutionDelay(Branch& branch, int max_tick_count) {
 // a leaf: a successor skips the wait once the aggregators know it, and may hold the branch.
 // The record also raises the ceiling above `id`, so later primaries refuse a call with kPrepares
 // that is still on its way, for an epoch that the asking leaf does not know.
-Lsn ProvePrimacy(Partition& partition, TransactionId id) {
+Lsn AppendFencingRecord(Partition& partition, TransactionId id) {
   return partition.Append({}, {}, id.start_timestamp, Urgency::kImmediate);
 }
 
-// Settles the vote of a prepared branch if `action` asks for that. Returns whether the answer to
+// Finalizes the vote of a prepared branch if `action` asks for that. Returns whether the answer to
 // `action` may be kPrepared.
-bool SettleVote(Branch& branch, Action action) {
+bool FinalizeVote(Branch& branch, Action action) {
   TL_CHECK(!branch.is_decided() && branch.partition->metadata().contains(
                                        MetadataKey(MetadataKind::kPrepared, branch.id).view()),
            "a vote in partition {} has no prepare record", branch.partition->id());
@@ -191,7 +192,8 @@ bool CommitParticipant::IsRefused(TransactionId id) const {
   return entry != refusal_timestamps_.end() && id.start_timestamp <= entry->second;
 }
 
-void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partition) {
+bool CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partition) {
+  bool is_readable = true;
   BranchTable::BranchList committed_branches;
   const auto recover = [&](TransactionId id, const PreparedValue& value) {
     const StagedValue staged =
@@ -200,7 +202,8 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
     auto write_set = staged.part_count == 0
                          ? std::make_shared<WriteSet>(id, std::string(value.batch))
                          : staged_.RecoverWrites(*partition, id, staged.part_count);
-    if (write_set == nullptr) return;
+    is_readable &= write_set != nullptr;
+    if (!is_readable) return;
     write_set->Initialize(WriteSet::State::kPrepared, value.timestamp);
     const BranchPointer branch = shard_->branches.FindOrCreateBranch(id, partition);
     if (staged.is_committed) committed_branches.push_back(branch);
@@ -239,6 +242,7 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
   };
   VisitMetadata<TransactionId, PreparedValue>(partition->metadata(), MetadataKind::kPrepared,
                                               recover);
+  if (!is_readable) return false;
   VisitMetadata<TransactionId, StagedValue>(
       partition->metadata(), MetadataKind::kStaged,
       [&](TransactionId id, const StagedValue& staged) {
@@ -250,13 +254,16 @@ void CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
       });
   for (const BranchPointer& branch : committed_branches) {
     CommitPrepared(branch, branch->write_set->timestamp());
+    // If it stayed prepared, its coordinator could withdraw the vote of a committed transaction.
+    if (!branch->is_decided()) return false;
   }
+  return true;
 }
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   // `peer` and `request` are valid until the first wait.
   fibers_.Start([&] {
-    const Operation operation(shard_, peer, request.request_id);
+    Operation operation(shard_, peer, request.request_id);
     const TransactionId transaction{peer.coordinator_id, request.transaction};
     if (request.is_read_only) return ConfirmLocks(operation, transaction, Prepare(request));
     PrepareBranches(operation, transaction, Prepare(request), /*allows_handover=*/true);
@@ -281,7 +288,7 @@ void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId t
   operation.SendReply(reply);
 }
 
-void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
+void CommitParticipant::PrepareBranches(Operation& operation, TransactionId transaction,
                                         const Prepare& request, bool allows_handover) {
   BranchTable::BranchList branches;
   Status status;
@@ -299,7 +306,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   for (const BranchPointer& branch : branches) {
     if (!status.ok() || branch->previous_writer == nullptr) continue;
     status = branch->WaitForPreviousWriter(shard_->environment.loop, kOutcomeTimeout)
-                 ? shard_->SettlePreviousWriter(*branch)
+                 ? shard_->ApplyPreviousWriterOutcome(*branch)
                  : MakeUndecidedRowError();
   }
   size_t total_size = 0;
@@ -313,13 +320,13 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   shard_->clock.ObserveTimestamp(request.clock);
   Reply reply;
   absl::InlinedVector<Lsn, 2> lsns;
-  size_t turn_size = 0;
+  size_t iteration_byte_count = 0;
   for (const BranchPointer& branch : branches) {
-    if (turn_size >= shard_->options.max_turn_size) {
-      turn_size = 0;
+    if (iteration_byte_count >= shard_->options.max_bytes_per_iteration) {
+      iteration_byte_count = 0;
       io::YieldFiber();
     }
-    turn_size += branch->size;
+    iteration_byte_count += branch->size;
     status.Update(operation.CheckFencingToken());
     if (branch->is_decided()) {
       status.Update(MakeLostBranchError(branch->partition->id()));
@@ -327,6 +334,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       branch->is_staged ? AbortBranch(branch) : branch->SetState(State::kIdle);
     }
     if (!status.ok()) continue;
+    branch->partition->writer_gate.HandleCommit(branch->id);
     branch->escrow.ReportCalls(request.last_dependent_call_number);
     if (request.participants.size() == 1) {
       lsns.push_back(CommitAlone(*branch, {}));
@@ -343,10 +351,13 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       branch->partition->locks().OfferHandover(*branch);
     }
   }
+  if (branches.size() == 1) {
+    return operation.ReplyAfterCommit(*branches[0]->partition, reply.timestamp, {});
+  }
   for (size_t i = 0; i < branches.size(); ++i) {
     Partition& partition = *branches[i]->partition;
     if (!partition.WaitUntilCanAnswer(lsns[i])) {
-      return operation.SendStatus(partition.MakeUnavailableError(kInDoubt));
+      return operation.SendStatus(partition.MakeUnavailableError(errors::kInDoubt));
     }
     reply.partitions.push_back(partition.DescribePosition());
   }
@@ -412,7 +423,7 @@ void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
   fibers_.Start([this, branch] {
     Partition& partition = *branch->partition;
     if (partition.is_writable() &&
-        partition.WaitUntilCanAnswer(ProvePrimacy(partition, branch->id))) {
+        partition.WaitUntilCanAnswer(AppendFencingRecord(partition, branch->id))) {
       AbortBranch(branch);
     }
     if (!branch->is_decided()) branch->SetState(State::kPrepared);
@@ -430,15 +441,15 @@ void CommitParticipant::ScheduleEnd(const BranchPointer& branch) {
   if (ending_branches_.size() == 1) fibers_.Start([this] { EndQueuedBranches(); });
 }
 
-// Records that commit together are applied in one turn, so it waits for each turn's records.
+// Records that commit together are applied in one iteration, so it waits for each batch.
 void CommitParticipant::EndQueuedBranches() {
   io::YieldFiber();
-  for (size_t turn_size = 0; !ending_branches_.empty(); ending_branches_.pop_front()) {
+  for (size_t iteration_byte_count = 0; !ending_branches_.empty(); ending_branches_.pop_front()) {
     Branch& branch = *ending_branches_.front();
     LogOutcomeAndEnd(branch);
-    turn_size += branch.size;
-    if (turn_size < shard_->options.max_turn_size) continue;
-    turn_size = 0;
+    iteration_byte_count += branch.size;
+    if (iteration_byte_count < shard_->options.max_bytes_per_iteration) continue;
+    iteration_byte_count = 0;
     branch.partition->WaitUntilCanAnswer(branch.partition->last_lsn());
     io::YieldFiber();
   }
@@ -491,8 +502,12 @@ void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request
        shard_->branches.ListTransaction({peer.coordinator_id, request.transaction})) {
     if (request.first_call_number == 0) {
       AbortBranch(branch);
+    } else if (request.releases_tried_locks) {
+      const auto first = std::ranges::lower_bound(branch->tried_locks, request.first_call_number,
+                                                  {}, &Branch::TriedLock::call_number);
+      branch->ReleaseTriedLocks(first - branch->tried_locks.begin());
     } else {
-      branch->UndoCalls(request.first_call_number);
+      shard_->branches.UndoCalls(*branch, request.first_call_number);
     }
   }
 }
@@ -522,7 +537,7 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           // The sender asks again.
           if (!branch->has_ended()) continue;
         } else if (peer == nullptr) {
-          ProvePrimacy(*partition, request.transaction);
+          AppendFencingRecord(*partition, request.transaction);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
         acknowledgements_.push_back(
@@ -532,7 +547,7 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
       if (partition->CanAnswer(0)) reply = AnswerQuery(*partition, request);
       if (peer == nullptr && IsAbsent(reply.state)) {
         acknowledgements_.push_back(
-            {sender, 0, partition, ProvePrimacy(*partition, request.transaction), reply});
+            {sender, 0, partition, AppendFencingRecord(*partition, request.transaction), reply});
         continue;
       }
       if (peer == nullptr && reply.state != TransactionState::kUnavailable) {
@@ -556,7 +571,7 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
     if (!branch->is_prepared()) {
       AbortBranch(branch);
     } else if (branch->write_set->state() == WriteSet::State::kPrepared &&
-               !SettleVote(*branch, request.action)) {
+               !FinalizeVote(*branch, request.action)) {
       return reply;
     } else if (request.action == Action::kQueryAnchor && branch->anchor == partition.id()) {
       LimitResolutionDelay(*branch, 0);
@@ -576,7 +591,7 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
   }
   const auto outcome =
       FindMetadata<OutcomeValue>(partition.metadata(), MetadataKey(MetadataKind::kOutcome, id));
-  if (outcome && shard_->options.safeguards.looks_up_outcomes) {
+  if (outcome && IsSafeguardEnabled(Safeguard::kLooksUpOutcomes)) {
     reply.state = TransactionState::kCommitted;
     reply.timestamp = outcome->timestamp;
     reply.partition.output = outcome->output;

@@ -23,8 +23,7 @@ class CommitParticipant {
   explicit CommitParticipant(ShardState* shard);
 
   // Stages the writes of `branch`, which is kPreparePending, on the current fiber. On an error the
-  // branch
-  // is aborted.
+  // branch is aborted.
   Status StageBranch(const BranchPointer& branch);
 
   // Logs the commit of a transaction that has no other branch, with `output` for a coordinator
@@ -32,17 +31,21 @@ class CommitParticipant {
   // A staged branch ends only once its writes are applied.
   Lsn CommitAlone(Branch& branch, std::string_view output);
 
+  // Ends `branch` and deletes what it has logged. Does nothing if it is decided.
+  void AbortBranch(const BranchPointer& branch);
+
   // Returns whether this shard may have answered that `id` will never be applied.
   bool IsRefused(TransactionId id) const;
 
-  // Restores the prepared branches of a partition that has just started, with their locks.
-  void RecoverBranches(const std::shared_ptr<Partition>& partition);
+  // Restores the prepared branches of a partition that has just started, with their locks. Returns
+  // false if the row store cannot return their data; the caller must then stop the partition.
+  [[nodiscard]] bool RecoverBranches(const std::shared_ptr<Partition>& partition);
 
   void HandlePrepare(Peer& peer, const Prepare& request);
   // Executes `request` on the current fiber, and answers it through `operation`. `allows_handover`
   // is for a transaction that only a failure can still abort.
-  void PrepareBranches(const Operation& operation, TransactionId transaction,
-                       const Prepare& request, bool allows_handover);
+  void PrepareBranches(Operation& operation, TransactionId transaction, const Prepare& request,
+                       bool allows_handover);
   void HandleRollback(const Peer& peer, const Rollback& request);
   void HandleForget(const Peer& peer, const Forget& request);
 
@@ -82,12 +85,11 @@ class CommitParticipant {
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp,
                     WriteSet::State state = WriteSet::State::kPreparing, std::string metadata = {});
   void CommitPrepared(const BranchPointer& branch, Timestamp timestamp);
-  void AbortBranch(const BranchPointer& branch);
   // For an abort that a leaf reports. It takes effect once a record shows that the partition has no
   // later primary.
   void AbortBranchAsPrimary(const BranchPointer& branch);
 
-  // Logs the outcome that has been set and ends the branch: at once if it is small, else in turn.
+  // Logs the outcome that has been set and ends the branch: at once if it is small, else queued.
   void ScheduleEnd(const BranchPointer& branch);
   void EndQueuedBranches();
   // For a committed branch that is staged, on the current fiber.

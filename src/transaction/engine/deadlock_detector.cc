@@ -10,9 +10,10 @@ namespace {
 
 // Ends a probe that circles in a cycle without its initiator.
 constexpr uint32_t kMaxHopCount = 512;
-// A row can have thousands of holders. The members of a cycle never leave, so they become the
-// oldest ones.
-constexpr int kMaxProbedHolderCount = 8;
+// A row can have thousands of holders. Its waiters share the first number of probes, and each has
+// at least the second. The members of a cycle never leave, so they become the oldest holders.
+constexpr size_t kProbeCountPerLock = 1024;
+constexpr size_t kMinProbeCountPerWaiter = 8;
 
 TransactionId GetYounger(TransactionId left, TransactionId right) {
   return std::tie(left.start_timestamp, left.coordinator_id) >
@@ -30,11 +31,22 @@ void SendProbeToHolders(ShardState& shard, const Branch& waiter, DeadlockProbe p
     probe.youngest = GetYounger(probe.youngest, waiter.id);
   }
   ++probe.hop_count;
-  int probe_count = 0;
+  // A waiter that could share the lock is blocked only by the queue. No client gets an error if its
+  // first request times out or starts again.
+  const Lock& lock = *waiter.awaited_lock;
+  const auto& first = static_cast<const Branch&>(lock.waiters.front());
+  if (!lock.is_owner_lock() && lock.mode == access::LockMode::kShared &&
+      waiter.awaited_mode == lock.mode &&
+      (first.has_short_lock_wait || first.victim_rank > waiter.victim_rank)) {
+    probe.target = first.id;
+    return HandleDeadlockProbe(shard, probe);
+  }
+  size_t remaining_count =
+      std::max(kProbeCountPerLock / waiter.awaited_lock->waiter_count, kMinProbeCountPerWaiter);
   for (const LockOwner* owner : waiter.awaited_lock->holders) {
     const auto& holder = static_cast<const Branch&>(*owner);
     if (&holder == &waiter || holder.is_prepared()) continue;
-    if (++probe_count > kMaxProbedHolderCount) return;
+    if (remaining_count-- == 0) return;
     probe.target = holder.id;
     if (Peer* peer = shard.FindPeer(holder.peer_id)) peer->channel.Send(probe);
   }
@@ -52,8 +64,10 @@ void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter) {
   if (lock.waiter_count < 2 || !lock.HasHolder(waiter)) return;
   auto& other = static_cast<Branch&>(*std::next(lock.waiters.begin()));
   if (!lock.HasHolder(other) || other.has_short_lock_wait) return;
-  shard.branches.EndBranch(GetYounger(waiter.id, other.id) == waiter.id ? waiter : other,
-                           MakeDeadlockError());
+  const bool is_victim = waiter.victim_rank == other.victim_rank
+                             ? GetYounger(waiter.id, other.id) == waiter.id
+                             : waiter.victim_rank > other.victim_rank;
+  shard.branches.EndBranch(is_victim ? waiter : other, MakeDeadlockError());
 }
 
 void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {

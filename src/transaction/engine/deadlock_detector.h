@@ -11,7 +11,7 @@ namespace twinleaf::transaction {
 // Sends probes for `waiter`, which is waiting for a lock.
 void StartDeadlockProbe(ShardState& shard, const Branch& waiter);
 
-// Ends the younger one if `waiter` and another holder of its lock both wait for that lock.
+// Ends the victim if `waiter` and another holder of its lock both wait for that lock.
 void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter);
 
 // Forwards `probe`, or ends the waiting branches of its victim.

@@ -55,9 +55,10 @@ void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   HandlePrimaryStopped(id);
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
   partition->start_time = shard_.environment.clock->GetMonotonicTime();
-  participant_.RecoverBranches(partition);
+  partition->ShareFences(shard_.latest_fences);
+  shard_.partitions[id] = partition;
+  if (!participant_.RecoverBranches(partition)) return HandlePrimaryStopped(id);
   reads_.histories().HandlePrimaryStarted(*partition);
-  shard_.partitions[id] = std::move(partition);
   ScheduleTick();
 }
 
@@ -163,7 +164,7 @@ void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPoint
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
   } else if (program->kind == access::Program::Kind::kWrite ||
-             message.HasFlag(Call::kSettlesLocks)) {
+             message.HasFlag(Call::kUpgradesLocks)) {
     writes_.HandleCall(peer, message, program);
   } else {
     reads_.HandleCall(peer, message, program);
@@ -172,7 +173,7 @@ void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPoint
 
 void Engine::Handle(Peer& peer, const AcknowledgeChunk& message) {
   const auto entry = peer.operations.find(message.request_id);
-  if (entry != peer.operations.end()) entry->second->HandleChunkAcknowledged();
+  if (entry != peer.operations.end()) entry->second->HandleChunkAcknowledged(message.window_size);
 }
 
 void Engine::Handle(Peer& peer, const Cancel& message) {
@@ -220,6 +221,7 @@ void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(s
 
 void Engine::Handle(Peer& peer, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
+  shard_.load_monitor.AddRefusals(message.statement_count);
   // A coordinator that admits nothing would never learn that its limit has been raised.
   shard_.SendStatus(peer, 0, OkStatus());
 }

@@ -86,6 +86,8 @@ class EscrowAccount {
 // increments can change a row while its counter exists.
 class EscrowTable {
  public:
+  bool has_counters() const { return !counters_.empty(); }
+
   // Returns the counter of `key`, which exists at least until UnpinCounter() or ReleaseAll(). An
   // account has at most one pin.
   Counter& PinCounter(EscrowAccount& account, std::string_view key);

@@ -19,7 +19,14 @@ class IncrementHistory {
 
   void RecordIndependentCommit() { ++commit_count_; }
 
+  // A long queue would overflow during the training, so one commit without a counterexample
+  // suffices.
+  void RecordLongQueue() {
+    if (commit_count_ > 0 && !has_dependency_) commit_count_ = training_count_;
+  }
+
   void RecordDependency() {
+    has_dependency_ = true;
     if (AllowsSharing()) training_count_ = std::min(training_count_ * 4, kMaxTrainingCount);
     commit_count_ = 0;
   }
@@ -29,6 +36,7 @@ class IncrementHistory {
 
   uint64_t training_count_;
   uint64_t commit_count_ = 0;  // Since the last dependency.
+  bool has_dependency_ = false;
 };
 
 }  // namespace twinleaf::transaction

@@ -17,6 +17,9 @@ class LoadMonitor {
   // Notes a loop iteration that handled `request_count` requests in `duration`.
   void AddIteration(size_t request_count, Duration duration);
 
+  // Notes statements that coordinators have shed.
+  void AddRefusals(size_t count) { recent_refusal_count_ += count; }
+
   // Adjusts the limit to the iterations since the last call, in which `peer_count` coordinators
   // sent requests. At least `period` has passed.
   void UpdateLimit(size_t peer_count, Duration period);
@@ -37,6 +40,10 @@ class LoadMonitor {
   size_t max_batch_size_ = 0;
   Duration total_delay_{};
   Duration busy_duration_{};
+
+  // Sums that decay with each update.
+  size_t recent_request_count_ = 0;
+  size_t recent_refusal_count_ = 0;
 
   int slow_period_count_ = 0;
   uint32_t request_limit_ = 0;

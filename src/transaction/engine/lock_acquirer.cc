@@ -20,6 +20,7 @@ using namespace std::chrono_literals;
 // The memory of a lock beyond its keys. The table has two copies of the bounds of a range.
 constexpr size_t kKeyLockOverhead = 96;
 constexpr size_t kRangeLockOverhead = 192;
+constexpr size_t kLongQueueLength = 64;
 constexpr Duration kFirstProbeDelay = 4ms;
 constexpr Duration kMaxProbeDelay = 128ms;
 // A burst of waiters that is served within this time is not an overload.
@@ -190,8 +191,10 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
     const uint64_t grant_count = branch_.awaited_lock->grant_count;
     if (WaitUntil(shard_.environment.loop, branch_.event, timeout, is_over)) break;
     if (timeout == remaining) return MakeLockWaitTimeoutError();
-    if (watched_history_ != nullptr && watched_history_->AllowsSharing()) {
-      return MakeErrorFromText(kSharingAllowed, "");
+    if (watched_history_ != nullptr) {
+      if (branch_.awaited_lock->waiter_count >= kLongQueueLength)
+        watched_history_->RecordLongQueue();
+      if (watched_history_->AllowsSharing()) return MakeErrorFromText(errors::kSharingAllowed, "");
     }
     if (can_be_in_cycle && branch_.awaited_lock->grant_count == grant_count) {
       StartDeadlockProbe(shard_, branch_);

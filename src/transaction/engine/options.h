@@ -9,33 +9,16 @@
 
 namespace twinleaf::transaction {
 
-// Tests turn these off, one at a time, to show that a checker detects the consequence. No flag or
-// configuration file reaches them.
-struct Safeguards {
-  // A query about a write in flight is answered from the partition's stored outcomes.
-  bool looks_up_outcomes = true;
-  // A read that meets a prepared row waits for the outcome.
-  bool waits_for_prepared_rows = true;
-  // A new primary's timestamps start above those of every snapshot that its predecessor served.
-  bool restores_timestamp_ceiling = true;
-  // A call that prepares by itself is refused after a query has found no trace of it.
-  bool fences_late_prepares = true;
-  // A transaction that has built on the writes of an undecided one drops them if that one aborts.
-  bool checks_previous_writer = true;
-  // An increment is admitted only if it fits beside the undecided increments of its key.
-  bool counts_undecided_increments = true;
-};
-
 struct EngineOptions {
   // The bytes of writes and locks that one transaction may buffer in one partition.
   size_t max_branch_size = size_t{128} << 20;
   // The keys that one transaction may write in one partition. Releasing their locks is one step of
   // the shard's loop, and so is restoring them after a failover.
   size_t max_branch_key_count = 131072;
-  // Branches above the first size end in later turns of the loop. A turn prepares or ends about the
+  // Branches above the first size end in later loop iterations. Each prepares or ends about the
   // second size: a long one delays every request and can be taken for a failure of the leaf.
   size_t max_small_branch_size = size_t{64} << 10;
-  size_t max_turn_size = size_t{2} << 20;
+  size_t max_bytes_per_iteration = size_t{2} << 20;
   // Once the branches of a commit on this shard exceed the first size, those that are not small are
   // logged in parts of the second size. See StagedCommitter.
   size_t max_unstaged_size = size_t{8} << 20;
@@ -56,7 +39,6 @@ struct EngineOptions {
   // A row whose queue has had this many waiters for a while refuses further ones, so that it cannot
   // take all connections and fibers.
   size_t max_lock_waiter_count = 512;
-  Safeguards safeguards;
 };
 
 }  // namespace twinleaf::transaction

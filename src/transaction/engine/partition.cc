@@ -72,6 +72,11 @@ void Partition::RaiseFence(access::TableVersion minimum, const Fence::ChangeLog&
   fences_ = std::move(fences);
 }
 
+void Partition::ShareFences(std::shared_ptr<const Fences>& latest) {
+  if (latest == nullptr || *latest != *fences_) latest = fences_;
+  fences_ = latest;
+}
+
 void Partition::AddWriteSet(const std::shared_ptr<WriteSet>& write_set) {
   write_set->position = write_sets_.insert(write_sets_.end(), write_set);
   overlay_.Add(write_set.get());
@@ -173,8 +178,14 @@ bool Partition::WaitUntilCanAnswer(Lsn lsn) {
   return true;
 }
 
+void Partition::NotifyWhenCanAnswer(AnswerCallback callback) {
+  TL_CHECK(last_immediate_lsn_ == last_lsn_ && last_lsn_ > committed_lsn_ && !is_stopped_);
+  if (IsStalled()) return callback(*this, false);
+  answer_callbacks_.emplace_back(last_lsn_, std::move(callback));
+}
+
 Reply::Partition Partition::DescribePosition(std::string_view output) const {
-  const LogPosition position = is_stopped_ ? LogPosition() : log_->GetCommittedPosition(id_);
+  const LogPosition position = is_stopped_ ? final_position_ : log_->GetCommittedPosition(id_);
   return {id_, position.epoch, position.lsn, output};
 }
 
@@ -239,12 +250,20 @@ void Partition::AddToHistory(std::shared_ptr<WriteSet> write_set) {
   history_.push_back(std::move(write_set));
 }
 
-void Partition::WakeWaiters(Lsn lsn) {
-  is_stalled_ = false;
+void Partition::WakeWaiters(Lsn lsn, bool is_stalled) {
+  is_stalled_ = is_stalled;
   stalled_tick_count_ = 0;
   const auto end = waiters_.upper_bound(lsn);
   for (auto waiter = waiters_.begin(); waiter != end; ++waiter) waiter->second->Notify();
-  waiters_.erase(waiters_.begin(), end);
+  if (end != waiters_.begin()) waiters_.erase(waiters_.begin(), end);
+
+  auto entry = answer_callbacks_.begin();
+  for (; entry != answer_callbacks_.end() && entry->first <= lsn; ++entry) {
+    const bool can_answer = CanAnswer(entry->first);
+    if (!can_answer && !is_stopped_ && !IsStalled()) break;
+    entry->second(*this, can_answer);
+  }
+  answer_callbacks_.erase(answer_callbacks_.begin(), entry);
 }
 
 void Partition::HandleBlockedChanged(bool is_blocked) {
@@ -267,6 +286,7 @@ void Partition::StopWriting() {
 }
 
 void Partition::Stop() {
+  final_position_ = log_->GetCommittedPosition(id_);
   is_writable_ = false;
   is_stopped_ = true;
   for (const auto& write_set : write_sets_) {
@@ -276,17 +296,17 @@ void Partition::Stop() {
 }
 
 bool Partition::Tick() {
-  if (waiters_.empty()) {
+  const bool has_waiters = !waiters_.empty() || !answer_callbacks_.empty();
+  if (!has_waiters) {
     stalled_tick_count_ = 0;
   } else if (++stalled_tick_count_ >= kMaxStalledTickCount) {
-    WakeWaiters(std::numeric_limits<Lsn>::max());
-    is_stalled_ = true;
+    WakeWaiters(std::numeric_limits<Lsn>::max(), /*is_stalled=*/true);
   }
   const bool has_deletions = is_writable_ && !next_record_.empty();
   if (has_deletions && ++deletion_tick_count_ >= kMaxDeletionTickCount) {
     Append({}, {}, 0, Urgency::kLazy);
   }
-  return has_deletions || !waiters_.empty();
+  return has_deletions || has_waiters;
 }
 
 }  // namespace twinleaf::transaction

@@ -23,6 +23,7 @@
 #include "transaction/engine/metadata.h"
 #include "transaction/engine/overlay.h"
 #include "transaction/engine/version_history.h"
+#include "transaction/engine/writer_gate.h"
 
 namespace twinleaf::transaction {
 
@@ -59,6 +60,10 @@ class Partition {
   // prefix and `minimum` has not been fenced.
   void RaiseFence(access::TableVersion minimum, const Fence::ChangeLog& change_log);
 
+  // Adopts `latest` if it equals the partition's fences, and otherwise replaces it. Every request
+  // reads the fences, and one copy for all partitions stays in the CPU's caches.
+  void ShareFences(std::shared_ptr<const Fences>& latest);
+
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);
   void RemoveWriteSet(const WriteSet& write_set);
@@ -91,6 +96,12 @@ class Partition {
 
   // Waits until CanAnswer(lsn). Returns false if the partition stops or stalls first.
   bool WaitUntilCanAnswer(Lsn lsn);
+
+  // Like WaitUntilCanAnswer() for the last record, which is immediate, but needs no fiber.
+  // `callback` gets the result, perhaps within this call, and must not change the partition.
+  using AnswerCallback = absl::AnyInvocable<void(const Partition&, bool can_answer)>;
+  void NotifyWhenCanAnswer(AnswerCallback callback);
+  void DropAnswerCallbacks() { answer_callbacks_.clear(); }
 
   // Returns whether the log is blocked, or waiters have timed out and it has not recovered since.
   bool IsStalled() { return is_blocked_ || (is_stalled_ && !CanAnswer(last_lsn_)); }
@@ -154,6 +165,7 @@ class Partition {
   Timestamp drain_timestamp = 0;
   // A job repeats its fence while another partition is unavailable, and each ingestion flushes.
   uint32_t last_ingested_load_id = 0;
+  WriterGate writer_gate;
   // False at the end of a drain.
   bool accepts_pins = true;
   // Outcomes at or below this are old enough for the next sweep.
@@ -171,7 +183,7 @@ class Partition {
 
   Timestamp GetCeilingLead(Timestamp timestamp) const;
   bool IsNearCeiling(Timestamp timestamp) const;
-  void WakeWaiters(Lsn lsn);
+  void WakeWaiters(Lsn lsn, bool is_stalled = false);
   void AddToHistory(std::shared_ptr<WriteSet> write_set);
 
   const PartitionId id_;
@@ -185,12 +197,14 @@ class Partition {
   bool is_stalled_ = false;
   bool is_blocked_ = false;
 
+  LogPosition final_position_;  // What was committed at Stop().
   Lsn committed_lsn_ = 0;
   Lsn last_lsn_ = 0;
   Lsn last_immediate_lsn_ = 0;
   std::optional<size_t> stalled_write_size_;  // Appended since the row store stalled.
   std::deque<PendingRecord> pending_records_;
   absl::btree_multimap<Lsn, io::FiberEvent*> waiters_;
+  std::vector<std::pair<Lsn, AnswerCallback>> answer_callbacks_;  // In log order.
   int stalled_tick_count_ = 0;
 
   // The start of the next record. Between records it holds the deletions of DeleteLater().

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/check.h"
 #include "base/errors.h"
 #include "transaction/engine/read_run.h"
 #include "transaction/timed_wait.h"
@@ -27,15 +28,13 @@ constexpr int kMaxScanSlotPollCount = 100;
 // A scan's window is at most its share of this size. Other replies queue behind the chunks in
 // flight, and in a burst the coordinator has chosen wide windows for all scans.
 constexpr size_t kSharedWindowSize = size_t{2} << 20;
-constexpr size_t kMinWindowSize = size_t{16} << 10;
+constexpr size_t kMinWindowShare = size_t{16} << 10;
 // Loaded. The set-up of a larger program, or its work on one row, takes a millisecond.
 constexpr size_t kMaxInlineProgramSize = size_t{4} << 20;
 // A run that overshoots its budget by this factor, as with a huge row, counts as several long ones.
 constexpr size_t kMaxOvershootFactor = 4;
 // Several times the duration of a commit. A later outcome restarts only the reads that it affects.
 constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
-
-constexpr ErrorCode kTableDefinitionChanged{1412, "HY000"};
 
 // Returns the timestamp for a read of the present state that `snapshot` has pinned. It includes all
 // known commits. Beyond those it is as late as the ceilings allow without a wait, so that the
@@ -81,7 +80,7 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
                               ? table.version > fence->second
                               : pinned.partition->fences()->contains(table.table_id);
     if (is_newer) {
-      return MakeError(kTableDefinitionChanged,
+      return MakeError(errors::kTableDefinitionChanged,
                        "Table definition has changed, please retry transaction");
     }
   }
@@ -93,15 +92,40 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
 // A read that needs a snapshot, because it waits or leaves the shard's loop. It runs on a fiber.
 class ReadExecutor::Read final : public Operation {
  public:
-  Read(ReadExecutor* executor, Peer& peer, const Call& call, CachedProgramPointer program)
+  // With a `key`, the run has started in the coalescer. `followers` get the same answer.
+  Read(ReadExecutor* executor, Peer& peer, const Call& call, CachedProgramPointer program,
+       std::string key, ReadCoalescer::Queue followers = {})
       : Operation(executor->shard_, peer, call.request_id),
         executor_(*executor),
         shard_(*executor->shard_),
         call_(call),
-        program_(std::move(program)) {}
+        program_(std::move(program)),
+        key_(std::move(key)),
+        followers_(std::move(followers)) {}
 
   // `missing_block` is what has kept the inline read from answering, if anything.
   void Execute(Thread thread, std::optional<storage::MissingBlock> missing_block) {
+    AnswerRequest(thread, std::move(missing_block));
+    EndCoalescedRun();
+  }
+
+  void Cancel() override {
+    Operation::Cancel();
+    event_->Notify();
+    if (signals_ == nullptr) return;
+    signals_->is_cancelled = true;
+    signals_->WakeRun();
+  }
+
+  void HandleChunkAcknowledged(size_t window_size) override {
+    if (signals_ == nullptr) return;
+    OfferWindow(window_size);
+    --signals_->unacknowledged_count;
+    if (signals_->is_awaiting_credit.exchange(false)) signals_->WakeRun();
+  }
+
+ private:
+  void AnswerRequest(Thread thread, std::optional<storage::MissingBlock> missing_block) {
     while (WaitForBlock(std::exchange(missing_block, std::nullopt))) {
       Peer* const peer = FindPeer();
       if (peer == nullptr || is_cancelled()) return SendStatus(MakeCancelledError());
@@ -117,38 +141,67 @@ class ReadExecutor::Read final : public Operation {
       waits_for_outcomes_ = true;
       status = RunAttempt(&thread);
     }
-    if (HasErrorCode(status, kNotServing)) {
+    if (HasErrorCode(status, errors::kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
-    } else if (HasErrorCode(status, kSnapshotTooOld)) {
+      for (const auto& follower : std::exchange(followers_, {})) {
+        if (Peer* peer = follower.operation.FindPeer())
+          shard_.RefuseRequest(*peer, follower.request_id, refused_id_);
+      }
+    } else if (HasErrorCode(status, errors::kRestartStatement) && call_->has_lazy_snapshot()) {
+      SendResult({.status = status, .timestamp = snapshot_->GetMaxUncertainTimestamp()});
+    } else if (HasErrorCode(status, errors::kSnapshotTooOld)) {
       Reply reply{.status = status, .partitions = {{refused_id_}}};
       SendReply(reply);
     } else if (!status.ok()) {
-      SendStatus(status);
+      SendResult({.status = status});
     } else {
-      SendChunk({.chunk = output_});
+      SendResult({.chunk = output_});
     }
   }
 
-  void Cancel() override {
-    Operation::Cancel();
-    event_->Notify();
-    if (signals_ == nullptr) return;
-    signals_->is_cancelled = true;
-    signals_->WakeRun();
+  void OfferWindow(size_t size) const {
+    signals_->offered_window_size = std::clamp(
+        size, kMinWindowSize, std::max(kSharedWindowSize / scans_->scan_count, kMinWindowShare));
   }
 
-  void HandleChunkAcknowledged() override {
-    if (signals_ != nullptr && signals_->chunk_credit++ == 0) signals_->WakeRun();
-  }
-
- private:
-  void SendChunk(Reply reply) const {
+  // An error can reveal rows too. The pinned term of a partition may have ended since.
+  void AddReadPositions(Reply& reply) const {
+    if (snapshot_ == nullptr) return;
     for (const Call::Target& target : call_->targets) {
-      if (const auto& partition = shard_.FindPartition(target.partition.id)) {
-        reply.read_positions.push_back(partition->DescribePosition());
-      }
+      const auto pinned = snapshot_->partitions().find(target.partition.id);
+      if (pinned == snapshot_->partitions().end()) continue;
+      reply.read_positions.push_back(pinned->second.partition->DescribePosition());
     }
+  }
+
+  void SendResult(Reply reply) {
+    AddReadPositions(reply);
     SendReply(reply);
+    if (is_cancelled()) return;
+    // The queue would otherwise wait as long again.
+    if (!key_.empty() && !reply.status.ok() && reply.status == MakeUndecidedRowError()) {
+      followers_.splice(followers_.end(), executor_.coalescer_.EndRun(std::exchange(key_, {})));
+    }
+    for (; !followers_.empty(); followers_.pop_front())
+      followers_.front().operation.SendReply(reply);
+  }
+
+  // Starts the next run, for the queue and for the followers that have no answer.
+  void EndCoalescedRun() {
+    if (key_.empty()) return;
+    followers_.splice(followers_.end(), executor_.coalescer_.EndRun(key_));
+    executor_.StartQueuedReads(*call_, program_, std::exchange(key_, {}),
+                               std::exchange(followers_, {}));
+  }
+
+  // A stream has one receiver, which may stop reading.
+  void StopCoalescing() {
+    while (!followers_.empty()) {
+      ReadCoalescer::Queue request;
+      request.splice(request.end(), followers_, followers_.begin());
+      executor_.StartQueuedReads(*call_, program_, "", std::move(request));
+    }
+    EndCoalescedRun();
   }
 
   // Returns whether the read should start again on the shard's loop.
@@ -157,7 +210,7 @@ class ReadExecutor::Read final : public Operation {
            shard_.store->WaitForBlock(*block);
   }
 
-  Status Refuse(PartitionId partition, ErrorCode code = kNotServing) {
+  Status Refuse(PartitionId partition, ErrorCode code = errors::kNotServing) {
     refused_id_ = partition;
     return MakeErrorFromText(code, "");
   }
@@ -221,12 +274,11 @@ class ReadExecutor::Read final : public Operation {
       timestamp == 0 ? snapshot_->Pin(partition) : snapshot_->Pin(partition, timestamp);
     }
     if (timestamp != 0) {
-      snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kTimestamp, timestamp));
+      snapshot_->Seal({Visibility::Kind::kTimestamp, timestamp});
       return OkStatus();
     }
     if (waits_for_outcomes_) executor_.WaitForPreparedTransactions(*snapshot_);
-    snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot,
-                                          ChoosePresentTimestamp(*snapshot_, shard_.clock)),
+    snapshot_->Seal({Visibility::Kind::kSnapshot, ChoosePresentTimestamp(*snapshot_, shard_.clock)},
                     /*is_partial=*/true);
     if (can_share) executor_.ShareSnapshot(snapshot_);
     return OkStatus();
@@ -247,9 +299,9 @@ class ReadExecutor::Read final : public Operation {
     snapshot_ = std::make_shared<Snapshot>();
     for (const std::shared_ptr<Partition>& term : terms) {
       if (!snapshot_->PinPast(term, timestamp, start_time))
-        return Refuse(term->id(), kSnapshotTooOld);
+        return Refuse(term->id(), errors::kSnapshotTooOld);
     }
-    snapshot_->Seal(shard_.MakeVisibility(Visibility::Kind::kSnapshot, timestamp),
+    snapshot_->Seal({Visibility::Kind::kSnapshot, timestamp},
                     /*is_partial=*/true);
     return OkStatus();
   }
@@ -345,6 +397,7 @@ class ReadExecutor::Read final : public Operation {
         *thread = Thread::kScanLoop;
         return std::nullopt;
       } else if (WriteSet* blocker = run.blocker()) {
+        const Wait wait(this);
         blocker->AddWaiter([event = event_] { event->Notify(); });
         if (!WaitUntil(shard_.environment.loop, *event_, kOutcomeTimeout,
                        [&] { return blocker->IsFinal() || is_cancelled(); })) {
@@ -361,6 +414,7 @@ class ReadExecutor::Read final : public Operation {
   }
 
   Status RunOnScanLoop() {
+    StopCoalescing();
     if (is_cancelled()) return MakeCancelledError();
     ScanLoop& scans = *std::ranges::min_element(executor_.scan_loops_, {}, &ScanLoop::scan_count);
     for (int poll_count = 0; scans.scan_count - scans.stream_count >= kMaxScansPerLoop;
@@ -377,9 +431,8 @@ class ReadExecutor::Read final : public Operation {
     signals_ = std::make_shared<ScanSignals>();
     signals_->scan_loop = scans.loop;
     signals_->may_stream = scans.stream_count < kMaxStreamsPerLoop;
-    signals_->window_size = std::clamp<size_t>(kSharedWindowSize / scans.scan_count, kMinWindowSize,
-                                               std::max(call_->chunk_window, 1U) * kChunkUnit);
-    signals_->chunk_credit = signals_->GetFullCredit();
+    scans_ = &scans;
+    OfferWindow(call_->window_size);
     scans.loop->Post([this, &scans] { scans.fibers->Start([this, &scans] { Stream(scans); }); });
     while (!scan_result_) event_->Wait();
     --scans.scan_count;
@@ -395,7 +448,7 @@ class ReadExecutor::Read final : public Operation {
         [&](std::string chunk, size_t split_size) {
           shard_loop->Post([this, &scans, split_size, chunk = std::move(chunk)] {
             if (!std::exchange(has_sent_chunk_, true)) ++scans.stream_count;
-            SendChunk({.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size});
+            SendResult({.has_more_chunks = true, .chunk = chunk, .split_chunk_size = split_size});
           });
         });
     shard_loop->Post([this, status = RunProgram(run, ReadMode::kBlocking)] {
@@ -408,6 +461,8 @@ class ReadExecutor::Read final : public Operation {
   ShardState& shard_;
   const OwnedMessage<Call> call_;
   const CachedProgramPointer program_;
+  std::string key_;
+  ReadCoalescer::Queue followers_;
   // Shared with the waiter lists of write sets, which can outlive the read.
   const std::shared_ptr<io::FiberEvent> event_ = std::make_shared<io::FiberEvent>();
   std::shared_ptr<Snapshot> snapshot_;
@@ -419,6 +474,7 @@ class ReadExecutor::Read final : public Operation {
   int block_wait_count_ = 0;
   size_t step_count_ = 0;  // Of the latest run.
   std::optional<size_t> damaged_target_;
+  const ScanLoop* scans_ = nullptr;  // Set with `signals_`.
   std::shared_ptr<ScanSignals> signals_;
   bool has_sent_chunk_ = false;
   std::optional<Status> scan_result_;
@@ -435,6 +491,7 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     shard_->clock.ObserveTimestamp(call.read_timestamp);
     shard_->clock.CreateTimestamp();
     if (call.has_lazy_snapshot()) histories_.Enable();
+    if (program->kind != Program::Kind::kScan) ceilings_.NoteRead();
   }
   std::optional<Thread> thread =
       IsExpectedToBeLong(*program) ? Thread::kScanLoop : Thread::kShardLoop;
@@ -443,15 +500,45 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     thread = TryInlineRead(peer, call, *program, &missing_block);
   }
   if (!thread) return;
-  if (fibers_.size() >= shard_->options.max_fiber_count / 4) {
-    shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
-    shard_->SendStatus(peer, call.request_id,
-                       MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
-                                 call.targets[0].partition.id));
+  if (const Status status = AdmitRun(call); !status.ok()) {
+    return shard_->SendStatus(peer, call.request_id, status);
+  }
+  const std::string key =
+      thread == Thread::kShardLoop ? ReadCoalescer::MakeKey(call, *program) : "";
+  if (ReadCoalescer::Queue* queue = key.empty() ? nullptr : coalescer_.StartRun(key)) {
+    queue->emplace_back(shard_, peer, call);
     return;
   }
   fibers_.Start(
-      [&] { Read(this, peer, call, program).Execute(*thread, std::move(missing_block)); });
+      [&] { Read(this, peer, call, program, key).Execute(*thread, std::move(missing_block)); });
+}
+
+Status ReadExecutor::AdmitRun(const Call& call) {
+  if (fibers_.size() < shard_->options.max_fiber_count / 4) return OkStatus();
+  shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
+  return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
+                   call.targets[0].partition.id);
+}
+
+void ReadExecutor::StartQueuedReads(Call call, const CachedProgramPointer& program,
+                                    const std::string& key, ReadCoalescer::Queue requests) {
+  requests.remove_if([](const ReadCoalescer::QueuedRead& request) {
+    return request.operation.is_cancelled() || request.operation.FindPeer() == nullptr;
+  });
+  if (requests.empty()) return;
+  if (const Status status = key.empty() ? AdmitRun(call) : OkStatus(); !status.ok()) {
+    for (const auto& request : requests) request.operation.SendStatus(status);
+    return;
+  }
+  TL_CHECK(key.empty() || coalescer_.StartRun(key) == nullptr, "no run of the key has ended");
+  Peer& peer = *requests.front().operation.FindPeer();
+  call.request_id = requests.front().request_id;
+  call.window_size = requests.front().window_size;
+  requests.pop_front();
+  fibers_.Start([&] {
+    Read(this, peer, call, program, key, std::move(requests))
+        .Execute(Thread::kShardLoop, std::nullopt);
+  });
 }
 
 std::shared_ptr<Snapshot> ReadExecutor::FindSharedSnapshot(PartitionEpoch target) const {
@@ -505,7 +592,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
     }
     run.AddView({{partition.id(), shard_->store, ReadMode::kCacheOnly, &partition.overlay(),
                   own_writes->get()},
-                 shard_->MakeVisibility(Visibility::Kind::kTimestamp, timestamp),
+                 {Visibility::Kind::kTimestamp, timestamp},
                  &run});
   }
   Reply reply{call.request_id};
@@ -599,8 +686,7 @@ void ReadExecutor::HandleSealSnapshot(Peer& peer, const SealSnapshot& request) {
   const auto entry = peer.snapshots.find(request.snapshot_id);
   if (entry == peer.snapshots.end() || entry->second->is_sealed()) return;
   shard_->clock.ObserveTimestamp(request.timestamp);
-  entry->second->Seal(shard_->MakeVisibility(Visibility::Kind::kSnapshot, request.timestamp),
-                      request.is_partial);
+  entry->second->Seal({Visibility::Kind::kSnapshot, request.timestamp}, request.is_partial);
   for (const auto& [id, pinned] : entry->second->partitions()) {
     pinned.partition->RaiseCeiling(request.timestamp);
   }

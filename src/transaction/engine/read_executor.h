@@ -8,7 +8,9 @@
 #include <vector>
 
 #include "io/fiber.h"
+#include "transaction/engine/ceiling_renewer.h"
 #include "transaction/engine/history_keeper.h"
+#include "transaction/engine/read_coalescer.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/engine/snapshot.h"
 
@@ -44,6 +46,11 @@ class ReadExecutor {
   // Returns nothing if it has answered, and otherwise where the read continues.
   std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program,
                                       std::optional<storage::MissingBlock>* missing_block);
+  // Returns errors::kRetryable if too many runs are waiting.
+  Status AdmitRun(const Call& call);
+  // Starts one run of `call` that answers all of `requests`. With a `key`, the coalescer counts it.
+  void StartQueuedReads(Call call, const CachedProgramPointer& program, const std::string& key,
+                        ReadCoalescer::Queue requests);
   // The reads of one partition's present state share a snapshot until the loop sends its output,
   // since no client can learn of a newer state before. A pin costs time for each write in flight,
   // which would otherwise grow with the square of the load on a hot row.
@@ -54,6 +61,8 @@ class ReadExecutor {
 
   ShardState* shard_;
   HistoryKeeper histories_{shard_};
+  CeilingRenewer ceilings_{shard_};
+  ReadCoalescer coalescer_;
   std::string inline_output_;
   std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
   io::FiberGroup fibers_;

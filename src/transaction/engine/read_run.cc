@@ -10,8 +10,7 @@
 namespace twinleaf::transaction {
 namespace {
 
-constexpr size_t kMaxBoundedOutputSize = 256 << 10;
-constexpr size_t kStepsPerTurn = 8192;
+constexpr size_t kStepsPerTimeSlice = 8192;
 // The stack, cursors and pinned blocks of a run that waits for its receiver.
 constexpr size_t kStreamOverhead = 96 << 10;
 // A value that is looked up is also decoded and written to the output. Those two copies account for
@@ -20,9 +19,6 @@ constexpr size_t kValueCopyCount = 3;
 constexpr size_t kMaxShortStepMemory = 1 << 20;
 // Of a row of output.
 constexpr size_t kOutputStepCount = 2;
-
-// Ends a BoundedRun that must be repeated. It never leaves the shard.
-constexpr ErrorCode kRunDeferred{60022, "HY000"};
 
 Status MakeReadOnlyError() {
   return MakeError(errors::kInternal, "a read-only program cannot lock or write");
@@ -66,16 +62,16 @@ Status BoundedRun::CountRows(size_t row_count) {
 
 Status BoundedRun::WaitForOutcome(WriteSet& write_set) {
   blocker_ = &write_set;
-  return MakeErrorFromText(kRunDeferred, "");
+  return MakeErrorFromText(errors::kRunDeferred, "");
 }
 
 Status BoundedRun::FlushOutputIfFull() {
-  return GetOutput().size() > kMaxBoundedOutputSize ? ExceedBudget() : CountRows(kOutputStepCount);
+  return GetOutput().size() > max_output_size_ ? ExceedBudget() : CountRows(kOutputStepCount);
 }
 
 Status BoundedRun::ExceedBudget() {
   has_exceeded_budget_ = true;
-  return MakeErrorFromText(kRunDeferred, "");
+  return MakeErrorFromText(errors::kRunDeferred, "");
 }
 
 void ScanSignals::WakeRun() {
@@ -84,8 +80,8 @@ void ScanSignals::WakeRun() {
 
 Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
-  if (step_count_ - turn_start_step_count_ < kStepsPerTurn) return OkStatus();
-  turn_start_step_count_ = step_count_;
+  if (step_count_ - time_slice_start_step_count_ < kStepsPerTimeSlice) return OkStatus();
+  time_slice_start_step_count_ = step_count_;
   const Duration pause =
       pacer_.EndTimeSlice(clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration());
   pause > Duration() ? io::SleepFiber(pause) : io::YieldFiber();
@@ -109,18 +105,38 @@ Status StreamingRun::FlushOutputIfFull() {
     return MakeError(errors::kOutOfMemory,
                      "A leaf has reached its limit of long results that clients have not read");
   }
-  TL_RETURN_IF_ERROR(stream_memory_.Resize(2 * chunk_size_ + kStreamOverhead));
-  TL_RETURN_IF_ERROR(GetOutput().size() > kMaxUnsplitChunkSize ? SendOutputInParts()
-                                                               : SendChunk(1, GetOutput(), 0));
+  TL_RETURN_IF_ERROR(ReserveWindow());
+  TL_RETURN_IF_ERROR(GetOutput().size() >
+                             std::min(chunk_size_ * kMaxChunkOvershootFactor, kMaxUnsplitChunkSize)
+                         ? SendOutputInParts()
+                         : SendChunk(GetFullCredit(), GetOutput(), 0));
   GetOutput().reserve(chunk_size_ + chunk_size_ / 8);
-  // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
-  return CountRows(kStepsPerTurn);
+  // A chunk can cost much more than its steps say, as in a backup, so it ends the time slice.
+  return CountRows(kStepsPerTimeSlice);
 }
 
-Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {
-  while (signals_->chunk_credit < min_credit && !signals_->is_cancelled) signals_->event.Wait();
+Status StreamingRun::ReserveWindow() {
+  const auto try_window = [this](size_t size) {
+    window_size_ = size;
+    chunk_size_ = size / GetFullCredit();
+    return stream_memory_.Resize(2 * chunk_size_ + kStreamOverhead);
+  };
+  const size_t old_size = window_size_;
+  const size_t offered_size = signals_->offered_window_size;
+  return offered_size > old_size && try_window(offered_size).ok() ? OkStatus()
+                                                                  : try_window(old_size);
+}
+
+Status StreamingRun::SendChunk(uint32_t max_chunk_count, std::string& chunk,
+                               size_t split_chunk_size) {
+  for (;; signals_->event.Wait()) {
+    // Set before the test, so that no acknowledgement is missed.
+    signals_->is_awaiting_credit = true;
+    if (signals_->unacknowledged_count < max_chunk_count || signals_->is_cancelled) break;
+  }
+  signals_->is_awaiting_credit = false;
   TL_RETURN_IF_ERROR(CheckCancellation());
-  --signals_->chunk_credit;
+  ++signals_->unacknowledged_count;
   send_chunk_(std::exchange(chunk, {}), split_chunk_size);
   return OkStatus();
 }
@@ -129,10 +145,12 @@ Status StreamingRun::SendOutputInParts() {
   const std::string output = std::exchange(GetOutput(), {});
   MemoryReservation memory;
   memory.ForceResize(output.size());
-  for (size_t offset = 0; offset < output.size(); offset += chunk_size_) {
+  for (size_t offset = 0; offset < output.size();) {
     std::string part = output.substr(offset, chunk_size_);
-    TL_RETURN_IF_ERROR(offset == 0 ? SendChunk(full_credit_, part, output.size())
-                                   : SendChunk(1, part, 0));
+    TL_RETURN_IF_ERROR(offset == 0 ? SendChunk(1, part, output.size())
+                                   : SendChunk(GetFullCredit(), part, 0));
+    offset += chunk_size_;
+    TL_RETURN_IF_ERROR(ReserveWindow());
   }
   return OkStatus();
 }
@@ -149,8 +167,8 @@ Status StreamingRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> s
 }
 
 bool StreamingRun::TryReserveValue(size_t size) {
-  // The other copies are made in this turn, before another run can take their room.
-  turn_start_step_count_ = step_count_;
+  // The other copies are made in this time slice, before another run can take their room.
+  time_slice_start_step_count_ = step_count_;
   if (!value_memory_.TryResize(size * kValueCopyCount)) return false;
   value_memory_.ForceResize(size);
   return true;

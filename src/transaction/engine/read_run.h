@@ -42,6 +42,10 @@ class ReadRun : public access::ProgramContext, public ReadController {
   std::string_view GetPartitionArguments(size_t index) const override {
     return call_->targets[index].arguments;
   }
+  // All readers of a shard share one cache.
+  void PrefetchKeys(std::span<const PartitionKey> keys, bool are_scanned) final {
+    partitions_[0].view.rows().PrefetchRows(keys, are_scanned ? kPrefetchedScanRowCount : 1);
+  }
   std::string& GetOutput() override { return *output_; }
   Status CountComputedRows(size_t row_count) final {
     step_count_ += row_count;
@@ -60,6 +64,7 @@ class ReadRun : public access::ProgramContext, public ReadController {
  private:
   // The steps of a lookup or a seek, beside its first row.
   static constexpr size_t kSearchStepCount = 9;
+  static constexpr size_t kPrefetchedScanRowCount = 4;
   static constexpr size_t kBytesPerStep = 256;
   static constexpr size_t kMaxUnreservedValueSize = size_t{1} << 20;
 
@@ -106,7 +111,9 @@ class ReadRun : public access::ProgramContext, public ReadController {
 class BoundedRun final : public ReadRun {
  public:
   BoundedRun(const Call* call, std::string* output, size_t max_step_count)
-      : ReadRun(call, output), max_step_count_(max_step_count) {}
+      : ReadRun(call, output),
+        max_step_count_(max_step_count),
+        max_output_size_(std::clamp<size_t>(call->window_size, kMinWindowSize, kMaxOutputSize)) {}
 
   Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
@@ -118,11 +125,14 @@ class BoundedRun final : public ReadRun {
   WriteSet* blocker() const { return blocker_; }
 
  private:
+  static constexpr size_t kMaxOutputSize = 256 << 10;
+
   bool TryReserveValue(size_t /*size*/) override { return false; }
   Status WaitForValueMemory(size_t /*size*/) override { return ExceedBudget(); }
   Status ExceedBudget();
 
   size_t max_step_count_;
+  size_t max_output_size_;
   bool has_exceeded_budget_ = false;
   WriteSet* blocker_ = nullptr;
 };
@@ -131,22 +141,18 @@ class BoundedRun final : public ReadRun {
 struct ScanSignals : std::enable_shared_from_this<ScanSignals> {
   // Thread-safe.
   void WakeRun();
-  // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
-  // is divided into few large chunks.
-  uint32_t GetFullCredit() const {
-    return static_cast<uint32_t>(std::clamp<size_t>(window_size / kChunkUnit, 1, 4));
-  }
 
   io::EventLoop* scan_loop = nullptr;
   bool may_stream = true;  // If not, the run fails once its output fills a chunk.
-  size_t window_size =
-      kChunkUnit;        // The bytes that may be unacknowledged. Constant during the run.
-  io::FiberEvent event;  // Only on `scan_loop`.
+  io::FiberEvent event;    // Only on `scan_loop`.
   std::atomic<bool> is_cancelled = false;
-  std::atomic<uint32_t> chunk_credit = 0;
+  // The run uses it as far as the leaf has the memory. See Call::window_size.
+  std::atomic<size_t> offered_window_size = kMinWindowSize;
+  std::atomic<uint32_t> unacknowledged_count = 0;  // Of chunks.
+  std::atomic<bool> is_awaiting_credit = false;
 };
 
-// A run on a fiber of a scan loop. It takes turns with the other scans, streams its output, and
+// A run on a fiber of a scan loop. It shares the loop with other scans, streams its output, and
 // waits for the receiver and for outcomes.
 class StreamingRun final : public ReadRun {
  public:
@@ -158,8 +164,7 @@ class StreamingRun final : public ReadRun {
                const LoadMonitor* shard_load, std::shared_ptr<ScanSignals> signals,
                ChunkSender send_chunk)
       : ReadRun(call, output),
-        chunk_size_(signals->window_size / signals->GetFullCredit()),
-        full_credit_(signals->GetFullCredit()),
+        window_size_(signals->offered_window_size),
         shard_loop_(shard_environment.loop),
         clock_(*shard_environment.clock),
         shard_load_(*shard_load),
@@ -174,20 +179,26 @@ class StreamingRun final : public ReadRun {
  private:
   bool TryReserveValue(size_t size) override;
   Status WaitForValueMemory(size_t size) override;
-  // Waits until `min_credit` chunks may be sent, and sends `chunk`.
-  Status SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size);
+  // Returns the chunks that may be unacknowledged. Each costs several wake-ups, so a large window
+  // is divided into few large chunks.
+  uint32_t GetFullCredit() const {
+    return static_cast<uint32_t>(std::clamp<size_t>(window_size_ / (32 << 10), 1, 4));
+  }
+  Status ReserveWindow();
+  // Waits until fewer than `max_chunk_count` chunks are unacknowledged, and sends `chunk`.
+  Status SendChunk(uint32_t max_chunk_count, std::string& chunk, size_t split_chunk_size);
   Status SendOutputInParts();
   Status CheckCancellation() const;
 
-  size_t chunk_size_;
-  uint32_t full_credit_;
+  size_t window_size_;
+  size_t chunk_size_ = window_size_ / GetFullCredit();
   io::EventLoop* shard_loop_;
   const io::Clock& clock_;
   const LoadMonitor& shard_load_;
   ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
-  size_t turn_start_step_count_ = 0;
+  size_t time_slice_start_step_count_ = 0;
   StreamReservation stream_memory_;
   MemoryReservation value_memory_;
 };

@@ -18,7 +18,7 @@ struct CauseText {
 
 // By RefusalCause.
 constexpr std::array<CauseText, RefusalLog::kCauseCount> kCauseTexts = {{
-    {"queueing_delay", "a leaf thread gets more requests than it can serve"},
+    {"queueing_delay", "a leaf shard gets more requests than it can serve"},
     {"lock_queue", "too many transactions wait for one lock"},
     {"write_stall", "compaction is behind"},
     {"waiting_writes", "too many writes wait for locks or for the log"},

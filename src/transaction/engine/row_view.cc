@@ -5,9 +5,12 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safeguards.h"
 #include "transaction/engine/increments.h"
 
 namespace twinleaf::transaction {
+
+constexpr size_t kMaxCacheOnlyValueSize = size_t{1} << 20;
 namespace {
 
 // Returns the key of `map` that follows `previous` in `direction`, or the first one in `range` if
@@ -128,6 +131,10 @@ StatusOr<bool> RowView::Get(std::string_view key, std::string* value) {
   TL_RETURN_IF_ERROR(controller_->CountRows(1));
   TL_ASSIGN_OR_RETURN(const Override found, FindOverride(key, value));
   if (found.exists) {
+    if (found.value && found.value->size() > kMaxCacheOnlyValueSize &&
+        sources_.mode == storage::ReadMode::kCacheOnly) [[unlikely]] {
+      return MakeError(errors::kCacheMiss, "the value is too large to copy on the loop");
+    }
     if (found.value) value->assign(*found.value);
     return found.value.has_value();
   }
@@ -226,7 +233,7 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
         if (kind == Kind::kLatest || is_later) return false;
         [[fallthrough]];
       case State::kPrepared:
-        if (!visibility_.waits_for_prepared_rows) return false;
+        if (!IsSafeguardEnabled(Safeguard::kWaitsForPreparedRows)) return false;
         if (kind == Kind::kLatest && version.is_increment &&
             write_set.timestamp() > visibility_.timestamp) {
           return false;

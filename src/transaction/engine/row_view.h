@@ -28,7 +28,6 @@ struct Visibility {
 
   Kind kind = Kind::kSnapshot;
   Timestamp timestamp = 0;
-  bool waits_for_prepared_rows = true;  // See Safeguards.
   // With kLatest: a set that counts as visible or not, whatever its state.
   const WriteSet* assumed_set = nullptr;
   bool is_assumed_visible = false;
@@ -70,6 +69,7 @@ class RowView {
   // The cursor must not outlive this view.
   std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction);
 
+  storage::RowReader& rows() const { return *sources_.rows; }
   PartitionId partition() const { return sources_.partition; }
   // The highest pending record that a result has depended on, or zero.
   Lsn dependency_lsn() const { return dependency_lsn_; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safeguards.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -21,7 +22,19 @@ Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
   peer.operations[request_id] = this;
 }
 
+Operation::Operation(Operation&& other) noexcept
+    : memory(std::move(other.memory)),
+      shard_(other.shard_),
+      peer_id_(std::exchange(other.peer_id_, 0)),
+      request_id_(other.request_id_),
+      fencing_token_(other.fencing_token_),
+      start_time_(other.start_time_),
+      is_cancelled_(other.is_cancelled_) {
+  if (Peer* peer = FindPeer()) peer->operations[request_id_] = this;
+}
+
 Operation::~Operation() {
+  if (peer_id_ == 0) return;
   shard_->statistics.total_duration += shard_->environment.clock->GetMonotonicTime() - start_time_;
   if (Peer* peer = FindPeer()) peer->operations.erase(request_id_);
 }
@@ -38,6 +51,24 @@ void Operation::SendStatus(Status status) const {
   SendReply(reply);
 }
 
+void Operation::ReplyAfterCommit(Partition& partition, Timestamp timestamp, std::string output) {
+  struct PendingCommit {
+    Operation operation;
+    Timestamp timestamp = 0;
+    std::string output;
+  };
+  partition.NotifyWhenCanAnswer(
+      [commit = std::make_unique<PendingCommit>(std::move(*this), timestamp, std::move(output))](
+          const Partition& term, bool can_answer) {
+        if (!can_answer)
+          return commit->operation.SendStatus(term.MakeUnavailableError(errors::kInDoubt));
+        Reply reply{.timestamp = commit->timestamp,
+                    .has_writes = true,
+                    .partitions = {term.DescribePosition(commit->output)}};
+        commit->operation.SendReply(reply);
+      });
+}
+
 Status Operation::CheckFencingToken() const {
   if (fencing_token_ == 0) return OkStatus();
   const Peer* peer = FindPeer();
@@ -48,6 +79,11 @@ Status Operation::CheckFencingToken() const {
   return MakeError(errors::kRetryable,
                    "the transaction was rolled back: the session has lost its user-level locks, "
                    "because its aggregator was declared down");
+}
+
+ShardState::~ShardState() {
+  // The callbacks own operations, which refer to `peers`.
+  for (const auto& [id, partition] : partitions) partition->DropAnswerCallbacks();
 }
 
 Peer* ShardState::FindPeer(PeerId id) const {
@@ -81,16 +117,17 @@ void ShardState::SendStatus(Peer& peer, uint64_t request_id, Status status) cons
 
 void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const {
   peer.channel.Defer(Ping{true, control->GetMap()->version()});
-  Reply reply{request_id, MakeError(kNotServing, "its primary is not serving yet or any more")};
+  Reply reply{request_id,
+              MakeError(errors::kNotServing, "its primary is not serving yet or any more")};
   reply.partitions.push_back({partition});
   SendReply(peer, reply);
 }
 
-Status ShardState::SettlePreviousWriter(Branch& branch) {
+Status ShardState::ApplyPreviousWriterOutcome(Branch& branch) {
   const WriteSet::State state = std::exchange(branch.previous_writer, nullptr)->state();
   const std::optional<Branch::CallWrites> fallback = std::exchange(branch.fallback_writes, {});
   if (!fallback || state == WriteSet::State::kCommitted ||
-      !options.safeguards.checks_previous_writer) {
+      !IsSafeguardEnabled(Safeguard::kChecksPreviousWriter)) {
     return OkStatus();
   }
   if (state == WriteSet::State::kAborted) {

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/errors.h"
+#include "base/safeguards.h"
 #include "io/environment.h"
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
@@ -51,18 +53,40 @@ struct Peer {
 // coordinator can cancel it and is expected to answer pings.
 class Operation {
  public:
+  // While it exists, the request waits for another transaction, so it is no load.
+  class Wait {
+   public:
+    explicit Wait(const Operation* operation) : operation_(*operation) { AddWaiters(1); }
+    Wait(const Wait&) = delete;
+    Wait& operator=(const Wait&) = delete;
+    ~Wait() { AddWaiters(-1); }
+
+   private:
+    void AddWaiters(int count) const {
+      if (Peer* peer = operation_.FindPeer()) peer->lock_waiter_count += count;
+    }
+
+    const Operation& operation_;
+  };
+
   Operation(ShardState* shard, Peer& peer, uint64_t request_id);
-  Operation(const Operation&) = delete;
+  // Takes over the request of `other`.
+  Operation(Operation&& other) noexcept;
   Operation& operator=(const Operation&) = delete;
   virtual ~Operation();
 
   virtual void Cancel() { is_cancelled_ = true; }
-  virtual void HandleChunkAcknowledged() {}
+  virtual void HandleChunkAcknowledged(size_t /*window_size*/) {}
   virtual void HandleCallPart(std::string_view /*bytes*/) {}
 
   // Does nothing if the link has failed since the request.
   void SendReply(Reply& reply) const;
   void SendStatus(Status status) const;
+
+  // Hands the request to `partition`, which answers it once the record that has just been appended
+  // is committed, or with errors::kInDoubt. The fiber can end, so the next request reuses a stack
+  // that is still in the CPU's caches. The other arguments are those of Reply.
+  void ReplyAfterCommit(Partition& partition, Timestamp timestamp, std::string output);
 
   // Returns null if the link has failed since the request.
   Peer* FindPeer() const;
@@ -76,7 +100,7 @@ class Operation {
 
  private:
   ShardState* shard_;
-  PeerId peer_id_;
+  PeerId peer_id_;  // Zero once another object has taken over the request.
   uint64_t request_id_;
   uint64_t fencing_token_;
   MonotonicTime start_time_;
@@ -105,6 +129,7 @@ struct RequestStatistics {
 struct ShardState : EngineDependencies {
   ShardState(EngineDependencies dependencies, const EngineOptions& engine_options)
       : EngineDependencies(std::move(dependencies)), options(engine_options) {}
+  ~ShardState();
 
   // Return null if there is none.
   Peer* FindPeer(PeerId id) const;
@@ -117,13 +142,13 @@ struct ShardState : EngineDependencies {
   void SendReply(Peer& peer, Reply& reply) const;
   void SendStatus(Peer& peer, uint64_t request_id, Status status) const;
 
-  // Answers kNotServing, and tells the coordinator which map this shard has.
+  // Answers errors::kNotServing, and tells the coordinator which map this shard has.
   void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
 
   // Forgets the previous writer of `branch`, whose state is final. After an abort, the branch's
   // fallback writes take effect. Returns errors::kRetryable and ends the branch if that has built
   // on writes whose partition has stopped.
-  Status SettlePreviousWriter(Branch& branch);
+  Status ApplyPreviousWriterOutcome(Branch& branch);
 
   // Brings the clock to the ceiling that `partition` has inherited, which must precede its first
   // write or pin. Waits for the wall clock to get there, at most for the first kMaxCeilingLead of
@@ -133,16 +158,13 @@ struct ShardState : EngineDependencies {
   }
   bool HasClockReached(const Partition& partition) const {
     return clock.latest() >= partition.inherited_ceiling() ||
-           !options.safeguards.restores_timestamp_ceiling;
-  }
-
-  Visibility MakeVisibility(Visibility::Kind kind, Timestamp timestamp = 0) const {
-    return {kind, timestamp, options.safeguards.waits_for_prepared_rows};
+           !IsSafeguardEnabled(Safeguard::kRestoresTimestampCeiling);
   }
 
   const EngineOptions options;
   HybridClock clock{environment.clock};
   absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
+  std::shared_ptr<const Fences> latest_fences;  // See Partition::ShareFences().
   io::LongWorkScheduler long_work{environment};
   BranchTable branches{&options, &long_work};
   // The tables with rows so large that only a few threads at a time should read them.

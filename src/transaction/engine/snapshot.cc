@@ -108,6 +108,16 @@ RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
           controller};
 }
 
+Timestamp Snapshot::GetMaxUncertainTimestamp() const {
+  Timestamp max_timestamp = timestamp();
+  for (const auto& [id, pinned] : partitions_) {
+    for (const WriteSet* write_set : pinned.uncertain_sets) {
+      max_timestamp = std::max(max_timestamp, write_set->timestamp());
+    }
+  }
+  return max_timestamp;
+}
+
 void Snapshot::Unsubscribe() {
   if (is_sealed_) return;
   for (auto& [id, pinned] : partitions_) {

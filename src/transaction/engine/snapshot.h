@@ -56,6 +56,8 @@ class Snapshot {
   // Returns whether a read of the sealed snapshot could meet a version above its timestamp that a
   // client may have seen committed, and fail.
   bool can_conflict() const { return can_conflict_; }
+  // Returns the highest timestamp of such a version so far, and at least timestamp().
+  Timestamp GetMaxUncertainTimestamp() const;
 
   storage::RowReader& rows() const { return *rows_; }
   bool is_sealed() const { return is_sealed_; }

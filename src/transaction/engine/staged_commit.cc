@@ -109,9 +109,9 @@ bool StagedCommitter::AppendPart(Branch& branch, std::string_view batch) {
   const auto can_append = [&, state = branch.state()] {
     return branch.state() == state && !branch.has_ended() && partition.is_writable();
   };
-  io::FiberEvent turn;
-  appenders_.push_back(&turn);
-  if (appenders_.size() > 1) turn.Wait();
+  io::FiberEvent queue_event;
+  appenders_.push_back(&queue_event);
+  if (appenders_.size() > 1) queue_event.Wait();
   // A longer backlog would make the leaf refuse all writes.
   while (shard_.store->IsWriteBacklogged() && can_append()) io::SleepFiber(kBacklogPollPeriod);
   const bool is_appended = can_append();
@@ -142,7 +142,6 @@ std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(Partition& partition, T
       if (!HasErrorCode(status, errors::kCorruption)) {
         shard_.environment.runtime->Terminate(status);
       }
-      partition.Stop();
       return nullptr;
     }
     if (i == 0) batch.reserve(part_count * part.size());

@@ -28,8 +28,8 @@ class StagedCommitter {
   // records. Must be called on a fiber.
   bool ApplyWrites(Branch& branch);
 
-  // Reads the staged writes of `id`, which blocks the loop. On an error it stops the partition and
-  // returns null.
+  // Reads the staged writes of `id`, which blocks the loop. Returns null after reporting an
+  // error.
   std::shared_ptr<WriteSet> RecoverWrites(Partition& partition, TransactionId id,
                                           uint64_t part_count);
 

@@ -6,13 +6,13 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safeguards.h"
 #include "transaction/engine/write_conflicts.h"
 #include "transaction/engine/write_run.h"
 
 namespace twinleaf::transaction {
 namespace {
 
-constexpr size_t kMaxReplySize = rpc::kMaxPayloadSize / 2;
 constexpr Duration kLinkPollPeriod = std::chrono::microseconds(500);
 
 void NoteTables(Branch& branch, const CachedProgram& program) {
@@ -36,6 +36,7 @@ class WriteExecutor::Write final : public Operation {
       : Operation(executor->shard_, peer, call.request_id),
         shard_(*executor->shard_),
         participant_(*executor->participant_),
+        throttle_(executor->throttle_),
         call_(call),
         program_(std::move(program)),
         unfinished_count_(call.targets.size()) {
@@ -63,7 +64,7 @@ class WriteExecutor::Write final : public Operation {
       status_ = status;
       if (unfinished_count_ > 1) InterruptRuns();
     }
-    if (--unfinished_count_ > 0) return;
+    if (--unfinished_count_ > 0 || is_reply_pending_) return;
     if (status_.ok() && call_->HasFlag(Call::kPrepares)) return PrepareBranches();
     Reply reply{.status = status_, .write_conflicts = write_conflicts_};
     size_t reply_size = write_conflicts_.size();
@@ -74,16 +75,10 @@ class WriteExecutor::Write final : public Operation {
       reply.partitions.push_back(run.branch->partition->DescribePosition(run.output));
       reply_size += run.output.size();
     }
-    if (reply_size > kMaxReplySize) {
-      reply.status.Update(MakeError(errors::kTransactionTooLarge,
-                                    "a locking statement returns more than {} bytes from one leaf",
-                                    kMaxReplySize));
-    }
     if (!reply.status.ok()) {
       reply.write_conflicts = {};
       for (Reply::Partition& partition : reply.partitions) partition.output = {};
-    } else if (reply_size > kMaxUnsplitChunkSize &&
-               !(reply.has_writes && call_->HasFlag(Call::kAutocommit))) [[unlikely]] {
+    } else if (reply_size > kMaxUnsplitChunkSize) [[unlikely]] {
       SendOutputsInParts(reply);
     }
     SendReply(reply);
@@ -134,7 +129,14 @@ class WriteExecutor::Write final : public Operation {
     Branch& branch = *run.branch;
     WriteRun context(&shard_, run.branch, *call_, index, &run.output);
     shard_.WaitForClock(*branch.partition);
+    const size_t old_value_size = branch.value_size;
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
+    if (const size_t size = branch.value_size - old_value_size;
+        size * runs_.size() > shard_.options.max_small_branch_size && status.ok() &&
+        !call_->HasFlag(Call::kPrepares)) [[unlikely]] {
+      throttle_.DelayWrite(
+          size, [&] { return shard_.log->IsCatchUpTooSlow() && branch.interruption.ok(); });
+    }
     run.output_memory = context.TakeOutputMemory();
     if (status.ok() && (call_->snapshot_id != 0 || call_->has_lazy_snapshot())) {
       write_conflicts_ += FindWriteConflicts(shard_, branch, *call_);
@@ -149,24 +151,30 @@ class WriteExecutor::Write final : public Operation {
     }
     status.Update(CheckFencingToken());
     run.has_writes = status.ok() && branch.HasWrites();
-    Lsn lsn = context.dependency_lsn();
     if (is_autocommit && run.has_writes) {
-      lsn = participant_.CommitAlone(branch, run.output);
-    } else if (is_autocommit) {
-      shard_.branches.EndBranch(branch);
+      participant_.CommitAlone(branch, run.output);
+      ReplyAfterCommit(*branch.partition, 0, std::move(run.output));
+      is_reply_pending_ = true;
+      return status;
     }
-    if (branch.partition->WaitUntilCanAnswer(lsn)) return status;
-    return branch.partition->MakeUnavailableError(is_autocommit ? kInDoubt : errors::kRetryable);
+    if (is_autocommit) {
+      branch.is_staged ? participant_.AbortBranch(run.branch) : shard_.branches.EndBranch(branch);
+    }
+    if (branch.partition->WaitUntilCanAnswer(context.dependency_lsn())) return status;
+    return branch.partition->MakeUnavailableError(is_autocommit ? errors::kInDoubt
+                                                                : errors::kRetryable);
   }
 
   ShardState& shard_;
   CommitParticipant& participant_;
+  WriteThrottle& throttle_;
   const OwnedMessage<Call> call_;
   const CachedProgramPointer program_;
   List<Run> runs_;
   std::string write_conflicts_;
   size_t unfinished_count_;
   Status status_;
+  bool is_reply_pending_ = false;  // ReplyAfterCommit() has been called.
 };
 
 Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call::Target& target,
@@ -187,12 +195,12 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     if (partition == nullptr || (call.HasFlag(Call::kAutocommit) && participant_->IsRefused(id)) ||
         (partition->drain_timestamp != 0 &&
          (!call.HasFlag(Call::kHoldsLocks) || id.start_timestamp > partition->drain_timestamp))) {
-      return MakeErrorFromText(kNotServing, "");
+      return MakeErrorFromText(errors::kNotServing, "");
     }
   }
-  if (call.HasFlag(Call::kPrepares) && shard_->options.safeguards.fences_late_prepares &&
+  if (call.HasFlag(Call::kPrepares) && IsSafeguardEnabled(Safeguard::kFencesLatePrepares) &&
       (participant_->IsRefused(id) || id.start_timestamp <= partition->inherited_ceiling())) {
-    return MakeErrorFromText(kNotServing, "");
+    return MakeErrorFromText(errors::kNotServing, "");
   }
   if (partition->IsStalled()) return partition->MakeUnavailableError(errors::kRetryable);
   if (branch == nullptr && (fibers_.size() >= shard_->options.max_fiber_count / 2 ||
@@ -202,6 +210,13 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with writes",
                      partition_id);
   }
+  if (call.HasFlag(Call::kHoldsBackWriters)) [[unlikely]] {
+    partition->writer_gate.Close(id, program.tables, shard_->clock.GetMonotonicTime());
+  } else if (!partition->writer_gate.is_open() && call.HasFlag(Call::kMayBeHeldBack) &&
+             partition->writer_gate.BlocksTables(program.tables,
+                                                 shard_->clock.GetMonotonicTime())) {
+    return MakeErrorFromText(errors::kHeldBack, "");
+  }
   return partition->CheckFences(program.tables);
 }
 
@@ -209,7 +224,7 @@ void WriteExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgram
   for (const Call::Target& target : call.targets) {
     Status status = CheckTarget({peer.coordinator_id, call.transaction}, call, target, *program);
     if (status.ok()) continue;
-    if (HasErrorCode(status, kNotServing)) {
+    if (HasErrorCode(status, errors::kNotServing)) {
       return shard_->RefuseRequest(peer, call.request_id, target.partition.id);
     }
     return shard_->SendStatus(peer, call.request_id, std::move(status));

@@ -1,9 +1,11 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_WRITE_EXECUTOR_H_
 #define TWINLEAF_TRANSACTION_ENGINE_WRITE_EXECUTOR_H_
 
+#include "base/errors.h"
 #include "io/fiber.h"
 #include "transaction/engine/commit_participant.h"
 #include "transaction/engine/shard_state.h"
+#include "transaction/engine/write_throttle.h"
 
 namespace twinleaf::transaction {
 
@@ -19,12 +21,13 @@ class WriteExecutor {
  private:
   class Write;
 
-  // Returns kNotServing or another error if `target` cannot run. Changes nothing.
+  // Returns errors::kNotServing or another error if `target` cannot run. Changes nothing.
   Status CheckTarget(TransactionId id, const Call& call, const Call::Target& target,
                      const CachedProgram& program) const;
 
   ShardState* shard_;
   CommitParticipant* participant_;
+  WriteThrottle throttle_{shard_->environment.clock};
   io::FiberGroup fibers_;
 };
 

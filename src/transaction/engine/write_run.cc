@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "base/safeguards.h"
 #include "storage/write_batch.h"
 #include "transaction/engine/locking_cursor.h"
 #include "transaction/timed_wait.h"
@@ -14,15 +15,18 @@ namespace {
 
 using access::IncrementResult;
 
-constexpr uint32_t kStepsPerTurn = 512;
+constexpr uint32_t kStepsPerTimeSlice = 512;
+// The runs of a larger call wait even for their first time slice. Otherwise those of all targets of
+// all new calls would share one iteration of the loop.
+constexpr size_t kMaxUnpacedArgumentSize = 8 << 10;
 constexpr size_t kBytesPerStep = 1024;
-// Larger arguments and rows are copied at most once in a turn.
-constexpr size_t kMaxUnyieldingCopySize = size_t{2} << 20;
+// Larger rows are copied on another thread.
+constexpr size_t kMaxInlineCopySize = size_t{2} << 20;
 constexpr size_t kComputedRowsPerStep = 8;
 constexpr size_t kOutputReservationStep = 256 << 10;
 // All workers together, with a few copies each, could exceed the memory budget with larger values.
 constexpr size_t kLargeValueDivisor = 64;
-constexpr size_t kMaxOutputSize = size_t{64} << 20;
+constexpr size_t kOutputGrowthFactor = 16;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
 // Per branch. Lookups among them are linear.
@@ -79,6 +83,18 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
     return true;
   }
 
+  std::span<const Entry> NextBatch() override {
+    entries_.clear();
+    if (!Next()) return {};
+    entries_.push_back({key_, value_});
+    while (!unread_.empty()) {
+      key_ = unread_.ReadString();
+      entries_.push_back({key_, unread_.ReadString()});
+    }
+    run_->step_count_ += entries_.size() / 2 + batch_.size() / kBytesPerStep;
+    return entries_;
+  }
+
   bool IsStale() const override {
     return run_->partition_.locks().release_count() != release_count_;
   }
@@ -129,6 +145,7 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
   std::shared_ptr<const WriteBuffer> shared_writes_;
   std::string batch_;
   ByteReader unread_{{}};
+  std::vector<Entry> entries_;     // Of NextBatch().
   std::string_view previous_key_;  // Empty if `range_` starts after it.
   uint64_t release_count_ = 0;     // Of the lock table, before `batch_` was read.
   size_t batch_row_count_ = kFirstBatchRowCount;
@@ -137,7 +154,7 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
 
 template <typename Reader>
 Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
-  Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
+  Visibility visibility = {Visibility::Kind::kLatest, shard_.clock.latest()};
   visibility.assumed_set = branch_->previous_writer.get();
   visibility.is_assumed_visible = sees_previous_writes_;
   for (int block_wait_count = 0;;) {
@@ -185,16 +202,17 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
 // A lock that is handed over lets the program run before the outcome of the row's previous writer
 // is known. Its result is revealed only if that outcome makes no difference to it.
 Status WriteRun::Run(const CachedProgramPointer& cached_program) {
-  if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
-    // Yields before the arguments are decoded, and at the first step after that.
+  if (call_.targets.size() > 1 && branch_->argument_size > kMaxUnpacedArgumentSize) [[unlikely]] {
     shard_.long_work.Yield();
     TL_RETURN_IF_ERROR(branch_->interruption);
-    step_count_ = kStepsPerTurn;
   }
   TL_RETURN_IF_ERROR(WaitForPreviousWriter());
-  if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
+  if (call_.HasFlag(Call::kUpgradesLocks)) return LockIncrementedKeys();
   const access::LoadedProgram& program = **cached_program->code;
-  if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
+  if (call_.HasFlag(Call::kAutocommit)) {
+    allows_increments_ = true;  // No statement follows that could rely on its lock.
+  } else if (call_.HasFlag(Call::kAllowsIncrements) &&
+             branch_->escrow.call_count() < kMaxIncrementCount) {
     allows_increments_ = cached_program->increment_history.AllowsSharing();
     if (!allows_increments_) locks_.WatchHistory(&cached_program->increment_history);
     branch_->escrow.AddCall(cached_program, call_.call_number);
@@ -204,7 +222,7 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
     locks_.AcceptHandover();
   }
   Status status = program.Run(*this);
-  if (HasErrorCode(status, kSharingAllowed)) {
+  if (HasErrorCode(status, errors::kSharingAllowed)) {
     allows_increments_ = true;
     DiscardResult();
     status = program.Run(*this);
@@ -239,13 +257,13 @@ void WriteRun::DiscardResult() {
 Status WriteRun::WaitForPreviousWriter() {
   if (branch_->previous_writer == nullptr) return OkStatus();
   if (branch_->WaitForPreviousWriter(shard_.environment.loop, locks_.GetWaitTimeout())) {
-    return shard_.SettlePreviousWriter(*branch_);
+    return shard_.ApplyPreviousWriterOutcome(*branch_);
   }
   return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
 }
 
 Status WriteRun::CountStep() {
-  if (++step_count_ >= kStepsPerTurn) [[unlikely]] {
+  if (++step_count_ >= kStepsPerTimeSlice) [[unlikely]] {
     step_count_ = 0;
     shard_.long_work.Yield();
   }
@@ -262,22 +280,22 @@ Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step)
 }
 
 Status WriteRun::FlushOutputIfFull() {
-  if (output_->size() > kMaxOutputSize) {
-    return MakeError(errors::kTransactionTooLarge,
-                     "a locking statement returns more than {} bytes from partition {}",
-                     kMaxOutputSize, partition_.id());
-  }
   if (output_->size() > output_memory_.size() + kOutputReservationStep &&
       !output_memory_.TryResize(output_->size())) {
     return MakeMemoryError("The result of a locking read", output_->size());
   }
   // Doubling would hold two copies. Unused capacity is never touched, so it is not resident.
-  if (output_->size() > kMaxUnyieldingCopySize) output_->reserve(kMaxOutputSize);
+  if (output_->size() > std::max(kMaxInlineCopySize, output_->capacity() / 2)) {
+    output_->reserve(std::min(kOutputGrowthFactor * output_->capacity(), 2 * GetMemoryBudget()));
+  }
   return CountStep();
 }
 
 StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
   TL_RETURN_IF_ERROR(CountStep());
+  if (HasIncrements(key)) [[unlikely]] {
+    TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  }
   // The reference keeps the buffer unchanged while a worker reads it.
   const std::shared_ptr<const WriteBuffer> own_writes = branch_->writes;
   bool exists = false;
@@ -290,7 +308,7 @@ StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
 }
 
 std::unique_ptr<Cursor> WriteRun::Scan(const KeyRange& range, ScanDirection direction) {
-  return std::make_unique<BatchingCursor>(this, range, direction);
+  return std::make_unique<BatchingCursor>(this, range, direction, LockIncrementedKeys());
 }
 
 std::unique_ptr<Cursor> WriteRun::ScanAndLock(const KeyRange& range, ScanDirection direction,
@@ -327,10 +345,11 @@ StatusOr<IncrementResult> WriteRun::TryIncrement(
   LockTable& locks = partition_.locks();
   const transaction::Lock* lock = locks.FindLock(key);
   const bool was_holder = lock != nullptr && lock->HasHolder(branch);
-  if (!AllowsIncrements() ||
+  const bool is_shared = lock != nullptr && lock->mode == access::LockMode::kIncrement;
+  // The exclusive lock is cheaper for an autocommit statement, unless it must wait for all sharers.
+  if (!AllowsIncrements() || (call_.HasFlag(Call::kAutocommit) && !is_shared) ||
       branch.escrow.increments().size() + increments.size() > kMaxIncrementCount ||
-      (was_holder && (!allows_increments_ || lock->mode != access::LockMode::kIncrement)) ||
-      locks.HasRangeLock(branch, key)) {
+      (was_holder && (!allows_increments_ || !is_shared)) || locks.HasRangeLock(branch, key)) {
     return IncrementResult::kNeedsLock;
   }
   // A program that may not share its row still must not keep a row that it does not change.
@@ -365,7 +384,7 @@ StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
   dependency_lsn_ = std::max(dependency_lsn_, counter.value_lsn);
   if (!allows_increments_ ||
       !counter.CanAdmitIncrements(increments, shard_.field_codec,
-                                  shard_.options.safeguards.counts_undecided_increments)) {
+                                  IsSafeguardEnabled(Safeguard::kCountsUndecidedIncrements))) {
     if (counter.CanMatch(increments, shard_.field_codec)) return std::nullopt;
     return call_.HasFlag(Call::kIsSerializable) ? IncrementResult::kNeedsLock
                                                 : IncrementResult::kNoMatch;
@@ -417,6 +436,13 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
   return status;
 }
 
+Status WriteRun::LockRange(const KeyRange& range, access::LockMode mode, access::LockWait wait) {
+  TL_RETURN_IF_ERROR(CountStep());
+  TL_RETURN_IF_ERROR(LockIncrementedKeys());
+  std::optional<size_t> held_index;
+  return locks_.AcquireRange(range, mode, wait, &held_index);
+}
+
 Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
   return locks_.AcquireKey(key, mode, wait);
@@ -428,7 +454,10 @@ StatusOr<bool> WriteRun::TryLock(std::string_view key, access::LockMode mode,
   return PartitionAccess::TryLock(key, mode, [&]() -> StatusOr<bool> {
     const bool is_new = branch_->held_locks.size() > held_count;
     TL_ASSIGN_OR_RETURN(const bool is_kept, should_keep());
-    if (is_new && !is_kept && !branch_->has_ended()) {
+    if (!is_new || branch_->has_ended()) return is_kept;
+    if (is_kept) {
+      branch_->tried_locks.push_back({call_.call_number, branch_->held_locks[held_count]});
+    } else {
       partition_.locks().ReleaseKey(*branch_, held_count);
     }
     return is_kept;
@@ -440,7 +469,12 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
   const size_t size = key.size() + value.value_or("").size();
-  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
+  std::optional<std::string> owned_value;
+  if (size > kMaxInlineCopySize) [[unlikely]] {
+    TL_RETURN_IF_ERROR(RunLongStep(/*memory_size=*/0, [&] { owned_value = value; }));
+  } else {
+    owned_value = value;
+  }
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&
       branch_->writes->size() >= shard_.options.max_branch_key_count &&
@@ -456,7 +490,7 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
       shard_.large_row_tables.insert(table.table_id);
   }
   branch_->Write(
-      key, value,
+      key, std::move(owned_value),
       call_.HasFlag(Call::kAutocommit) || call_.HasFlag(Call::kPrepares) ? 0 : call_.call_number);
   return OkStatus();
 }

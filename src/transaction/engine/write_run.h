@@ -33,7 +33,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   Lsn dependency_lsn() const { return dependency_lsn_; }
   MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
-  // Runs `program`, or does what Call::kSettlesLocks asks for.
+  // Runs `program`, or does what Call::kUpgradesLocks asks for.
   Status Run(const CachedProgramPointer& cached_program);
 
   size_t GetPartitionCount() const override { return 1; }
@@ -58,9 +58,18 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
                                       const access::RangeLock& lock) override;
   StatusOr<bool> TryLock(std::string_view key, access::LockMode mode,
                          absl::FunctionRef<StatusOr<bool>()> should_keep) override;
+  size_t GetTriedLockCount() const override { return branch_->tried_locks.size(); }
+  void ReleaseTriedLocks(size_t first_index) override { branch_->ReleaseTriedLocks(first_index); }
+  Status LockRange(const KeyRange& range, access::LockMode mode, access::LockWait wait) override;
+  size_t CountSharedLock(TableId table_id) override {
+    return ++branch_->shared_lock_counts[table_id];
+  }
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
-  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  bool AllowsIncrements() const override {
+    return call_.HasFlag(Call::kAllowsIncrements) &&
+           (!call_.HasFlag(Call::kAutocommit) || partition_.escrow().has_counters());
+  }
   StatusOr<access::IncrementResult> TryIncrement(
       std::string_view key, std::span<const access::Increment> increments,
       absl::FunctionRef<bool(std::string_view)> accepts_value) override;

@@ -1,5 +1,6 @@
 #include "tests/simulation/harness/instrumented_data_client.h"
 
+#include <type_traits>
 #include <utility>
 
 #include "base/check.h"
@@ -22,7 +23,7 @@ class InstrumentedDataClient::Session final : public access::DataSession {
       if (!owner_->unavailable_partitions_.contains(target.partition)) continue;
       return MakeError(errors::kRetryable, "Partition {} is unavailable", target.partition);
     }
-    return session_->Call(program, shared_arguments, targets);
+    return MeasureCall([&] { return session_->Call(program, shared_arguments, targets); });
   }
 
   void BeginStatement(const access::StatementOptions& options) override {
@@ -34,7 +35,9 @@ class InstrumentedDataClient::Session final : public access::DataSession {
     session_->BeginTransaction(isolation);
   }
   bool IsInTransaction() const override { return session_->IsInTransaction(); }
-  Status Commit() override { return session_->Commit(); }
+  Status Commit() override {
+    return MeasureCall([&] { return session_->Commit(); });
+  }
   void Rollback() override { session_->Rollback(); }
   void RollbackAndWait() override { session_->RollbackAndWait(); }
   Status AcquireTransactionSnapshot() override { return session_->AcquireTransactionSnapshot(); }
@@ -42,16 +45,31 @@ class InstrumentedDataClient::Session final : public access::DataSession {
   Status RollbackToSavepoint(uint64_t savepoint) override {
     return session_->RollbackToSavepoint(savepoint);
   }
+  void ReleaseTriedLocks(uint64_t savepoint) override { session_->ReleaseTriedLocks(savepoint); }
   PartitionId ChooseAvailablePartition() override { return session_->ChooseAvailablePartition(); }
   const access::WriteConflicts* GetWriteConflicts() const override {
     return session_->GetWriteConflicts();
   }
+  Status EnsureFence(access::TableVersion minimum) override {
+    return session_->EnsureFence(minimum);
+  }
   bool IsSnapshotPinned() const override { return session_->IsSnapshotPinned(); }
-  Status EndStatement(Status status) override { return session_->EndStatement(std::move(status)); }
+  Status EndStatement(Status status) override {
+    return MeasureCall([&] { return session_->EndStatement(std::move(status)); });
+  }
   void Interrupt() override { session_->Interrupt(); }
   void SetFencingToken(uint64_t map_version) override { session_->SetFencingToken(map_version); }
 
  private:
+  template <typename Function>
+  std::invoke_result_t<Function> MeasureCall(Function call) {
+    if (owner_->clock_ == nullptr) return call();
+    const MonotonicTime start_time = owner_->clock_->GetMonotonicTime();
+    auto result = call();
+    owner_->call_duration_ += owner_->clock_->GetMonotonicTime() - start_time;
+    return result;
+  }
+
   InstrumentedDataClient* owner_;
   std::unique_ptr<access::DataSession> session_;
   uint64_t remaining_call_count_ = 0;

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "access/data_session.h"
+#include "io/environment.h"
 
 namespace twinleaf::simulation {
 
@@ -21,6 +22,10 @@ class InstrumentedDataClient final : public access::DataClient {
   // The calls of all sessions, and the sum of their target counts.
   uint64_t call_count() const { return call_count_; }
   uint64_t target_count() const { return target_count_; }
+
+  // From now on, adds the time that sessions spend in calls and commits to call_duration().
+  void MeasureCalls(const io::Clock* clock) { clock_ = clock; }
+  Duration call_duration() const { return call_duration_; }
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
   std::unique_ptr<access::DataSession> CreateSession() override;
@@ -49,6 +54,8 @@ class InstrumentedDataClient final : public access::DataClient {
   std::set<PartitionId> unavailable_partitions_;
   uint64_t call_count_ = 0;
   uint64_t target_count_ = 0;
+  const io::Clock* clock_ = nullptr;
+  Duration call_duration_{};
 };
 
 }  // namespace twinleaf::simulation

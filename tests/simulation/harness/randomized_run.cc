@@ -31,6 +31,11 @@ Status RunWorkloads(SimulatedCluster& cluster, const RunOptions& options) {
   };
   TL_RETURN_IF_ERROR(cluster.WaitUntilHealthy());
   for (const auto& workload : workloads) workload->SetUp();
+  // Whole transactions then fit between two messages of another one.
+  if (cluster.simulator().random()() % 3 != 0) {
+    cluster.fabric().SetRetransmissions(1 + cluster.simulator().random()() % 20,
+                                        std::chrono::milliseconds(20));
+  }
 
   bool is_stopped = false;
   const auto start_clients = [&](SimulatedNode& node) {

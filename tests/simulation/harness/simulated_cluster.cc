@@ -198,7 +198,7 @@ std::optional<std::string> SimulatedCluster::DescribeUnhealthiness() {
       return fmt::format("partition {} is {}", id, state.partitions(id).ShortDebugString());
     }
   }
-  if (const uint32_t count = CountUnsettledPartitions(state); count != 0) {
+  if (const uint32_t count = CountMisplacedPartitions(state); count != 0) {
     return fmt::format("{} partitions are not where they belong", count);
   }
   return std::nullopt;

@@ -38,7 +38,6 @@ Status CheckIndex(const catalog::Table& table, const catalog::Index& index,
       if (!table.is_reference || stored.size() == 1) rows.push_back(std::move(row));
     }
   }
-  if (index.state != catalog::SchemaState::kPublic) return OkStatus();
   const std::string name = fmt::format("index {} of {}.{}", index.name, table.database, table.name);
   std::vector<StoredEntries> expected(partitions.size());
   for (const Row& row : rows) {

@@ -15,7 +15,7 @@ using StoredEntries = std::map<std::string, std::string, std::less<>>;
 
 StatusOr<StoredEntries> ReadStoredEntries(access::DataClient& client, PartitionId partition);
 
-// Fails unless each row has its key and partition, each public index has exactly the entries of the
+// Fails unless each row has its key and partition, each index has exactly the entries of the
 // rows, and no entry lies outside the indexes and sequences of `catalog`. Nothing may write
 // meanwhile.
 Status CheckStoredEntries(access::DataClient& client, const catalog::Catalog& catalog);

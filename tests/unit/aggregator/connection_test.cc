@@ -211,18 +211,19 @@ TEST_F(ConnectionTest, FetchesFromACursor) {
   }
   Query("DELETE FROM items");
 
-  // A result over the memory limit gets no cursor.
-  const auto restore_limit = OverrideMemoryLimit(2 << 20);
+  // A result over the memory limit gets no cursor. All nodes share this budget, which also holds
+  // the rows in transit.
+  const auto restore_limit = OverrideMemoryLimit(8 << 20);
   Query("INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')");
   client_->SendCommand(
       "\x16"
-      "SELECT REPEAT('x', 400000) FROM items");
+      "SELECT REPEAT('x', 400000) FROM items a, items b");
   read_messages();
   client_->SendCommand("\x17\2\0\0\0\1\1\0\0\0"s);
   EXPECT_EQ(get_status_flags(read_messages().back()), 0);
   messages = read_messages();
-  ASSERT_EQ(messages.size(), 5);
-  EXPECT_EQ(get_status_flags(messages[4]), 0);
+  ASSERT_EQ(messages.size(), 17);
+  EXPECT_EQ(get_status_flags(messages[16]), 0);
 }
 
 TEST_F(ConnectionTest, ConvertsNamesAndErrorsForALatin1Client) {

@@ -138,6 +138,28 @@ TEST(LoadTest, DoesNotWaitForATransactionThatWaitsForItsRows) {
   EXPECT_LT(test.cluster.now() - start_time, 5s);
 }
 
+TEST(WriterGateTest, ScansOfTheTableAndInsertingTransactionsGetNoError) {
+  TableCluster test;
+  int next_id = 0;
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int i = 0; i < 10; ++i) {
+    fibers.Start([&, writer = test.Connect(i % 3)] {
+      while (next_id < 1000) {
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        for (int row = 0; row < 3; ++row) {
+          ASSERT_EQ(writer->Query(fmt::format("INSERT INTO t VALUES ({}, 0, '')", next_id++)),
+                    "OK 1");
+        }
+        ASSERT_EQ(writer->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  while (fibers.size() != 0) {
+    EXPECT_THAT(test.client->Query("UPDATE t SET value = 1 WHERE value = 0"),
+                testing::StartsWith("OK"));
+  }
+}
+
 constexpr std::string_view kKeyChange = "ALTER TABLE t MODIFY id DECIMAL(10, 0)";
 
 TEST(PrimaryKeyChangeTest, TransactionsOfOneRowNeitherDeadlockNorShareItsLock) {
@@ -197,6 +219,115 @@ TEST(PrimaryKeyChangeTest, TransactionsThatLockRowsInOrderGetNoError) {
     EXPECT_EQ(test.client->Query("ALTER TABLE t MODIFY id INT"), "OK");
   }
   is_finished = true;
+  EXPECT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
+}
+
+// The third aggregator keeps the old definition, and the master cannot fence it.
+class LostTableLockTest : public testing::Test {
+ protected:
+  static constexpr std::string_view kLockingRead = "SELECT id FROM t WHERE id = 1 FOR UPDATE";
+  static constexpr int kRowCount = 32;
+
+  void SetUp() override {
+    for (int id = 1; id <= kRowCount; ++id) {
+      ASSERT_EQ(test.client->Query(fmt::format("INSERT INTO t VALUES ({}, 0, '')", id)), "OK 1");
+    }
+    administrator->SendQuery(kKeyChange);
+    ASSERT_EQ(test.client->Query("BEGIN"), "OK");
+    test.WaitForTableLock();
+    cluster.GetMaster().SetPaused(true);
+    cluster.RunFor(5ms);
+    ASSERT_EQ(test.client->Query(kLockingRead), "1");
+    cluster.GetMaster().SetPaused(false);
+    cluster.RunFor(50ms);
+    cluster.GetAggregator(2).SetMapWithheld(true);
+    const uint64_t version = cluster.GetMap().state().catalog().version();
+    test.client->SendQuery("COMMIT");
+    while (cluster.GetMap().state().catalog().version() == version) cluster.RunFor(10us);
+    for (const simulation::SimulatedNode* leaf : cluster.leaves()) {
+      cluster.fabric().SetBlocked(cluster.GetAggregator(0).name(), leaf->name(), true);
+    }
+    cluster.RunFor(1ms);
+    for (const simulation::SimulatedNode* leaf : cluster.leaves()) {
+      cluster.fabric().BreakConnections(cluster.GetAggregator(0).name(), leaf->name());
+    }
+    ASSERT_EQ(test.client->ReadAnswer(), "OK");
+  }
+
+  TableCluster test;
+  simulation::SimulatedCluster& cluster = test.cluster;
+  const std::unique_ptr<TestClient> stale = test.Connect(2);
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+};
+
+TEST_F(LostTableLockTest, LockingReadsExcludeEachOther) {
+  ASSERT_EQ(stale->Query("BEGIN"), "OK");
+  ASSERT_EQ(stale->Query(kLockingRead), "1");
+  EXPECT_THAT(test.client->Query(kLockingRead), testing::HasSubstr("previous primary key"));
+  ASSERT_EQ(stale->Query("COMMIT"), "OK");
+  EXPECT_EQ(test.client->Query(kLockingRead), "1");
+}
+
+TEST_F(LostTableLockTest, LockingReadsExcludeEachOtherAcrossANetworkPartition) {
+  const auto make_read = [](int id) {
+    return fmt::format("SELECT value FROM t WHERE id = {} FOR UPDATE", id);
+  };
+  ASSERT_EQ(stale->Query("BEGIN"), "OK");
+  for (int id = 1; id <= kRowCount; ++id) ASSERT_EQ(stale->Query(make_read(id)), "0");
+  ASSERT_EQ(stale->Query("COMMIT"), "OK");
+  for (const simulation::SimulatedNode* leaf : cluster.leaves()) {
+    const bool is_first_pair =
+        leaf == &cluster.GetLeaf(0) || leaf == cluster.FindPartner(cluster.GetLeaf(0));
+    const auto name = cluster.GetAggregator(is_first_pair ? 1 : 2).name();
+    cluster.fabric().SetBlocked(name, leaf->name(), true);
+    cluster.fabric().BreakConnections(name, leaf->name());
+  }
+  cluster.RunFor(100ms);
+  std::vector<int> ids;
+  for (int id = 1; id <= kRowCount; ++id) {
+    if (stale->Query(make_read(id)) == "0") ids.push_back(id);
+  }
+  ASSERT_FALSE(ids.empty());
+  ASSERT_EQ(stale->Query("BEGIN"), "OK");
+  for (const int id : ids) ASSERT_EQ(stale->Query(make_read(id)), "0");
+  const auto can_lock = [&](int id) { return test.client->Query(make_read(id)) == "0"; };
+  EXPECT_EQ(std::ranges::count_if(ids, can_lock), 0) << "of " << ids.size();
+  EXPECT_EQ(stale->Query("COMMIT"), "OK");
+}
+
+// A transaction that is inside t waits for a row of one that queues behind the job's request.
+TEST(PrimaryKeyChangeTest, LongTransactionsOfTwoTablesGetNoError) {
+  constexpr int kPairCount = 4;
+  TableCluster test;
+  ASSERT_EQ(test.client->Query("CREATE TABLE u (id INT PRIMARY KEY)"), "OK");
+  bool is_finished = false;
+  io::FiberGroup fibers(test.cluster.client_environment().loop);
+  for (int id = 0; id < kPairCount; ++id) {
+    fibers.Start([&, id, first = test.Connect(1), second = test.Connect(2)] {
+      const std::string write = fmt::format("REPLACE INTO u VALUES ({})", id);
+      const auto make_read = [](int key) {
+        return fmt::format("SELECT COUNT(*) FROM t WHERE id = {} FOR SHARE", key);
+      };
+      const auto is_ok = testing::StartsWith("OK");
+      io::SleepFiber(400ms * id);
+      while (!is_finished) {
+        ASSERT_EQ(first->Query("BEGIN"), "OK");
+        ASSERT_EQ(second->Query("BEGIN"), "OK");
+        ASSERT_EQ(first->Query(make_read(id)), "0");
+        ASSERT_THAT(second->Query(write), is_ok);
+        first->SendQuery(write);
+        io::SleepFiber(1500ms);
+        ASSERT_EQ(second->Query(make_read(id + id % 2)), "0");
+        ASSERT_EQ(second->Query("COMMIT"), "OK");
+        ASSERT_THAT(first->ReadAnswer(), is_ok);
+        ASSERT_EQ(first->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  test.client->SendQuery(kKeyChange);
+  test.cluster.RunFor(40s);
+  is_finished = true;
+  EXPECT_EQ(test.client->ReadAnswer(), "OK");
   EXPECT_TRUE(test.cluster.WaitUntil([&] { return fibers.size() == 0; }));
 }
 

@@ -150,11 +150,13 @@ TEST_F(LeasedSequenceTest, NeverRepeatsAnExplicitValueOfAnotherAggregator) {
 
 TEST_F(LeasedSequenceTest, WaitsOnlyForTheLeasesOfOtherAggregators) {
   RunFiber([&] {
-    // A wait for a lease would take 110 ms.
+    database_.client().MeasureCalls(database_.environment().clock);
+    // Outside its calls, a statement takes only loop iterations. The shortest sleep is 200 us.
     const auto insert_without_waiting = [this](TestSession& session, uint64_t id) {
-      const MonotonicTime start_time = GetTime();
+      const MonotonicTime start_time = GetTime() - database_.client().call_duration();
       EXPECT_EQ(session.Run(fmt::format("INSERT INTO t VALUES ({}, 1)", id)), "ok 1");
-      EXPECT_LT(GetTime() - start_time, std::chrono::milliseconds(100));
+      EXPECT_LT(GetTime() - database_.client().call_duration() - start_time,
+                std::chrono::microseconds(100));
     };
     for (uint64_t id = 1; id <= 100; ++id) {
       TestSession& session = id % 2 == 0 ? first_ : second_;

@@ -17,7 +17,10 @@ using Result = topology::CopyComparison::Result;
 
 class CopyCheckerTest : public testing::Test {
  protected:
-  CopyCheckerTest() { cluster.RunFor(seconds(1)); }
+  explicit CopyCheckerTest(PartitionId partition_count = 3)
+      : cluster({.partition_count = partition_count, .max_value_size = 20'000}) {
+    cluster.RunFor(seconds(1));
+  }
 
   std::vector<Result> CompareCopies() {
     const auto comparisons = cluster.copy_checker->CompareCopies([this] {
@@ -29,7 +32,7 @@ class CopyCheckerTest : public testing::Test {
     return results;
   }
 
-  TestCluster cluster{{.partition_count = 3, .max_value_size = 20'000}};
+  TestCluster cluster;
 };
 
 TEST_F(CopyCheckerTest, CopiesAreEqualWhileWritesContinue) {
@@ -44,7 +47,13 @@ TEST_F(CopyCheckerTest, ExtraRowIsDetected) {
   EXPECT_THAT(CompareCopies(), ElementsAre(Result::kEqual, Result::kDifferent, Result::kEqual));
 }
 
-TEST_F(CopyCheckerTest, FrozenLeafEndsTheWait) {
+// A second request to one primary would race with the removal of the frozen copies.
+class OnePrimaryPerLeafTest : public CopyCheckerTest {
+ protected:
+  OnePrimaryPerLeafTest() : CopyCheckerTest(2) {}
+};
+
+TEST_F(OnePrimaryPerLeafTest, FrozenLeafEndsTheWait) {
   cluster.GetLeaf(2)->process.SetPaused(true);
   EXPECT_THAT(CompareCopies(), Each(Result::kFailed));
   cluster.RunFor(seconds(1));

@@ -248,6 +248,17 @@ TEST_F(FailoverTest, PlannedMoveAbandonsNoWriteAndWaitsForNoLease) {
   EXPECT_TRUE(cluster.IsInSync(0, 1));
 }
 
+TEST_F(FailoverTest, LateHandOverOfASlowMasterAbandonsNoWrite) {
+  cluster.master.holds_requests = true;
+  ASSERT_TRUE(cluster.RequestMove(0, 2));
+  ASSERT_TRUE(cluster.WaitUntil([&] { return !cluster.master.held_requests.empty(); }));
+  cluster.RunFor(milliseconds(2000));
+  cluster.master.holds_requests = false;
+  cluster.master.ApplyRequest(cluster.master.held_requests.front());
+  EXPECT_TRUE(cluster.WaitUntil([&] { return cluster.GetLeaf(2)->IsServing(0); }));
+  EXPECT_EQ(cluster.GetLeaf(1)->abandoned_write_count, 0);
+}
+
 TEST_F(FailoverTest, PrimaryServesAgainIfTheMasterMissesTheHandOver) {
   cluster.master.holds_requests = true;
   ASSERT_TRUE(cluster.RequestMove(0, 2));
@@ -458,6 +469,15 @@ class CatchUpTest : public FailoverTest {
 TEST_F(CatchUpTest, ShortAbsenceUsesTheLog) { EXPECT_FALSE(RestartAfterAbsence(seconds(3))); }
 
 TEST_F(CatchUpTest, LongAbsenceUsesASnapshot) { EXPECT_TRUE(RestartAfterAbsence(seconds(10))); }
+
+TEST_F(CatchUpTest, ReturnedLeafHasTheCachedRowsWhenItServes) {
+  cluster.KillLeaf(2);
+  cluster.RunFor(seconds(3));
+  cluster.StartLeaf(2);
+  ASSERT_TRUE(cluster.WaitUntil([&] { return cluster.RequestMove(3, 2); }));
+  ASSERT_TRUE(cluster.WaitUntil([&] { return cluster.GetLeaf(2)->IsStarted(3); }));
+  EXPECT_TRUE(simulated_storage::HasImportedCachedRanges(*cluster.GetLeaf(2)->store, 3));
+}
 
 TEST_F(CatchUpTest, PowerLossesDuringASnapshotAreHarmless) {
   cluster.KillLeaf(2);

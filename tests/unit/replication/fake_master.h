@@ -84,7 +84,7 @@ class FakeControlClient final : public topology::ControlClient {
   void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override { reported_node_ids.insert(node_id); }
-  bool HasMaster() const override { return true; }
+  bool HasMaster() const override { return master_->IsReachable(node_id_); }
   void ReportShardProgress(const topology::ShardProgress&) override {
     master_->HandleProgress(node_id_, boot_id_);
   }

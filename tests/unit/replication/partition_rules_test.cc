@@ -23,7 +23,7 @@ class PartitionRulesTest : public testing::Test {
     request.set_requester_boot_id(requester_boot_id);
     PartitionChange* change = request.add_changes();
     change->set_kind(kind);
-    change->set_epoch(epoch != 0 ? epoch : partition.epoch());
+    change->set_epoch(epoch != 0 ? epoch : Epoch(partition.epoch()));
     change->set_node_id(node_id);
     change->set_boot_id(leaves[node_id].boot_id);
     return ApplyPartitionChanges(request, get_leaf, &partitions);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "tests/support/safeguard_override.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace twinleaf::replication {
@@ -14,12 +15,11 @@ using testing::IsEmpty;
 
 // Runs `inject_faults` with all safeguards and again without `safeguard`. Only the second run may
 // violate the history, and it must.
-void ExpectSafeguardIsNeeded(bool Safeguards::*safeguard,
+void ExpectSafeguardIsNeeded(Safeguard safeguard,
                              absl::FunctionRef<void(TestCluster&)> inject_faults) {
   for (const bool is_enabled : {true, false}) {
-    ClusterOptions options;
-    options.replication.safeguards.*safeguard = is_enabled;
-    TestCluster cluster(options);
+    const test_support::SafeguardOverride setting(safeguard, is_enabled);
+    TestCluster cluster(ClusterOptions{});
     cluster.RunFor(seconds(1));
     inject_faults(cluster);
     cluster.RunFor(seconds(5));
@@ -32,14 +32,14 @@ void ExpectSafeguardIsNeeded(bool Safeguards::*safeguard,
 }
 
 TEST(SafeguardTest, LeaseStopsTheReadsOfAnIsolatedPrimary) {
-  ExpectSafeguardIsNeeded(&Safeguards::checks_lease, [](TestCluster& cluster) {
+  ExpectSafeguardIsNeeded(Safeguard::kChecksLease, [](TestCluster& cluster) {
     cluster.master.disconnected_node_ids.insert(1);
     cluster.simulator.fabric().SetIsolated(TestCluster::GetHostName(1), true);
   });
 }
 
 TEST(SafeguardTest, EpochCheckStopsAPrimaryThatMissedItsReplacement) {
-  ExpectSafeguardIsNeeded(&Safeguards::checks_epoch, [](TestCluster& cluster) {
+  ExpectSafeguardIsNeeded(Safeguard::kChecksEpoch, [](TestCluster& cluster) {
     cluster.master.disconnected_node_ids.insert(1);
   });
 }
@@ -59,7 +59,7 @@ TEST(SafeguardTest, SyncKeepsAcknowledgedWritesThroughAPowerLoss) {
 }
 
 TEST(SafeguardTest, InSyncRuleKeepsAcknowledgedWritesThroughAPromotion) {
-  ExpectSafeguardIsNeeded(&Safeguards::waits_for_replicas, [](TestCluster& cluster) {
+  ExpectSafeguardIsNeeded(Safeguard::kWaitsForReplicas, [](TestCluster& cluster) {
     cluster.SetBlocked(1, 2, true);
     cluster.RunFor(milliseconds(100));
     cluster.CutPower(1);
@@ -67,7 +67,7 @@ TEST(SafeguardTest, InSyncRuleKeepsAcknowledgedWritesThroughAPromotion) {
 }
 
 TEST(SafeguardTest, RestartVerificationStopsAnOldDisk) {
-  ExpectSafeguardIsNeeded(&Safeguards::verifies_restart, [](TestCluster& cluster) {
+  ExpectSafeguardIsNeeded(Safeguard::kVerifiesRestart, [](TestCluster& cluster) {
     const TestCluster::DiskImage image = cluster.CaptureDisk(2);
     cluster.RunFor(milliseconds(100));
     cluster.RestoreDisk(2, image);

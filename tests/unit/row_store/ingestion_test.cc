@@ -1,23 +1,11 @@
-#include <gtest/gtest.h>
-#include <unistd.h>
-
-#include <filesystem>
-#include <future>
-#include <map>
-#include <random>
-
 #include "access/sorted_run.h"
 #include "base/errors.h"
-#include "io/linux/linux_runtime.h"
-#include "storage/rocksdb_row_store.h"
-#include "storage/write_batch.h"
+#include "tests/unit/row_store/row_store_fixture.h"
 
 namespace twinleaf::storage {
 namespace {
 
 using access::LoadStage;
-using Rows = std::map<std::string, std::string>;
-
 constexpr PartitionId kPartition = 3;
 constexpr access::LoadId kLoadId = 7;
 
@@ -32,33 +20,16 @@ std::string MakeRangeBatch(Mutation::Kind kind) {
   return MakeBatch(kind, range.begin, range.end);
 }
 
-class IngestionTest : public testing::Test {
+class IngestionTest : public LsmRowStoreTest {
  protected:
-  void SetUp() override {
-    runtime.Start();
-    Reopen();
-  }
-
-  void TearDown() override {
-    store.reset();
-    runtime.Stop();
-    std::filesystem::remove_all(directory);
-  }
-
-  // Loses everything since the last flush, as a crash does.
-  void Reopen() {
-    store.reset();
-    store = RocksDbStoreFactory(8 << 20, 32).OpenStore(directory, environment).value();
-  }
-
   // Applies `log[lsn - 1]` as replication does, and returns whether it had to wait.
   bool ApplyRecord(Lsn lsn) {
-    const auto ingestion = std::make_shared<std::promise<void>>();
-    store->SetIngestionListener([ingestion] { ingestion->set_value(); });
+    const auto is_ingested = std::make_shared<bool>();
+    store->SetIngestionListener([is_ingested] { *is_ingested = true; });
     Status status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
-    const bool is_pending = HasErrorCode(status, kIngestionPending);
+    const bool is_pending = HasErrorCode(status, errors::kIngestionPending);
     if (is_pending) {
-      ingestion->get_future().wait();
+      loop.RunUntil([&] { return *is_ingested; });
       status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
     }
     EXPECT_EQ(status, OkStatus());
@@ -90,30 +61,14 @@ class IngestionTest : public testing::Test {
 
   Status Advance(LoadStage stage, bool writes_marker = true) {
     if (writes_marker) Append(MakeBatch(Mutation::Kind::kPut, MakeMarkerKey(kLoadId, stage)));
-    std::promise<Status> result;
-    store->AdvanceLoad(kPartition, kLoadId, stage,
-                       [&](const Status& status) { result.set_value(status); });
-    return result.get_future().get();
+    std::optional<Status> result;
+    store->AdvanceLoad(kPartition, kLoadId, stage, [&](const Status& status) { result = status; });
+    loop.RunUntil([&] { return result.has_value(); });
+    return result.value();
   }
 
-  void Checkpoint() {
-    std::promise<Status> result;
-    store->Checkpoint([&](const Status& status) { result.set_value(status); });
-    ASSERT_EQ(result.get_future().get(), OkStatus());
-  }
+  Rows ReadRows() { return storage::ReadRows(*store, kPartition); }
 
-  Rows ReadRows() {
-    Rows rows;
-    const auto cursor = store->Scan(kPartition, {}, ScanDirection::kForward, ReadMode::kBlocking);
-    while (cursor->Next()) rows.emplace(cursor->key(), cursor->value());
-    EXPECT_EQ(cursor->status(), OkStatus());
-    return rows;
-  }
-
-  io::LinuxRuntime runtime;
-  io::Environment environment = runtime.CreateLoop("test", io::Runtime::Priority::kNormal);
-  const std::string directory = "ingestion_test_" + std::to_string(getpid());
-  std::unique_ptr<RowStore> store;
   std::vector<std::string> log;
 };
 
@@ -178,7 +133,8 @@ TEST_F(IngestionTest, ReplayNeverDeletesAnIngestedRow) {
   Recover();
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));
 
-  // A loader flushes the deletion of the runs without a checkpoint.
+  // A loader that replaces a copy flushes the deletion of the runs without a checkpoint.
+  Apply(kPartition + 1, "");
   ASSERT_EQ(store->CreateLoader(kPartition + 1).value()->Finish({}, {1, 1}), OkStatus());
   Recover();
   EXPECT_EQ(ReadRows(), (Rows{{"idx0a", "new"}}));

@@ -141,6 +141,8 @@ class PageTreeModelTest : public testing::TestWithParam<int> {
   void RunStep() {
     const std::string key = DrawKey();
     const uint64_t action = random() % 1000;
+    // Leaves a hint that later steps make stale.
+    if (action % 3 == 0) tree.PrefetchRows(std::array<std::string_view, 1>{key}, 4);
     if (action < 450) {
       const size_t size = random() % (action < 20 ? Page::kMaxValueSize + 1 : 30);
       tree.Update(key, rows[key] = std::string(size, static_cast<char>(random())), 1);
@@ -194,6 +196,8 @@ TEST(PageTreeTest, ConcurrentReaderSeesWholePages) {
     for (PageTree::Batch batch; !is_finished;) {
       uint64_t next_even_key = random() % kKeyCount / 2 * 2;
       KeyRange range{format_key(next_even_key), "z"};
+      if (next_even_key % 4 == 0)
+        tree.PrefetchRows(std::array<std::string_view, 1>{range.begin}, 4);
       if (tree.ReadBatch(&range, ScanDirection::kForward, finished_version, 50, &batch) !=
           Lookup::kHit)
         continue;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "tests/support/safeguard_override.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // Scripted interleavings of failures with writes and commits.
@@ -76,7 +77,7 @@ TEST_F(FailureTest, WriteThatIsLostInFailoverIsAppliedOnce) {
 
 class FailureWithoutOutcomeLookupTest : public FailureTest {
  protected:
-  FailureWithoutOutcomeLookupTest() : FailureTest({.safeguards = {.looks_up_outcomes = false}}) {}
+  const test_support::SafeguardOverride outcomes_override{Safeguard::kLooksUpOutcomes};
 };
 
 TEST_F(FailureWithoutOutcomeLookupTest, WriteIsAppliedTwice) {
@@ -299,7 +300,7 @@ INSTANTIATE_TEST_SUITE_P(SameAndNextTerm, LateInsertionTest, testing::Bool());
 
 class UnfencedInsertionTest : public FailureTest, public testing::WithParamInterface<bool> {
  protected:
-  UnfencedInsertionTest() : FailureTest({.safeguards = {.fences_late_prepares = false}}) {}
+  const test_support::SafeguardOverride prepares_override{Safeguard::kFencesLatePrepares};
 };
 
 TEST_P(UnfencedInsertionTest, InsertionIsAppliedInPart) {
@@ -329,20 +330,35 @@ TEST_F(FailureTest, PlannedMoveWaitsForOpenTransactionAndCausesNoError) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
   cluster.simulator().RunFor(10ms);
-  const auto newcomer = second.Start({Add(0, "c", 1)});
-  cluster.simulator().RunFor(500ms);
+  EXPECT_EQ(Describe(second.Wait(second.Start({Add(0, "c", 1)}), 100ms)), "c=1");
+  cluster.simulator().RunFor(30s);
   EXPECT_EQ(cluster.GetPrimary(0), 0);
   EXPECT_EQ(Describe(first.Run({Add(0, "a", 1)})), "a=2");
   EXPECT_EQ(Describe(first.Commit()), "ok");
-  EXPECT_EQ(Describe(second.Wait(newcomer, 100ms)), "c=1");
+  cluster.simulator().RunFor(100ms);
   EXPECT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(LockBothRows(200ms), "a=2 b=1");
+}
+
+TEST_F(FailureTest, PlannedMoveStartsAgainIfALaterTransactionOutlastsTheDrain) {
+  BeginTwoWrites();
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(10ms);
+  second.Begin();
+  EXPECT_EQ(Describe(second.Run({Add(0, "c", 1)})), "c=1");
+  EXPECT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
+  EXPECT_EQ(Describe(first.Wait(first.Start({Add(0, "a", 1)}), 2s)), "a=2");
+  cluster.simulator().RunFor(10s);
+  EXPECT_EQ(Describe(second.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
+  EXPECT_EQ(cluster.GetPrimary(0), 2);
 }
 
 TEST_F(FailureTest, PlannedMoveEndsIdleTransactionAfterDeadline) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(3s);
+  cluster.simulator().RunFor(63s);
   EXPECT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(Describe(first.Commit()), "error 1213");
   EXPECT_EQ(LockBothRows(200ms), "");

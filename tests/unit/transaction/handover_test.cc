@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/safeguard_override.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 namespace twinleaf::transaction {
@@ -97,7 +98,7 @@ TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
 
 class UncheckedHandoverTest : public HandoverTest {
  protected:
-  UncheckedHandoverTest() : HandoverTest({.safeguards = {.checks_previous_writer = false}}) {}
+  const test_support::SafeguardOverride writer_override{Safeguard::kChecksPreviousWriter};
 };
 
 TEST_F(UncheckedHandoverTest, AbortedWriteSurvives) { EXPECT_EQ(BuildOnAbortedWrite(), "ok a=16"); }

@@ -64,6 +64,47 @@ TEST_F(IncrementTest, OnlyUncertainDecrementWaitsForLastUnits) {
   EXPECT_EQ(Describe(reader_.Wait(reader_.Start({Add(0, "stock", 5)}), 20ms)), "stock=5");
 }
 
+TEST_F(IncrementTest, UnlockedReadWaitsForTheExclusiveLockAfterACatalogChange) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, -1));
+  cluster_.ChangeCatalog();
+  cluster_.simulator().RunFor(20ms);
+  EXPECT_EQ(Describe(first_.Wait(first_.Start({Add(1, "a", 1)}), 20ms)), "a=1");
+  const auto write = first_.Start({Add(1, "b", 1)}, {.has_unlocked_reads = true});
+  EXPECT_EQ(Describe(first_.Wait(write, 100ms)), "unfinished");
+  EXPECT_EQ(Describe(second_.Commit()), "ok");
+  EXPECT_EQ(Describe(first_.Wait(write)), "b=1");
+}
+
+TEST_F(IncrementTest, AutocommitIncrementSharesRow) {
+  ASSERT_TRUE(IncrementsAtOnce(first_, -10));
+  EXPECT_EQ(Describe(reader_.Wait(reader_.Start({Increment(0, "stock", 5)}), 20ms)), "");
+  EXPECT_EQ(ReadStock(), "stock=15");
+  EXPECT_TRUE(IncrementsAtOnce(second_, -5));
+  const auto uncertain = reader_.Start({Increment(0, "stock", -1)});
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_FALSE(uncertain->has_value());
+  second_.session().Rollback();
+  EXPECT_EQ(Describe(reader_.Wait(uncertain)), "");
+  EXPECT_EQ(ReadStock(), "stock=4");
+}
+
+TEST(IncrementQueueTest, LongQueueSharesRowAfterOneCommit) {
+  ScriptedCluster cluster;
+  std::deque<ScriptedClient> buyers;
+  std::vector<Future<ScriptedClient::Rows>> results;
+  EXPECT_EQ(Describe(ScriptedClient(&cluster).Run({Put(0, "stock", "100")})), "");
+  while (buyers.size() < 100) {
+    buyers.emplace_back(&cluster).Begin();
+    results.push_back(buyers.back().Start({Increment(0, "stock", -1)}));
+    cluster.simulator().RunFor(1ms);
+  }
+  EXPECT_EQ(Describe(buyers.front().Commit()), "ok");
+  cluster.simulator().RunFor(200ms);
+  EXPECT_EQ(Describe(buyers[1].Commit()), "ok");
+  EXPECT_EQ(Describe(buyers.back().Wait(results.back(), 300ms)), "");
+}
+
 TEST_F(IncrementTest, DecrementWaitsForUndecidedIncrease) {
   ASSERT_TRUE(IncrementsAtOnce(first_, 5));
   const auto waiting = StartIncrement(second_, -11);

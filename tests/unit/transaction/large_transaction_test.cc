@@ -7,6 +7,7 @@
 #include "absl/cleanup/cleanup.h"
 #include "base/node_memory.h"
 #include "tests/unit/transaction/scripted_cluster.h"
+#include "transaction/client/rollback_queue.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -70,6 +71,61 @@ TEST(LargeTransactionTest, ReadersSeeAllOfAPartlyAppliedTransaction) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "kd")})), "kd=5");
 }
 
+TEST(LargeTransactionTest, WriteWithSupersededFencingTokenDeletesItsParts) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient writer(&cluster);
+  ScriptedClient reader(&cluster, 1);
+  writer.session().SetFencingToken(1);
+  cluster.SetMapWithheld(ScriptedCluster::GetAggregatorId(0), true);
+  cluster.DeclareDown(ScriptedCluster::GetAggregatorId(0));
+  EXPECT_EQ(Describe(writer.Run(MakeWrites(0))), "error 1213");
+  cluster.simulator().RunFor(1s);
+  EXPECT_EQ(Describe(reader.Run({Scan(0, "k"), Scan(0, "\xff")})), "");
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 0);
+}
+
+TEST(LargeTransactionTest, MissingPartStopsOnlyItsPartitionAndIsReported) {
+  ScriptedCluster cluster(1, kStagingOptions);
+  ScriptedClient first(&cluster);
+  ScriptedClient second(&cluster);
+  ScriptedClient other(&cluster, 1);
+  for (ScriptedClient* writer : {&first, &second}) {
+    const std::string key = writer == &first ? "ka" : "kb";
+    writer->Begin();
+    ASSERT_EQ(Describe(writer->Run({Put(0, key, "1"), Put(1, key, "1")})), "");
+  }
+  cluster.HoldMessages(ScriptedCluster::GetAggregatorId(0), ScriptedCluster::GetLeafId(1),
+                       MessageType::kResolve);
+  const auto first_commit = first.StartCommit();
+  ASSERT_EQ(Describe(second.Commit()), "ok");
+  ASSERT_EQ(Describe(first.Wait(first_commit)), "ok");
+  const ScriptedClient::Rows parts = other.Run({Scan(1, "\xff")});
+  ASSERT_EQ(parts->size(), 2);
+  const auto part = std::ranges::find_if(
+      *parts, [](const auto& row) { return row.value.find("kb") != std::string::npos; });
+  ASSERT_EQ(Describe(other.Run({{test_support::Step::Kind::kDelete, 1, part->key}})), "");
+  cluster.simulator().RunFor(100ms);
+
+  cluster.FailOver(1, 2, PendingRecords::kKept);
+  cluster.simulator().RunFor(5s);
+  EXPECT_EQ(cluster.corruption_report_count(), 1);
+  // Another copy needs both to complete the transactions.
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 2);
+  EXPECT_EQ(Describe(other.Run({Get(1, "kb")})), "error 1213");
+  EXPECT_EQ(Describe(other.Run({Get(0, "kb"), Add(2, "kc", 1)})), "kb=1 kc=1");
+}
+
+TEST(LargeTransactionTest, FailedStatementReleasesTheMemoryOfItsRows) {
+  ScriptedCluster cluster(1, {.max_branch_size = 1 << 20});
+  ScriptedClient client(&cluster);
+  const test_support::Step put = Put(0, "a", std::string(600 << 10, 'x'));
+  client.Begin();
+  ASSERT_EQ(Describe(client.Run({put, Add(0, "b", -1)})), "error 3819");
+  EXPECT_EQ(Describe(client.Run({Get(0, "a")})), "");
+  EXPECT_EQ(Describe(client.Run({put})), "");
+  EXPECT_EQ(Describe(client.Commit()), "ok");
+}
+
 TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) {
   ScriptedCluster cluster;
   ScriptedClient client(&cluster);
@@ -89,6 +145,22 @@ TEST(LargeTransactionTest, LargeCallsAndRowsTravelInPartsAndReleaseTheirMemory) 
   EXPECT_LT(GetReservedMemory(), reserved_size + value.size() / 2);
 }
 
+TEST(LargeTransactionTest, SlowCatchUpThrottlesOnlyLargeWrites) {
+  ScriptedCluster cluster;
+  ScriptedClient client(&cluster);
+  ScriptedClient other(&cluster);
+  const ScriptedClient::Steps large_write = {Put(0, "large", std::string(2'000'000, 'x'))};
+  cluster.SetCatchUpTooSlow(true);
+  for (const bool ends_early : {false, true}) {
+    const auto write = client.Start(large_write);
+    cluster.simulator().RunFor(200ms);
+    EXPECT_TRUE(other.Wait(other.Start({Put(0, "a", "1")}), 20ms).ok());
+    EXPECT_FALSE(write->has_value());
+    cluster.SetCatchUpTooSlow(!ends_early);
+    EXPECT_TRUE(client.Wait(write, ends_early ? 50ms : 500ms).ok());
+  }
+}
+
 TEST(LargeTransactionTest, EachWriteStallHasAReserveForSmallWrites) {
   ScriptedCluster cluster(1, {.stalled_write_reserve = 1000});
   ScriptedClient client(&cluster);
@@ -101,6 +173,27 @@ TEST(LargeTransactionTest, EachWriteStallHasAReserveForSmallWrites) {
     disk.SetCompactionBlocked(false);
     EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
   }
+}
+
+TEST(LargeTransactionTest, ClosedPoolIsRolledBackInSteps) {
+  ScriptedCluster cluster;
+  std::vector<ScriptedClient> pool;
+  const size_t count = 3 * RollbackQueue::kMaxBranchCountPerTick / ScriptedCluster::kPartitionCount;
+  for (size_t i = 0; i < count; ++i) {
+    ScriptedClient::Steps writes;
+    for (PartitionId id = 0; id < ScriptedCluster::kPartitionCount; ++id)
+      writes.push_back(Put(id, std::to_string(i), "1"));
+    pool.emplace_back(&cluster).Begin();
+    ASSERT_EQ(Describe(pool.back().Run(writes)), "");
+  }
+  while (!pool.empty()) pool.pop_back();
+  ScriptedClient client(&cluster);
+  EXPECT_TRUE(client.Wait(client.Start({Put(0, std::to_string(count - 1), "2")}), 20ms).ok());
+  const auto write = client.Start({Put(0, "0", "2")});
+  cluster.simulator().RunFor(kTickPeriod);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(client.Wait(write, 2 * kTickPeriod).ok());
+  EXPECT_EQ(Describe(client.Run({Scan(1)})), "");
 }
 
 TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {

@@ -40,6 +40,22 @@ TEST_F(LazySnapshotTest, TransactionWithOnePointReadSendsOneRequest) {
   EXPECT_EQ(cluster.sent_count() - sent_count, 2);
 }
 
+TEST_F(LazySnapshotTest, IdlePartitionOfAShardThatIsReadNeedsNoSync) {
+  BeginSnapshot();
+  ASSERT_EQ(Describe(reader.Commit()), "ok");
+  cluster.simulator().RunFor(600ms);
+  ASSERT_EQ(cluster.GetPrimary(3), cluster.GetPrimary(0));
+  cluster.SetLogPaused(3, true);
+  reader.Begin(access::Isolation::kRepeatableRead);
+  EXPECT_EQ(Describe(reader.Run({Get(3, "d")}, kLazy)), "");
+
+  cluster.SetLogPaused(3, false);
+  cluster.simulator().RunFor(10s);
+  const uint64_t sync_count = cluster.sync_count();
+  cluster.simulator().RunFor(1s);
+  EXPECT_EQ(cluster.sync_count(), sync_count);
+}
+
 TEST_F(LazySnapshotTest, LeafThatIsReachedLateHidesLaterCommits) {
   BeginSnapshot();
   cluster.simulator().RunFor(500ms);
@@ -48,13 +64,58 @@ TEST_F(LazySnapshotTest, LeafThatIsReachedLateHidesLaterCommits) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "a=1 b=1");
 }
 
-TEST_F(LazySnapshotTest, AcknowledgedWriteOfAFastClockIsNeverHidden) {
-  cluster.GetHost(ScriptedCluster::GetLeafId(1)).ShiftWallClock(1h);
-  ASSERT_EQ(Describe(writer.Run({Put(1, "b", "2")})), "");
-  BeginSnapshot();
-  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
-  BeginSnapshot();
+// The snapshot begins after a write to "b" that has a later timestamp.
+class FastClockTest : public LazySnapshotTest {
+ protected:
+  void SetUp() override {
+    LazySnapshotTest::SetUp();
+    cluster.GetHost(ScriptedCluster::GetLeafId(1)).ShiftWallClock(1h);
+    ASSERT_EQ(Describe(writer.Run({Put(1, "b", "2")})), "");
+    BeginSnapshot();
+  }
+
+  ScriptedClient unskewed_writer{&cluster, 0};
+};
+
+TEST_F(FastClockTest, SnapshotAdvancesToAnAcknowledgedWriteAndNoFurther) {
+  cluster.simulator().RunFor(20ms);
+  AddToBothRows();
   EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=2");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "a=1 b=2");
+}
+
+TEST_F(FastClockTest, ChangeOfAnEarlierAnswerPreventsTheAdvance) {
+  ASSERT_EQ(Describe(unskewed_writer.Run({Put(0, "a", "5")})), "");
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+  reader.Begin(access::Isolation::kRepeatableRead);
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")}, kLazy)), "a=5 b=2");
+}
+
+TEST_F(FastClockTest, InsertionOfARowThatWasAbsentPreventsTheAdvance) {
+  ASSERT_EQ(Describe(reader.Run({Get(2, "c")})), "");
+  ASSERT_EQ(Describe(unskewed_writer.Run({Put(2, "c", "5")})), "");
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+}
+
+TEST_F(FastClockTest, OwnWritePreventsTheAdvance) {
+  ASSERT_EQ(Describe(reader.Run({Put(2, "c", "5")})), "");
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+}
+
+// A count would be the same if another transaction had inserted a row in place of the undone one.
+TEST_F(FastClockTest, UndoneWritePreventsTheAdvance) {
+  ASSERT_EQ(Describe(reader.Commit()), "ok");
+  reader.Begin(access::Isolation::kRepeatableRead);
+  const uint64_t savepoint = reader.session().CreateSavepoint();
+  ASSERT_EQ(Describe(reader.Run({Put(0, "c", "5")})), "");
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a")}, kLazy)), "a=1");
+  ASSERT_EQ(reader.session().RollbackToSavepoint(savepoint), OkStatus());
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+}
+
+TEST_F(FastClockTest, OldSnapshotDoesNotAdvance) {
+  cluster.simulator().RunFor(1s);
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
 }
 
 TEST_F(LazySnapshotTest, FirstReadAdvancesToAWriteOfAFastClock) {
@@ -71,6 +132,13 @@ TEST_F(LazySnapshotTest, ExpiresOnlyInPartitionsThatHaveChanged) {
   cluster.simulator().RunFor(10s);
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "a=1");
   EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "error 1213");
+}
+
+TEST_F(LazySnapshotTest, CatalogChangeFailsOnlyReadsOfNewerTables) {
+  BeginSnapshot();
+  cluster.ChangeCatalog();
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")})), "b=1");
+  EXPECT_EQ(Describe(reader.Run({Get(1, "b")}, {.table_version = 2})), "error 1213");
 }
 
 TEST_F(LazySnapshotTest, SurvivesAMove) {

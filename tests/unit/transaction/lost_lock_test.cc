@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // A transaction that has lost a lock does not commit, even if it has written nothing.
@@ -31,9 +32,20 @@ TEST_F(LostLockTest, ConfirmationLogsNothing) {
   EXPECT_EQ(cluster.sync_count(), sync_count);
 }
 
+TEST_F(LostLockTest, InconsistentEntriesAreCorruptionOnlyIfTheLocksWereKept) {
+  const auto end_statement = [&] {
+    holder.session().BeginStatement({});
+    return GetErrorCode(holder.session().EndStatement(MakeError(errors::kCorruption, "no row")));
+  };
+  EXPECT_EQ(end_statement(), errors::kCorruption);
+  cluster.FailOverWithinLease(0, 2);
+  cluster.simulator().RunFor(10ms);
+  EXPECT_EQ(end_statement(), errors::kRetryable);
+}
+
 TEST_F(LostLockTest, CommitFailsAfterAMove) {
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(3s);
+  cluster.simulator().RunFor(63s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
   EXPECT_EQ(Describe(holder.Commit()), "error 1213");
 }

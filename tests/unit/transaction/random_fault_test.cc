@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "tests/support/safeguard_override.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 #include "tests/workloads/list_workload.h"
 #include "tests/workloads/order_workload.h"
@@ -64,7 +65,7 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
 // Returns the first violation.
 Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   options.increment_training_count = seed % 4 == 0 ? 1 : 0;
-  if (seed % 3 == 0) options.max_small_branch_size = options.max_turn_size = 1;
+  if (seed % 3 == 0) options.max_small_branch_size = options.max_bytes_per_iteration = 1;
   if (seed % 6 == 0) {
     options.max_unstaged_size = seed % 12 == 0 ? 0 : 300;
     options.staged_part_size = 24;
@@ -131,9 +132,10 @@ Status RunOrderSeed(uint64_t seed) {
 }
 
 // Returns whether a checker finds a wrong result. Errors and timeouts do not count.
-bool FindsViolation(const Safeguards& safeguards) {
+bool FindsViolation(Safeguard removed_safeguard) {
+  const test_support::SafeguardOverride removal(removed_safeguard);
   for (uint64_t seed = 1; seed <= 100; ++seed) {
-    if (absl::IsDataLoss(RunSeed(seed, {.safeguards = safeguards}))) return true;
+    if (absl::IsDataLoss(RunSeed(seed))) return true;
   }
   return false;
 }
@@ -159,15 +161,15 @@ TEST(RandomFaultTest, HistoriesAreCorrect) {
 TEST(RandomFaultTest, ReadsAgreeOnTheOrderOfCommits) { CheckSeeds(RunOrderSeed); }
 
 TEST(RandomFaultTest, CheckerDetectsRemovalOfOutcomeLookup) {
-  EXPECT_TRUE(FindsViolation({.looks_up_outcomes = false}));
+  EXPECT_TRUE(FindsViolation(Safeguard::kLooksUpOutcomes));
 }
 
 TEST(RandomFaultTest, CheckerDetectsIncrementsThatIgnoreEachOther) {
-  EXPECT_TRUE(FindsViolation({.counts_undecided_increments = false}));
+  EXPECT_TRUE(FindsViolation(Safeguard::kCountsUndecidedIncrements));
 }
 
 TEST(RandomFaultTest, CheckerDetectsReadsThatSkipPreparedRows) {
-  EXPECT_TRUE(FindsViolation({.waits_for_prepared_rows = false}));
+  EXPECT_TRUE(FindsViolation(Safeguard::kWaitsForPreparedRows));
 }
 
 }  // namespace

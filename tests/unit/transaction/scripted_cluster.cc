@@ -71,12 +71,13 @@ class ScriptedCluster::Log final : public replication::ReplicatedLog {
     const PartitionLog& log = cluster_->logs_[partition];
     return log.primary == leaf_ ? log.has_lease : log.former_primary_with_lease == leaf_;
   }
+  bool IsCatchUpTooSlow() const override { return cluster_->is_catch_up_too_slow_; }
   void RunWhenWitnessed(PartitionId, Task task) override { task(); }
 
   LogPosition GetCommittedPosition(PartitionId partition) const override {
     return {1, cluster_->logs_[partition].committed_count};
   }
-  void ReportCorruption(PartitionId) override {}
+  void ReportCorruption(PartitionId) override { ++cluster_->corruption_report_count_; }
 
  private:
   ScriptedCluster* cluster_;

@@ -37,6 +37,7 @@ class ScriptedCluster {
 
   // While a log is paused, it commits nothing.
   void SetLogPaused(PartitionId partition, bool is_paused);
+  void SetCatchUpTooSlow(bool is_too_slow) { is_catch_up_too_slow_ = is_too_slow; }
   void SetLease(PartitionId partition, bool has_lease);
 
   // Promotes `leaf`. The old primary loses its lease at once, and stops when it gets the map.
@@ -75,6 +76,7 @@ class ScriptedCluster {
   uint64_t sent_count() const { return sent_count_; }
   // Counts the batches of records that were committed together.
   uint64_t sync_count() const { return sync_count_; }
+  uint64_t corruption_report_count() const { return corruption_report_count_; }
   simulated_io::Simulator& simulator() { return simulator_; }
 
  private:
@@ -103,8 +105,10 @@ class ScriptedCluster {
   simulated_io::Simulator simulator_;
   std::vector<PartitionLog> logs_;
   topology::ClusterState state_;
+  bool is_catch_up_too_slow_ = false;
   uint64_t sent_count_ = 0;
   uint64_t sync_count_ = 0;
+  uint64_t corruption_report_count_ = 0;
   std::vector<std::unique_ptr<Node>> nodes_;
 };
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "tests/support/safeguard_override.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // Scripted interleavings of snapshots with commits, under skewed clocks.
@@ -66,9 +67,8 @@ class SnapshotTest : public testing::Test {
 
 class SnapshotWithoutSafeguardsTest : public SnapshotTest {
  protected:
-  SnapshotWithoutSafeguardsTest()
-      : SnapshotTest({.safeguards = {.waits_for_prepared_rows = false,
-                                     .restores_timestamp_ceiling = false}}) {}
+  const test_support::SafeguardOverride rows_override{Safeguard::kWaitsForPreparedRows};
+  const test_support::SafeguardOverride ceiling_override{Safeguard::kRestoresTimestampCeiling};
 };
 
 TEST_F(SnapshotTest, NewPrimaryStampsAboveSnapshotsOfItsPredecessor) {
@@ -119,7 +119,7 @@ TEST_F(SnapshotTest, WritesAfterAFailoverKeepTheirRealTimeOrder) {
   EXPECT_EQ(Describe(reader.Wait(read)), "a=1 b=1");
 }
 
-TEST_F(SnapshotTest, NewPrimaryWaitsBrieflyForAFastClockOfItsPredecessor) {
+TEST_F(SnapshotTest, NewPrimaryLimitsItsWaitForAFastClockOfItsPredecessor) {
   cluster.GetHost(kLeaves[0]).ShiftWallClock(1h);
   ASSERT_EQ(Describe(writer.Run({Put(0, "a", "0")})), "");
   cluster.FailOver(0, 2, PendingRecords::kKept);

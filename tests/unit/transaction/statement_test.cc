@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // Statements and transactions without failures.
@@ -191,6 +192,35 @@ TEST_F(StatementTest, DeadlockAcrossLeavesAbortsOnlyTheYoungest) {
   EXPECT_EQ(Describe(second.Wait(middle)), "a=1");
   EXPECT_EQ(Describe(second.Commit()), "ok");
   EXPECT_EQ(Describe(first.Wait(oldest)), "a=2");
+}
+
+TEST_F(StatementTest, DeadlockIsFoundAmongManyIdleHoldersOfASharedLock) {
+  const test_support::Step share{test_support::Step::Kind::kGetShared, 0, "parent"};
+  std::deque<ScriptedClient> holders;
+  first.Begin();
+  ASSERT_EQ(Describe(first.Run({Add(1, "a", 1)})), "a=1");
+  for (int i = 0; i < 100; ++i) {
+    holders.emplace_back(&cluster).Begin();
+    ASSERT_EQ(Describe(holders.back().Run({share})), "");
+  }
+  first.Start({Add(0, "parent", 1)});
+  EXPECT_EQ(Describe(first.Wait(holders[50].Start({Add(1, "a", 1)}), 1s)), "error 1213");
+}
+
+TEST_F(StatementTest, StatementThatCanRestartLosesAnUpgradeDeadlockAlthoughItIsOlder) {
+  const test_support::Step share{test_support::Step::Kind::kGetShared, 0, "parent"};
+  ScriptedClient blocker(&cluster);
+  blocker.Begin();
+  ASSERT_EQ(Describe(blocker.Run({Put(0, "a", "1")})), "");
+  const auto older = first.Start({share, Add(0, "a", 1), Add(0, "parent", 1)},
+                                 {.statement = {.restarts_after_deadlock = true}});
+  cluster.simulator().RunFor(20ms);
+  second.Begin();
+  const auto younger = second.Start({share, Add(0, "parent", 1)});
+  cluster.simulator().RunFor(20ms);
+  ASSERT_EQ(Describe(blocker.Commit()), "ok");
+  EXPECT_TRUE(HasErrorCode(first.Wait(older).status(), errors::kRestartStatement));
+  EXPECT_EQ(Describe(second.Wait(younger)), "parent=1");
 }
 
 TEST_F(StatementTest, QueueOnHotRowAbortsNobody) {

@@ -37,13 +37,15 @@ class LogWriterTest : public testing::Test {
     process = nullptr;
     process = std::make_unique<simulated_io::Process>(&simulator.GetHost("leaf"));
     replayed_lsns.clear();
-    TL_ASSIGN_OR_RETURN(
-        log, LogWriter::Open(process->CreateLoop("shard", io::Runtime::Priority::kNormal), "/log",
-                             ++boot_id, {.max_segment_size = 8 * io::kBlockSize},
-                             [this](const LogRecord& record, FrameNumber) {
-                               replayed_lsns.push_back(record.position.lsn);
-                               return OkStatus();
-                             }));
+    const io::Environment environment =
+        process->CreateLoop("shard", io::Runtime::Priority::kNormal);
+    loop = static_cast<simulated_io::SimulatedLoop*>(environment.loop);
+    TL_ASSIGN_OR_RETURN(log, LogWriter::Open(environment, "/log", ++boot_id,
+                                             {.max_segment_size = 8 * io::kBlockSize},
+                                             [this](const LogRecord& record, FrameNumber) {
+                                               replayed_lsns.push_back(record.position.lsn);
+                                               return OkStatus();
+                                             }));
     log->SetHandlers([] {}, [] {});
     return OkStatus();
   }
@@ -85,10 +87,38 @@ class LogWriterTest : public testing::Test {
   simulated_io::Simulator simulator{1};
   SimulatedDisk& disk = simulator.GetHost("leaf").disk();
   std::unique_ptr<simulated_io::Process> process;
+  simulated_io::SimulatedLoop* loop = nullptr;
   std::unique_ptr<LogWriter> log;
   BootId boot_id = kFirstBootId - 1;
   std::vector<Lsn> replayed_lsns;
 };
+
+TEST_F(LogWriterTest, BusyLoopWritesAFullGroupAtOnceAndOthersAfterTheWindow) {
+  loop->set_delay_allowance({.delay = milliseconds(1), .request_count = 1});
+  int write_count = 0;
+  log->SetHandlers([&] { ++write_count; }, [] {});
+  const auto wait_until_durable = [&] {
+    ASSERT_TRUE(simulator.RunUntil([&] { return log->durable_frame() == log->GetLastFrame(); },
+                                   milliseconds(2)));
+  };
+  const auto count_writes = [&] {
+    simulator.RunFor(std::chrono::microseconds(200));
+    return write_count;
+  };
+  simulator.RunFor(milliseconds(10));
+  Append(1);
+  wait_until_durable();
+  Append(2);
+  Append(3, 10, 0, Urgency::kLazy);
+  EXPECT_EQ(count_writes(), 1);
+  Append(4);
+  EXPECT_EQ(count_writes(), 2);
+  wait_until_durable();
+  Append(5);
+  EXPECT_EQ(count_writes(), 2);
+  simulator.RunFor(milliseconds(3));
+  EXPECT_EQ(write_count, 3);
+}
 
 TEST_F(LogWriterTest, RecordsThatArriveDuringAWriteShareTheNextFrame) {
   EXPECT_EQ(Append(1), 1);

@@ -1,0 +1,373 @@
+#include "planner/from_binder.h"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "base/errors.h"
+#include "planner/expression_binder.h"
+#include "planner/query_binder.h"
+#include "planner/set_operation_binder.h"
+#include "sql/parser.h"
+
+namespace twinleaf::planner {
+namespace {
+
+// A merged expression is copied to each of its uses.
+constexpr int kMaxMergedDepth = 3;
+
+Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source) {
+  const catalog::Table& table = *source.table;
+  std::set<uint32_t> listed;
+  std::set<uint32_t> ignored;
+  bool has_list = false;
+  for (const sql::IndexHint& hint : hints) {
+    const bool is_ignore = hint.kind == sql::IndexHint::Kind::kIgnore;
+    has_list |= !is_ignore;
+    for (const std::string& name : hint.indexes) {
+      const catalog::Index* index = table.FindIndex(name);
+      if (index == nullptr) {
+        return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name,
+                         source.alias);
+      }
+      (is_ignore ? ignored : listed).insert(index - table.indexes.data());
+    }
+  }
+  std::erase_if(source.usable_indexes, [&](uint32_t index) {
+    return ignored.contains(index) || (has_list && !listed.contains(index));
+  });
+  return OkStatus();
+}
+
+// Returns whether the tables of `query` can be joined directly with those around it.
+bool CanMerge(const BoundQuery& query, bool is_nullable) {
+  if (query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
+      query.limit || !query.order.empty()) {
+    return false;
+  }
+  return std::ranges::all_of(query.outputs, [&](const Output& output) {
+    if (IsColumn(output.value) && output.value->index() == output.slot) return true;
+    // A computed value would not become NULL in an outer join.
+    return !is_nullable &&
+           !output.value->HasAny(expression::kVolatile | expression::kUsesSubqueries) &&
+           output.value->depth() <= kMaxMergedDepth;
+  });
+}
+
+std::vector<std::string> FindCommonNames(const Namespace& left, const Namespace& right) {
+  std::vector<std::string> names;
+  for (const ScopeColumn& column : left.unqualified) {
+    if (std::ranges::any_of(right.unqualified, [&](const ScopeColumn& other) {
+          return catalog::AreNamesEqual(column.name, other.name);
+        })) {
+      names.push_back(column.name);
+    }
+  }
+  return names;
+}
+
+// Binds USING (`names`): removes those columns from `second` and moves them to the front of
+// `first`.
+StatusOr<ExpressionList> MergeColumns(const std::vector<std::string>& names, Namespace& first,
+                                      Namespace& second) {
+  ExpressionList conditions;
+  for (const std::string& name : names) {
+    const sql::Expression reference{.name = name};
+    ExpressionList operands;
+    for (const Namespace* side : {&first, &second}) {
+      TL_ASSIGN_OR_RETURN(const ScopeColumn* column, FindColumn(*side, reference, "from clause"));
+      if (column == nullptr) return MakeUnknownColumnError(reference, "from clause");
+      operands.push_back(column->value);
+    }
+    TL_ASSIGN_OR_RETURN(conditions.emplace_back(), expression::MakeCall("=", std::move(operands)));
+  }
+  const auto is_merged = [&](const ScopeColumn& column) {
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return catalog::AreNamesEqual(name, column.name); });
+  };
+  std::ranges::stable_partition(first.unqualified, is_merged);
+  std::erase_if(second.unqualified, is_merged);
+  return conditions;
+}
+
+Status MergeAliases(BoundFrom& left, BoundFrom& right) {
+  for (sql::TableName& alias : right.aliases) {
+    if (std::ranges::any_of(left.aliases, [&](const sql::TableName& other) {
+          return other.name == alias.name && (other.database == alias.database ||
+                                              other.database.empty() || alias.database.empty());
+        })) {
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", alias.name);
+    }
+    left.aliases.push_back(std::move(alias));
+  }
+  if (left.group.sources.size() + right.group.sources.size() > sql::kMaxJoinedTables) {
+    return MakeError(errors::kTooManyTables, "Too many tables; a join can use only {} tables",
+                     sql::kMaxJoinedTables);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<sql::TableName> FromBinder::QualifyName(const sql::TableName& name) const {
+  sql::TableName result{name.database.empty() ? std::string(database_) : name.database, name.name};
+  if (result.database.empty())
+    return MakeError(errors::kNoDatabaseSelected, "No database selected");
+  if (context_.visibility != nullptr && view_depth_ == 0) {
+    TL_RETURN_IF_ERROR(context_.visibility->CheckVisible(result));
+  }
+  return result;
+}
+
+void FromBinder::RecordTableUse(const sql::TableName& name, TableOperation operation) {
+  TableUse use{name.database, name.name, operation};
+  std::vector<TableUse>& uses =
+      view_depth_ == 0 ? binding_.result.table_uses : binding_.result.indirect_table_uses;
+  if (std::ranges::find(uses, use) == uses.end()) uses.push_back(std::move(use));
+}
+
+StatusOr<BoundFrom> FromBinder::BindFrom(const sql::TableReference& reference, Scope* outer,
+                                         bool is_nullable) {
+  switch (reference.kind) {
+    case sql::TableReference::Kind::kTable:
+      return BindNamedTable(reference, outer, is_nullable);
+    case sql::TableReference::Kind::kJoin:
+      return binding_.Nest(1, [&] { return BindJoin(reference, outer, is_nullable); });
+    case sql::TableReference::Kind::kDerived:
+      break;
+  }
+  TL_ASSIGN_OR_RETURN(BoundQueryPointer query, BindDerivedQuery(*reference.query, outer));
+  return BindDerived(std::move(query), reference.alias, reference.columns, is_nullable);
+}
+
+BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::string& alias,
+                                Source::Kind kind) {
+  auto source = std::make_shared<Source>();
+  source->kind = kind;
+  source->alias = alias;
+  source->table = table;
+  source->first_slot = state_.slots.size();
+  BoundFrom from{.group = {.sources = {source}}, .aliases = {{table->database, alias}}};
+  for (uint32_t position = 0; position < table->columns.size(); ++position) {
+    const catalog::Column& column = table->columns[position];
+    const Slot slot = state_.slots.Add(column.type, alias + "." + column.name);
+    source->slots.insert(slot);
+    if (column.is_hidden) continue;
+    from.columns.Add({table->database, alias, column.name, state_.slots.MakeReference(slot), table,
+                      position, source.get()});
+  }
+  for (uint32_t index = 0; index < table->indexes.size(); ++index) {
+    if (table->indexes[index].state == catalog::SchemaState::kPublic) {
+      source->usable_indexes.push_back(index);
+    }
+  }
+  return from;
+}
+
+StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& reference, Scope* outer,
+                                               bool is_nullable) {
+  const std::string& alias = reference.alias.empty() ? reference.table.name : reference.alias;
+  for (CommonTables* tables = reference.table.database.empty() ? binding_.common_tables : nullptr;
+       tables != nullptr; tables = tables->parent) {
+    for (size_t i = 0; i < tables->visible_count; ++i) {
+      if (tables->with.tables[i].name == reference.table.name) {
+        return BindCommonTable(*tables, i, alias, outer, is_nullable);
+      }
+    }
+  }
+  TL_ASSIGN_OR_RETURN(const sql::TableName name, QualifyName(reference.table));
+  if (catalog::TablePointer table = context_.catalog->FindTable(name.database, name.name)) {
+    TL_RETURN_IF_ERROR(state_.ChargeWork(1 + table->columns.size() / 4));
+    RecordTableUse(name, TableOperation::kSelect);
+    if (binding_.depth > 0 && derived_depth_ == 0) subquery_tables_.push_back(table->id);
+    BoundFrom from = BindTable(table, alias, Source::Kind::kTable);
+    Source& source = *from.group.sources[0];
+    source.estimator = &state_.estimator;
+    state_.estimator.AddTable(table, source.first_slot);
+    TL_RETURN_IF_ERROR(ApplyIndexHints(reference.index_hints, source));
+    return from;
+  }
+  if (const catalog::View* view = context_.catalog->FindView(name.database, name.name)) {
+    RecordTableUse(name, TableOperation::kSelect);
+    return BindView(*view, alias, is_nullable);
+  }
+  if (context_.find_virtual_table != nullptr) {
+    if (catalog::TablePointer table = context_.find_virtual_table(name.database, name.name)) {
+      return BindTable(table, alias, Source::Kind::kVirtual);
+    }
+  }
+  return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", name.database, name.name);
+}
+
+StatusOr<BoundFrom> FromBinder::BindCommonTable(CommonTables& tables, size_t index,
+                                                const std::string& alias, Scope* outer,
+                                                bool is_nullable) {
+  const sql::CommonTable& table = tables.with.tables[index];
+  for (RecursiveTable* recursive : binding_.recursive_tables) {
+    if (recursive->definition != &table) continue;
+    if (recursive->columns.empty()) {
+      return MakeError(std::holds_alternative<sql::SetOperation>(table.query->body)
+                           ? errors::kRecursionWithoutAnchor
+                           : errors::kRecursionWithoutUnion,
+                       "Recursive Common Table Expression '{}' should be a UNION that starts with "
+                       "a non-recursive query block",
+                       table.name);
+    }
+    if (is_nullable || binding_.depth != recursive->depth || ++recursive->reference_count > 1) {
+      return MakeError(errors::kInvalidRecursiveReference,
+                       "In recursive query block of Recursive Common Table Expression '{}', the "
+                       "recursive table must be referenced only once, and neither in a subquery "
+                       "nor on the nullable side of an outer join",
+                       table.name);
+    }
+    BoundFrom from{.aliases = {{"", alias}}};
+    for (ScopeColumn column : recursive->columns) {
+      column.table_alias = alias;
+      from.columns.Add(std::move(column));
+    }
+    return from;
+  }
+
+  // The definition sees the names that were visible where it was written.
+  CommonTables* const current_tables = std::exchange(binding_.common_tables, &tables);
+  const size_t visible_count =
+      std::exchange(tables.visible_count, index + (tables.with.is_recursive ? 1 : 0));
+  Scope boundary{.parent = tables.outer};
+  const size_t volatile_call_count = state_.volatile_call_count;
+  ++derived_depth_;
+  ++binding_.expansion_depth;
+  TL_ASSIGN_OR_RETURN(BoundQueryPointer query, tables.with.is_recursive
+                                                   ? set_operations_.BindRecursion(table, &boundary)
+                                                   : queries_.BindQuery(*table.query, &boundary));
+  --binding_.expansion_depth;
+  --derived_depth_;
+  // Each reference evaluates the table again.
+  if (state_.volatile_call_count != volatile_call_count &&
+      !tables.used_volatile_tables.insert(index).second) {
+    return MakeUnsupportedError(
+        "several references to a common table with RAND(), UUID() or another volatile function");
+  }
+  tables.visible_count = visible_count;
+  binding_.common_tables = current_tables;
+  for (Scope* inner = outer; inner != nullptr && inner != tables.outer; inner = inner->parent) {
+    AddAll(boundary.outer_slots, &inner->outer_slots);
+  }
+  return BindDerived(std::move(query), alias, table.columns, is_nullable);
+}
+
+StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::string& alias,
+                                         bool is_nullable) {
+  TL_RETURN_IF_ERROR(state_.ChargeWork(view.query.size() / 64));
+  TL_ASSIGN_OR_RETURN(const sql::QueryPointer definition, sql::ParseQuery(view.query));
+  CommonTables* const tables = std::exchange(binding_.common_tables, nullptr);
+  const std::string_view database = std::exchange(database_, view.default_database);
+  ++view_depth_;
+  ++binding_.expansion_depth;
+  StatusOr<BoundQueryPointer> query = BindDerivedQuery(*definition, nullptr);
+  --binding_.expansion_depth;
+  --view_depth_;
+  database_ = database;
+  binding_.common_tables = tables;
+  if (HasErrorCode(query.status(), errors::kUnknownTable) ||
+      HasErrorCode(query.status(), errors::kUnknownColumn)) {
+    return MakeError(errors::kInvalidView,
+                     "View '{}.{}' references invalid table(s) or column(s): {}", view.database,
+                     view.name, GetMessage(query.status()));
+  }
+  TL_RETURN_IF_ERROR(query.status());
+  TL_ASSIGN_OR_RETURN(BoundFrom from,
+                      BindDerived(*std::move(query), alias, view.column_names, is_nullable));
+  for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
+  for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
+  from.aliases[0].database = view.database;
+  return from;
+}
+
+StatusOr<BoundQueryPointer> FromBinder::BindDerivedQuery(const sql::Query& query, Scope* outer) {
+  ++derived_depth_;
+  StatusOr<BoundQueryPointer> bound = queries_.BindQuery(query, outer);
+  --derived_depth_;
+  return bound;
+}
+
+StatusOr<BoundFrom> FromBinder::BindDerived(BoundQueryPointer query, const std::string& alias,
+                                            const std::vector<std::string>& names,
+                                            bool is_nullable) {
+  if (!names.empty() && names.size() != query->outputs.size()) {
+    return MakeError(errors::kColumnListMismatch,
+                     "In definition of view, derived table or common table expression, SELECT list "
+                     "and column names list have different column counts");
+  }
+  const bool is_merged = CanMerge(*query, is_nullable);
+  BoundFrom from{.aliases = {{"", alias}}};
+  for (size_t i = 0; i < query->outputs.size(); ++i) {
+    const Output& output = query->outputs[i];
+    const std::string& name = names.empty() ? output.column.name : names[i];
+    if (std::ranges::any_of(from.columns.qualified, [&](const ScopeColumn& column) {
+          return catalog::AreNamesEqual(column.name, name);
+        })) {
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", name);
+    }
+    // A stored predicate is an integer, also in JSON.
+    DataType type = output.column.type;
+    if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
+    Expression value = is_merged ? output.value
+                                 : expression::MakeColumn(output.slot, std::move(type),
+                                                          state_.slots.GetName(output.slot));
+    from.columns.Add(
+        {"", alias, name, std::move(value), output.column.table, output.column.position});
+  }
+  if (is_merged) {
+    from.group = std::move(query->from);
+  } else {
+    from.group.sources.push_back(MakeDerivedSource(std::move(query)));
+    from.group.sources[0]->alias = alias;
+  }
+  return from;
+}
+
+StatusOr<BoundFrom> FromBinder::BindJoin(const sql::TableReference& join, Scope* outer,
+                                         bool is_nullable) {
+  const bool is_left = join.join_kind == sql::JoinKind::kLeft;
+  const bool is_right = join.join_kind == sql::JoinKind::kRight;
+  TL_ASSIGN_OR_RETURN(BoundFrom left, BindFrom(*join.left, outer, is_nullable || is_right));
+  TL_ASSIGN_OR_RETURN(BoundFrom right, BindFrom(*join.right, outer, is_nullable || is_left));
+  TL_RETURN_IF_ERROR(MergeAliases(left, right));
+  BoundFrom& preserved = is_right ? right : left;
+  BoundFrom& other = is_right ? left : right;
+  if (is_left || is_right) other.columns.MakeNullable();
+
+  Scope scope{.parent = outer, .clause = {"on clause"}};
+  ExpressionList conditions;
+  const bool merges_columns = join.is_natural || !join.columns.empty();
+  if (merges_columns) {
+    TL_ASSIGN_OR_RETURN(
+        conditions,
+        MergeColumns(join.is_natural ? FindCommonNames(left.columns, right.columns) : join.columns,
+                     preserved.columns, other.columns));
+  }
+  scope.columns = std::move(merges_columns ? preserved.columns : left.columns);
+  scope.columns.Append(std::move(merges_columns ? other.columns : right.columns));
+  if (join.condition != nullptr) {
+    TL_ASSIGN_OR_RETURN(const Expression condition,
+                        expressions_.BindCondition(*join.condition, scope));
+    conditions = expression::SplitConjunction(condition);
+  }
+  if (join.is_straight) {
+    for (const SourcePointer& source : right.group.sources) {
+      AddAll(left.group.GetSlots(), &source->earlier_slots);
+    }
+  }
+  other.group.Append({.conditions = std::move(conditions)});
+  if (is_left || is_right) {
+    auto source = std::make_shared<Source>();
+    source->kind = Source::Kind::kOuterJoin;
+    source->slots = other.group.GetSlots();
+    source->group = std::move(other.group);
+    other.group = {.sources = {std::move(source)}};
+  }
+  preserved.group.Append(std::move(other.group));
+  return BoundFrom{std::move(preserved.group), std::move(scope.columns), std::move(left.aliases)};
+}
+
+}  // namespace twinleaf::planner

@@ -1,0 +1,128 @@
+#ifndef TWINLEAF_PLANNER_PLAN_CONTEXT_H_
+#define TWINLEAF_PLANNER_PLAN_CONTEXT_H_
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "catalog/catalog.h"
+#include "plan/statement.h"
+#include "plan/table_statistics.h"
+#include "sql/ast.h"
+#include "types/data_type.h"
+#include "types/parameter_type.h"
+#include "types/value.h"
+
+// The inputs and the result of planning a statement.
+namespace twinleaf::planner {
+
+// The session's variables. A plan that reads one is not cacheable.
+class VariableSource {
+ public:
+  virtual ~VariableSource() = default;
+
+  virtual StatusOr<Value> GetSystemVariable(sql::VariableScope scope,
+                                            std::string_view name) const = 0;
+  virtual Value GetUserVariable(std::string_view name) const = 0;
+  virtual Collation GetUserVariableCollation(std::string_view name) const = 0;
+};
+
+// Keeps binding errors from revealing the tables and columns that a user may not know of.
+class TableVisibility {
+ public:
+  virtual ~TableVisibility() = default;
+
+  virtual Status CheckVisible(const sql::TableName& name) const = 0;
+};
+
+// What the estimates of a plan are based on.
+class StatisticsSource {
+ public:
+  virtual ~StatisticsSource() = default;
+
+  // Returns null if this version of `table` has not been sampled. Never waits.
+  virtual plan::StatisticsPointer FindStatistics(const catalog::Table& table) const = 0;
+  // For conditions with NOW().
+  virtual WallTime GetWallTime() const = 0;
+};
+
+struct EstimateInputs;
+
+// The session settings that a plan depends on.
+struct PlanSettings {
+  Collation connection_collation = kDefaultCollation;  // Of string literals and parameters.
+  bool only_full_group_by = true;
+  // Whether omitting a NOT NULL column without a default is error 1364.
+  bool is_strict = true;
+};
+
+// Returns the definition of a generated table, or null. `name` is as the user wrote it.
+using VirtualTableFinder = catalog::TablePointer (*)(std::string_view database,
+                                                     std::string_view name);
+
+// What PlanContext::parameters holds for a prepared statement.
+enum class ParameterStage : uint8_t {
+  kAsSent,
+  kUntyped,    // Nothing. The plan describes the statement, and derives the types of its markers.
+  kConverted,  // The result of ConvertParameters().
+};
+
+// The limit on the steps that views, common tables and subqueries expand a statement to.
+inline constexpr size_t kMaxPlanningWork = 500'000;
+
+struct PlanContext {
+  const catalog::Catalog* catalog = nullptr;
+  std::string_view database;  // Empty if none is selected.
+  PlanSettings settings;
+  // One for each parameter. The plan is valid for all values of their types (GetParameterType).
+  RowView parameters;
+  ParameterStage parameter_stage = ParameterStage::kAsSent;
+  ParameterTypes parameter_types = {};              // From the plan of ParameterStage::kUntyped.
+  uint32_t partition_count = 1;                     // For costs and EXPLAIN.
+  const VariableSource* variables = nullptr;        // Optional.
+  VirtualTableFinder find_virtual_table = nullptr;  // Optional.
+  const TableVisibility* visibility = nullptr;      // Optional.
+  const StatisticsSource* statistics = nullptr;     // Optional.
+  TimeZone time_zone = {};                          // For estimates.
+  bool locks_all_reads = false;                     // As in a SERIALIZABLE transaction.
+  size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
+};
+
+struct ResultColumn {
+  std::string name;
+  DataType type;  // The values of a DECIMAL can be text, if they have fewer digits than its scale.
+  // The rest is set only for a plain column reference.
+  std::string table_alias;
+  catalog::TablePointer table;  // Null for a column of a derived table.
+  uint32_t position = 0;        // In `table`.
+};
+
+enum class TableOperation : uint8_t { kSelect, kInsert, kUpdate, kDelete };
+
+// A table or view that the user needs a privilege for. A view stands for the tables under it.
+struct TableUse {
+  bool operator==(const TableUse&) const = default;
+
+  std::string database;
+  std::string name;
+  TableOperation operation = TableOperation::kSelect;
+};
+
+struct StatementPlan {
+  plan::Statement statement;
+  std::vector<ResultColumn> columns;           // Of a plan::Query.
+  std::vector<TableUse> table_uses;            // Without virtual tables and what is under views.
+  std::vector<TableUse> indirect_table_uses;   // The tables and views under views.
+  std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
+  // Null unless other statistics or parameter values could call for another plan.
+  std::shared_ptr<const EstimateInputs> estimate_inputs;
+  bool is_cacheable = true;
+  bool has_locking_read = false;
+};
+
+}  // namespace twinleaf::planner
+
+#endif  // TWINLEAF_PLANNER_PLAN_CONTEXT_H_

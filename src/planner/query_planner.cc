@@ -1,0 +1,310 @@
+#include "planner/query_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "planner/eager_aggregation.h"
+#include "planner/expression_planner.h"
+#include "planner/input_requirements.h"
+#include "planner/join_planner.h"
+#include "planner/lock_planner.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using plan::Computation;
+
+constexpr double kGroupSize = 10;
+
+// Each MIN or MAX that is read from an end of an index takes a call.
+constexpr size_t kMaxExtremumCount = 4;
+
+// Returns `value` with the volatile expressions of `computed` replaced by their slots, so that an
+// alias of RAND() has one value in all clauses.
+StatusOr<Expression> ReuseVolatileValues(const Expression& value,
+                                         const std::vector<Computation>& computed) {
+  if (!value->HasAny(expression::kVolatile)) return value;
+  return expression::Rewrite(value, [&](const Expression& node) {
+    const auto found = std::ranges::find(computed, node, &Computation::value);
+    return found == computed.end() ? nullptr : expression::MakeColumn(found->slot, node->type());
+  });
+}
+
+void ListArguments(expression::AggregateCall& call, std::vector<Expression*>* values) {
+  for (Expression& argument : call.arguments) values->push_back(&argument);
+  for (auto& key : call.order_by) values->push_back(&key.expression);
+}
+
+}  // namespace
+
+Stream QueryPlanner::PlanQuery(const BoundQuery& query, const QueryRequest& request) {
+  if (!state_.TryChargeWork(1 + query.outputs.size() / 16)) return Stream::MakeSingleRow();
+  JoinGroup group = query.from;
+  group.Append({.conditions = request.conjuncts});
+  Stream stream = PlanInput(query, group, request);
+  stream.row_goal.reset();
+  stream.has_lost_row_goal = false;
+  ApplyPrecondition(group, state_.slots, stream);
+  std::vector<Computation> computed;
+  if (query.is_grouped) {
+    plan::Aggregate aggregate{.keys = ComputeSlots(query.group_keys, computed, stream),
+                              .aggregates = query.aggregates,
+                              .has_default_row = query.group_keys.empty()};
+    ApplyAggregate(std::move(aggregate), stream);
+  }
+  if (query.having != nullptr) {
+    if (query.having->HasAny(expression::kVolatile)) {
+      ComputeOutputs(query, /*only_volatile=*/true, computed, stream);
+    }
+    stream.residual =
+        expression::SplitConjunction(state_.Unwrap(ReuseVolatileValues(query.having, computed)));
+    expressions_.ApplyResidual(stream);
+  }
+  for (const BoundWindow& window : query.windows) ApplyWindow(window, computed, stream);
+  if (query.is_distinct) {
+    ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
+    SlotSet keys;
+    for (const Output& output : query.outputs) keys.insert(output.slot);
+    const plan::Aggregate distinct{.keys = {keys.begin(), keys.end()}};
+    if (query.limit && query.order.empty() && !stream.IsPartitionedBy(distinct.keys)) {
+      stream.Push(distinct);
+      stream.Push(plan::Limit{.limit = *query.limit, .is_partial = true});
+    }
+    ApplyAggregate(distinct, stream);
+  }
+  ApplyOrderAndLimit(ComputeSortKeys(query.order, computed, stream), query.limit, stream,
+                     query.has_partial_limit);
+  if (query.limit)
+    stream.row_count = std::min(stream.row_count, state_.estimator.EstimateLimit(*query.limit));
+  if (!query.is_distinct) ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
+  return stream;
+}
+
+Stream QueryPlanner::PlanInput(const BoundQuery& query, JoinGroup group,
+                               const QueryRequest& request) {
+  if (const auto inner = request.run_count ? std::nullopt : PushLimitIntoDerived(query, group)) {
+    Stream stream = PlanQuery(*inner, {});
+    stream.is_ordered = false;
+    return stream;
+  }
+  const OrderRequest order = GetOrderRequest(query, state_.estimator);
+  if (!request.run_count) subquery_rewriter_.RewriteConditions(group, order);
+
+  const auto extrema =
+      query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
+  if (extrema.size() == 1) return PlanExtremum(query, group, extrema[0], request);
+  const auto has_index = [&](plan::SortKey key) {
+    const Source& table = *group.sources[0];
+    return table.kind == Source::Kind::kTable && !table.lock &&
+           ChooseAccessPath(table, group.conditions, {{key}, MakeSingleRowLimit(), 1}).is_ordered;
+  };
+  if (!extrema.empty() && extrema.size() <= kMaxExtremumCount && group.sources.size() == 1 &&
+      !HasSubqueryCondition(group) && !query.is_volatile && !request.run_count &&
+      std::ranges::all_of(extrema, has_index)) {
+    Stream stream{.produced_slots = group.GetSlots()};
+    plan::Append ends;
+    for (const plan::SortKey key : extrema) {
+      Stream end = PlanExtremum(query, group, key, request);
+      end.Close();
+      stream.cost += end.cost;
+      ends.inputs.push_back(std::move(end.node));
+    }
+    stream.node = MakeNode(std::move(ends));
+    return stream;
+  }
+
+  Stream stream = PlanFilteredGroup(query, group, order, request);
+  ApplyLooseScan(query, stream);
+  if (stream.is_ordered && !order.keys.empty()) ApplyGroupLimit(query, stream);
+  return stream;
+}
+
+Stream QueryPlanner::PlanExtremum(const BoundQuery& query, JoinGroup group, plan::SortKey order,
+                                  const QueryRequest& request) {
+  const Expression column =
+      expression::MakeColumn(order.slot, state_.slots.GetType(order.slot).WithNullable(true),
+                             state_.slots.GetName(order.slot));
+  const Expression is_null = state_.Unwrap(expression::MakeCall("is_null", {column}));
+  const Expression has_value = state_.Unwrap(expression::MakeCall("not", {is_null}));
+  // A scan can then seek past the NULL entries.
+  const bool skips_nulls = !order.is_descending && state_.slots.GetType(order.slot).nullable &&
+                           group.GetSlots().contains(order.slot) &&
+                           std::ranges::none_of(query.outputs, [&](const Output& output) {
+                             return ReadsAny(output.value, group.GetSlots());
+                           });
+  if (skips_nulls) group.conditions.push_back(has_value);
+  Stream stream = PlanFilteredGroup(query, group, {{order}, MakeSingleRowLimit(), 1}, request);
+  if (stream.is_ordered) {
+    if (!skips_nulls) expressions_.ApplyFilter({has_value}, stream);
+    stream.Push(plan::Limit{.limit = MakeSingleRowLimit()});
+  }
+  return stream;
+}
+
+Stream QueryPlanner::PlanFilteredGroup(const BoundQuery& query, const JoinGroup& group,
+                                       const OrderRequest& order, const QueryRequest& request) {
+  Stream stream = joins_.PlanGroup(group, order, request);
+  if (!request.run_count) stream = locks_.ReduceLocks(query, group, order, std::move(stream));
+  if (!stream.residual.empty()) ApplyPagination(state_.slots, stream);
+  expressions_.ApplyResidual(stream);
+  return stream;
+}
+
+plan::Slots QueryPlanner::ComputeSlots(const ExpressionList& values,
+                                       std::vector<Computation>& computed, Stream& stream) {
+  plan::Slots slots;
+  std::vector<Computation> added;
+  for (const Expression& value : values) {
+    const auto found = std::ranges::find_if(
+        computed, [&](const Computation& other) { return IsSameValue(other.value, value); });
+    if (IsColumn(value) || found != computed.end()) {
+      slots.push_back(IsColumn(value) ? value->index() : found->slot);
+      continue;
+    }
+    slots.push_back(state_.slots.Add(value->type(), fmt::format("key{}", computed.size() + 1)));
+    added.push_back({slots.back(), state_.Unwrap(ReuseVolatileValues(value, computed))});
+    computed.push_back({slots.back(), value});
+  }
+  ApplyProjection(std::move(added), stream);
+  return slots;
+}
+
+std::vector<plan::SortKey> QueryPlanner::ComputeSortKeys(const std::vector<OrderKey>& keys,
+                                                         std::vector<Computation>& computed,
+                                                         Stream& stream) {
+  ExpressionList values;
+  values.reserve(keys.size());
+  for (const OrderKey& key : keys) values.push_back(key.value);
+  std::vector<plan::SortKey> sort_keys;
+  for (const Slot slot : ComputeSlots(values, computed, stream)) {
+    sort_keys.push_back({slot, keys[sort_keys.size()].is_descending});
+  }
+  return sort_keys;
+}
+
+void QueryPlanner::ComputeOutputs(const BoundQuery& query, bool only_volatile,
+                                  std::vector<Computation>& computed, Stream& stream) {
+  std::vector<Computation> added;
+  const size_t earlier_count = computed.size();
+  for (const Output& output : query.outputs) {
+    const Expression& value = output.value;
+    if ((IsColumn(value) && value->index() == output.slot) ||
+        (only_volatile && !value->HasAny(expression::kVolatile))) {
+      continue;
+    }
+    const auto earlier_end = computed.begin() + earlier_count;
+    const auto found = std::find_if(computed.begin(), earlier_end, [&](const Computation& other) {
+      return IsSameValue(other.value, value);
+    });
+    if (found == earlier_end) {
+      added.push_back({output.slot, value});
+      computed.push_back(added.back());
+    } else if (found->slot != output.slot) {
+      added.push_back({output.slot, state_.slots.MakeReference(found->slot)});
+    }
+  }
+  ApplyProjection(std::move(added), stream);
+}
+
+void QueryPlanner::ApplyProjection(std::vector<Computation> computations, Stream& stream) {
+  if (computations.empty()) return;
+  std::vector<Expression*> values;
+  for (Computation& computation : computations) {
+    values.push_back(&computation.value);
+    stream.produced_slots.insert(computation.slot);
+  }
+  expressions_.Lower(values, stream);
+  stream.Push(plan::Project{.computations = std::move(computations)});
+}
+
+void QueryPlanner::ApplyAggregate(plan::Aggregate aggregate, Stream& stream) {
+  std::vector<expression::AggregateCall> calls;
+  calls.reserve(aggregate.aggregates.size());
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    calls.push_back(output.function->call());
+  }
+  std::vector<Expression*> arguments;
+  for (expression::AggregateCall& call : calls) ListArguments(call, &arguments);
+  expressions_.Lower(arguments, stream);
+  for (size_t i = 0; i < calls.size(); ++i) {
+    StatusOr<expression::AggregatePtr> function = expression::MakeAggregate(std::move(calls[i]));
+    state_.status.Update(function.status());
+    if (function.ok()) aggregate.aggregates[i].function = *std::move(function);
+  }
+  if (aggregate.has_default_row ? stream.IsSplit() : !stream.IsPartitionedBy(aggregate.keys)) {
+    plan::Aggregate partial = aggregate;
+    partial.phase = plan::Aggregate::Phase::kPartial;
+    partial.has_default_row = false;
+    if (plan::NodePointer input = state_.volatile_call_count == 0
+                                      ? AggregateBeforeJoins(stream.node, aggregate)
+                                      : nullptr) {
+      stream.node = std::move(input);
+      partial.phase = plan::Aggregate::Phase::kAfterJoin;
+    }
+    stream.EndPartition();
+    stream.Push(std::move(partial));
+    stream.Gather();
+    aggregate.phase = plan::Aggregate::Phase::kFinal;
+  } else if (!stream.is_open && state_.volatile_call_count == 0) {
+    if (plan::NodePointer input = AggregateBeforeJoins(stream.node, aggregate)) {
+      stream.node = std::move(input);
+      aggregate.phase = plan::Aggregate::Phase::kFinal;
+    }
+  }
+  if (aggregate.has_default_row) {
+    // The columns of the default row are NULL, whatever its partition.
+    for (ExpressionList& values : stream.partition_key) {
+      std::erase_if(
+          values, [&](const Expression& value) { return ReadsAny(value, stream.produced_slots); });
+    }
+  }
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    stream.produced_slots.insert(output.slot);
+  }
+  stream.row_count = aggregate.keys.empty() ? 1 : std::max(1.0, stream.row_count / kGroupSize);
+  stream.is_ordered &= aggregate.aggregates.empty();
+  stream.Push(std::move(aggregate));
+}
+
+void QueryPlanner::ApplyWindow(const BoundWindow& window, std::vector<Computation>& computed,
+                               Stream& stream) {
+  plan::Window node{.partition_keys = ComputeSlots(window.partition_keys, computed, stream),
+                    .order_keys = ComputeSortKeys(window.order_keys, computed, stream),
+                    .functions = window.functions};
+  std::vector<expression::AggregateCall> calls(node.functions.size());
+  std::vector<Expression*> arguments;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    plan::WindowFunction& function = node.functions[i];
+    if (function.aggregate) calls[i] = function.aggregate->call();
+    ListArguments(calls[i], &arguments);
+    for (Expression& argument : function.arguments) arguments.push_back(&argument);
+    arguments.push_back(&function.start.value);
+    arguments.push_back(&function.end.value);
+  }
+  std::vector<plan::SortKey> keys;
+  for (const Slot slot : node.partition_keys) keys.push_back({slot});
+  keys.insert(keys.end(), node.order_keys.begin(), node.order_keys.end());
+  stream.is_ordered = false;
+  // The leaves sort in any case. A sort that ends on the aggregator closes the stream.
+  const bool may_need_aggregator = std::ranges::any_of(arguments, [](const Expression* value) {
+    return *value && (*value)->HasAny(expression::kUsesSubqueries | expression::kNeedsSession);
+  });
+  if (stream.IsPartitionedBy(node.partition_keys) && !may_need_aggregator) {
+    if (!keys.empty()) stream.Push(plan::Sort{.keys = std::move(keys)});
+  } else {
+    ApplyOrderAndLimit(keys, std::nullopt, stream);
+    stream.Close();
+  }
+  expressions_.Lower(arguments, stream);
+  for (size_t i = 0; i < calls.size(); ++i) {
+    plan::WindowFunction& function = node.functions[i];
+    stream.produced_slots.insert(function.slot);
+    if (!function.aggregate) continue;
+    StatusOr<expression::AggregatePtr> lowered = expression::MakeAggregate(std::move(calls[i]));
+    state_.status.Update(lowered.status());
+    if (lowered.ok()) function.aggregate = *std::move(lowered);
+  }
+  stream.Push(std::move(node));
+}
+
+}  // namespace twinleaf::planner

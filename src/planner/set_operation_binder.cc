@@ -1,0 +1,233 @@
+#include "planner/set_operation_binder.h"
+
+#include <utility>
+
+#include "base/errors.h"
+#include "planner/query_binder.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using expression::MakeCall;
+using expression::MakeConstant;
+
+// Returns `query` as a branch that writes its outputs to `slots`, converted to their types.
+StatusOr<Branch> MakeBranch(BoundQueryPointer query, const SlotSet& slots, SlotTable& slot_table) {
+  if (query->outputs.size() != slots.size()) {
+    return MakeError(errors::kColumnCountMismatch,
+                     "The used SELECT statements have a different number of columns");
+  }
+  if (!query->limit) query->order.clear();
+  Branch branch{.query = std::move(query)};
+  for (const Slot slot : slots) {
+    Output& output = branch.query->outputs[branch.computations.size()];
+    // In a text column, COALESCE(3, 0.5) gives '3', not '3.0'.
+    if (slot_table.GetType(slot).IsString() && output.column.type.id == TypeId::kDecimal &&
+        !IsColumn(output.value) && !branch.query->is_distinct && branch.query->order.empty()) {
+      TL_ASSIGN_OR_RETURN(output.value, MakeCall("unpadded_text", {output.value}));
+      output.column.type = output.value->type();
+      output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
+    }
+    const Expression value =
+        expression::MakeColumn(output.slot, output.column.type, slot_table.GetName(output.slot));
+    DataType type = slot_table.GetType(slot);
+    // A conversion to text, or to another character set, must not truncate the value.
+    if (type.IsString() && type.WithNullable(true) != value->type().WithNullable(true)) {
+      type = DataType::Varchar(kLongTextLength, type.collation);
+    }
+    branch.computations.push_back({slot, ConvertTo(value, type)});
+  }
+  return branch;
+}
+
+// A recursive step stores its outputs in columns whose types are those of the first block, so a
+// value that does not fit is an error if `is_strict`.
+StatusOr<Branch> MakeStep(BoundQueryPointer query, const SlotSet& slots, SlotTable& slot_table,
+                          bool is_strict) {
+  TL_ASSIGN_OR_RETURN(Branch step, MakeBranch(std::move(query), slots, slot_table));
+  for (size_t i = 0; i < slots.size(); ++i) {
+    const Slot slot = *slots.nth(i);
+    const Output& output = step.query->outputs[i];
+    const DataType& type = slot_table.GetType(slot);
+    if (output.column.type.WithNullable(type.nullable) == type) continue;
+    TL_ASSIGN_OR_RETURN(
+        Expression value,
+        MakeCall("assign_to_column", {expression::MakeColumn(output.slot, output.column.type,
+                                                             slot_table.GetName(output.slot)),
+                                      MakeConstant(Value::Null(), type),
+                                      MakeConstant(Value::String(slot_table.GetName(slot))),
+                                      MakeConstant(Value::Int(is_strict ? 1 : 0))}));
+    step.computations[i] = {slot, std::move(value)};
+  }
+  return step;
+}
+
+}  // namespace
+
+StatusOr<BoundFrom> SetOperationBinder::BindSetOperation(const sql::SetOperation& operation,
+                                                         Scope* outer) {
+  std::vector<BoundQueryPointer> operands;
+  for (const sql::QueryPointer& operand : operation.operands) {
+    TL_ASSIGN_OR_RETURN(operands.emplace_back(), queries_.BindQuery(*operand, outer));
+  }
+  TL_ASSIGN_OR_RETURN(BoundFrom from, BindAppend(operands));
+  if (operation.kind != sql::SetOperation::Kind::kUnion) {
+    TL_RETURN_IF_ERROR(MatchOperands(operation, from));
+  }
+  return from;
+}
+
+StatusOr<BoundFrom> SetOperationBinder::BindAppend(const std::vector<BoundQueryPointer>& operands) {
+  auto source = std::make_shared<Source>();
+  source->kind = Source::Kind::kAppend;
+  BoundFrom from{.group = {.sources = {source}}};
+  for (size_t i = 0; i < operands[0]->outputs.size(); ++i) {
+    const ResultColumn& first = operands[0]->outputs[i].column;
+    DataType type = first.type;
+    Expression strongest = operands[0]->outputs[i].value;  // Its collation prevails.
+    for (const BoundQueryPointer& operand : operands) {
+      // The only anchor of a recursion keeps its type, even an ENUM.
+      if (operands.size() == 1 || i >= operand->outputs.size()) continue;
+      const Output& output = operand->outputs[i];
+      type = MergeTypes(type, output.column.type)
+                 .WithNullable(type.nullable || output.column.type.nullable);
+      if (output.value->type().IsString() &&
+          (!strongest->type().IsString() ||
+           output.value->coercibility() < strongest->coercibility())) {
+        strongest = output.value;
+      }
+    }
+    if (type.IsString() && !type.IsBinaryString() && strongest->type().IsString()) {
+      type.collation = strongest->type().collation;
+    }
+    const Slot slot = state_.slots.Add(std::move(type), first.name);
+    source->slots.insert(slot);
+    from.columns.Add({.name = first.name, .value = state_.slots.MakeReference(slot)});
+  }
+  for (const BoundQueryPointer& operand : operands) {
+    TL_ASSIGN_OR_RETURN(source->branches.emplace_back(),
+                        MakeBranch(operand, source->slots, state_.slots));
+  }
+  return from;
+}
+
+// Turns the appended operands in `from` into their intersection or difference. Each row is tagged
+// with its operand, and equal rows are grouped. For ALL, the copies of a row within an operand are
+// numbered first, which makes them distinct.
+Status SetOperationBinder::MatchOperands(const sql::SetOperation& operation, BoundFrom& from) {
+  const bool is_except = operation.kind == sql::SetOperation::Kind::kExcept;
+  SlotTable& slots = state_.slots;
+  Source& append = *from.group.sources[0];
+  const ExpressionList columns = slots.MakeReferences(append.slots);
+  const Slot tag = slots.Add(DataType::BigInt(), "operand");
+  append.slots.insert(tag);
+  for (size_t i = 0; i < append.branches.size(); ++i) {
+    const int64_t number = is_except && i > 0 ? 1 : static_cast<int64_t>(i);
+    append.branches[i].computations.push_back({tag, MakeConstant(Value::Int(number))});
+  }
+  const auto select_columns = [](const ExpressionList& values, BoundQuery& query) {
+    for (const Expression& value : values) query.outputs.push_back({value, value->index(), {}});
+  };
+
+  auto grouped = std::make_shared<BoundQuery>();
+  grouped->is_grouped = true;
+  grouped->group_keys = columns;
+  grouped->from = from.group;
+  if (operation.is_all) {
+    const Slot copy = slots.Add(DataType::BigInt(/*is_unsigned=*/true), "copy");
+    auto numbered = std::make_shared<BoundQuery>();
+    numbered->from = from.group;
+    numbered->windows.push_back(
+        {.partition_keys = slots.MakeReferences(append.slots),
+         .functions = {{.slot = copy, .kind = plan::WindowFunction::Kind::kRowNumber}}});
+    select_columns(slots.MakeReferences(append.slots), *numbered);
+    select_columns({slots.MakeReference(copy)}, *numbered);
+    grouped->from = {.sources = {MakeDerivedSource(std::move(numbered))}};
+    grouped->group_keys.push_back(slots.MakeReference(copy));
+  }
+  TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
+                      expression::MakeAggregate({.name = is_except ? "max" : "count",
+                                                 .arguments = {slots.MakeReference(tag)},
+                                                 .distinct = !is_except}));
+  const Slot result = slots.Add(function->type(), expression::FormatAggregate(*function));
+  grouped->aggregates.push_back({result, std::move(function)});
+  const auto expected = static_cast<int64_t>(is_except ? 0 : append.branches.size());
+  TL_ASSIGN_OR_RETURN(grouped->having, MakeCall("=", {slots.MakeReference(result),
+                                                      MakeConstant(Value::Int(expected))}));
+  select_columns(columns, *grouped);
+  from.group = {.sources = {MakeDerivedSource(std::move(grouped))}};
+  return OkStatus();
+}
+
+StatusOr<BoundQueryPointer> SetOperationBinder::BindRecursion(const sql::CommonTable& table,
+                                                              Scope* outer) {
+  const sql::Query& query = *table.query;
+  RecursiveTable recursive{.definition = &table, .depth = binding_.depth + 1};
+  binding_.recursive_tables.push_back(&recursive);
+  const auto* operation = std::get_if<sql::SetOperation>(&query.body);
+  if (operation == nullptr || operation->kind != sql::SetOperation::Kind::kUnion) {
+    TL_ASSIGN_OR_RETURN(BoundQueryPointer bound, queries_.BindQuery(query, outer));
+    binding_.recursive_tables.pop_back();
+    return bound;
+  }
+
+  // The first operand gives the types of the previous row.
+  const CommonTables common_tables(binding_, query.with, outer);
+  std::vector<BoundQueryPointer> anchors(1);
+  TL_ASSIGN_OR_RETURN(anchors[0], queries_.BindQuery(*operation->operands[0], outer));
+  plan::Slots previous_slots;
+  for (Output& output : anchors[0]->outputs) {
+    const size_t i = previous_slots.size();
+    const std::string& name = i < table.columns.size() ? table.columns[i] : output.column.name;
+    if (output.column.type.id == TypeId::kNull) {
+      output.column.type = DataType::Varchar(0, Collation::kBinary);
+    }
+    output.column.type.nullable = true;
+    previous_slots.push_back(state_.slots.Add(output.column.type, table.name + "." + name));
+    recursive.columns.push_back(
+        {.name = name, .value = state_.slots.MakeReference(previous_slots.back())});
+  }
+  std::vector<BoundQueryPointer> steps;
+  for (size_t i = 1; i < operation->operands.size(); ++i) {
+    recursive.reference_count = 0;
+    TL_ASSIGN_OR_RETURN(BoundQueryPointer operand,
+                        queries_.BindQuery(*operation->operands[i], outer));
+    if (recursive.reference_count > 0 && (operand->is_grouped || !operand->windows.empty() ||
+                                          operand->is_distinct || operand->limit)) {
+      return MakeError(errors::kAggregateInRecursion,
+                       "Recursive Common Table Expression '{}' can contain no aggregation, window "
+                       "function, DISTINCT or LIMIT in a recursive query block",
+                       table.name);
+    }
+    (recursive.reference_count > 0 ? steps : anchors).push_back(std::move(operand));
+  }
+  binding_.recursive_tables.pop_back();
+
+  TL_ASSIGN_OR_RETURN(BoundFrom from, BindAppend(anchors));
+  auto bound = std::make_shared<BoundQuery>();
+  bound->is_distinct = steps.empty() && !operation->is_all;
+  if (!steps.empty()) {
+    if (!query.order_by.empty()) return MakeUnsupportedError("ORDER BY over a recursive UNION");
+    Source& source = *from.group.sources[0];
+    for (size_t i = 0; i < previous_slots.size(); ++i) {
+      const DataType& type = state_.slots.GetType(*source.slots.nth(i));
+      if (!HaveSameKeyEncoding(type, state_.slots.GetType(previous_slots[i]))) {
+        return MakeUnsupportedError("non-recursive blocks of different types in a recursive UNION");
+      }
+    }
+    source.kind = Source::Kind::kRecursion;
+    source.is_distinct = !operation->is_all;
+    source.previous_slots = std::move(previous_slots);
+    for (BoundQueryPointer& step : steps) {
+      TL_ASSIGN_OR_RETURN(
+          source.steps.emplace_back(),
+          MakeStep(std::move(step), source.slots, state_.slots, context_.settings.is_strict));
+    }
+  }
+  Scope scope{.parent = outer, .query = bound.get()};
+  queries_.SelectAll(std::move(from), scope);
+  TL_RETURN_IF_ERROR(queries_.BindOrderAndLimit(query.order_by, query.limit, scope));
+  return bound;
+}
+
+}  // namespace twinleaf::planner

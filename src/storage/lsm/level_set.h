@@ -1,0 +1,34 @@
+#ifndef TWINLEAF_STORAGE_LSM_LEVEL_SET_H_
+#define TWINLEAF_STORAGE_LSM_LEVEL_SET_H_
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "storage/lsm/table_run.h"
+
+namespace twinleaf::storage {
+
+inline constexpr size_t kLastLevel = 6;
+
+// The tables of a store. Level 0 has any number of runs, which may overlap. Each other level is one
+// run, which may be empty.
+struct LevelSet {
+  std::span<const TableRun> GetLevel0() const {
+    return std::span(runs).first(runs.size() - kLastLevel);
+  }
+  // `level` is positive.
+  size_t GetRunIndex(size_t level) const { return GetLevel0().size() + level - 1; }
+  const TableRun& GetLevel(size_t level) const { return runs[GetRunIndex(level)]; }
+
+  FilterUse GetFilterUse(const TableRun& run) const {
+    return &run == &runs.back() ? FilterUse::kOptional : FilterUse::kRequired;
+  }
+
+  // An entry hides those of its key in all later runs.
+  std::vector<TableRun> runs{kLastLevel};
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_LSM_LEVEL_SET_H_

@@ -1,0 +1,1 @@
+twinleaf_add_test(bench twinleaf_bench)
