@@ -9,4 +9,7 @@
 **Fix.** `EIO` from a table file counts as damage, like a wrong checksum, also where RocksDB's iterator discards the
 error.
 
-**Test.** `TableFileTest.UnreadableSectorCountsAsDamage`.
+A review of this fix noted that a passing `EIO` at a start would then set only copies aside. A start that meets `EIO`
+therefore still exits, and changes no copy.
+
+**Test.** `TableFileTest.UnreadableSectorCountsAsDamage` and `RocksDbRowStoreTest.StartOnAnUnreadableDiskGivesUpNoCopy`.

@@ -317,7 +317,13 @@ StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
     StatusOr<std::unique_ptr<RowStore>> store = OpenIntactStore(directory, environment);
     if (!HasErrorCode(store.status(), errors::kCorruption)) return store;
     spdlog::error("cannot open the row store in {}: {}", directory, GetMessage(store.status()));
-    TL_RETURN_IF_ERROR(SalvageStore(directory, salvage_directory, environment));
+    const uint64_t read_error_count = GetDiskReadErrorCount();
+    const Status salvage_status = SalvageStore(directory, salvage_directory, environment);
+    // The disk may recover, and a start does not know whether it has the only copies.
+    if (GetDiskReadErrorCount() != read_error_count) {
+      return MakeErrorFromText(errors::kIo, GetMessage(store.status()));
+    }
+    TL_RETURN_IF_ERROR(salvage_status);
     TL_RETURN_IF_ERROR(QuarantineDirectory(disk, directory));
   }
   TL_RETURN_IF_ERROR(disk.RenameFile(salvage_directory, directory));

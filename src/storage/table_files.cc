@@ -34,12 +34,14 @@ constexpr int64_t kReadOverheadSize = 2 << 10;
 thread_local NonBlockingState* non_blocking_state = nullptr;
 thread_local bool is_reading_from_disk = false;
 std::atomic<size_t> kept_descriptor_count = 0;
+std::atomic<uint64_t> disk_read_error_count = 0;
 
 IOStatus MakeReadError(int error_number, const std::string& path) {
   const std::string message(GetMessage(MakeSystemError(error_number, "cannot read " + path)));
   if (error_number != EIO) return IOStatus::IOError(message);
   // An unreadable sector needs the same repair as one with a wrong checksum.
   RecordUnreadableBlock();
+  ++disk_read_error_count;
   return IOStatus::Corruption(message);
 }
 
@@ -151,6 +153,8 @@ rocksdb::Env* GetTableFileEnvironment() {
       rocksdb::NewCompositeEnv(std::make_shared<TableFileSystem>()).release();
   return environment;
 }
+
+uint64_t GetDiskReadErrorCount() { return disk_read_error_count; }
 
 std::optional<MissingBlock> ReadWithoutWaiting(absl::FunctionRef<void()> read) {
   NonBlockingState state;

@@ -16,6 +16,9 @@ namespace twinleaf::storage {
 // process; further ones are opened for each read.
 rocksdb::Env* GetTableFileEnvironment();
 
+// Counts the reads of table files that have failed with EIO. RocksDB gets them as corruption.
+uint64_t GetDiskReadErrorCount();
+
 // Runs `read`, during which a file read of this thread fails instead of waiting for the disk. So do
 // all after about half a millisecond's worth. Returns the first block that was not cached.
 std::optional<MissingBlock> ReadWithoutWaiting(absl::FunctionRef<void()> read);

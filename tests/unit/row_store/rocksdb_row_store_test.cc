@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -20,6 +22,17 @@
 #include "io/linux/linux_runtime.h"
 #include "storage/table_files.h"
 #include "storage/write_batch.h"
+
+static std::atomic<bool> is_disk_unreadable = false;
+
+// Replaces the C library's function in this program.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+ssize_t preadv2(int descriptor, const iovec* buffers, int count, off_t offset, int flags) {
+  if (!is_disk_unreadable)
+    return syscall(SYS_preadv2, descriptor, buffers, count, offset, 0L, flags);
+  errno = EIO;
+  return -1;
+}
 
 namespace twinleaf::storage {
 namespace {
@@ -110,8 +123,10 @@ class RocksDbRowStoreTest : public testing::Test {
 
   void LoadPartition(PartitionId partition, const std::string& rows, LogPosition position,
                      const Metadata& metadata = {}) {
+    const Rows old_rows = ReadRows(*store, partition);
     const auto loader = store->CreateLoader(partition);
     ASSERT_EQ(loader->AddRows(rows), OkStatus());
+    ASSERT_TRUE(ReadRows(*store, partition) == old_rows);
     ASSERT_EQ(loader->Finish(metadata, position), OkStatus());
     ASSERT_EQ(store->DropPartition(partition), OkStatus());
     ReadRows(*store, partition);  // Caches the empty range.
@@ -333,6 +348,19 @@ TEST_F(RocksDbRowStoreTest, DamagedCheckpointCostsOnlyItsPartitionAndNoFile) {
   }
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged/CURRENT"));
   EXPECT_TRUE(std::filesystem::exists(directory + ".damaged-2/CURRENT"));
+}
+
+TEST_F(RocksDbRowStoreTest, StartOnAnUnreadableDiskGivesUpNoCopy) {
+  Apply(1, MakePut("a", "1"));
+  Checkpoint();
+  store.reset();
+  is_disk_unreadable = true;
+  const Status status =
+      RocksDbStoreFactory(32 << 20, 16).OpenStore(directory, environment).status();
+  is_disk_unreadable = false;
+  EXPECT_TRUE(HasErrorCode(status, errors::kIo));
+  Reopen();
+  EXPECT_EQ(ReadRows(*store, 1), (Rows{{"a", "1"}}));
 }
 
 TEST_F(RocksDbRowStoreTest, MissingCurrentFileCostsNoTableFile) {
