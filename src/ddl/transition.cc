@@ -418,6 +418,13 @@ class TransitionPlanner {
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
     AddParentVersions(*step);
     AddSequenceTask(*step);
+    if (merged.pending_switch != catalog::PendingSwitch::kNone && !step->tasks().empty()) {
+      // Writers need all partitions during a switch, so it must not last for a pass over the rows.
+      Step* next_step = job_.add_steps();
+      next_step->mutable_tasks()->Swap(step->mutable_tasks());
+      merged.pending_switch = catalog::PendingSwitch::kNone;
+      AddDefinition(merged, *next_step);
+    }
     if (transition_.restarts_sequence) {
       const Column& column = new_.columns[*new_.FindAutoIncrementColumn()];
       AddTask(RowTask::RESTART_SEQUENCE, column.name, *step).set_storage_id(column.sequence_id);

@@ -1,6 +1,9 @@
 """Online schema changes on real processes, under load and through failures."""
 
+import contextlib
 import itertools
+import os
+import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +17,7 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
+from tests.known_bugs import expect_promise, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
 ROW_COUNT = 1 << 17
@@ -290,3 +294,52 @@ def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
         writer.result()
     [(row_count, id_count)] = query(connection, "SELECT COUNT(*), COUNT(DISTINCT id) FROM t")
     assert row_count == id_count > 0
+
+
+@known_bug("The switch to a new sequence or key needs all partitions", is_deterministic=False)
+def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(start_cluster):
+    cluster = start_cluster(partitions=4)
+    tables = [f"shop.t{index}" for index in range(8)]
+    is_finished = threading.Event()
+
+    def insert_row(writer, table):
+        try:
+            query(writer, f"INSERT INTO {table} VALUES ()")
+        except pymysql.MySQLError as error:
+            if error.args[0] != RETRYABLE_ERROR:
+                raise
+            return False
+        return True
+
+    def replace_sequence(table):
+        # The last change waits for the lost pair.
+        with (
+            cluster.connect(read_timeout=5) as changer,
+            contextlib.suppress(pymysql.MySQLError),
+        ):
+            while not is_finished.is_set():
+                insert_row(changer, table)
+                query(changer, f"ALTER TABLE {table} AUTO_INCREMENT = 1")
+
+    with cluster.connect(1) as connection, ThreadPoolExecutor(len(tables)) as executor:
+        query(connection, "CREATE DATABASE shop")
+        for table in tables:
+            query(connection, f"CREATE TABLE {table} (id INT AUTO_INCREMENT PRIMARY KEY)")
+        [pair] = query(connection, "SELECT name, partner FROM information_schema.leaves LIMIT 1")
+        process_ids = [cluster.get_pid(name) for name in pair]
+        try:
+            changes = executor.map(replace_sequence, tables)
+            wait_until(
+                lambda: query(connection, "SHOW SCHEMA JOBS WHERE operation = 'ALTER TABLE'")[8:],
+                "a repeated change",
+            )
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGKILL)
+        finally:
+            is_finished.set()
+        list(changes)
+        for table in tables:
+            expect_promise(
+                any(insert_row(connection, table) for _ in range(20)),
+                f"the healthy pair takes no row of {table}",
+            )

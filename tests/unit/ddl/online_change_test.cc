@@ -321,5 +321,19 @@ TEST(SchemaJobTest, ADefaultWithAQualifiedColumnSurvivesARename) {
   EXPECT_THAT(*database.Run("SELECT b FROM u"), ElementsAre("6"));
 }
 
+TEST(SchemaJobTest, NoPassOverTheRowsProlongsTheSwitchToANewKey) {
+  SteppedDatabase database(kPartitionCount);
+  ASSERT_TRUE(database.Run("CREATE TABLE t (id INT PRIMARY KEY)").ok());
+  ASSERT_TRUE(database.Run("INSERT INTO t VALUES (7)").ok());
+  ASSERT_TRUE(database.StartJob("ALTER TABLE t MODIFY id INT UNSIGNED AUTO_INCREMENT").ok());
+  for (; const Job* job = database.FindRunningJob(); database.AdvanceJob()) {
+    if (job->steps(0).tasks().empty()) continue;
+    EXPECT_EQ(database.catalog()->FindTable("test", "t")->pending_switch,
+              catalog::PendingSwitch::kNone);
+  }
+  ASSERT_TRUE(database.Run("INSERT INTO t VALUES ()").ok());
+  EXPECT_THAT(*database.Run("SELECT COUNT(*) FROM t WHERE id > 7"), ElementsAre("1"));
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl
