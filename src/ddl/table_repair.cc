@@ -251,11 +251,25 @@ class TableRepair {
     return VisitEntries(unrepaired_partitions_, primary_.index().id, upgrade);
   }
 
-  // Gives each unrepaired partition the rows of the partition that has lost the least.
-  Status CopyReferenceRows() {
-    const PartitionId source = std::ranges::max(all_partitions_, {}, [this](PartitionId id) {
-      return std::pair(!IsUnrepaired(id), GetUnrepairedEpoch(id));
+  // Returns a partition that has lost nothing, or else the one with the most rows. An epoch does
+  // not show what an old or damaged disk lacks.
+  StatusOr<PartitionId> ChooseReferenceSource() const {
+    for (const PartitionId id : all_partitions_) {
+      if (!IsUnrepaired(id)) return id;
+    }
+    std::vector<uint64_t> row_counts(all_partitions_.size());
+    const auto count_rows = [&](const Entries& rows, RepairTransaction&) {
+      for (const StoredEntry& row : rows) ++row_counts[row.partition];
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(VisitEntries(all_partitions_, primary_.index().id, count_rows));
+    return std::ranges::max(all_partitions_, {}, [&](PartitionId id) {
+      return std::pair(row_counts[id], GetUnrepairedEpoch(id));
     });
+  }
+
+  Status CopyReferenceRows() {
+    TL_ASSIGN_OR_RETURN(const PartitionId source, ChooseReferenceSource());
     const auto relocate = [](Entries entries, PartitionId partition) {
       for (StoredEntry& entry : entries) entry.partition = partition;
       return entries;

@@ -141,8 +141,10 @@ void Master::HandleChangeRequest(Requester requester, ChangeRequest request) {
   if (request.change().has_catalog() && state_.voter_ids_size() == 1 && !IsStateConfirmed()) {
     SendChangeReply(
         *transport_, requester.node_id, request.id(),
-        MakeError(errors::kNoMaster,
-                  "the master is the only voter, and no leaf with partitions has reached it yet"),
+        MakeError(
+            errors::kNoMaster,
+            "the master is the only voter, and no other node has reached it yet; that must be a "
+            "leaf with partitions, if the cluster has any or was created with --leaves"),
         0);
     return;
   }

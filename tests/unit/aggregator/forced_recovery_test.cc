@@ -106,6 +106,26 @@ TEST_F(ForcedRecoveryTest, ReferenceTableKeepsTheWritesThatAnotherPairHas) {
   ExpectConsistentEntries();
 }
 
+TEST_F(ForcedRecoveryTest, EmptyDiskDoesNotEraseAReferenceTableFromAnotherForcedPair) {
+  SimulatedNode& other = FindLeafOfOtherPair();
+  // This gives its partitions the later epochs.
+  for (const char* action : {"DETACH", "ATTACH"}) {
+    Execute(fmt::format("{} LEAF '{}'", action, other.name()));
+  }
+  const auto empty_image = other.disk().CaptureImage();
+  Execute("CREATE REFERENCE TABLE rates (id INT PRIMARY KEY)");
+  Execute("INSERT INTO rates SELECT n FROM numbers");
+  StopFirstLeaf();
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) leaf->Kill();
+  other.disk().RestoreImage(empty_image);
+  cluster_->StartNode(other);
+  LoseSecondLeaf();
+  cluster_->RunFor(15s);
+  SubmitForce();
+  Execute(fmt::format("ATTACH LEAF '{}' FORCE", other.name()));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM rates"), "100");
+}
+
 TEST_F(ForcedRecoveryTest, RowThatMovedToAnotherPartitionExistsOnce) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, tenant INT, KEY (tenant), SHARD KEY (tenant))");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
