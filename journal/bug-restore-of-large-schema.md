@@ -12,3 +12,6 @@ progress. The job keeps a second definition only of tables with foreign keys. An
 rolls it back.
 
 **Test.** `test_restore_of_definitions_that_take_over_half_of_the_catalog`.
+
+**Open.** Tables with foreign keys still count twice, so over 8 MiB of their definitions are refused. The job should keep
+only their keys. `test_restore_of_child_tables_that_take_over_half_of_the_catalog` is expected to fail.

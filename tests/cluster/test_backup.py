@@ -15,6 +15,7 @@ import pytest
 from tests.cluster.harness import Marketplace, create_large_table, query, wait_until
 from tests.cluster.test_schema_changes import LAST_JOB, LOAD_OPTIONS, ROW_COUNT
 from tests.cluster.test_stored_formats import ARCHIVE_DIRECTORY
+from tests.known_bugs import expect_promise, known_bug
 
 
 def get_backup_path(cluster, aggregator_index, name):
@@ -330,19 +331,41 @@ def test_restored_view_reads_the_restored_tables(start_cluster):
         assert list(query(connection, "SELECT * FROM restored.ids")) == [(1, 1)]
 
 
+def create_large_definitions(connection, key_definition):
+    """Creates the database d with 9 MB of table definitions."""
+    columns = ", ".join(f"c{index} INT COMMENT '{'x' * 1000}'" for index in range(240))
+    query(connection, "CREATE DATABASE d")
+    query(connection, "CREATE TABLE d.p (id INT PRIMARY KEY)")
+    for index in range(36):
+        query(connection, f"CREATE TABLE d.t{index} ({key_definition}, {columns})")
+
+
 def test_restore_of_definitions_that_take_over_half_of_the_catalog(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
-    columns = ", ".join(f"c{index} INT COMMENT '{'x' * 1000}'" for index in range(240))
     with cluster.connect() as connection:
-        query(connection, "CREATE DATABASE d")
-        for index in range(36):
-            query(connection, f"CREATE TABLE d.t{index} (id INT PRIMARY KEY, {columns})")
+        create_large_definitions(connection, "id INT PRIMARY KEY")
         query(connection, "INSERT INTO d.t9 (id) VALUES (1)")
         query(connection, "BACKUP DATABASE d TO 'd'")
         assert "would exceed its limit" in get_error(connection, "RESTORE DATABASE e FROM 'd'")[1]
         query(connection, "DROP DATABASE d")
         query(connection, "RESTORE DATABASE d FROM 'd'")
         assert query(connection, "SELECT id FROM d.t9") == [(1,)]
+
+
+@known_bug("a restore counts the definition of a table with a foreign key twice")
+def test_restore_of_child_tables_that_take_over_half_of_the_catalog(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
+    with cluster.connect() as connection:
+        create_large_definitions(
+            connection, "id INT PRIMARY KEY, FOREIGN KEY (id) REFERENCES d.p (id)"
+        )
+        query(connection, "BACKUP DATABASE d TO 'd'")
+        query(connection, "DROP DATABASE d")
+        try:
+            query(connection, "RESTORE DATABASE d FROM 'd'")
+        except pymysql.MySQLError as error:
+            expect_promise("would exceed its limit" not in str(error), str(error))
+            raise
 
 
 def test_restore_fits_the_minimum_memory_limit(start_cluster, tmp_path):
