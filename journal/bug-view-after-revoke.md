@@ -11,4 +11,7 @@ memory.
 backup has no accounts, so a restored view is checked only for objects outside its database. Views of earlier releases
 have no creator and are not checked.
 
+The first version ignored `DEFINER`, so dropping a migration's account broke its views, as an independent model-run test of
+the fix showed. An account with `SUPER` can now name another.
+
 **Test.** `AccountTest.ViewNeedsThePrivilegesOfItsCreator`.

@@ -89,6 +89,7 @@ class ClientChannel final : public io::StreamHandler {
 
  private:
   static constexpr size_t kMaxLoginMessageSize = 65535;
+  static constexpr size_t kUncountedInputSize = size_t{16} << 10;
   static constexpr size_t kMaxBufferedInputSize = size_t{1} << 20;
   static constexpr size_t kMaxPendingOutputSize = size_t{256} << 10;
 
@@ -118,7 +119,7 @@ class ClientChannel final : public io::StreamHandler {
   std::string message_;
   std::string* awaited_message_ = nullptr;
   size_t max_message_size_ = kMaxLoginMessageSize;
-  MessageMemory memory_;
+  MessageMemory memory_{kUncountedInputSize, MemoryPriority::kShort};
   std::unique_ptr<LargeMessage> large_message_;
   io::FiberEvent event_;
   uint32_t progress_count_ = 0;

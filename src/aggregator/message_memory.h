@@ -15,8 +15,11 @@ class MessageMemory {
  public:
   static constexpr size_t kMaxShortSize = size_t{256} << 10;
 
-  explicit MessageMemory(size_t uncounted_size = size_t{16} << 10)
-      : uncounted_size_(uncounted_size) {}
+  // `short_priority` applies up to kMaxShortSize. State that outlasts a statement must not use the
+  // reserve.
+  explicit MessageMemory(size_t uncounted_size = size_t{16} << 10,
+                         MemoryPriority short_priority = MemoryPriority::kLong)
+      : uncounted_size_(uncounted_size), short_priority_(short_priority) {}
 
   static size_t GetMaxSize() { return GetMemoryBudget() / 2; }
 
@@ -26,7 +29,7 @@ class MessageMemory {
       Release();
     } else if (size > GetMaxSize() ||
                !reservation_.TryResize(
-                   size, size <= kMaxShortSize ? MemoryPriority::kShort : MemoryPriority::kLong)) {
+                   size, size <= kMaxShortSize ? short_priority_ : MemoryPriority::kLong)) {
       return MakeMemoryError("The connection, which gets at most half of the memory,", size);
     }
     size_ = size;
@@ -44,6 +47,7 @@ class MessageMemory {
  private:
   MemoryReservation reservation_;
   size_t uncounted_size_;
+  MemoryPriority short_priority_;
   size_t size_ = 0;
 };
 

@@ -59,7 +59,8 @@ class PreparedStatementTable {
   Status ResizeMemory(size_t added_size);
 
   MessageMemory cursor_memory_;
-  MessageMemory statement_memory_;
+  // The connections of a pool share their texts, so counting each would refuse ordinary use.
+  MessageMemory statement_memory_{MessageMemory::kMaxShortSize};
   absl::flat_hash_map<uint32_t, Statement> statements_;
   uint32_t next_id_ = 1;
   // The totals of all statements.

@@ -39,7 +39,7 @@ struct NamedStatements {
 
   std::map<std::string, Entry> entries;
   size_t text_size = 0;
-  MessageMemory memory;
+  MessageMemory memory{MessageMemory::kMaxShortSize};
 };
 
 // The SQL state of one logged-in client. Statements run on a fiber, one at a time, between

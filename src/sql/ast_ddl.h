@@ -161,6 +161,8 @@ struct CreateView {
   bool must_exist = false;
   std::vector<std::string> columns;
   QueryPointer query;
+  std::string definer_name;  // Empty for the current user.
+  std::string definer_host;
 };
 
 // CANCEL SCHEMA JOB id

@@ -11,6 +11,7 @@ import pytest
 
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
+from tests.known_bugs import expect_promise, known_bug
 
 
 def create_wide_table(connection, column_count):
@@ -44,17 +45,33 @@ def test_plans_of_short_statements_on_a_wide_table_keep_to_the_limit(start_clust
     assert max(peaks.values()) <= 1, peaks
 
 
-def test_variables_of_idle_connections_keep_to_the_limit(start_cluster):
+def measure_idle_connections(start_cluster, template):
+    """Returns the peaks of memory after 600 connections have run `template` with their index."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
-    assignments = ", ".join(f"@v{index} = REPEAT('x', 30000)" for index in range(8))
     with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
-        with pytest.raises(pymysql.MySQLError, match="1041"):
-            for _ in range(600):
-                query(stack.enter_context(cluster.connect()), f"SET {assignments}")
-        assert query(stack.enter_context(cluster.connect()), "SELECT @small := 1") == [(1,)]
+        for index in range(600):
+            connection = stack.enter_context(cluster.connect())
+            try:
+                query(connection, template.format(index))
+            except pymysql.MySQLError as error:
+                assert error.args[0] == 1041
+        assert query(connection, "SELECT @small := 1") == [(1,)]
+    return peaks
+
+
+def test_variables_of_idle_connections_keep_to_the_limit(start_cluster):
+    assignments = ", ".join(f"@v{index} = REPEAT('x', 30000)" for index in range(8))
+    peaks = measure_idle_connections(start_cluster, f"SET {assignments}")
     assert max(peaks.values()) <= 1, peaks
+
+
+@known_bug("up to 256 KiB of prepared statements per connection are not counted")
+def test_prepared_statements_of_idle_connections_keep_to_the_limit(start_cluster):
+    template = "PREPARE named FROM 'DO {} /* " + "x" * 240_000 + " */'"
+    peaks = measure_idle_connections(start_cluster, template)
+    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
 
 
 def test_overlapping_range_locks_keep_to_the_limit(start_cluster):

@@ -217,6 +217,11 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
       [&]<typename Node>(const Node& node) {
         if constexpr (kIsDataStatement<Node>) {
           return ExecuteUncached(statement, request);
+        } else if constexpr (std::is_same_v<Node, sql::DdlStatement>) {
+          Session& session = request.session;
+          return RunWithVariableHints(session.statement_text(), session.settings().dialect, session,
+                                      request.result,
+                                      [&] { return ExecuteStatement(node, request); });
         } else {
           return ExecuteStatement(node, request);
         }

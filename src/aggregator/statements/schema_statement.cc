@@ -102,11 +102,25 @@ class SchemaAuthorizer {
   const Session* session_;
 };
 
+// A dump can name an account of another server, so an unknown DEFINER is no error.
+const Account& ChooseDefiner(const sql::DdlStatement& statement, const Session& session) {
+  const auto* view = std::get_if<sql::CreateView>(&statement.command);
+  if (view == nullptr || !CheckPrivileges(session.account(), privilege::kSuper).ok())
+    return session.account();
+  const Account* definer = session.metadata().accounts.Find(view->definer_name, view->definer_host);
+  return definer == nullptr ? session.account() : *definer;
+}
+
+const Account& ChooseDefiner(const sql::BackupStatement& /*statement*/, const Session& session) {
+  return session.account();
+}
+
 template <typename Statement>
 StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Session& session,
                                                   bool is_interruptible) {
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   const SessionSettings& settings = session.settings();
+  const Account& definer = ChooseDefiner(statement, session);
   const ddl::SessionContext context{
       .database = std::string(session.GetDatabase()),
       .foreign_key_checks = settings.checks_foreign_keys,
@@ -118,8 +132,8 @@ StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Se
       .plan_settings = settings.plan,
       .find_virtual_table = introspection::FindVirtualTable,
       .visibility = &session,
-      .account_name = session.identity().user,
-      .account_host = session.identity().account_host,
+      .account_name = definer.name(),
+      .account_host = definer.host(),
       .check_select_privilege =
           [&session](const sql::TableName& table) {
             return CheckPrivileges(session.account(), privilege::kSelect, table.database,

@@ -15,23 +15,22 @@
 namespace twinleaf::aggregator {
 namespace {
 
-// Returns the comment after the keyword of the outermost query block, if it holds optimizer hints.
-re2::StringPiece FindHintComment(std::string_view text, sql::Dialect dialect) {
+// Returns the text of the hint comments that follow the keywords of all query blocks.
+std::string CollectHints(std::string_view text, sql::Dialect dialect) {
   if (text.find("/*+") == std::string_view::npos) return {};
-  static const RE2 keyword_pattern("(?i)SELECT|INSERT|REPLACE|UPDATE|DELETE");
-  static const RE2 comment_pattern(R"((?s)^\s*/\*\+(.*?)\*/)", RE2::Latin1);
+  static const RE2 pattern(R"((?is)^(?:SELECT|INSERT|REPLACE|UPDATE|DELETE)\s*/\*\+(.*?)\*/)",
+                           RE2::Latin1);
+  const char* const last_hint = text.data() + text.rfind("/*+");
+  std::string hints;
   sql::Lexer lexer(text, dialect);
-  sql::Token token = lexer.ReadToken();
-  while (token.text == "(") token = lexer.ReadToken();
-  for (int depth = 0; !token.text.empty(); token = lexer.ReadToken()) {
-    depth += (token.text == "(") - (token.text == ")");
-    if (depth == 0 && RE2::FullMatch({token.text.data(), token.text.size()}, keyword_pattern))
-      break;
+  for (sql::Token token = lexer.ReadToken(); token.text.data() < last_hint;) {
+    const char* const start = std::exchange(token, lexer.ReadToken()).text.data();
+    std::string comment;
+    if (RE2::PartialMatch(re2::StringPiece(start, token.text.data() - start), pattern, &comment)) {
+      hints += comment + ' ';
+    }
   }
-  const std::string_view gap(token.text.end(), lexer.ReadToken().text.begin());
-  re2::StringPiece comment;
-  RE2::PartialMatch({gap.data(), gap.size()}, comment_pattern, &comment);
-  return comment;
+  return hints;
 }
 
 // `text` is a quoted string, a word, or a number with an optional suffix K, M or G.
@@ -81,7 +80,7 @@ Status ApplyHints(re2::StringPiece comment, Session& session) {
 
 Status RunWithVariableHints(std::string_view text, sql::Dialect dialect, Session& session,
                             ResultWriter& result, absl::FunctionRef<Status()> execute) {
-  const re2::StringPiece comment = FindHintComment(text, dialect);
+  const std::string comment = CollectHints(text, dialect);
   if (comment.empty()) return execute();
   SystemVariables saved = session.variables();
   const absl::Cleanup restore = [&] { session.variables() = std::move(saved); };

@@ -277,7 +277,11 @@ AlterTable ReadCreateIndex(TokenStream& tokens) {
 // Starts after CREATE [OR REPLACE] or ALTER.
 CreateView ReadView(TokenStream& tokens, CreateView create) {
   AcceptAlgorithmOption(tokens);
-  if (tokens.Accept("DEFINER =")) ReadUserName(tokens);
+  if (tokens.Accept("DEFINER =")) {
+    UserName definer = ReadUserName(tokens);
+    create.definer_name = std::move(definer.name);
+    create.definer_host = std::move(definer.host);
+  }
   tokens.Accept("SQL SECURITY DEFINER");
   tokens.RefuseAny({"SQL SECURITY INVOKER"});
   tokens.RefuseAny({"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "ROLE", "TABLESPACE", "SERVER",

@@ -48,6 +48,18 @@ TEST_F(AccountTest, ViewNeedsThePrivilegesOfItsCreator) {
   EXPECT_EQ(Query("SELECT * FROM nested"), "1");
 }
 
+TEST_F(AccountTest, OnlyAnAccountWithSuperChoosesTheDefiner) {
+  Query("CREATE USER migration IDENTIFIED BY 'password'");
+  Query("GRANT ALL ON shop.* TO migration");
+  const auto migration = ConnectAs(0, "migration");
+  ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW own AS SELECT id FROM items"), "OK");
+  Query("GRANT SUPER ON *.* TO migration");
+  ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW shared AS SELECT id FROM items"), "OK");
+  Query("DROP USER migration");
+  EXPECT_THAT(Query("SELECT * FROM own"), IsError(1449));
+  EXPECT_EQ(Query("SELECT * FROM shared"), "");
+}
+
 TEST_F(AccountTest, ChecksPrivilegesBeforeItRevealsAnything) {
   for (const char* text :
        {"CREATE DATABASE reports", "INSERT INTO items VALUES (1, 'secret'), (2, 'secret')",

@@ -31,6 +31,14 @@ TEST_F(SystemVariableTest, HintAssignsAVariableForOneStatement) {
   EXPECT_THAT(Query("SELECT /*+ SET_VAR(div_precision_increment = 9) */ 1 / 3"), IsError(1235));
 }
 
+TEST_F(SystemVariableTest, HintAppliesFromAnyQueryBlock) {
+  const std::string query = "SELECT /*+ SET_VAR(time_zone = '+05:00') */ HOUR(FROM_UNIXTIME(0)) h";
+  EXPECT_EQ(Query("SELECT * FROM (" + query + ") t"), "5");
+  ASSERT_EQ(Query("CREATE TABLE hours " + query), "OK 1");
+  ASSERT_EQ(Query("INSERT INTO hours " + query), "OK 1");
+  EXPECT_EQ(Query("SELECT h FROM hours"), "5;5");
+}
+
 TEST_F(SystemVariableTest, MaxExecutionTimeEndsOnlySelect) {
   Query("SET max_execution_time = 100");
   EXPECT_EQ(Query("SET @result = SLEEP(1)"), "OK");
