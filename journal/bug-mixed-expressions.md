@@ -14,7 +14,9 @@ others, except in stored views and table definitions. Refusing every mix was rej
 `COALESCE(day, '')`. MySQL's loss of an hour in a copied `TIMESTAMP` is not imitated. Rare differences remain.
 
 The first version made a table with `CHECK (day <> '0000-00-00')` unwritable after an upgrade, and refused `ALTER TABLE`
-for other checks. It also copied MySQL's reading of `'2024-02-29T09:00:00'` as the time `00:20:24`. Both were undone.
+for other checks. It also copied MySQL's reading of `'2024-02-29T09:00:00'` as the time `00:20:24`. Both were undone. An
+independent model-run test of the fix found that it also broke stored `JSON_VALID` checks of bytes and views with a
+`UNION` of two collations, and refused ordinary statements such as `TIME_TO_SEC(IFNULL(t, 0))`. Those work again.
 
 **Test.** `StoredViewTest`, `tests/sql/answers/refused_conversions.test`, `test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal`, `test_parameters.py` and `functions.txt` in
 `tests/differential`.

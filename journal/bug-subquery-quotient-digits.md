@@ -9,4 +9,7 @@ derived table was 1286.10 instead of 1285.71.
 
 **Fix.** `IN`, `ANY`, `ALL`, derived tables that MySQL merges, and `MIN` and `MAX` without `GROUP BY` keep them too.
 
+The first version also widened `MAX(ROUND(a / b, 2))`, which a text column then stored with nine digits. The search for
+a quotient now stops at rounding and casts.
+
 **Test.** `tests/sql/answers/quotients.test`.

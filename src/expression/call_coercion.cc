@@ -463,6 +463,9 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
       IsOneOf(name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
   if (is_stored) {
     ConvertZeroDates(name, arguments);
+    // JSON_VALID() of bytes is false in a statement, which would make an existing check refuse
+    // every row.
+    if (name == "json_valid" && IsBinary(arguments[0])) name = "json_valid_bytes";
   } else {
     TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
   }

@@ -468,6 +468,8 @@ constexpr Function kFunctions[] = {
     {"json_quote", "x", InferJsonText, Quote},
     {"json_pretty", "j", InferJsonText, UnwrapResult<FormatPretty>},
     {"json_valid", "v", InferBoolean, IsValid, kAcceptsNull},
+    {"json_valid_bytes", "x", InferBoolean,
+     [](const Invocation& call) { return Value::Bool(ParseJson(call.GetString(0)).ok()); }},
     {"json_type", "j", InferVarchar<17, Collation::kUtf8mb4Bin>, GetType},
     {"json_depth", "j", InferInteger,
      [](const Invocation& call) { return Value::Int(GetDepth(GetDocument(call, 0))); }},

@@ -84,20 +84,12 @@ Status CheckTemporalOperand(const ExpressionPtr& operand, Family family) {
   if (!is_choice) return OkStatus();
   const bool has_variable_number = any_of(
       results, [](const ExpressionPtr& result) { return IsNumber(result) && !IsConstant(result); });
-  const bool has_other_family = any_of(results, family == kDate ? IsTime : IsNumber);
+  const bool has_time_as_date = family == kDate && any_of(results, IsTime);
   if (any_of(results, IsMistypedParameter) || HasAll(GetFamilies(results), kTemporal) ||
-      (IsText(operand) && (has_variable_number || (has_other_family && any_of(results, IsTime))))) {
+      (IsText(operand) && (has_variable_number || has_time_as_date))) {
     return MakeMixError("IF, CASE or COALESCE of unrelated types as a date or time");
   }
   return OkStatus();
-}
-
-bool CanReturnDateAsDateTime(const ExpressionPtr& operand) {
-  ExpressionList results;
-  CollectResults(operand->GetFunctionName(), operand->arguments(), results);
-  return operand->type().id == TypeId::kDateTime && any_of(results, [](const ExpressionPtr& item) {
-           return RemoveParameterCast(item)->type().id == TypeId::kDate;
-         });
 }
 
 // Returns the family that the function `name` converts argument `index` to, if that is temporal.
@@ -133,9 +125,9 @@ Status CheckTemporalFunction(std::string_view name, Operands arguments) {
   if (!IsOneOf(name, {"addtime", "subtime", "timestamp", "timediff"}) || arguments.size() < 2)
     return OkStatus();
   if (any_of(arguments, [](const ExpressionPtr& argument) {
-        return IsTextChoice(argument) && any_of(argument->arguments(), IsTemporal);
+        return IsTextChoice(argument) && any_of(argument->arguments(), HasDate);
       })) {
-    return MakeMixError(fmt::format("IF or CASE of a date or time and another type in {}()", name));
+    return MakeMixError(fmt::format("IF or CASE of a date and another type in {}()", name));
   }
   if (name == "timediff") {
     if (any_of(arguments, HasDate) && any_of(arguments, IsTextTimeSum)) {
@@ -145,9 +137,6 @@ Status CheckTemporalFunction(std::string_view name, Operands arguments) {
           return IsNumber(item) && HasPreparedParameter(item);
         })) {
       return MakeMixError("TIMEDIFF() of a number that is computed from a parameter");
-    }
-    if (any_of(arguments, CanReturnDateAsDateTime)) {
-      return MakeMixError("a choice between a DATE and a DATETIME in TIMEDIFF()");
     }
     return any_of(arguments, IsNumber) &&
                    (any_of(arguments, HasDate) || any_of(arguments, IsParameter))
@@ -194,7 +183,7 @@ Status CheckResults(std::string_view name, const ExpressionList& results) {
     if (IsParameter(result) && IsTemporal(result) &&
         (IsNumber(RemoveParameterCast(result)) ||
          (IsTime(result) && families != kTime && !all_of(results, IsConstant)) ||
-         (has_temporal_peer && (families & ~kTemporal) != 0))) {
+         (has_temporal_peer && (families & (kNumber | kJson)) != 0))) {
       return MakeMixError("a choice between a date or time, a parameter and another type");
     }
     if (IsParameter(result) && result->type().IsInteger() && has_type(TypeId::kYear, true) &&
@@ -242,18 +231,18 @@ bool MixesUnrelatedTypes(std::string_view name, Operands operands) {
   }
   if (name == "between") {
     return is_temporal_column && HasAll(families, kNumber) &&
-           (HasAll(families, kText) || HasAll(GetFamilies(items), kTime));
+           (HasAll(families, kText | kTime) || HasAll(GetFamilies(items), kTime));
   }
   if (HasAll(families, kNumber | kText)) return true;
   if (any_of(operands, IsParameter)) {
     const bool has_text_column =
         any_of(items, [](const ExpressionPtr& item) { return IsColumn(item) && IsText(item); });
-    if ((!IsTemporal(value) && !IsConstant(value)) ||
+    if ((!IsTemporal(value) && !IsConstant(value) && !(IsText(value) && all_of(items, HasDate))) ||
         (IsParameter(value) && (has_text_column || HasAll(families, kNumber))))
       return true;
   }
   if (is_temporal_column && HasAll(families, kNumber)) {
-    return name != "in" || GetFamilies(items) != kNumber;
+    return name != "in" || (GetFamilies(items) != kNumber && value->type().id != TypeId::kDate);
   }
   return name == "simple_case" && HasAll(families, kTime | kText) &&
          !(IsTime(value) && all_of(items, IsConstant));
@@ -388,7 +377,7 @@ bool HasMembers(const ExpressionPtr& operand) {
 
 // Returns whether a string function of `operand` gives a binary string in MySQL.
 bool HasBinaryText(const ExpressionPtr& operand) {
-  return (IsDouble(operand) && IsConstant(operand)) || IsTimeParameter(operand) ||
+  return (IsDouble(operand) && DependsOnlyOnLiterals(operand)) || IsTimeParameter(operand) ||
          IsUnparsedParameter(operand);
 }
 

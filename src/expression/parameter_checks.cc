@@ -1,5 +1,7 @@
 #include "expression/parameter_checks.h"
 
+#include <re2/re2.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -98,7 +100,11 @@ Value CheckYearInput(const Invocation& call) {
 // In WHERE, MySQL compares with a day such as February 31, but elsewhere it gives NULL.
 Value CheckComparedDate(const Invocation& call) {
   const Value& value = call.arguments[0];
-  if (ConvertToDouble(value) <= 0 || ConvertToDateTime(value, call.context)) return value;
+  static const RE2 month_end_pattern(
+      R"('?\d{4}([-/]\d\d?[-/]|0[2469]|11)(29|30|31)(\d{6})?(\D.*)?)");
+  if (ConvertToDateTime(value, call.context) ||
+      !RE2::FullMatch(FormatLiteral(value), month_end_pattern))
+    return value;
   return call.Fail(MakeUnsupportedError(fmt::format(
       "comparison of a date with the parameter {:.64}, which is no date", FormatLiteral(value))));
 }
@@ -189,8 +195,7 @@ Status InsertCheckBelowCast(std::string_view name, ExpressionPtr& cast) {
 // Checks the integer parameters whose type was derived from a YEAR.
 Status CheckYearArguments(std::string_view name, std::span<ExpressionPtr> arguments) {
   const auto is_peer = [&](size_t index) {
-    return IsRelationName(name) || name == "between" ||
-           IsResultArgument(name, index, arguments.size());
+    return IsResultArgument(name, index, arguments.size());
   };
   bool has_year = false;
   for (size_t i = 0; i < arguments.size(); ++i) {
@@ -226,13 +231,15 @@ Status ResolveBlobArguments(std::string_view name, std::span<ExpressionPtr> argu
   const bool is_comparison = IsRelationName(name) || IsOneOf(name, {"between", "in", "like"});
   const bool reads_bytes =
       name.starts_with("json_") || (is_comparison && has_latin1_peer) ||
+      (IsOneOf(name, {"instr", "locate", "replace"}) && std::ranges::any_of(arguments, IsBinary)) ||
       IsOneOf(name,
               {"length", "char_length", "bit_length", "ascii", "ord", "hex", "to_base64", "md5",
                "sha1", "sha2", "crc32", "aes_encrypt", "aes_decrypt", "bin_to_uuid", "inet6_ntoa"});
   const bool reads_text =
       !has_latin1_peer &&
       (is_comparison || IsOneOf(name, {"concat", "concat_ws", "coalesce", "ifnull", "if", "case",
-                                       "simple_case", "nullif", "charset", "collation"}));
+                                       "simple_case", "nullif", "charset", "collation", "lower",
+                                       "upper", "trim", "ltrim", "rtrim"}));
   for (ExpressionPtr& argument : arguments) {
     if (!CanReturnBlob(argument)) continue;
     const bool is_parameter = argument->IsCall("blob_parameter");

@@ -123,6 +123,10 @@ void ConvertStoredPredicates(const sql::ExpressionList& nodes, ExpressionList& a
   for (size_t i = 0; i < nodes.size(); ++i) {
     using enum sql::Expression::Kind;
     const sql::Expression& node = *nodes[i];
+    // MySQL replaces a subquery without tables by its expression.
+    const auto* select =
+        node.kind == kSubquery ? std::get_if<sql::Select>(&node.query->body) : nullptr;
+    if (select != nullptr && select->from == nullptr) continue;
     const bool is_stored =
         node.kind == kColumn || node.kind == kSubquery || node.window != nullptr ||
         (node.kind == kFunction && expression::IsOneOf(node.name, {"min", "max", "any_value"}));

@@ -99,9 +99,19 @@ StatusOr<BoundFrom> Binder::BindAppend(const std::vector<BoundQueryPointer>& ope
     }
     const expression::DerivedCollation derived = expression::DeriveCollation(values, "UNION");
     if (type.IsString() && !type.IsBinaryString()) {
-      if (!derived.conflict.ok())
-        return MakeErrorFromText(errors::kIllegalCollationList, GetMessage(derived.conflict));
       type.collation = derived.collation;
+      if (!derived.conflict.ok()) {
+        if (!IsStored())
+          return MakeErrorFromText(errors::kIllegalCollationList, GetMessage(derived.conflict));
+        // In a view that an earlier release accepted, the first of the collations prevails.
+        const auto first_text = std::ranges::find_if(values, [&](const Expression& value) {
+          const expression::DerivedCollation own = expression::GetDerivedCollation(*value);
+          return own.coercibility == derived.coercibility &&
+                 GetBinaryCollation(own.collation) == derived.collation;
+        });
+        if (first_text != values.end())
+          type.collation = expression::GetDerivedCollation(**first_text).collation;
+      }
     }
     const Slot slot = state_.slots.Add(std::move(type), first.name, derived.coercibility);
     source->slots.insert(slot);

@@ -7,6 +7,10 @@
 namespace twinleaf::planner {
 
 bool HasQuotient(const expression::Expression& value) {
+  if (value.type().id != TypeId::kDecimal || value.kind() == ExpressionKind::kCast ||
+      expression::IsOneOf(value.GetFunctionName(), {"round", "truncate", "floor", "ceiling"})) {
+    return false;
+  }
   return value.IsCall("/") || value.IsCall("quotient") ||
          std::ranges::any_of(value.arguments(),
                              [](const Expression& argument) { return HasQuotient(*argument); });

@@ -61,6 +61,12 @@ def depends_on_preparation(sql: str, literal: re.Match[str]) -> bool:
     return bool((reads_time and is_date_and_time) or is_validated or mixes_collations)
 
 
+def exceeds_year(sql: str, literal: re.Match[str]) -> bool:
+    """Returns whether MySQL would compare a YEAR column with only the low bits of the parameter."""
+    number = re.match(r"\s*-?\d+", literal["string"] or literal["number"] or "")
+    return "/* YEAR" in sql and number is not None and not 0 <= int(number[0]) < 2**16
+
+
 def extract_parameters(statement: Statement, generator: random.Random) -> Statement:
     if statement.is_setup or not statement.sql.startswith(DATA_STATEMENT_PREFIXES):
         return statement
@@ -73,7 +79,7 @@ def extract_parameters(statement: Statement, generator: random.Random) -> Statem
     def replace_literal(match: re.Match[str]) -> str:
         if match["verbatim"] or generator.random() > REPLACEMENT_PROBABILITY:
             return match[0]
-        if depends_on_preparation(statement.sql, match):
+        if depends_on_preparation(statement.sql, match) or exceeds_year(statement.sql, match):
             return match[0]
         if match[0] == "NULL":
             parameters.append(Parameter("NULL"))
