@@ -394,8 +394,24 @@ Status CoerceHashedText(ExpressionPtr& text) {
   return OkStatus();
 }
 
-// Makes constant texts such as '0000-00-00' dates, so that sql_mode cannot fail their comparison.
-void ConvertZeroDates(std::string_view name, Operands arguments) {
+// Lets the first of two binary collations prevail, where a statement gets error 1267.
+void UnifyBinaryCollations(Operands arguments) {
+  const DerivedCollation derived = DeriveCollation(arguments, "");
+  if (derived.conflict.ok()) return;
+  ExpressionPtr first;
+  for (ExpressionPtr& argument : arguments) {
+    if (!IsText(argument) || argument->coercibility() != derived.coercibility ||
+        GetCollationInfo(argument->type().collation).weighting != Weighting::kBytes)
+      continue;
+    if (first == nullptr) first = argument;
+    if (argument->type().collation != first->type().collation)
+      argument = MakeCast(argument, DataType::Varchar(kLongTextLength, first->type().collation));
+  }
+}
+
+// Converts the constant texts whose comparison with a date would fail in a statement: zero dates,
+// and those with a malformed UTC offset, which is ignored.
+void ConvertRefusedDates(std::string_view name, Operands arguments) {
   const bool is_comparison =
       IsRelationName(name) || IsOneOf(name, {"between", "in", "nullif", "simple_case"});
   for (size_t i = 0; is_comparison && i < arguments.size(); ++i) {
@@ -403,8 +419,12 @@ void ConvertZeroDates(std::string_view name, Operands arguments) {
     if (text->constant().kind() != ValueKind::kString || !HasDate(arguments[i == 0 ? 1 : 0]) ||
         IsResultArgument(name, i, arguments.size()))
       continue;
-    const std::optional<ParsedDateTime> date = ParseDateTime(text->constant().GetString());
-    if (date && date->value.HasZeroPart()) text = MakeConstant(Value::FromDateTime(date->value));
+    const std::string_view literal = text->constant().GetString();
+    std::optional<ParsedDateTime> date = ParseDateTime(literal);
+    if (date && !date->value.HasZeroPart()) continue;
+    if (!date)
+      date = ParseDateTime(literal.substr(0, literal.find_first_of("+-", literal.find(':'))));
+    if (date) text = MakeConstant(Value::FromDateTime(date->value));
   }
 }
 
@@ -462,7 +482,8 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   const bool is_time_sum =
       IsOneOf(name, {"addtime", "subtime"}) && !arguments.empty() && IsTime(arguments[0]);
   if (is_stored) {
-    ConvertZeroDates(name, arguments);
+    ConvertRefusedDates(name, arguments);
+    UnifyBinaryCollations(arguments);
     // JSON_VALID() of bytes is false in a statement, which would make an existing check refuse
     // every row.
     if (name == "json_valid" && IsBinary(arguments[0])) name = "json_valid_bytes";

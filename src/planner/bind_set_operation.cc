@@ -5,6 +5,7 @@
 #include "expression/operand.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
+#include "types/coercion.h"
 #include "types/errors.h"
 
 namespace twinleaf::planner {
@@ -111,6 +112,13 @@ StatusOr<BoundFrom> Binder::BindAppend(const std::vector<BoundQueryPointer>& ope
         });
         if (first_text != values.end())
           type.collation = expression::GetDerivedCollation(**first_text).collation;
+      }
+      for (const Expression& value : values) {
+        // Such a view also keeps a literal that the character set lacks.
+        if (!IsStored() || value->constant().kind() != ValueKind::kString) continue;
+        const std::string_view text = value->constant().GetString();
+        if (GetRepresentablePrefixSize(text, type.collation) < text.size())
+          type.collation = value->type().collation;
       }
     }
     const Slot slot = state_.slots.Add(std::move(type), first.name, derived.coercibility);
