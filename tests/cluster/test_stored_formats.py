@@ -1,7 +1,7 @@
 """Data directories that releases have written must open, whole, in every later release.
 
 `python3 -m tests.cluster.test_stored_formats VERSION` adds the archives of a new release: its data
-directories and a backup. Archives of earlier releases never change.
+directories and a backup. Archives of earlier releases never change. Commit fbb7d93 wrote pre-0.3.0.
 """
 
 import contextlib
@@ -46,7 +46,7 @@ INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30);
 ALTER TABLE stock MODIFY id BIGINT;
 CREATE TABLE tags (name VARCHAR(20) COLLATE utf8mb4_unicode_ci PRIMARY KEY,
   alias VARCHAR(20) COLLATE utf8mb4_general_ci UNIQUE, label VARCHAR(20), KEY (label));
-INSERT INTO tags VALUES ('søl', 'Ȁb', '₿'), ('🍕', 'ƀ', 'pizza'), ('🍣', 'é', 'sushi');
+INSERT INTO tags VALUES ('søl', 'Ȁb', '₿'), ('🍕', 'ƀ', 'pizza'), ('寿司', 'é', 'sushi');
 CREATE TABLE loaded (id INT PRIMARY KEY, a INT, b INT, c INT, d INT, e INT, f INT, g INT, h INT)
 """
 ADD_USER = (
@@ -71,6 +71,21 @@ QUERIES = [
     "SELECT label FROM tags WHERE alias IN ('ab', 'E') ORDER BY alias",
     "SELECT alias FROM tags WHERE label LIKE 'piz%'",
     "SELECT COUNT(*), SUM(a), MAX(id) FROM loaded",
+    # The remaining rows, and all entries of the secondary indexes.
+    "SELECT SUM(CRC32(CONCAT_WS(',', id, a, b, c, d, e, f, g, h))) FROM loaded",
+    "SELECT COUNT(*), SUM(CRC32(text)) FROM filler",
+    *(f"SELECT * FROM {table} ORDER BY 1" for table in ("regions", "words", "stock", "tags")),
+    *(
+        f"SELECT {column} FROM {table} FORCE INDEX ({column}) WHERE {column} >= {low} ORDER BY 1"
+        for table, column, low in [
+            ("users", "email", "''"),
+            ("users", "born", "'1000-01-01'"),
+            ("users", "region", "0"),
+            ("towns", "code", "0"),
+            ("tags", "alias", "''"),
+            ("tags", "label", "''"),
+        ]
+    ),
 ]
 # Enough for LOAD DATA to ingest sorted runs.
 LOADED_ROW_COUNT = 80_000
