@@ -10,7 +10,7 @@ rows.
 **Fix.** No node recorded such a leaf's position, so it refuses service until `ATTACH LEAF ... FORCE` confirms its disk.
 At first that applied to every only copy. But stopping a healthy cluster node by node also leaves one in each pair, so a
 plain upgrade needed `FORCE`. The refusal now needs a partner that had failed. **The bug stays open** if the partner had
-stopped with SIGTERM, or the cluster has one leaf.
+stopped with SIGTERM, its failure is not among the last 500 events, or the cluster has one leaf.
 
 **Test.** `test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`, and the expected
 failure `test_old_disk_from_before_witnesses_existed_loses_no_row`.

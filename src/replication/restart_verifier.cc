@@ -25,7 +25,8 @@ bool HasPartnerStoppedInOrder(const topology::ClusterState& state, NodeId leaf_i
   if (partner == nullptr) {
     return std::ranges::count(state.nodes(), topology::Node::LEAF, &topology::Node::role) == 1;
   }
-  bool has_stopped = false;
+  // The events of a large upgrade displace the earlier ones, which must not stop the cluster.
+  bool has_stopped = true;
   for (const topology::ClusterEvent& event : state.events()) {
     if (!state.term_starts().empty() && event.map_version() >= state.term_starts(0).first_version())
       break;

@@ -155,9 +155,9 @@ TEST_F(UserLockTest, NoLockIsGrantedUntilAMasterKnowsTheThreadsOfARestartedAggre
   for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetStalled(true);
   for (SimulatedNode* voter : cluster_->aggregators()) voter->disk().SetStalled(voter != &master);
   cluster_->StartNode(master);
-  std::vector<std::unique_ptr<TestClient>> clients;
+  std::vector<std::unique_ptr<TestClient>> clients(8);
   int holder_count = 0;
-  for (int i = 0; i < 8; ++i) clients.push_back(Connect(0));
+  for (auto& client : clients) client = Connect(0);
   for (int i = 7; i >= 0; --i)
     holder_count += clients[i]->Query("SELECT GET_LOCK('job', 0)") == "1";
   EXPECT_EQ(holder_count, 0);
