@@ -7,8 +7,10 @@
 **Cause.** The [function's memory](bug-function-memory.md) was not bounded, and nothing limited the attempts of a stored
 job.
 
-**Fix.** A new master counts its takeover in the job before it runs it, and stored progress resets the count. The fifth
-rolls the job back with error 1317. That also hits a job that waits for a lost pair through five elections. A step that
-can no longer be rolled back is still repeated without a limit.
+**Fix.** A new master counts its takeover in the job before it processes rows, and each checkpoint resets the count. The
+fifth rolls the job back with error 1317. A step that can no longer be rolled back is still repeated without a limit.
 
-**Test.** `MasterLossTest.JobIsRolledBackAfterFiveMastersWithoutProgress`.
+The first version counted every takeover. An independent model-run test of it showed that a rolling restart then rolled
+back a job that only waited for an open transaction.
+
+**Tests.** `JobTakeoverTest`, `MasterLossTest.JobThatWaitsForATransactionOutlastsManyMasters`.

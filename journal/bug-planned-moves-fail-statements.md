@@ -1,4 +1,4 @@
-# Planned moves failed fan-outs and transactions
+# Planned moves failed fan-outs and transactions (partly open)
 
 **Found by** the fault scenario `rebalance` on 240 nodes.
 
@@ -14,6 +14,11 @@
 
 **Cost.** An idle transaction delays a move by up to 60 s, and is then rolled back, so that it cannot prevent the move.
 A stopping leaf still waits only about 2 s.
+
+**Open.** An independent model-run test of the fix showed that overlapping transactions of 4 s never leave the partition
+empty, so those that are open after 60 s roll back. A drain holds back new transactions for only about 1 s. Holding them
+for as long as the open ones last would stop the partition's writes, and time them out after 5 s. Not attempted.
+`FailureTest.PlannedMoveSparesOverlappingTransactions` expects that failure.
 
 **Tests.** `FailureTest.PlannedMove*`, `FailureTest.EachMoveOfAPartitionHasItsOwnRetryTimeout`,
 `FailoverTest.LateHandOverOfASlowMasterAbandonsNoWrite`.

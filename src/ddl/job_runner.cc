@@ -81,10 +81,8 @@ void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
     const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
     const Job* job = snapshot.ok() ? (*snapshot)->FindJob(job_id) : nullptr;
     if (job == nullptr || HasEnded(*job)) return;
-    is_takeover = is_takeover && IsReversible(*job) && job->owner_node_id() == 0;
     if (takeover_count == 0) takeover_count = job->takeover_count() + 1;
-    const Status status =
-        is_takeover ? RecordTakeover(job_id, takeover_count) : ContinueStep(*job, **snapshot);
+    const Status status = ContinueStep(*job, **snapshot, is_takeover ? takeover_count : 0);
     if (status.ok()) {
       is_takeover = false;
       continue;
@@ -117,7 +115,8 @@ Status JobRunner::RecordTakeover(uint64_t job_id, uint32_t takeover_count) {
   });
 }
 
-Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) {
+Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
+                               uint32_t takeover_count) {
   Job next_job = job;
   next_job.clear_takeover_count();
   Status failure;
@@ -145,7 +144,12 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot) 
     }
     // A task's cursors exist only once its step has been fenced.
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(FenceTables(job.steps(0)));
-    if (!job.steps(0).tasks().empty()) failure = RunTaskSlice(next_job);
+    if (!job.steps(0).tasks().empty()) {
+      // Only work on rows can stop a master, so one that stops during the waits above is not
+      // counted.
+      if (takeover_count != 0 && IsReversible(job)) return RecordTakeover(job.id(), takeover_count);
+      failure = RunTaskSlice(next_job);
+    }
   }
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   if (IsReversible(job)) failure.Update(CheckRewriteIsRepeatable(job, map->state()));

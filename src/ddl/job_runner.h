@@ -30,8 +30,9 @@ class JobRunner {
   // Stores `takeover_count`, or rolls the job back if it may be what stops its masters.
   Status RecordTakeover(uint64_t job_id, uint32_t takeover_count);
 
-  // Makes some progress with the current step of `job`, and stores it.
-  Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot);
+  // Makes some progress with the current step of `job`, and stores it. A nonzero `takeover_count`
+  // is recorded instead of running a task.
+  Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot, uint32_t takeover_count);
   Status FenceTables(const Step& step);
   // Fails if `job` has left its current task.
   Status CheckTask(const Job& job);

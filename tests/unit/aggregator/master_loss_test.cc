@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -8,7 +9,19 @@ namespace twinleaf::aggregator {
 namespace {
 
 using namespace std::chrono_literals;
-using MasterLossTest = ClusterFixture;
+
+class MasterLossTest : public ClusterFixture {
+ protected:
+  void RestartMasters(int count, Duration interval) {
+    for (int i = 0; i < count; ++i) {
+      simulation::SimulatedNode& master = cluster_->GetMaster();
+      master.Kill();
+      ASSERT_TRUE(cluster_->WaitUntil([&] { return &cluster_->GetMaster() != &master; }));
+      cluster_->StartNode(master);
+      cluster_->RunFor(interval);
+    }
+  }
+};
 
 TEST_F(MasterLossTest, ReferenceTableIsReadFromTheHealthyPair) {
   StartSqlCluster({.shard_count = 2});
@@ -25,35 +38,60 @@ TEST_F(MasterLossTest, ReferenceTableIsReadFromTheHealthyPair) {
   }
 }
 
-TEST_F(MasterLossTest, JobIsRolledBackAfterFiveMastersWithoutProgress) {
-  StartSqlCluster({});
+TEST_F(MasterLossTest, JobThatWaitsForATransactionOutlastsManyMasters) {
+  StartSqlCluster({.aggregator_count = 8});
   Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
-  // The job cannot fence its table without this pair.
+  const auto holder = Connect(7);
+  ASSERT_EQ(holder->Query("BEGIN"), "OK");
+  ASSERT_EQ(holder->Query("INSERT INTO t VALUES (1, 1)"), "OK 1");
+  client_->SendQuery("CREATE INDEX by_value ON t (value)");
+  cluster_->RunFor(1s);
+  RestartMasters(6, 1s);
+  EXPECT_EQ(holder->Query("COMMIT"), "OK");
+  EXPECT_EQ(client_->ReadAnswer(), "OK");
+}
+
+struct MasterFailures {
+  int count = 0;
+  Duration interval{};
+  bool is_job_rolled_back = false;
+};
+
+class JobTakeoverTest : public MasterLossTest,
+                        public testing::WithParamInterface<MasterFailures> {};
+
+TEST_P(JobTakeoverTest, JobIsRolledBackAfterFiveMastersWithoutACheckpoint) {
+  StartSqlCluster({.partition_count = 2, .replication = {}});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
+  Execute("INSERT INTO t VALUES (0, 0)");
+  for (int row_count = 1; row_count < 16384; row_count *= 2) {
+    Execute(fmt::format("INSERT INTO t SELECT id + {}, id FROM t", row_count));
+  }
+  // The latency keeps the backfill running until it loses a pair.
+  cluster_->fabric().SetLatency(30ms, 31ms);
+  client_->SendQuery("CREATE INDEX by_value ON t (value)");
+  cluster_->RunFor(1500ms);
   simulation::SimulatedNode* const leaves[] = {&cluster_->GetLeaf(0),
                                                cluster_->FindPartner(cluster_->GetLeaf(0))};
-  for (const int failure_count : {4, 5}) {
-    for (simulation::SimulatedNode* leaf : leaves) leaf->Kill();
-    client_->SendQuery("ALTER TABLE t ADD CHECK (value > 0)");
-    cluster_->RunFor(3s);
-    for (int i = 0; i < failure_count; ++i) {
-      simulation::SimulatedNode& master = cluster_->GetMaster();
-      master.Kill();
-      ASSERT_TRUE(cluster_->WaitUntil([&] { return &cluster_->GetMaster() != &master; }));
-      cluster_->StartNode(master);
-      cluster_->RunFor(3s);
-    }
-    for (simulation::SimulatedNode* leaf : leaves) cluster_->StartNode(*leaf);
-    ExpectHealthy();
-    cluster_->RunFor(10s);
-    client_ = Connect(0);
-    EXPECT_EQ(Query("SHOW SCHEMA JOBS").find("5 masters in a row") != std::string::npos,
-              failure_count == 5);
-  }
-  const std::string definition = Query("SHOW CREATE TABLE t");
-  EXPECT_THAT(definition, testing::HasSubstr("t_chk_1"));
-  EXPECT_THAT(definition, testing::Not(testing::HasSubstr("t_chk_2")));
+  for (simulation::SimulatedNode* leaf : leaves) leaf->Kill();
+  cluster_->fabric().SetLatency(50us, 200us);
+  // The batch in flight gives up after 20 s, and the first checkpoint follows.
+  cluster_->RunFor(30s);
+  RestartMasters(GetParam().count, GetParam().interval);
+  for (simulation::SimulatedNode* leaf : leaves) cluster_->StartNode(*leaf);
+  ExpectHealthy();
+  cluster_->RunFor(10s);
+  client_ = Connect(0);
+  EXPECT_EQ(Query("SHOW SCHEMA JOBS").find("5 masters in a row") != std::string::npos,
+            GetParam().is_job_rolled_back);
+  EXPECT_EQ(Query("SHOW CREATE TABLE t").find("by_value") == std::string::npos,
+            GetParam().is_job_rolled_back);
   Execute("DROP TABLE t");
 }
+
+INSTANTIATE_TEST_SUITE_P(CountsAndIntervals, JobTakeoverTest,
+                         testing::Values(MasterFailures{4, 1s, false}, MasterFailures{5, 1s, true},
+                                         MasterFailures{6, 4s, false}));
 
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -361,6 +362,23 @@ TEST_F(FailureTest, PlannedMoveEndsIdleTransactionAfterDeadline) {
   EXPECT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(Describe(first.Commit()), "error 1213");
   EXPECT_EQ(LockBothRows(200ms), "");
+}
+
+// An expected failure: journal/bug-planned-moves-fail-statements.md.
+TEST_F(FailureTest, PlannedMoveSparesOverlappingTransactions) {
+  ScriptedClient* const clients[] = {&first, &second};
+  int rollback_count = 0;
+  // Each transaction lasts 4 s, and one begins every 2 s.
+  for (int i = 0; i < 40; ++i) {
+    ScriptedClient& client = *clients[i % 2];
+    if (i >= 2 && !client.Commit().ok()) ++rollback_count;
+    client.Begin();
+    ASSERT_EQ(Describe(client.Run({Put(0, std::to_string(i), "1")})), "");
+    if (i == 1) cluster.StartMove(0, 2);
+    cluster.simulator().RunFor(2s);
+  }
+  ASSERT_EQ(cluster.GetPrimary(0), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
 }
 
 TEST_F(FailureTest, EachMoveOfAPartitionHasItsOwnRetryTimeout) {
