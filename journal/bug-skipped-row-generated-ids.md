@@ -9,4 +9,6 @@
 **Fix:** The value of a row that is not inserted passes to the next. Such a statement now runs on the
 aggregator even if all its keys are local.
 
+A first attempt also passed on a value that `id = VALUES(id)` had stored, which an independent test found.
+
 **Test:** `tests/sql/answers/generated_ids.test`.

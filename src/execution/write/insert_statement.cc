@@ -375,7 +375,10 @@ class InsertBody : public StatementBody {
       const uint64_t inserted_count = counts.inserted;
       TL_RETURN_IF_ERROR(
           writer.InsertRow(rows.GetRow(row), node_.on_duplicate, node_.proposed_row));
-      if (counts.inserted == inserted_count) continue;
+      // `id = VALUES(id)` stores the generated value in an existing row.
+      const bool is_id_stored = should_prefetch && has_generated_value &&
+                                counts.last_id == ConvertToSequenceValue(spare_ids[used_count]);
+      if (counts.inserted == inserted_count && !is_id_stored) continue;
       used_count = has_generated_value ? used_count + 1 : spare_ids.size();
     }
     return OkStatus();
