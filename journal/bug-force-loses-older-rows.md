@@ -15,10 +15,10 @@ change is refused while a copy is stale. Making every rewrite wait for two copie
 during maintenance.
 
 An independent model-run test of this fix found that updates deleted former rows in the delete-only step, that former
-rows could return to a pair which had only missed their deletion, and two rewrites that stalled the repair. Those are
-fixed. **One case stays open:** if a column of the new shard key was also written or generated during the outage, the
-repair routes an older row by another value, and the row can be missing or exist twice. That needs a match by the former
-key, and inserts into partitions that clients are using.
+rows could return to a pair which had only missed their deletion, or at a second FORCE, and two rewrites that stalled
+the repair. Those are fixed. **One case stays open:** if a column of the new shard key was also written or generated
+during the outage, the repair routes an older row by another value, and the row can be missing or exist twice. That
+needs a match by the former key, and inserts into partitions that clients are using.
 
 **Test.** `ForcedRecoveryTest.OlderRowsOutlastLaterSchemaChanges` and its neighbours; the expected failure in
 tests/cluster/test_forced_recovery.py.

@@ -206,6 +206,15 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
   TL_ASSIGN_OR_RETURN(const std::set<catalog::StorageId> violated_ids,
                       RepairTable(resources_, state, snapshot->jobs, *table,
                                   [&] { return CheckRepair(loss_epoch_sum); }));
+  // Another FORCE starts the repair again, also in the partitions in which the table is open by
+  // then.
+  for (const auto& [job_id, job] : snapshot->jobs) {
+    if (job.table_id() != id || !job.rewrite().retains_former_rows()) continue;
+    TL_RETURN_IF_ERROR(store_.UpdateJob(job_id, [&](Job stored_job, JobEditor& editor) {
+      if (RecordRepair(state, *stored_job.mutable_rewrite())) editor.PutJob(std::move(stored_job));
+      return OkStatus();
+    }));
+  }
   return violated_ids.empty() ? OkStatus() : DisableIndexes(id, violated_ids);
 }
 

@@ -77,6 +77,9 @@ Status RetainFormerRows(const topology::ClusterState& state, Job& job) {
     stale.set_id(id);
     stale.set_epoch(state.partitions(id).epoch());
   }
+  if (std::ranges::count(state.repaired_table_ids(), job.table_id()) != 0) {
+    RecordRepair(state, *job.mutable_rewrite());
+  }
   for (TableChange& change : *job.mutable_steps()->rbegin()->mutable_tables()) {
     auto& ids = *change.mutable_obsolete_storage_ids();
     ids.erase(std::remove(ids.begin(), ids.end(), definition->GetPrimaryIndex().id), ids.end());
@@ -90,10 +93,24 @@ bool AreFormerRowsNeeded(const Rewrite& rewrite, const topology::ClusterState& s
   });
 }
 
+bool RecordRepair(const topology::ClusterState& state, Rewrite& rewrite) {
+  const int earlier_count = rewrite.repaired_partitions_size();
+  for (int id = 0; id < state.partitions_size(); ++id) {
+    if (!MayHaveMissedRewrite(rewrite, state, id)) continue;
+    Rewrite::StalePartition& repaired = *rewrite.add_repaired_partitions();
+    repaired.set_id(id);
+    repaired.set_epoch(state.partitions(id).loss_epoch());
+  }
+  return rewrite.repaired_partitions_size() != earlier_count;
+}
+
 bool MayHaveMissedRewrite(const Rewrite& rewrite, const topology::ClusterState& state,
                           PartitionId id) {
   const Epoch missed_epoch = state.partitions(static_cast<int>(id)).unrepaired_epoch();
   if (missed_epoch == 0) return false;
+  for (const Rewrite::StalePartition& repaired : rewrite.repaired_partitions()) {
+    if (repaired.id() == id && missed_epoch <= repaired.epoch()) return false;
+  }
   // The former rows were then deleted, and only a disk from before the job still has any.
   if (rewrite.stale_partitions().empty()) return true;
   const auto stale =

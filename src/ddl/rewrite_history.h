@@ -29,6 +29,10 @@ Status RetainFormerRows(const topology::ClusterState& state, Job& job);
 // Returns whether FORCE has chosen, or still can choose, a copy that has missed `rewrite`.
 bool AreFormerRowsNeeded(const Rewrite& rewrite, const topology::ClusterState& state);
 
+// Records that the unrepaired partitions of `state` have the rows of `rewrite`. Returns whether
+// that is a change.
+bool RecordRepair(const topology::ClusterState& state, Rewrite& rewrite);
+
 // Returns whether the copy that FORCE has chosen for the partition `id` may have missed `rewrite`.
 bool MayHaveMissedRewrite(const Rewrite& rewrite, const topology::ClusterState& state,
                           PartitionId id);

@@ -203,6 +203,38 @@ TEST_F(ForcedRecoveryTest, FormerRowsDoNotReturnToAPairThatOnlyMissedTheirDeleti
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
 }
 
+TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n + 100 FROM numbers");
+  // Their repair takes long enough for the master to open the first table meanwhile.
+  for (int i = 0; i < 20; ++i) Execute(fmt::format("CREATE TABLE slow{} (n INT)", i));
+  StopFirstLeaf();
+  SimulatedNode& other = FindLeafOfOtherPair();
+  SimulatedNode& other_partner = *cluster_->FindPartner(other);
+  other.Kill();
+  cluster_->RunFor(2s);
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+  LoseSecondLeaf();
+  stale_leaf_->disk().SetExtraLatency(100ms);
+  SubmitForce();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !GetState().repaired_table_ids().empty(); }));
+  stale_leaf_->disk().SetExtraLatency(0ms);
+
+  stale_leaf_ = &other;
+  lost_leaf_ = &other_partner;
+  LoseSecondLeaf();
+  ASSERT_EQ(CountEvents("tables_repaired"), 0);
+  int row_count = 100;
+  for (int code = 101; code <= 200; ++code) {
+    if (Query(fmt::format("DELETE FROM t WHERE code = {}", code)) == "OK 1") --row_count;
+  }
+  ASSERT_LT(row_count, 100);
+  SubmitForce();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }));
+  cluster_->RunFor(1s);
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), std::to_string(row_count));
+}
+
 TEST_F(ForcedRecoveryTest, RowsThatWereUpdatedDuringAKeyChangeRemain) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL, counter INT)");
   Execute("INSERT INTO t SELECT n, n, 0 FROM numbers");
