@@ -151,6 +151,10 @@ void ApplyOrderAndLimit(const std::vector<plan::SortKey>& keys,
                         const std::optional<plan::RowLimit>& limit, Stream& stream,
                         bool is_partial = false);
 
+// Turns outer joins into inner ones where it can, and adds the equalities with constants that
+// follow.
+void SimplifyJoins(JoinGroup& group);
+
 // Closes `left`, and keeps its rows for which the open stream `lookup` has a row (kSemi) or has
 // none (kAnti).
 void ApplyBatchedFilter(plan::Join::Kind kind, Stream lookup, Stream& left);

@@ -164,10 +164,14 @@ std::vector<plan::HashKey> FindHashKeys(const ExpressionList& links, const SlotS
   return keys;
 }
 
-Stream Optimizer::PlanGroup(JoinGroup group, const OrderRequest& order, const Request& request) {
+void SimplifyJoins(JoinGroup& group) {
   SimplifyOuterJoins(group);
+  if (group.sources.size() > 1) PropagateConstants(group.conditions, group.GetSlots());
+}
+
+Stream Optimizer::PlanGroup(JoinGroup group, const OrderRequest& order, const Request& request) {
+  SimplifyJoins(group);
   SlotSet unread_slots = group.GetSlots();
-  if (group.sources.size() > 1) PropagateConstants(group.conditions, unread_slots);
   // A volatile conjunct is evaluated once for each joined row. So is one that may read a variable
   // that the statement assigns.
   const unsigned volatile_properties =

@@ -71,7 +71,8 @@ bool ReadsAssignedColumn(const plan::WriteTarget& target) {
 
 // Returns the source with which a single server would start: the one with the fewest rows by its
 // own conditions, and among those the first one whose lookup by the others gains least.
-const Source* FindFirstSource(const JoinGroup& from) {
+const Source* FindFirstSource(JoinGroup from) {
+  SimplifyJoins(from);
   const Source* first = nullptr;
   std::pair<double, bool> best_rank;
   for (const SourcePointer& source : from.sources) {
