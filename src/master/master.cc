@@ -113,11 +113,14 @@ void Master::HandleHeartbeat(Requester sender, const Heartbeat& heartbeat, Heart
       reply.set_refusal(std::string(GetMessage(status)));
     }
   }
+  const uint64_t adopted_version = state_.term_starts().rbegin()->first_version() - 1;
+  if (heartbeat.map_version() <= std::max(adopted_version, committed_version_)) {
+    confirming_node_ids_.insert(sender.node_id);
+  }
   if (node == nullptr) return;
   degradation_detector_.RecordHealth(node->id(), sender.boot_id, heartbeat.health(),
                                      detector_.now());
   reply.set_needs_disk_probe(degradation_detector_.NeedsDiskProbe(node->id()));
-  if (heartbeat.map_version() <= committed_version_) confirming_node_ids_.insert(node->id());
   // Returns and refusals are acted on at once, not at the next tick.
   bool is_urgent = node->is_down() && !detector_.IsResponsive(node->id());
   detector_.RecordHeartbeat(*node, sender.boot_id, heartbeat);
@@ -196,7 +199,7 @@ bool Master::IsStateConfirmed() const {
       !state_.home_leaf_ids().empty() || state_.settings().initial_leaf_count() != 0;
   return is_forced_ || std::ranges::any_of(confirming_node_ids_, [&](NodeId id) {
            return expects_leaves ? std::ranges::count(state_.home_leaf_ids(), id) != 0
-                                 : id != state_.master_id();
+                                 : id != state_.master_id() && FindNode(state_, id) != nullptr;
          });
 }
 

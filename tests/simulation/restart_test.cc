@@ -573,6 +573,15 @@ TEST_F(InitialDiskTest, NodeStopsInsteadOfAdoptingASecondHistory) {
   }
 }
 
+TEST_F(RestartTest, SoleVoterAcceptsChangesAsSoonAsThePartitionsArePlaced) {
+  cluster_ =
+      std::make_unique<SimulatedCluster>(ClusterOptions{.aggregator_count = 1, .leaf_count = 1});
+  while (cluster_->GetAggregator(0).GetMap()->state().home_leaf_ids().empty()) {
+    cluster_->RunFor(100us);
+  }
+  EXPECT_EQ(AddCatalogEntry(cluster_->GetAggregator(0), "first"), OkStatus());
+}
+
 TEST_F(RestartTest, SoleVoterWithAnOldDiskReturnsToTheHistoryOfItsLeaf) {
   cluster_ =
       std::make_unique<SimulatedCluster>(ClusterOptions{.aggregator_count = 1, .leaf_count = 1});
