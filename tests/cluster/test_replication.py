@@ -124,26 +124,43 @@ def test_large_backlog_is_replaced_by_a_snapshot(pair, row_count, expects_snapsh
     assert ("sending a snapshot" in (pair.directory / "leaf-1.log").read_text()) == expects_snapshot
 
 
-def damage_stored_value(cluster, leaf, value):
-    for path in (cluster.directory / leaf).glob("shard-0/rows/*.sst"):
+def wait_for_all_voters(cluster):
+    """A leaf that has been down for seconds must vote again before its partner may fail."""
+    wait_until(
+        lambda: all(node.get("is_voter") for node in cluster.get_status()["nodes"]), "voters"
+    )
+
+
+def find_stored_value(cluster, value):
+    """Returns the offset of a part of `value` in each table file of leaf-0 that has it."""
+    offsets = {}
+    for path in cluster.directory.glob("leaf-0/shard-0/rows/*.sst"):
         with contextlib.suppress(FileNotFoundError):
-            if (offset := path.read_bytes().find(value)) >= 0:
-                invert_byte(path, offset)
+            if (offset := path.read_bytes().find(value[500:532])) >= 0:
+                offsets[path] = offset
+    return offsets
 
 
 def test_check_replicas_finds_damage_of_cached_rows(pair):
-    insert_rows(pair, 0, 1500)
-    [(value,)] = query_with_retries(pair, "SELECT payload FROM d.t WHERE id = 50")
-    log_path = pair.directory / "leaf-0.log"
+    insert_rows(pair, 0, 2500)
+    sql = "SELECT payload FROM d.t WHERE id IN (50, 1350) ORDER BY id"
+    [(value,), (later_value,)] = query_with_retries(pair, sql)
+    wait_until(lambda: find_stored_value(pair, later_value), "the flush after that of `value`")
 
-    # It repeats the damage, because a compaction can replace the file meanwhile.
     def has_found_damage():
+        wait_until(lambda: set(check_replicas(pair)) == {"equal"}, "equal copies")
+        offsets = find_stored_value(pair, value)
+        for path, offset in offsets.items():
+            with contextlib.suppress(FileNotFoundError):
+                invert_byte(path, offset)
         if set(check_replicas(pair)) != {"equal"}:
-            return "damaged" in log_path.read_text()
-        damage_stored_value(pair, "leaf-0", value[500:532])
+            return True
+        # That result is right only if a compaction had already copied the block.
+        wait_until(lambda: not any(path.exists() for path in offsets), "no damaged file")
         return False
 
-    wait_until(has_found_damage, "CHECK REPLICAS to find the damage")
+    wait_until(has_found_damage, "damage of a file that no compaction replaces")
+    assert "damaged" in (pair.directory / "leaf-0.log").read_text()
 
 
 def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
@@ -157,7 +174,8 @@ def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
         pair.start_node("leaf-0")
         wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
     assert len(list(leaf_directory.glob("shard-0.damaged*/log"))) == 2
-    assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(100,)]
+    wait_for_all_voters(pair)
+    assert_repaired(pair, 100)
 
 
 def test_leaf_without_its_identity_keeps_its_copies(pair):
@@ -172,4 +190,5 @@ def test_leaf_without_its_identity_keeps_its_copies(pair):
     saved_path.rename(path)
     pair.start_node("leaf-0")
     pair.start_node("leaf-1")
-    assert query_with_retries(pair, "SELECT COUNT(*) FROM d.t") == [(100,)]
+    wait_for_all_voters(pair)
+    assert_repaired(pair, 100)
