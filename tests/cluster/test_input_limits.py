@@ -74,6 +74,27 @@ def test_prepared_statements_of_idle_connections_keep_to_the_limit(start_cluster
     expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
 
 
+@known_bug("the buffers of LOAD DATA are not counted", is_deterministic=False)
+def test_concurrent_loads_keep_to_the_limit(start_cluster, tmp_path):
+    cluster = start_cluster(aggregators=1, leaves=2, partitions=128, memory_limit="256MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.notes (note TEXT)")
+    path = tmp_path / "notes.txt"
+    path.write_text(("x" * 1000 + "\n") * 60_000)
+
+    def load_file(_):
+        with cluster.connect(local_infile=True) as connection:
+            try:
+                query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE shop.notes")
+            except pymysql.MySQLError as error:
+                assert error.args[0] in (1041, 1197)
+
+    with measure_peak_memory(cluster) as peaks, ThreadPoolExecutor(6) as executor:
+        list(executor.map(load_file, range(6)))
+    expect_promise(peaks["aggregator-0"] <= 1, f"peaks of memory: {peaks}")
+
+
 def test_overlapping_range_locks_keep_to_the_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
     with cluster.connect() as connection:
