@@ -10,6 +10,11 @@
 of a leaf. Otherwise it is error 1213, which costs the listing while most voters are down.
 
 The error alone made it worse: mysqldump takes a failed `SHOW TABLES` for an empty database. That refusal now also closes
-the connection, so that the next statement of the dump fails.
+the connection, so that the next statement of the dump fails. An answer from all partitions, with no newer map, also
+confirms the schema, so that a dump works after the loss of most voters.
+
+**Open.** With `--skip-lock-tables` the dump has no next statement, so through a cut-off aggregator it is empty and exits
+with 0. Before the fix, that happened only if the aggregator knew no table of the database.
+`test_dump_through_a_cut_off_aggregator_fails` is expected to fail.
 
 **Test.** `SessionTest.CutOffAggregatorDoesNotListAnOldSchema`.

@@ -44,6 +44,6 @@ None of these loses data or gives a wrong answer.
 
 ## Its three failures on 240 nodes
 
-In `pair-freeze` and `leaf-old-disk-forced`, one REPEATABLE READ read of a healthy partition got error 1213. Both ran with
-lazy snapshots; whether those were the cause is not verified. Two errors of `bulk-load` on other partitions have no diagnosis.
+In `pair-freeze` and `leaf-old-disk-forced`, one REPEATABLE READ read of a healthy partition got error 1213. That also
+happens without lazy snapshots, and is [open](bug-snapshot-refused-during-failover.md). Two errors of `bulk-load` on other partitions have no diagnosis.
 None of the three has run on 240 nodes since.

@@ -110,13 +110,22 @@ StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
   return rows;
 }
 
+bool ConfirmNewestMap(SqlThread& thread) {
+  if (thread.FetchNewestMap() != SqlThread::Confirmation::kNone) return true;
+  // A master finishes a schema change only if it reaches the leaves, to which it sends its map.
+  const topology::ClusterStatus status = thread.QueryClusterStatus();
+  const uint64_t version = thread.control().GetMap()->version();
+  return !status.loads.empty() && status.CountUnavailablePartitions() == 0 &&
+         std::ranges::none_of(status.map_versions,
+                              [version](const auto& entry) { return entry.second > version; });
+}
+
 }  // namespace
 
 introspection::InformationSchema& GeneratedTableReader::OpenSchema(bool needs_newest_catalog) {
   if (schema_) return *schema_;
   SqlThread& thread = session_->thread();
-  is_catalog_confirmed_ =
-      needs_newest_catalog && thread.FetchNewestMap() != SqlThread::Confirmation::kNone;
+  is_catalog_confirmed_ = needs_newest_catalog && ConfirmNewestMap(thread);
   catalog_ = thread.GetMetadata()->catalog;
   return schema_.emplace(catalog_, thread.control(), static_cast<SessionSource&>(*this));
 }
