@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -263,6 +264,36 @@ TEST_F(SnapshotTest, WriteReportsOnlyTheKeysThatHaveChanged) {
   ASSERT_EQ(Describe(reader.Run({Put(1, "b", "3")})), "");
   ASSERT_NE(reader.session().GetWriteConflicts(), nullptr);
   EXPECT_EQ(reader.session().GetWriteConflicts()->keys.size(), 1);
+}
+
+class PartialSnapshotTest : public SnapshotTest {
+ protected:
+  // The snapshot begins while a transaction is prepared on leaf 0, and not yet on leaf 1.
+  std::string ReadRowThatWasPrepared() {
+    cluster.HoldMessages(kWriter, kLeaves[1], MessageType::kPrepare);
+    const auto write = writer.Start({Put(0, "a", "1"), Put(1, "b", "1")});
+    cluster.simulator().RunFor(20ms);
+    const auto begin = reader.StartTask([](access::DataSession& session) {
+      session.BeginTransaction(access::Isolation::kRepeatableRead);
+      return session.AcquireTransactionSnapshot();
+    });
+    cluster.simulator().RunFor(20ms);
+    cluster.ReleaseMessages(kWriter, kLeaves[1]);
+    EXPECT_EQ(Describe(writer.Wait(write)), "");
+    EXPECT_EQ(Describe(reader.Wait(begin)), "ok");
+    return Describe(reader.Run({Get(0, "a")}));
+  }
+};
+
+TEST_F(PartialSnapshotTest, CompleteSnapshotHidesTheLaterCommit) {
+  EXPECT_EQ(ReadRowThatWasPrepared(), "");
+}
+
+// An open bug, which the README lists under "Known issues".
+TEST_F(PartialSnapshotTest, FailedLeafCausesNoErrorOnOtherPartitions) {
+  cluster.SetPaused(kLeaves[2], true);
+  const std::string rows = ReadRowThatWasPrepared();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows, "error 1213"), "rows");
 }
 
 TEST_F(SnapshotTest, PartitionThatRefusesServiceDelaysNoSnapshot) {
