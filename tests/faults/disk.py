@@ -61,10 +61,13 @@ class Disk:
     def fill(self, free_bytes: int = 0) -> Iterator[None]:
         """Takes all free space but `free_bytes`."""
         path = self.directory / "filler"
-        with path.open("wb") as file, contextlib.suppress(OSError):
-            statistics = os.statvfs(self.directory)
-            os.posix_fallocate(file.fileno(), 0, statistics.f_frsize * statistics.f_blocks)
-        os.truncate(path, path.stat().st_size - free_bytes)
+        path.touch()
+        if free_bytes:
+            self.limit_free_space(free_bytes)
+        else:
+            with path.open("wb") as file, contextlib.suppress(OSError):
+                statistics = os.statvfs(self.directory)
+                os.posix_fallocate(file.fileno(), 0, statistics.f_frsize * statistics.f_blocks)
         try:
             yield
         finally:
