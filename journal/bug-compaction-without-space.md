@@ -18,5 +18,9 @@ accepted the exit, and requires the demotion again.
 The reserve alone failed the scenario at once. After a second failed compaction, RocksDB's error recovery returns that
 error from `Flush`, which ended the node. The monitor now hides these errors from RocksDB, which then retries each second.
 
+One later run failed because the scenario first took all free space and then returned 60 MiB: a flush failed 13 ms after
+the filler file's creation. It now never takes those bytes. The search for that cause also showed that the reserve was
+checked only after 1 MiB of each file, although a compaction writes one for each partition. The count now spans files.
+
 **Test.** `DiskSpaceTest`, `RocksDbRowStoreTest.DeletedRangeFreesItsFilesWithoutALaterWrite` and
 `test_history_keeps_the_promises[full-disks]`.

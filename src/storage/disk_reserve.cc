@@ -4,6 +4,7 @@
 #include <rocksdb/file_system.h>
 
 #include <algorithm>
+#include <atomic>
 #include <string>
 #include <utility>
 
@@ -14,23 +15,25 @@ using rocksdb::IODebugContext;
 using rocksdb::IOOptions;
 using rocksdb::IOStatus;
 
-// Smaller files are never refused, so that a compaction of deleted rows can free a full disk.
+// Counted over all files, because a compaction writes at least one for each partition.
 constexpr uint64_t kSizeBetweenChecks = 1 << 20;
 
 class ReserveCheckingFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
   ReserveCheckingFile(std::unique_ptr<rocksdb::FSWritableFile> file,
-                      rocksdb::FileSystem* file_system, std::string path)
+                      rocksdb::FileSystem* file_system, std::atomic<uint64_t>* unchecked_size,
+                      std::string path)
       : FSWritableFileOwnerWrapper(std::move(file)),
         file_system_(file_system),
+        unchecked_size_(*unchecked_size),
         path_(std::move(path)) {}
 
   using FSWritableFileOwnerWrapper::Append;
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
                   IODebugContext* context) override {
-    unchecked_size_ += data.size();
-    if (unchecked_size_ > kSizeBetweenChecks && GetIOPriority() == rocksdb::Env::IO_LOW) {
+    if (GetIOPriority() == rocksdb::Env::IO_LOW &&
+        unchecked_size_.fetch_add(data.size()) + data.size() > kSizeBetweenChecks) {
       unchecked_size_ = 0;
       uint64_t free_size = 0;
       if (IOStatus status = file_system_->GetFreeSpace(path_, options, &free_size, context);
@@ -46,8 +49,8 @@ class ReserveCheckingFile final : public rocksdb::FSWritableFileOwnerWrapper {
 
  private:
   rocksdb::FileSystem* file_system_;
+  std::atomic<uint64_t>& unchecked_size_;
   const std::string path_;
-  uint64_t unchecked_size_ = 0;
 };
 
 class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
@@ -62,7 +65,8 @@ class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
                            IODebugContext* context) override {
     IOStatus status = target()->NewWritableFile(path, options, result, context);
     if (status.ok())
-      *result = std::make_unique<ReserveCheckingFile>(std::move(*result), this, path);
+      *result =
+          std::make_unique<ReserveCheckingFile>(std::move(*result), this, &unchecked_size_, path);
     return status;
   }
 
@@ -75,6 +79,7 @@ class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
 
  private:
   const uint64_t reserved_size_;
+  std::atomic<uint64_t> unchecked_size_ = 0;
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gtest/gtest.h>
+#include <rocksdb/file_system.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -58,6 +59,18 @@ class DiskSpaceTest : public testing::Test {
 TEST_F(DiskSpaceTest, FlushUsesTheReserveAfterRepeatedFailures) {
   ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).IsNoSpace());
   WriteFile();
+}
+
+TEST_F(DiskSpaceTest, ManySmallFilesOfACompactionCannotTakeTheReserve) {
+  rocksdb::Status status;
+  for (int i = 0; i < 3 && status.ok(); ++i) {
+    std::unique_ptr<rocksdb::FSWritableFile> file;
+    const std::string path = directory + "/output-" + std::to_string(i);
+    ASSERT_TRUE(environment->GetFileSystem()->NewWritableFile(path, {}, &file, nullptr).ok());
+    file->SetIOPriority(rocksdb::Env::IO_LOW);
+    status = file->Append(std::string(500'000, 'v'), {}, nullptr);
+  }
+  EXPECT_TRUE(status.IsNoSpace());
 }
 
 TEST_F(DiskSpaceTest, ErrorOutlastsASuccessfulCompaction) {
