@@ -1,7 +1,7 @@
 # A thin front for the CMake presets and the scripts.
 JOBS ?= $(shell nproc)
 # Each test worker runs clusters of its own, on 1,000 ports of its own.
-TEST_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : $(JOBS) >= 16 ? 2 : 1 )))
+TEST_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 6 : $(JOBS) >= 16 ? 2 : 1 )))
 CLUSTER_DIRECTORY ?= build/cluster
 BASE_PORT ?= 3306
 
@@ -27,7 +27,7 @@ test: configure
 	command -v npm || echo npm | scripts/install-packages /dev/stdin
 	cmake --build build/release -j $(JOBS)
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
-	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS)
+	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS) --dist loadfile
 
 sanitize: configure
 	scripts/run-sanitizers $(JOBS)

@@ -47,13 +47,23 @@ function(twinleaf_add_library name)
 endfunction()
 
 # Defines the GoogleTest program <name>_test from the .cc files of the current directory. The
-# remaining arguments are the libraries that it tests.
+# remaining arguments are the libraries that it tests. With SHARD_COUNT, that many processes
+# divide its tests.
 function(twinleaf_add_test name)
+  cmake_parse_arguments(test "" SHARD_COUNT "" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_compile_definitions(${name}_test PRIVATE TEST_SOURCE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gmock_main ${RAPIDCHECK_LIBRARY})
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT RC_PARAMS=seed=1 TIMEOUT 1200)
+  target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gmock_main
+                        ${RAPIDCHECK_LIBRARY})
+  if(NOT DEFINED test_SHARD_COUNT)
+    set(test_SHARD_COUNT 1)
+  endif()
+  math(EXPR last_index "${test_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_index})
+    add_test(NAME ${name}_${index} COMMAND ${name}_test)
+    set_tests_properties(${name}_${index} PROPERTIES TIMEOUT 1200 ENVIRONMENT
+      "RC_PARAMS=seed=1;GTEST_TOTAL_SHARDS=${test_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()

@@ -12,4 +12,4 @@ add_test(NAME simulation_sql_determinism
                  $<TARGET_FILE:twinleaf-simulate>)
 
 # Scripted scenarios.
-twinleaf_add_test(simulation twinleaf_simulation)
+twinleaf_add_test(simulation SHARD_COUNT 5 twinleaf_simulation)

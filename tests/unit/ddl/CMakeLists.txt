@@ -1,1 +1,1 @@
-twinleaf_add_test(ddl twinleaf_stepped_database)
+twinleaf_add_test(ddl SHARD_COUNT 6 twinleaf_stepped_database)

@@ -1,1 +1,1 @@
-twinleaf_add_test(execution twinleaf_simulation)
+twinleaf_add_test(execution SHARD_COUNT 2 twinleaf_simulation)
