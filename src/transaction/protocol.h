@@ -38,6 +38,9 @@ inline constexpr size_t kChunkUnit = 32 << 10;
 // A larger chunk is sent in parts, so that other replies can pass between them.
 inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
 
+// See Prepare::participants.
+inline constexpr size_t kMaxSharedParticipantCount = 64;
+
 inline uint64_t MakeCoordinatorId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
 
 struct TransactionId {
@@ -79,6 +82,8 @@ enum class MessageType : uint8_t {
   kCallPart,
   kAcknowledgeCallPart,
   kOutputPart,
+  kFetchWrites,
+  kStoreWrites,
 };
 
 // In both directions, and only while the sender waits for the receiver.
@@ -88,8 +93,10 @@ struct Ping {
   uint64_t map_version = 0;
   uint64_t request_id = 0;  // If it is nonzero, the answer is a Reply.
   Timestamp clock = 0;      // The shard raises its own to this.
+  // If a shard sends it, the coordinator's answer repeats it and has `clock`.
+  Timestamp clock_query = 0;
 
-  TL_ENCODED_FIELDS(is_answer, map_version, request_id, clock)
+  TL_ENCODED_FIELDS(is_answer, map_version, request_id, clock, clock_query)
 };
 
 // The coordinator has seen a link failure. The shard ends what it holds for that coordinator,
@@ -221,7 +228,7 @@ struct AcknowledgeCallPart {
   TL_ENCODED_FIELDS(request_id, credit)
 };
 
-// Answers Call, PinSnapshot, Prepare and Fence.
+// Answers Call, PinSnapshot, Prepare, Fence, FetchWrites and StoreWrites.
 struct Reply {
   struct Partition {
     PartitionId id = 0;
@@ -251,6 +258,9 @@ struct Reply {
   bool has_writes = false;
   bool has_increments = false;
   bool has_previous_writer = false;  // See Branch::previous_writer.
+  bool needs_staging = false;        // See Prepare::only_stages.
+  // With kNotServing: a planned move holds back new transactions, for a limited time.
+  bool is_draining = false;
   std::string_view chunk;
   std::string_view write_conflicts;  // A sequence of WriteConflict.
   // If it is nonzero, `chunk` and the next ones are parts of a chunk of this size. All earlier
@@ -262,7 +272,7 @@ struct Reply {
   List<Partition> read_positions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
-                    split_chunk_size, partitions, read_positions)
+                    split_chunk_size, partitions, read_positions, needs_staging, is_draining)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.
@@ -295,10 +305,9 @@ struct PinSnapshot {
   uint64_t snapshot_id = 0;
   // The snapshot omits partitions, so its timestamp may miss an acknowledged commit.
   bool is_partial = false;
-  // Lazy snapshots may follow, so the shard should keep version histories from now on.
-  bool needs_history = false;
   List<PartitionEpoch> partitions;
-  TL_ENCODED_FIELDS(request_id, snapshot_id, is_partial, needs_history, partitions)
+  List<PartitionId> missing_partitions;  // As in SealSnapshot, as far as they are known.
+  TL_ENCODED_FIELDS(request_id, snapshot_id, is_partial, partitions, missing_partitions)
 };
 
 // The second round: fixes the snapshot's timestamp. It shares a send with the first read.
@@ -307,7 +316,33 @@ struct SealSnapshot {
   uint64_t snapshot_id = 0;
   Timestamp timestamp = 0;
   bool is_partial = false;
-  TL_ENCODED_FIELDS(snapshot_id, timestamp, is_partial)
+  // Sorted. Empty unless the snapshot was meant to have all partitions.
+  List<PartitionId> missing_partitions;
+  TL_ENCODED_FIELDS(snapshot_id, timestamp, is_partial, missing_partitions)
+};
+
+// Asks for some of the buffered writes of an open branch, from the entry `first_index` of its undo
+// log on. Reply::chunk is the index of the next entry, as a varint, and then a string with a batch
+// of mutations, which is empty at the end.
+struct FetchWrites {
+  static constexpr MessageType kType = MessageType::kFetchWrites;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  uint64_t first_index = 0;
+  TL_ENCODED_FIELDS(request_id, transaction, partition, first_index)
+};
+
+// Gives such a batch to the former primary that has the transaction's snapshot.
+struct StoreWrites {
+  static constexpr MessageType kType = MessageType::kStoreWrites;
+  uint64_t request_id = 0;
+  uint64_t snapshot_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  bool is_first = false;  // It replaces the earlier batches.
+  std::string_view batch;
+  TL_ENCODED_FIELDS(request_id, snapshot_id, transaction, partition, is_first, batch)
 };
 
 struct ReleaseSnapshot {
@@ -335,7 +370,7 @@ struct Prepare {
   List<PartitionId> partitions;
   // The participant that logs the list of all participants and decides without the coordinator.
   PartitionId anchor = 0;
-  // Sent only to the anchor's shard.
+  // If there are more than kMaxSharedParticipantCount, only the anchor's shard gets them.
   List<PartitionId> participants;
   // The calls up to this one were followed by another than an insertion or an increment.
   uint64_t last_dependent_call_number = 0;
@@ -343,8 +378,10 @@ struct Prepare {
   // They then end, unless `keeps_branches` is set.
   bool is_read_only = false;
   bool keeps_branches = false;
+  // Large branches are staged, and none votes. In such a first round no reader waits for the rows.
+  bool only_stages = false;
   TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
-                    last_dependent_call_number, is_read_only, keeps_branches)
+                    last_dependent_call_number, is_read_only, keeps_branches, only_stages)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.

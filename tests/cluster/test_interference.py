@@ -1,7 +1,6 @@
 """Large and planned operations neither fail nor delay other clients."""
 
 import contextlib
-import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -13,20 +12,21 @@ from tests.faults.heavy_clients import measure_peak_memory
 from tests.known_bugs import expect_promise, known_bug
 
 
-@known_bug("journal/bug-snapshot-write-after-move.md")
 def test_snapshot_reads_its_own_write_after_a_move(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=2)
     row_id = create_items(cluster)["leaf-0"]
     select = f"SELECT stock FROM shop.items WHERE id = {row_id}"
     with cluster.connect() as client, cluster.connect() as operator:
+        query(client, "CREATE INDEX stock ON shop.items (stock)")
         query(client, "SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ")
         query(client, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
         query(operator, "DETACH LEAF 'leaf-0'")
+        query(operator, "UPDATE shop.items SET stock = 5")
         assert query(client, select) == [(0,)]
         query(client, make_update(row_id))
-        number = get_error_number(client, select)
-        expect_promise(number == 0, f"the read gets error {number}")
-        assert query(client, select) == [(1,)]
+        assert query(client, select) == [(6,)]
+        by_index = "SELECT id, stock FROM shop.items FORCE INDEX (stock) WHERE stock > 0"
+        assert query(client, by_index) == [(row_id, 6)]
 
 
 @known_bug("journal/bug-backup-starved-by-jobs.md")
@@ -60,38 +60,6 @@ def test_backup_is_not_overtaken_by_a_later_job(cluster, database, connection):
         earlier_job.result()
         expect_promise(wait([backup], timeout=3).done, "the backup waits for the later job")
         backup.result()
-
-
-@known_bug("journal/bug-large-commit-blocks-reads.md", is_deterministic=False)
-def test_plain_read_does_not_wait_for_a_large_commit(start_cluster):
-    cluster = start_cluster(aggregators=1, leaves=2, partitions=2, memory_limit="2GiB")
-    row_ids = create_items(cluster)
-    with (
-        cluster.connect(database="shop", autocommit=False) as writer,
-        cluster.connect(database="shop") as reader,
-        ThreadPoolExecutor() as executor,
-    ):
-        query(
-            writer,
-            "CREATE TABLE files (tenant INT, id INT, payload BLOB,"
-            " PRIMARY KEY (tenant, id), SHARD KEY (tenant))",
-        )
-        for start in range(0, 1600, 100):
-            rows = (f"({row_ids['leaf-0']}, {start + index}, SPACE(50000))" for index in range(100))
-            query(writer, f"INSERT INTO files VALUES {','.join(rows)}")
-        query(writer, f"UPDATE items SET stock = 5 WHERE id = {row_ids['leaf-1']}")
-        times = [time.monotonic()]
-        commit = executor.submit(writer.commit)
-        while not commit.done():
-            query(reader, f"SELECT stock FROM items WHERE id = {row_ids['leaf-1']}")
-            times.append(time.monotonic())
-        commit.result()
-    longest_read = max((end - start for start, end in itertools.pairwise(times)), default=0)
-    commit_duration = times[-1] - times[0]
-    expect_promise(
-        longest_read <= commit_duration / 4,
-        f"one read took {longest_read:.3f} s of a commit of {commit_duration:.3f} s",
-    )
 
 
 @known_bug("journal/bug-unfinished-table.md")

@@ -16,20 +16,29 @@ ClusterSnapshot::~ClusterSnapshot() {
 }
 
 Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
+                                std::span<const PartitionId> likely_missing,
                                 StatementWaiter* waiter) {
   catalog_version_ = router_->catalog_version();
   RequestBatch batch(router_, waiter);
   size_t available_count = 0;
+  const bool needs_all_partitions = partitions.size() == router_->partition_count();
+  List<PartitionId> announced_missing;
   for (const PartitionId partition : partitions) {
     Link* link = router_->FindLink(partition);
+    if (needs_all_partitions &&
+        (!IsUsable(link) || std::ranges::binary_search(likely_missing, partition))) {
+      announced_missing.push_back(partition);
+    }
     if (!IsUsable(link)) continue;
     batch.AddTarget(link, partition);
     ++available_count;
   }
+  std::ranges::sort(announced_missing);
   for (Request& request : batch.requests()) {
     PaceFanOut(links_.size());
     router_->StartRequest(request);
-    PinSnapshot message{request.id, id_, available_count < router_->partition_count()};
+    PinSnapshot message{request.id, id_, !needs_all_partitions || !announced_missing.empty()};
+    message.missing_partitions = announced_missing;
     message.partitions.reserve(request.target_indexes.size());
     for (const PartitionId partition : request.target_indexes) {
       message.partitions.push_back(router_->GetEpoch(partition));
@@ -49,9 +58,15 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     for (const PartitionId id : request.partitions) links_by_partition_[id] = request.link;
   }
   const bool is_partial = links_by_partition_.size() < router_->partition_count();
+  if (is_partial && needs_all_partitions) {
+    for (PartitionId id = 0; id < router_->partition_count(); ++id) {
+      if (!links_by_partition_.contains(id)) missing_partitions_.push_back(id);
+    }
+    has_unannounced_gap_ = !std::ranges::includes(announced_missing, missing_partitions_);
+  }
+  const SealSnapshot seal{id_, timestamp, is_partial, missing_partitions_};
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
-    const SealSnapshot seal{id_, timestamp, is_partial};
     is_read_next ? router_->Defer(*request.link, seal) : request.link->channel.Send(seal);
   }
   return OkStatus();

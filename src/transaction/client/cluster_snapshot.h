@@ -26,9 +26,10 @@ class ClusterSnapshot {
 
   // Pins those of `partitions` that are available, and fixes the timestamp. Fails only if it is
   // interrupted. Call it once. `is_read_next` promises a read of all of them at once, or
-  // WaitForSeals(), which then carries the second round.
+  // WaitForSeals(), which then carries the second round. `likely_missing` is missing_partitions()
+  // of the previous attempt, or empty.
   Status Acquire(std::span<const PartitionId> partitions, bool is_read_next,
-                 StatementWaiter* waiter);
+                 std::span<const PartitionId> likely_missing, StatementWaiter* waiter);
 
   // Returns once the shards have the timestamp, and drops those that fail. Until then, a shard with
   // a slow clock can commit a new write below it. Fails only if it is interrupted.
@@ -40,6 +41,11 @@ class ClusterSnapshot {
   // Notes that every shard has been sent a read with Call::kReleasesSnapshot, and has answered.
   void MarkReleased() { links_.clear(); }
 
+  // See SealSnapshot.
+  const List<PartitionId>& missing_partitions() const { return missing_partitions_; }
+  // Returns whether the first round did not name all of them. The shards then have not made up for
+  // the missing clocks, and a read of a row that was prepared at the pin is likely to fail.
+  bool has_unannounced_gap() const { return has_unannounced_gap_; }
   uint64_t id() const { return id_; }
   uint64_t catalog_version() const { return catalog_version_; }
 
@@ -47,6 +53,8 @@ class ClusterSnapshot {
   Router* router_;
   const uint64_t id_;
   uint64_t catalog_version_ = 0;
+  List<PartitionId> missing_partitions_;
+  bool has_unannounced_gap_ = false;
   std::vector<Link*> links_;
   absl::flat_hash_map<PartitionId, Link*> links_by_partition_;
 };

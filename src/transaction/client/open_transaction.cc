@@ -17,14 +17,18 @@ Status MakeFailedLeafError(PartitionId partition) {
                    partition);
 }
 
-// Waits for the read-only votes of `batch`.
-Status ConfirmLocks(RequestBatch& batch) {
-  const Request* failed = batch.Wait(
-      false, [](const Request& request) { return request.is_in_flight(); },
-      [](const Request& request) { return NeedsRerouting(request) || !request.status.ok(); });
+// Returns the status of a round without prepare records. `failed` may be null.
+Status TranslateFailure(const Request* failed) {
   if (failed == nullptr) return OkStatus();
   if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
   return MakeFailedLeafError(failed->target_indexes[0]);
+}
+
+// Waits for the read-only votes of `batch`.
+Status ConfirmLocks(RequestBatch& batch) {
+  return TranslateFailure(batch.Wait(
+      false, [](const Request& request) { return request.is_in_flight(); },
+      [](const Request& request) { return NeedsRerouting(request) || !request.status.ok(); }));
 }
 
 }  // namespace
@@ -68,6 +72,7 @@ void OpenTransaction::AddCall(Link* link, uint64_t call_number) {
 
 void OpenTransaction::AddBranches(const Request& request) {
   has_writes_ |= request.has_writes;
+  needs_staging_ |= request.needs_staging;
   for (const PartitionId partition : request.partitions) {
     branch_links_[partition] = request.link;
     if (request.has_previous_writer) handover_partitions.push_back(partition);
@@ -92,7 +97,15 @@ Status OpenTransaction::CheckLinks() const {
   return OkStatus();
 }
 
+uint64_t OpenTransaction::GetLastCallNumber() const {
+  uint64_t call_number = 0;
+  for (const UsedLink& used : links_) call_number = std::max(call_number, used.last_call_number);
+  return call_number;
+}
+
 void OpenTransaction::UndoCalls(uint64_t first_call_number) {
+  absl::erase_if(copy_positions,
+                 [&](const auto& entry) { return entry.second.call_number >= first_call_number; });
   for (const UsedLink& used : links_) {
     if (used.last_call_number >= first_call_number) {
       router_->Defer(*used.link, Rollback{start_timestamp_, first_call_number});
@@ -108,7 +121,8 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
     Prepare message{request.id, start_timestamp_, clock, request.target_indexes, GetAnchor()};
     message.last_dependent_call_number = last_dependent_call_number;
     message.is_read_only = !has_writes_;
-    if (message.partitions[0] == message.anchor) {
+    if (participants.size() <= kMaxSharedParticipantCount ||
+        message.partitions[0] == message.anchor) {
       message.participants.assign(participants.begin(), participants.end());
     }
     request.link->channel.Send(message);
@@ -141,8 +155,26 @@ Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed,
   return ConfirmLocks(batch);
 }
 
+Status OpenTransaction::StageBranches(StatementWaiter* waiter) const {
+  RequestBatch batch(router_, waiter);
+  for (const auto& [partition, link] : branch_links_) batch.AddTarget(link, partition);
+  // One shard stages all its branches before it prepares any.
+  if (batch.requests().size() == 1) return OkStatus();
+  for (Request& request : batch.requests()) {
+    router_->StartRequest(request);
+    request.link->channel.Send(Prepare{.request_id = request.id,
+                                       .transaction = start_timestamp_,
+                                       .partitions = request.target_indexes,
+                                       .only_stages = true});
+  }
+  return TranslateFailure(batch.Wait(
+      false, [](const Request& request) { return request.is_in_flight(); },
+      [](const Request& request) { return !request.status.ok(); }));
+}
+
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
   TL_RETURN_IF_ERROR(CheckPrimaries());
+  if (needs_staging_ && has_writes_) TL_RETURN_IF_ERROR(StageBranches(waiter));
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
   absl::InlinedVector<PartitionId, 4> participants;

@@ -15,6 +15,12 @@ namespace twinleaf::transaction {
 // Commit() has handed it to the participants.
 class OpenTransaction {
  public:
+  // How much of a branch a former primary has. See CopyMovedWrites().
+  struct CopyPosition {
+    uint64_t next_index = 0;   // See FetchWrites.
+    uint64_t call_number = 0;  // The last call whose writes the copy can have.
+  };
+
   explicit OpenTransaction(Router* router)
       : router_(router), start_timestamp_(router->clock().CreateTimestamp()) {}
   OpenTransaction(const OpenTransaction&) = delete;
@@ -54,6 +60,7 @@ class OpenTransaction {
                       RequestBatch& batch);
 
   Timestamp start_timestamp() const { return start_timestamp_; }
+  uint64_t GetLastCallNumber() const;
   bool has_branches() const { return !branch_links_.empty(); }
 
   uint64_t last_dependent_call_number = 0;  // See Prepare.
@@ -63,6 +70,8 @@ class OpenTransaction {
   absl::InlinedVector<PartitionId, 4> increment_partitions;
   // The partitions in which it has got a lock from a transaction that was still committing.
   absl::InlinedVector<PartitionId, 4> handover_partitions;
+  // UndoCalls() removes those whose copies it outdates.
+  absl::btree_map<PartitionId, CopyPosition> copy_positions;
 
  private:
   struct UsedLink {
@@ -73,6 +82,8 @@ class OpenTransaction {
 
   Status CheckPrimaries() const;
   void SendRollbacks();
+  // Returns errors::kRetryable unless all shards have staged their large branches.
+  Status StageBranches(StatementWaiter* waiter) const;
   void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
                     RequestBatch& batch);
 
@@ -81,6 +92,7 @@ class OpenTransaction {
   absl::InlinedVector<UsedLink, 4> links_;
   absl::btree_map<PartitionId, Link*> branch_links_;
   bool has_writes_ = false;
+  bool needs_staging_ = false;
 };
 
 }  // namespace twinleaf::transaction

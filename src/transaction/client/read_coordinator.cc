@@ -10,6 +10,7 @@
 #include "base/node_memory.h"
 #include "io/long_work.h"
 #include "transaction/client/call_upload.h"
+#include "transaction/client/moved_writes.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -26,6 +27,8 @@ constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
+// Of a snapshot during which further partitions fail.
+constexpr int kMaxPinRepetitionCount = 3;
 
 // Returns whether a read is likely to meet a concurrent write, if there are any.
 bool IsWide(const access::Program& program, size_t target_count) {
@@ -218,10 +221,12 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
     partitions.resize(router_->partition_count());
     std::iota(partitions.begin(), partitions.end(), 0);
   }
+  List<PartitionId> likely_missing;
+  int repetition_count = 0;
   for (RetryState retry;;) {
     auto snapshot = std::make_unique<ClusterSnapshot>(router_);
-    TL_RETURN_IF_ERROR(
-        snapshot->Acquire(partitions, is_single_call || has_transaction_snapshot_, &state_.waiter));
+    TL_RETURN_IF_ERROR(snapshot->Acquire(partitions, is_single_call || has_transaction_snapshot_,
+                                         likely_missing, &state_.waiter));
     // It does without the partitions that have failed, but waits for one that is moving.
     const auto moving = std::ranges::find_if(partitions, [&](PartitionId id) {
       return snapshot->FindLink(id) == nullptr && router_->IsAvailable(id);
@@ -230,6 +235,12 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
       if (snapshot->FindLink(*id) != nullptr) router_->NoteSuccess(*id);
     }
     if (moving == partitions.end() || !router_->WaitBeforeRetry(*moving, retry).ok()) {
+      // Unlike a statement, a transaction cannot start again when a read fails.
+      if (has_transaction_snapshot_ && snapshot->has_unannounced_gap() &&
+          ++repetition_count <= kMaxPinRepetitionCount) {
+        likely_missing = snapshot->missing_partitions();
+        continue;
+      }
       if (has_transaction_snapshot_) TL_RETURN_IF_ERROR(snapshot->WaitForSeals(&state_.waiter));
       snapshot_ = std::move(snapshot);
       return OkStatus();
@@ -330,6 +341,9 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
             has_met_write ? kPinnedReadCountAfterConflict : std::max<uint32_t>(pinned_count, 1) - 1;
         TL_RETURN_IF_ERROR(AcquireSnapshot(invocation.targets));
       }
+    }
+    if (snapshot_ != nullptr && state_.transaction != nullptr) {
+      TL_RETURN_IF_ERROR(CopyMovedWrites(state_, *snapshot_, invocation.targets));
     }
     PartitionId refused = 0;
     Status status = SendReads(invocation, batch, &refused);

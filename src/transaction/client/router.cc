@@ -296,6 +296,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->has_writes = reply.has_writes;
   request->has_increments = reply.has_increments;
   request->has_previous_writer = reply.has_previous_writer;
+  request->needs_staging = reply.needs_staging;
   if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
   request->split_chunk_size += reply.split_chunk_size;
@@ -303,6 +304,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   for (const Reply::Partition& partition : reply.partitions) {
     if (partition.id >= routes_.size()) continue;
     RecordPosition(partition);
+    if (reply.is_draining) routes_[partition.id].move_time = clock_.GetMonotonicTime();
     request->partitions.push_back(partition.id);
     if (request->outputs.size() < request->partitions.size()) {
       request->outputs.emplace_back(partition.output);
@@ -324,7 +326,11 @@ void Router::Handle(Link& link, const Ping& ping) {
     control_->ReportNewerMap(link.channel.endpoint().node_id, ping.map_version);
   }
   // A shard that refuses a request reports its version, and may be the one that is behind.
-  if (!ping.is_answer || ping.map_version < map_version) link.channel.Send(Ping{true, map_version});
+  if (ping.is_answer && ping.map_version >= map_version) return;
+  link.channel.Send(Ping{.is_answer = true,
+                         .map_version = map_version,
+                         .clock = ping.clock_query == 0 ? 0 : clock_.latest(),
+                         .clock_query = ping.clock_query});
 }
 
 void Router::Handle(Link&, const DeadlockProbe& probe) {

@@ -66,6 +66,7 @@ struct Request {
   bool has_writes = false;
   bool has_increments = false;
   bool has_previous_writer = false;
+  bool needs_staging = false;
   std::string write_conflicts;
   List<PartitionId> partitions;
   // The unread chunks of a read, or the outputs of a write by index in `partitions`.
@@ -158,7 +159,7 @@ class Router {
     bool is_refused = false;
     // When the partition was last known to be failing over, unless it has served since.
     MonotonicTime failure_time = kNever;
-    // When a planned move was last requested or completed.
+    // When a planned move was last requested, seen in progress or completed.
     MonotonicTime move_time = kNever;
     NodeId move_target_id = 0;
     // Of the present series of refusals.

@@ -217,7 +217,10 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
     transaction.AddCall(request.link, 0);
     transaction::Call message = MakeWriteCall(transaction.start_timestamp(), Call::kPrepares);
     message.anchor = participants[0];
-    if (request.link == router_->FindLink(message.anchor)) message.participants = participants;
+    if (participants.size() <= kMaxSharedParticipantCount ||
+        request.link == router_->FindLink(message.anchor)) {
+      message.participants = participants;
+    }
     state_.SendCall(invocation, std::move(message), request);
     // The requests of a commit have partition ids as their targets.
     for (uint32_t& index : request.target_indexes) index = invocation.targets[index].partition;

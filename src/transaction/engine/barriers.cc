@@ -25,6 +25,9 @@ constexpr Duration kFirstAdmissionDelay = 120ms;
 // An admission lasts this long, because the next owner of such a lock can be a newer transaction.
 constexpr Duration kAdmissionDuration = 40ms;
 constexpr Duration kMaxDrainPause = 8s;
+// After kMaxMoveDelay, new transactions wait until the open ones have reached this age. With the
+// rest of the drain that is less than the 10 s that a failover may take.
+constexpr Duration kMinRollbackAge = 8s;
 
 // A recovered branch has no list of tables, so it may have used any. The batch of any prepared or
 // staged branch was encoded for the change logs of the older version.
@@ -90,6 +93,19 @@ void HoldBackNewBranches(ShardState& shard, Partition& partition) {
   }
 }
 
+// New branches must be held back.
+void WaitForYoungBranches(ShardState& shard, const Partition& partition) {
+  const auto is_young = [&](const BranchPointer& branch) {
+    return IsOpen(branch) &&
+           branch->id.start_timestamp + kMinRollbackAge / 1us > shard.clock.CreateTimestamp();
+  };
+  const MonotonicTime deadline = GetTime(shard) + kMinRollbackAge;
+  while (GetTime(shard) < deadline && !IsStopping(shard) &&
+         std::ranges::any_of(shard.branches.ListPartition(partition), is_young)) {
+    io::SleepFiber(kPollPeriod);
+  }
+}
+
 void DrainBranches(ShardState& shard, Partition& partition) {
   const MonotonicTime deadline = GetTime(shard) + kMaxMoveDelay;
   for (Duration pause = kDrainTimeout;; pause = std::min(2 * pause, kMaxDrainPause)) {
@@ -102,6 +118,7 @@ void DrainBranches(ShardState& shard, Partition& partition) {
     partition.drain_timestamp = 0;
     if (WaitUntilEmpty(shard, partition, pause)) break;
   }
+  WaitForYoungBranches(shard, partition);
   partition.drain_timestamp = 1;  // Below every transaction.
   for (const BranchPointer& branch : shard.branches.ListPartition(partition)) {
     if (branch->is_prepared()) continue;

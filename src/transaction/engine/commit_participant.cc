@@ -331,8 +331,10 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       status.Update(MakeLostBranchError(branch->partition->id()));
     } else if (!status.ok()) {
       branch->is_staged ? AbortBranch(branch) : branch->SetState(State::kIdle);
+    } else if (request.only_stages) {
+      branch->SetState(State::kIdle);
     }
-    if (!status.ok()) continue;
+    if (!status.ok() || request.only_stages) continue;
     branch->escrow.ReportCalls(request.last_dependent_call_number);
     if (request.participants.size() == 1) {
       lsns.push_back(CommitAlone(*branch, {}));
@@ -341,7 +343,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
       lsns.push_back(PrepareBranch(*branch, request, reply.timestamp));
     }
   }
-  if (!status.ok()) return operation.SendStatus(status);
+  if (!status.ok() || request.only_stages) return operation.SendStatus(status);
   for (const BranchPointer& branch : branches) {
     if (!branch->is_prepared()) continue;
     // A large branch keeps its locks after its outcome is known.
@@ -363,6 +365,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
                                      WriteSet::State state, std::string metadata) {
   Partition& partition = *branch.partition;
   branch.write_set = CreateWriteSet(branch, state, timestamp);
+  branch.write_set->participants.assign(request.participants.begin(), request.participants.end());
   TL_CHECK(branch.previous_writer == nullptr);
   branch.SetState(State::kPrepared);
   branch.anchor = request.anchor;

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "transaction/engine/barriers.h"
 #include "transaction/engine/deadlock_detector.h"
+#include "transaction/engine/moved_writes.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -109,9 +110,10 @@ void Engine::HandleRequests(const rpc::Message& message) {
   const bool is_valid =
       DispatchMessages<Call, Forget, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
                        AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Fence,
-                       DeadlockProbe, ReportShedding, FencingToken, CallPart>(
-          message.payload,
-          [&](const auto& request) { Handle(FindOrCreatePeer(message), request); });
+                       DeadlockProbe, ReportShedding, FencingToken, CallPart, FetchWrites,
+                       StoreWrites>(message.payload, [&](const auto& request) {
+        Handle(FindOrCreatePeer(message), request);
+      });
   if (!is_valid) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
 }
@@ -131,6 +133,11 @@ void Engine::HandleResolutionMessages(const rpc::Message& message) {
 
 void Engine::Handle(Peer& peer, const Ping& message) {
   shard_.clock.ObserveTimestamp(message.clock);
+  // A higher query is one of an earlier boot.
+  if (message.clock_query != 0 && message.clock_query <= peer.last_clock_query) {
+    peer.answered_clock_query = message.clock_query;
+    peer.is_clock_overdue = false;
+  }
   const uint64_t map_version = shard_.control->GetMap()->version();
   if (message.map_version > map_version) {
     shard_.control->ReportNewerMap(peer.channel.endpoint().node_id, message.map_version);
@@ -202,6 +209,12 @@ void Engine::Handle(Peer& peer, const SealSnapshot& message) {
 
 void Engine::Handle(Peer& peer, const ReleaseSnapshot& message) {
   peer.snapshots.erase(message.snapshot_id);
+}
+
+void Engine::Handle(Peer& peer, const FetchWrites& message) { SendWrites(shard_, peer, message); }
+
+void Engine::Handle(Peer& peer, const StoreWrites& message) {
+  shard_.SendStatus(peer, message.request_id, AddWritesToSnapshot(peer, message));
 }
 
 void Engine::Handle(Peer& peer, const Rollback& message) {

@@ -50,6 +50,8 @@ class Engine final : public replication::PrimaryObserver {
   void Handle(Peer& peer, const PinSnapshot& message);
   void Handle(Peer& peer, const SealSnapshot& message);
   void Handle(Peer& peer, const ReleaseSnapshot& message);
+  void Handle(Peer& peer, const FetchWrites& message);
+  void Handle(Peer& peer, const StoreWrites& message);
   void Handle(Peer& peer, const Rollback& message);
   void Handle(Peer& peer, const Prepare& message);
   void Handle(Peer& peer, const Resolve& message);

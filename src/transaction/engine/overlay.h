@@ -66,6 +66,8 @@ class WriteSet {
   const TransactionId transaction;
   // A snapshot has waited for the outcome in vain, so the next ones do not.
   bool is_overdue = false;
+  // Of a prepared transaction. Empty if they are unknown.
+  absl::InlinedVector<PartitionId, 4> participants;
   // Of the record of a set that was created as kPending.
   Lsn lsn = 0;
   // The result of EncodeIncrements(), and what applies it. Set before the set is published.

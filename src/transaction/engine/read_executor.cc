@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/errors.h"
@@ -35,6 +36,9 @@ constexpr size_t kMaxOvershootFactor = 4;
 // Several times the duration of a commit. A later outcome restarts only the reads that it affects.
 constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
 
+// Below the time for which a drain waits for the second round of a snapshot.
+constexpr Duration kClockQueryTimeout = std::chrono::milliseconds(150);
+constexpr Duration kClockPollPeriod = std::chrono::milliseconds(1);
 constexpr ErrorCode kTableDefinitionChanged{1412, "HY000"};
 
 // Returns the timestamp for a read of the present state that `snapshot` has pinned. It includes all
@@ -59,6 +63,14 @@ StatusOr<std::shared_ptr<const WriteBuffer>> FindOwnWrites(const ShardState& sha
       shard.branches.FindBranch({peer.coordinator_id, call.transaction}, target.partition.id);
   if (branch == nullptr) return MakeLostBranchError(target.partition.id);
   return branch->writes;
+}
+
+// If not, the snapshot has the clocks of all votes. `missing` is sorted.
+bool MayHaveMissingParticipant(const WriteSet& write_set, std::span<const PartitionId> missing) {
+  return write_set.participants.empty() ||
+         std::ranges::any_of(write_set.participants, [&](PartitionId id) {
+           return std::ranges::binary_search(missing, id);
+         });
 }
 
 void NoteRunLength(const CachedProgram& program, bool is_long) {
@@ -102,8 +114,9 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
 
 }  // namespace
 
-// A read that needs a snapshot, because it waits or leaves the shard's loop. It runs on a fiber.
-class ReadExecutor::Read final : public Operation {
+// A read that needs a snapshot, because it waits or leaves the shard's loop. It runs on a fiber,
+// which it gives up for the wait for an outcome if fibers are scarce.
+class ReadExecutor::Read final : public Operation, public std::enable_shared_from_this<Read> {
  public:
   Read(ReadExecutor* executor, Peer& peer, const Call& call, CachedProgramPointer program)
       : Operation(executor->shard_, peer, call.request_id),
@@ -121,14 +134,20 @@ class ReadExecutor::Read final : public Operation {
       if (!next_thread) return;
       thread = *next_thread;
     }
-    const bool reads_present_state = call_->snapshot_id == 0 && call_->read_timestamp == 0;
-    waits_for_outcomes_ = reads_present_state && thread == Thread::kScanLoop;
+    waits_for_outcomes_ = ReadsPresentState() && thread == Thread::kScanLoop;
+    RunAndReply(thread);
+  }
+
+  // Sends no reply if the read is suspended.
+  void RunAndReply(Thread thread) {
     Status status = RunAttempt(&thread);
-    if (HasErrorCode(status, errors::kRestartStatement) && reads_present_state &&
+    if (HasErrorCode(status, errors::kRestartStatement) && ReadsPresentState() &&
         signals_ == nullptr) {
       waits_for_outcomes_ = true;
+      snapshot_ = nullptr;
       status = RunAttempt(&thread);
     }
+    if (resume_timer_.is_pending()) return;
     if (HasErrorCode(status, kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
     } else if (!status.ok()) {
@@ -143,6 +162,7 @@ class ReadExecutor::Read final : public Operation {
   void Cancel() override {
     Operation::Cancel();
     event_->Notify();
+    if (resume_timer_.is_pending()) ScheduleResumption(Duration::zero());
     if (signals_ == nullptr) return;
     signals_->is_cancelled = true;
     signals_->WakeRun();
@@ -177,6 +197,33 @@ class ReadExecutor::Read final : public Operation {
            shard_.store->WaitForBlock(*block);
   }
 
+  bool ReadsPresentState() const { return call_->snapshot_id == 0 && call_->read_timestamp == 0; }
+
+  // Lets the fiber end. The read runs again on `thread` once `blocker` has an outcome.
+  void Suspend(WriteSet* blocker, Thread thread) {
+    auto& reads = executor_.suspended_reads_;
+    suspension_ = {blocker, thread, reads.insert(reads.end(), shared_from_this())};
+    ScheduleResumption(kOutcomeTimeout);
+    blocker->AddWaiter([weak_read = weak_from_this()] {
+      const std::shared_ptr<Read> read = weak_read.lock();
+      if (read && read->resume_timer_.is_pending()) read->ScheduleResumption(Duration::zero());
+    });
+  }
+
+  void ScheduleResumption(Duration delay) {
+    resume_timer_.Start(delay, [this] { Resume(); });
+  }
+
+  void Resume() {
+    const std::shared_ptr<Read> read = shared_from_this();
+    executor_.suspended_reads_.erase(suspension_.position);
+    if (is_cancelled()) return SendStatus(MakeCancelledError());
+    const Status status = suspension_.blocker->IsFinal() ? executor_.CheckFiberLimit(*call_)
+                                                         : MakeUndecidedRowError();
+    if (!status.ok()) return SendStatus(status);
+    executor_.fibers_.Start([read] { read->RunAndReply(read->suspension_.thread); });
+  }
+
   Status Refuse(PartitionId partition) {
     refused_id_ = partition;
     return MakeErrorFromText(kNotServing, "");
@@ -184,8 +231,10 @@ class ReadExecutor::Read final : public Operation {
 
   // Updates `*thread` as the run moves on.
   Status RunAttempt(Thread* thread) {
-    TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
-    TL_RETURN_IF_ERROR(OpenPartitions());
+    if (snapshot_ == nullptr) {
+      TL_RETURN_IF_ERROR(call_->snapshot_id == 0 ? PinPresentState() : FindSealedSnapshot());
+      TL_RETURN_IF_ERROR(OpenPartitions());
+    }
     // The reads that waited with this one may have shown that the program is long.
     if (*thread == Thread::kShardLoop && IsExpectedToBeLong(*program_)) *thread = Thread::kScanLoop;
     if (*thread == Thread::kShardLoop) {
@@ -291,6 +340,12 @@ class ReadExecutor::Read final : public Operation {
     if (peer == nullptr || is_cancelled()) return MakeCancelledError();
     own_writes_.clear();
     for (const Call::Target& target : call_->targets) {
+      const auto moved = snapshot_->moved_writes.find(target.partition.id);
+      if (moved != snapshot_->moved_writes.end() &&
+          moved->second.transaction == call_->transaction) {
+        own_writes_.push_back(moved->second.writes);
+        continue;
+      }
       TL_ASSIGN_OR_RETURN(own_writes_.emplace_back(), FindOwnWrites(shard_, *peer, *call_, target));
     }
     return OkStatus();
@@ -340,6 +395,10 @@ class ReadExecutor::Read final : public Operation {
         *thread = Thread::kScanLoop;
         return std::nullopt;
       } else if (WriteSet* blocker = run.blocker()) {
+        if (executor_.fibers_.size() > shard_.options.max_fiber_count / 8 && !is_cancelled()) {
+          Suspend(blocker, *thread);
+          return OkStatus();
+        }
         blocker->AddWaiter([event = event_] { event->Notify(); });
         if (!WaitUntil(shard_.environment.loop, *event_, kOutcomeTimeout,
                        [&] { return blocker->IsFinal() || is_cancelled(); })) {
@@ -418,6 +477,12 @@ class ReadExecutor::Read final : public Operation {
   std::shared_ptr<ScanSignals> signals_;
   bool has_sent_chunk_ = false;
   std::optional<Status> scan_result_;
+  struct Suspension {
+    WriteSet* blocker = nullptr;  // `snapshot_` keeps it.
+    Thread thread = Thread::kShardLoop;
+    std::list<std::shared_ptr<Read>>::iterator position;
+  } suspension_;
+  io::Timer resume_timer_{shard_.environment.loop};  // Pending while the read is suspended.
 };
 
 ReadExecutor::ReadExecutor(ShardState* shard) : shard_(shard), fibers_(shard->environment.loop) {
@@ -438,15 +503,19 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     thread = TryInlineRead(peer, call, *program, &missing_block);
   }
   if (!thread) return;
-  if (fibers_.size() >= shard_->options.max_fiber_count / 4) {
-    shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
-    shard_->SendStatus(peer, call.request_id,
-                       MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
-                                 call.targets[0].partition.id));
-    return;
+  if (Status status = CheckFiberLimit(call); !status.ok()) {
+    return shard_->SendStatus(peer, call.request_id, std::move(status));
   }
-  fibers_.Start(
-      [&] { Read(this, peer, call, program).Execute(*thread, std::move(missing_block)); });
+  fibers_.Start([&] {
+    std::make_shared<Read>(this, peer, call, program)->Execute(*thread, std::move(missing_block));
+  });
+}
+
+Status ReadExecutor::CheckFiberLimit(const Call& call) const {
+  if (fibers_.size() < shard_->options.max_fiber_count / 4) return OkStatus();
+  shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
+  return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
+                   call.targets[0].partition.id);
 }
 
 std::shared_ptr<Snapshot> ReadExecutor::FindSharedSnapshot(PartitionEpoch target) const {
@@ -564,8 +633,59 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   if (reply.partitions.size() < request.partitions.size()) {
     peer.channel.Defer(Ping{true, shard_->control->GetMap()->version()});
   }
+  if (!request.missing_partitions.empty()) {
+    CollectCoordinatorClocks(*snapshot, request.missing_partitions);
+  }
   if (request.is_partial) WaitForPreparedTransactions(*snapshot);
   operation.SendReply(reply);
+}
+
+// A coordinator's clock is at or above the timestamps of the commits that it has decided. It
+// reaches the snapshot's timestamp through this shard's clock, so a commit above that was decided
+// after the pin. The anchor decides only after it has counted the vote here.
+void ReadExecutor::CollectCoordinatorClocks(Snapshot& snapshot,
+                                            std::span<const PartitionId> missing) {
+  std::set<uint64_t> coordinator_ids;
+  std::set<TransactionId> counted_ids;
+  for (const auto& [id, pinned] : snapshot.partitions()) {
+    for (const WriteSet* write_set : pinned.uncertain_sets) {
+      const BranchPointer branch = shard_->branches.FindBranch(write_set->transaction, id);
+      if (branch == nullptr || branch->vote == Vote::kCounted) {
+        counted_ids.insert(write_set->transaction);
+      } else if (MayHaveMissingParticipant(*write_set, missing)) {
+        coordinator_ids.insert(write_set->transaction.coordinator_id);
+      }
+    }
+  }
+  if (coordinator_ids.empty()) return;
+  const Timestamp query = shard_->clock.CreateTimestamp();
+  std::vector<PeerId> peer_ids;
+  for (const auto& [id, peer] : shard_->peers) {
+    if (!coordinator_ids.contains(peer->coordinator_id) || peer->is_clock_overdue) continue;
+    peer->last_clock_query = query;
+    peer->channel.Send(
+        Ping{.map_version = shard_->control->GetMap()->version(), .clock_query = query});
+    peer_ids.push_back(id);
+  }
+  std::set<uint64_t> answered_ids;
+  Duration elapsed{};
+  for (const PeerId id : peer_ids) {
+    while (Peer* peer = shard_->FindPeer(id)) {
+      if (peer->answered_clock_query >= query) {
+        answered_ids.insert(peer->coordinator_id);
+        break;
+      }
+      peer->is_clock_overdue |= elapsed >= kClockQueryTimeout;
+      if (peer->is_clock_overdue) break;
+      io::SleepFiber(kClockPollPeriod);
+      elapsed += kClockPollPeriod;
+    }
+  }
+  if (snapshot.is_sealed()) return;
+  snapshot.RemoveUncertainSets([&](const WriteSet& write_set) {
+    return answered_ids.contains(write_set.transaction.coordinator_id) &&
+           !counted_ids.contains(write_set.transaction);
+  });
 }
 
 // Their commit timestamps then count towards the snapshot's.
@@ -589,6 +709,11 @@ void ReadExecutor::HandleSealSnapshot(Peer& peer, const SealSnapshot& request) {
   const auto entry = peer.snapshots.find(request.snapshot_id);
   if (entry == peer.snapshots.end() || entry->second->is_sealed()) return;
   shard_->clock.ObserveTimestamp(request.timestamp);
+  if (!request.missing_partitions.empty()) {
+    entry->second->RemoveUncertainSets([&](const WriteSet& write_set) {
+      return !MayHaveMissingParticipant(write_set, request.missing_partitions);
+    });
+  }
   entry->second->Seal(shard_->MakeVisibility(Visibility::Kind::kSnapshot, request.timestamp),
                       request.is_partial);
   for (const auto& [id, pinned] : entry->second->partitions()) {

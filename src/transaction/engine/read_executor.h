@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_ENGINE_READ_EXECUTOR_H_
 #define TWINLEAF_TRANSACTION_ENGINE_READ_EXECUTOR_H_
 
+#include <list>
 #include <map>
 #include <memory>
 #include <optional>
@@ -36,6 +37,8 @@ class ReadExecutor {
 
   enum class Thread : uint8_t { kShardLoop, kWorker, kScanLoop };
 
+  // Returns errors::kRetryable if there is no fiber for another read of `call`.
+  Status CheckFiberLimit(const Call& call) const;
   // Returns where a run that has missed the cache continues.
   Thread ChooseBlockingThread(const CachedProgram& program) const;
   // Returns nothing if it has answered, and otherwise where the read continues.
@@ -48,10 +51,14 @@ class ReadExecutor {
   void ShareSnapshot(const std::shared_ptr<Snapshot>& snapshot);
   void PinPartitions(Peer& peer, const PinSnapshot& request);
   void WaitForPreparedTransactions(const Snapshot& snapshot);
+  // Asks the coordinators of the prepared transactions that have a participant in `missing`.
+  void CollectCoordinatorClocks(Snapshot& snapshot, std::span<const PartitionId> missing);
 
   ShardState* shard_;
   std::string inline_output_;
   std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
+  // The reads that wait for an outcome without a fiber.
+  std::list<std::shared_ptr<Read>> suspended_reads_;
   io::FiberGroup fibers_;
   // After `fibers_`, because a scan uses the stack of the fiber that started it.
   std::vector<ScanLoop> scan_loops_;

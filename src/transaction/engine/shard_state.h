@@ -43,6 +43,11 @@ struct Peer {
   absl::btree_map<uint64_t, Operation*> operations;                // By request id.
   absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
   FencingToken last_token;
+  // The latest Ping::clock_query that was sent, and the latest that was answered.
+  Timestamp last_clock_query = 0;
+  Timestamp answered_clock_query = 0;
+  // A snapshot has waited for such an answer in vain, so the next ones do not.
+  bool is_clock_overdue = false;
   int lock_waiter_count = 0;
   int silent_tick_count = 0;
   int progress_tick_count = 0;    // Since the last Operation::ReportProgress().

@@ -54,6 +54,13 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   partition->write_set_subscribers.push_back(&pinned.write_sets);
 }
 
+void Snapshot::RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_certain) {
+  TL_CHECK(!is_sealed_);
+  for (auto& [id, pinned] : partitions_) {
+    std::erase_if(pinned.uncertain_sets, [&](const WriteSet* set) { return is_certain(*set); });
+  }
+}
+
 void Snapshot::Seal(Visibility visibility, bool is_partial) {
   TL_CHECK(!is_sealed_);
   Unsubscribe();

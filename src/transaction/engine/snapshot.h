@@ -6,6 +6,8 @@
 #include <memory>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
+#include "base/node_memory.h"
 #include "storage/row_store.h"
 #include "transaction/engine/partition.h"
 #include "transaction/engine/row_view.h"
@@ -29,6 +31,13 @@ class Snapshot {
     Overlay overlay;  // Built by Seal().
   };
 
+  // What a transaction has written on a later primary of a pinned partition.
+  struct MovedWrites {
+    Timestamp transaction = 0;
+    std::shared_ptr<WriteBuffer> writes;  // Readers share it, so it is copied on write.
+    MemoryReservation memory;
+  };
+
   explicit Snapshot(storage::RowStore& store) : rows_(store.CreateSnapshot()) {}
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
@@ -38,6 +47,10 @@ class Snapshot {
   // write sets above `history_start`, as far as the partition remembers them.
   void Pin(const std::shared_ptr<Partition>& partition,
            Timestamp history_start = std::numeric_limits<Timestamp>::max());
+
+  // Before Seal(): notes the uncertain sets that commit after the reader began, if they commit
+  // above its timestamp.
+  void RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_certain);
 
   // Fixes what readers see. For Visibility::Kind::kSnapshot, the shard's clock must have reached
   // the timestamp; `is_partial` says that other shards' clocks may be beyond it.
@@ -55,6 +68,8 @@ class Snapshot {
   bool is_sealed() const { return is_sealed_; }
   Timestamp timestamp() const { return visibility_.timestamp; }
   const std::map<PartitionId, PinnedPartition>& partitions() const { return partitions_; }
+
+  std::map<PartitionId, MovedWrites> moved_writes;
 
  private:
   void Unsubscribe();

@@ -84,6 +84,7 @@ class WriteExecutor::Write final : public Operation {
       reply.partitions.push_back(run.branch->partition->DescribePosition(run.output));
       reply_size += run.output.size();
     }
+    reply.needs_staging = NeedsStaging();
     if (reply_size > kMaxReplySize) {
       reply.status.Update(MakeError(errors::kTransactionTooLarge,
                                     "a locking statement returns more than {} bytes from one leaf",
@@ -106,6 +107,18 @@ class WriteExecutor::Write final : public Operation {
     bool has_writes = false;
     MemoryReservation output_memory;
   };
+
+  bool NeedsStaging() const {
+    const auto is_small = [&](const Run& run) {
+      return run.branch->size <= shard_.options.max_small_branch_size;
+    };
+    if (std::ranges::all_of(runs_, is_small)) return false;
+    size_t total_size = 0;
+    for (const BranchPointer& branch : shard_.branches.ListTransaction(runs_[0].branch->id)) {
+      total_size += branch->size;
+    }
+    return total_size > shard_.options.max_unstaged_size;
+  }
 
   // The coordinator can refuse the parts, so the call must not have committed.
   void SendOutputsInParts(Reply& reply) const {

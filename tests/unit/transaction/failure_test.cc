@@ -364,21 +364,61 @@ TEST_F(FailureTest, PlannedMoveEndsIdleTransactionAfterDeadline) {
   EXPECT_EQ(LockBothRows(200ms), "");
 }
 
-// An expected failure: journal/bug-planned-moves-fail-statements.md.
-TEST_F(FailureTest, PlannedMoveSparesOverlappingTransactions) {
-  ScriptedClient* const clients[] = {&first, &second};
-  int rollback_count = 0;
-  // Each transaction lasts 4 s, and one begins every 2 s.
-  for (int i = 0; i < 40; ++i) {
-    ScriptedClient& client = *clients[i % 2];
-    if (i >= 2 && !client.Commit().ok()) ++rollback_count;
-    client.Begin();
-    ASSERT_EQ(Describe(client.Run({Put(0, std::to_string(i), "1")})), "");
-    if (i == 1) cluster.StartMove(0, 2);
-    cluster.simulator().RunFor(2s);
+class OverlappingTransactionTest : public FailureTest {
+ protected:
+  // Moves partition 0 while two clients run transactions of `duration` there, half of that apart.
+  // Returns the number of those that fail.
+  int CountFailuresDuringMove(Duration duration) {
+    bool is_stopped = false;
+    int failure_count = 0;
+    const auto start_client = [&](ScriptedClient& client, const std::string& key) {
+      return client.StartTask([&, key](access::DataSession& session) {
+        while (!is_stopped) {
+          session.BeginTransaction(access::Isolation::kReadCommitted);
+          Status status = test_support::RunScript(session, {Add(0, key, 1)}).status();
+          io::SleepFiber(duration);
+          status.Update(session.Commit());
+          if (!status.ok()) ++failure_count;
+        }
+        return OkStatus();
+      });
+    };
+    const auto first_run = start_client(first, "a");
+    cluster.simulator().RunFor(duration / 2);
+    const auto second_run = start_client(second, "b");
+    cluster.StartMove(0, 2);
+    cluster.simulator().RunFor(78s);
+    EXPECT_EQ(cluster.GetPrimary(0), 2);
+    is_stopped = true;
+    EXPECT_EQ(first.Wait(first_run), OkStatus());
+    EXPECT_EQ(second.Wait(second_run), OkStatus());
+    return failure_count;
   }
-  ASSERT_EQ(cluster.GetPrimary(0), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rollback_count, 0), "rollback_count");
+};
+
+TEST_F(OverlappingTransactionTest, PlannedMoveSparesThoseOfFourSeconds) {
+  EXPECT_EQ(CountFailuresDuringMove(4s), 0);
+}
+
+// An expected failure: journal/bug-planned-moves-fail-statements.md.
+TEST_F(OverlappingTransactionTest, PlannedMoveSparesThoseOfTwentySeconds) {
+  const int failure_count = CountFailuresDuringMove(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+}
+
+TEST_F(FailureTest, StatementWaitsAsLongAsAMoveHoldsItBack) {
+  BeginTwoWrites();
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(59900ms);
+  second.Begin();
+  ASSERT_EQ(Describe(second.Run({Add(0, "c", 1)})), "c=1");
+  cluster.simulator().RunFor(200ms);
+  ScriptedClient third(&cluster);
+  const auto write = third.Start({Add(0, "d", 1)});
+  EXPECT_EQ(Describe(third.Wait(write, 7s)), "unfinished");
+  EXPECT_EQ(Describe(second.Commit()), "ok");
+  EXPECT_EQ(Describe(third.Wait(write, 200ms)), "d=1");
+  EXPECT_EQ(cluster.GetPrimary(0), 2);
 }
 
 TEST_F(FailureTest, EachMoveOfAPartitionHasItsOwnRetryTimeout) {

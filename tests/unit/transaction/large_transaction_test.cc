@@ -52,6 +52,21 @@ TEST(LargeTransactionTest, IsAtomicWhereverAFailoverInterruptsItsParts) {
   }
 }
 
+TEST(LargeTransactionTest, ReadOfASmallBranchDoesNotWaitForTheStagingOfALargeOne) {
+  ScriptedCluster cluster(1, {.max_small_branch_size = 1000, .max_unstaged_size = 1000});
+  ScriptedClient writer(&cluster);
+  ScriptedClient reader(&cluster, 1);
+  writer.Begin();
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", std::string(2000, '1')), Put(1, "b", "1")})), "");
+  cluster.SetLogPaused(0, true);
+  const auto commit = writer.StartCommit();
+  cluster.simulator().RunFor(100ms);
+  EXPECT_EQ(Describe(reader.Wait(reader.Start({Get(1, "b")}), 100ms)), "");
+  cluster.SetLogPaused(0, false);
+  ASSERT_EQ(Describe(writer.Wait(commit)), "ok");
+  EXPECT_EQ(Describe(ScriptedClient(&cluster, 1).Run({Get(1, "b")})), "b=1");
+}
+
 TEST(LargeTransactionTest, ReadersSeeAllOfAPartlyAppliedTransaction) {
   ScriptedCluster cluster(1, kStagingOptions);
   ScriptedClient writer(&cluster);

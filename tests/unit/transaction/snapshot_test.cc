@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -289,11 +288,84 @@ TEST_F(PartialSnapshotTest, CompleteSnapshotHidesTheLaterCommit) {
   EXPECT_EQ(ReadRowThatWasPrepared(), "");
 }
 
-// An open bug, which the README lists under "Known issues".
 TEST_F(PartialSnapshotTest, FailedLeafCausesNoErrorOnOtherPartitions) {
   cluster.SetPaused(kLeaves[2], true);
-  const std::string rows = ReadRowThatWasPrepared();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(rows, "error 1213"), "rows");
+  EXPECT_EQ(ReadRowThatWasPrepared(), "a=1");
+}
+
+// The reader does not reach leaf 2, and so gets a snapshot without that leaf's clock.
+class MissingClockTest : public SnapshotTest {
+ protected:
+  void TakeSnapshot() {
+    cluster.HoldMessages(kReader, kLeaves[2], MessageType::kPinSnapshot);
+    reader.Begin(access::Isolation::kRepeatableRead);
+    ASSERT_EQ(Describe(reader.Run({Get(0, "other")})), "");
+  }
+
+  // Prepares a transaction on leaf 0, and holds back its request to prepare on `late_leaf`.
+  Future<ScriptedClient::Rows> StartCommit(int late_leaf) {
+    cluster.HoldMessages(kWriter, kLeaves[late_leaf], MessageType::kPrepare);
+    auto write = writer.Start({Put(0, "a", "1"), Put(late_leaf, "b", "1")});
+    cluster.simulator().RunFor(20ms);
+    return write;
+  }
+
+  // Only the missing leaf and the writer know the timestamp of this acknowledged commit.
+  void CommitWithFastClock() {
+    writer.Begin();
+    ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(2, "b", "1")})), "");
+    cluster.GetHost(kLeaves[2]).ShiftWallClock(1h);
+    cluster.HoldMessages(kWriter, kLeaves[0], MessageType::kPing);
+    cluster.HoldMessages(kWriter, kLeaves[1], MessageType::kPing);
+    ASSERT_EQ(Describe(writer.Commit()), "ok");
+  }
+};
+
+TEST_F(MissingClockTest, LaterVoteOfTheMissingLeafCausesNoError) {
+  const auto write = StartCommit(2);
+  TakeSnapshot();
+  cluster.ReleaseMessages(kWriter, kLeaves[2]);
+  EXPECT_EQ(Describe(writer.Wait(write)), "");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "");
+}
+
+TEST_F(MissingClockTest, LaterVoteOfAPinnedLeafNeedsNoCoordinator) {
+  const auto write = StartCommit(1);
+  cluster.SetPaused(kWriter, true);
+  TakeSnapshot();
+  cluster.SetPaused(kWriter, false);
+  cluster.ReleaseMessages(kWriter, kLeaves[1]);
+  EXPECT_EQ(Describe(writer.Wait(write)), "");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "");
+}
+
+TEST_F(MissingClockTest, AcknowledgedCommitOfASilentCoordinatorIsNotHidden) {
+  CommitWithFastClock();
+  TakeSnapshot();
+  cluster.ReleaseMessages(kWriter, kLeaves[0]);
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "error 1213");
+}
+
+TEST_F(SnapshotTest, TransactionReadsWhatItWritesAfterAMove) {
+  const std::string large_value(kMessagePartSize, 'x');
+  ASSERT_EQ(Describe(writer.Run({Put(0, "ka", "1"), Put(0, "kb", "1"), Put(3, "kz", "1")})), "");
+  reader.Begin(access::Isolation::kRepeatableRead);
+  ASSERT_EQ(Describe(reader.Run({Get(1, "other")})), "");
+  cluster.StartMove(0, 2);
+  cluster.simulator().RunFor(100ms);
+  ASSERT_EQ(cluster.GetPrimary(0), 2);
+  ASSERT_EQ(Describe(writer.Run({Put(0, "ka", "2"), Put(0, "kb", "2")})), "");
+  ASSERT_EQ(Describe(reader.Run({Add(0, "ka", 10), Put(3, "kz", "3")})), "ka=12");
+  EXPECT_EQ(Describe(reader.Run({Scan(0), Scan(3)})), "ka=12 kb=1 kz=3");
+  const uint64_t savepoint = reader.session().CreateSavepoint();
+  ASSERT_EQ(Describe(reader.Run({Put(0, "large", large_value), Put(0, "kc", "3")})), "");
+  ASSERT_EQ(Describe(reader.Run({{test_support::Step::Kind::kDelete, 0, "ka"}})), "");
+  EXPECT_EQ(Describe(reader.Run({Scan(0, "k")})), "kb=1 kc=3");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "large")})), "large=" + large_value);
+  ASSERT_EQ(reader.session().RollbackToSavepoint(savepoint), OkStatus());
+  EXPECT_EQ(Describe(reader.Run({Scan(0)})), "ka=12 kb=1");
+  EXPECT_EQ(Describe(reader.Commit()), "ok");
+  EXPECT_EQ(Describe(writer.Run({Scan(0)})), "ka=12 kb=2");
 }
 
 TEST_F(SnapshotTest, PartitionThatRefusesServiceDelaysNoSnapshot) {

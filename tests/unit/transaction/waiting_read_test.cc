@@ -1,8 +1,8 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <string>
+#include <vector>
 
 #include "tests/unit/transaction/scripted_cluster.h"
 
@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// An expected failure: journal/bug-hot-row-readers.md.
 TEST(WaitingReadTest, ReadersOfAnUndecidedRowLeaveRoomForOtherReads) {
   ScriptedCluster cluster(1, {.max_fiber_count = 128, .max_inline_step_count = 16});
   ScriptedClient writer(&cluster, 1);
@@ -22,10 +21,26 @@ TEST(WaitingReadTest, ReadersOfAnUndecidedRowLeaveRoomForOtherReads) {
   ASSERT_EQ(Describe(writer.Run({Put(0, "hot", "1"), Put(1, "b", "1")})), "");
   ASSERT_EQ(Describe(other_reader.Run(long_read)), "");
   std::deque<ScriptedClient> readers;
-  for (int i = 0; i < 200; ++i) readers.emplace_back(&cluster).Start({Get(0, "hot")});
+  std::vector<Future<ScriptedClient::Rows>> reads(200);
+  for (auto& read : reads) read = readers.emplace_back(&cluster).Start({Get(0, "hot")});
   cluster.simulator().RunFor(10ms);
-  const std::string answer = Describe(other_reader.Run(long_read));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, ""), "error 1213");
+  EXPECT_EQ(Describe(other_reader.Run(long_read)), "");
+  for (const auto& read : reads) EXPECT_EQ(Describe(other_reader.Wait(read)), "hot=1");
+}
+
+TEST(WaitingReadTest, ReadersWithoutFibersTimeOut) {
+  ScriptedCluster cluster(1, {.max_fiber_count = 32});
+  ScriptedClient writer(&cluster, 1);
+  cluster.SetLogPaused(1, true);
+  writer.Start({Put(0, "hot", "1"), Put(1, "b", "1")});
+  cluster.simulator().RunFor(20ms);
+  cluster.SetPaused(ScriptedCluster::GetAggregatorId(1), true);
+  std::deque<ScriptedClient> readers;
+  std::vector<Future<ScriptedClient::Rows>> reads(50);
+  for (auto& read : reads) read = readers.emplace_back(&cluster).Start({Get(0, "hot")});
+  cluster.simulator().RunFor(4s);
+  for (const auto& read : reads) EXPECT_FALSE(read->has_value());
+  for (const auto& read : reads) EXPECT_EQ(Describe(readers[0].Wait(read, 2s)), "error 1213");
 }
 
 }  // namespace
