@@ -26,6 +26,8 @@ struct ExecutablePlan {
   std::vector<planner::TableUse> table_uses;
   std::vector<catalog::TablePointer> tables;  // Distinct.
   std::vector<planner::TableUse> view_uses;   // Also those under other views.
+  // The written tables that no subquery, join or view of the statement reads a second time.
+  std::vector<TableId> write_only_table_ids;
   std::vector<std::string> into_variables;
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;

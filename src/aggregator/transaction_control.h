@@ -47,6 +47,9 @@ class TransactionControl {
   Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
     return IsOpen() ? tables_.Check(plan, catalog) : OkStatus();
   }
+  const catalog::Catalog& RestoreDefaults(const catalog::Catalog& catalog) {
+    return IsOpen() ? tables_.RestoreDefaults(catalog) : catalog;
+  }
   Status CheckWrittenTables(const catalog::Catalog& catalog) const {
     return IsOpen() ? tables_.CheckWrittenTables(catalog) : OkStatus();
   }

@@ -7,6 +7,7 @@
 
 #include "aggregator/statement_cache.h"
 #include "base/errors.h"
+#include "ddl/transition.h"
 #include "execution/write/write_graph.h"
 
 namespace twinleaf::aggregator {
@@ -74,6 +75,45 @@ std::vector<catalog::TablePointer> FindCascadeTargets(const ExecutablePlan& plan
     add_children(*targets[visited_count++]);
   }
   return targets;
+}
+
+// Returns whether the default and the ON UPDATE value of `earlier` are valid for `later`.
+bool CanKeepDefault(const catalog::Column& earlier, const catalog::Column& later) {
+  if (earlier.is_hidden || later.is_hidden || earlier.sequence_id != 0 || later.sequence_id != 0 ||
+      (!earlier.default_expression && !earlier.type.nullable)) {
+    return false;
+  }
+  std::vector<ddl::RowCondition> conditions;
+  return ddl::CanChangeInPlace(earlier.name, earlier.type, later.type, conditions) &&
+         conditions.empty();
+}
+
+// Returns whether `later` has each column of `earlier` that `expression` can name.
+bool HasReferencedColumns(std::string_view expression, const Table& earlier, const Table& later) {
+  return expression.find('`') == std::string_view::npos ||
+         std::ranges::all_of(earlier.columns, [&](const catalog::Column& column) {
+           return column.is_hidden || later.FindColumn(column.name).has_value();
+         });
+}
+
+// Returns `later` with the defaults of `earlier`, or null if that changes nothing.
+catalog::TablePointer CopyWithDefaults(const Table& earlier, const Table& later) {
+  std::shared_ptr<Table> copy;
+  for (const catalog::Column& column : earlier.columns) {
+    const std::optional<uint32_t> position = later.FindColumnById(column.id);
+    if (!position) continue;
+    const catalog::Column& changed = later.columns[*position];
+    if ((column.default_expression == changed.default_expression &&
+         column.on_update_expression == changed.on_update_expression) ||
+        !CanKeepDefault(column, changed) ||
+        !HasReferencedColumns(column.default_expression.value_or(""), earlier, later)) {
+      continue;
+    }
+    if (copy == nullptr) copy = std::make_shared<Table>(later);
+    copy->columns[*position].default_expression = column.default_expression;
+    copy->columns[*position].on_update_expression = column.on_update_expression;
+  }
+  return copy;
 }
 
 Status MakeChangeError(ErrorCode code, const Table& table) {
@@ -158,6 +198,22 @@ Status TransactionTables::CheckWrittenTables(const catalog::Catalog& catalog) co
     }
   }
   return OkStatus();
+}
+
+const catalog::Catalog& TransactionTables::RestoreDefaults(const catalog::Catalog& catalog) {
+  if (std::exchange(compared_version_, catalog.version()) != catalog.version()) {
+    private_catalog_.reset();
+    // The earliest entry of a table is applied last.
+    for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+      const catalog::TablePointer later = catalog.FindTable(entry->table->id);
+      if (!entry->is_written || later == nullptr || later == entry->table) continue;
+      const catalog::TablePointer copy = CopyWithDefaults(*entry->table, *later);
+      if (copy == nullptr) continue;
+      if (!private_catalog_) private_catalog_ = std::make_unique<catalog::Catalog>(catalog);
+      private_catalog_->ReplaceTable(copy);
+    }
+  }
+  return private_catalog_ ? *private_catalog_ : catalog;
 }
 
 }  // namespace twinleaf::aggregator

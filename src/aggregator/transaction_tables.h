@@ -2,6 +2,7 @@
 #define TWINLEAF_AGGREGATOR_TRANSACTION_TABLES_H_
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -28,6 +29,8 @@ class TransactionTables {
     entries_.clear();
     view_hashes_.clear();
     snapshot_next_id_.reset();
+    compared_version_ = 0;
+    private_catalog_.reset();
   }
 
   // Fails if a table or view of `plan` has replaced a recorded one, if the name, rows or column
@@ -39,6 +42,10 @@ class TransactionTables {
   // way.
   Status CheckWrittenTables(const catalog::Catalog& catalog) const;
 
+  // Returns `catalog`, or a copy in which the written tables have the column defaults of their
+  // first write. The copy is valid until a call with another version.
+  const catalog::Catalog& RestoreDefaults(const catalog::Catalog& catalog);
+
  private:
   struct Entry {
     catalog::TablePointer table;
@@ -49,6 +56,9 @@ class TransactionTables {
   // Of the query of each view, by its database and name.
   std::map<std::pair<std::string, std::string>, size_t> view_hashes_;
   std::optional<catalog::StorageId> snapshot_next_id_;
+  // The last argument of RestoreDefaults(), and its copy if one was needed.
+  uint64_t compared_version_ = 0;
+  std::unique_ptr<catalog::Catalog> private_catalog_;
 };
 
 // Returns whether `plan` is a write or a locking read.

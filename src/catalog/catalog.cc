@@ -100,6 +100,22 @@ Status Catalog::AddTable(TablePointer table) {
   return OkStatus();
 }
 
+void Catalog::ReplaceTable(const TablePointer& table) {
+  for (auto& [parent_id, references] : referencing_keys_) {
+    for (ForeignKeyReference& reference : references) {
+      if (reference.child->id != table->id) continue;
+      const size_t index = reference.foreign_key - reference.child->foreign_keys.data();
+      reference = {table, &table->foreign_keys.at(index)};
+    }
+  }
+  databases_.at(table->database).tables.at(table->name) = table;
+  tables_.at(table->id) = table;
+}
+
+void Catalog::ReplaceView(const View& view) {
+  databases_.at(view.database).views.at(view.name) = view;
+}
+
 const Database* Catalog::FindDatabase(std::string_view name) const {
   const auto found = databases_.find(name);
   return found == databases_.end() ? nullptr : &found->second;

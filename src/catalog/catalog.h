@@ -77,6 +77,11 @@ class Catalog {
   // The lowest value that no TableId or StorageId has had.
   uint32_t next_id() const { return next_id_; }
 
+  // These replace an existing table or view in a copy that only one session plans with. `table`
+  // keeps its name, lock and foreign keys.
+  void ReplaceTable(const TablePointer& table);
+  void ReplaceView(const View& view);
+
  private:
   Status AddTable(TablePointer table);
 

@@ -19,29 +19,48 @@ constexpr Duration kPollPeriod = 2ms;
 constexpr Duration kSwitchTimeout = 2s;
 
 // Returns the ids of `tables`, and of those in which their foreign keys can make a writer lock
-// rows.
+// rows. Adds those of the parents to `parent_ids` too.
 std::set<TableId> FindLockedTables(const catalog::Catalog& catalog,
-                                   std::span<const catalog::TablePointer> tables) {
+                                   std::span<const catalog::TablePointer> tables,
+                                   std::set<TableId>& parent_ids) {
   std::set<TableId> ids;
-  std::set<TableId> parent_ids;
-  for (std::vector pending(tables.begin(), tables.end()); !pending.empty();) {
-    const catalog::TablePointer table = pending.back();
+  // Each table has the key through which a cascade reaches it. That parent's row is written.
+  std::set<const catalog::ForeignKey*> followed_keys;
+  std::vector<catalog::ForeignKeyReference> pending;
+  for (const catalog::TablePointer& table : tables) pending.push_back({table});
+  while (!pending.empty()) {
+    const catalog::ForeignKeyReference reference = pending.back();
     pending.pop_back();
-    if (!ids.insert(table->id).second) continue;
-    for (const auto& [child, key] : catalog.GetReferencingKeys(*table)) pending.push_back(child);
-    for (const catalog::ForeignKey& key : table->foreign_keys) {
+    ids.insert(reference.child->id);
+    for (const catalog::ForeignKeyReference& next : catalog.GetReferencingKeys(*reference.child)) {
+      if (followed_keys.insert(next.foreign_key).second) pending.push_back(next);
+    }
+    for (const catalog::ForeignKey& key : reference.child->foreign_keys) {
       const catalog::TablePointer parent = catalog.FindTable(key.parent_database, key.parent_table);
-      if (parent != nullptr) parent_ids.insert(parent->id);
+      if (parent != nullptr && &key != reference.foreign_key) parent_ids.insert(parent->id);
     }
   }
-  ids.merge(parent_ids);
+  ids.insert(parent_ids.begin(), parent_ids.end());
   return ids;
 }
 
 }  // namespace
 
+Status RestartSequence(const Resources& resources, const catalog::Catalog& catalog,
+                       TableId table_id, const Step& step) {
+  const auto found = std::ranges::find(step.tasks(), RowTask::RESTART_SEQUENCE, &RowTask::kind);
+  if (found == step.tasks().end()) return OkStatus();
+  const catalog::TablePointer table = catalog.FindTable(table_id);
+  RowTask task = *found;
+  task.set_name(table->columns[*table->FindAutoIncrementColumn()].name);
+  Cursor cursor;
+  return RunTaskBatch(resources, *resources.data_client->CreateSession(), catalog, table, task,
+                      cursor);
+}
+
 Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
                                          std::span<const catalog::TablePointer> tables,
+                                         std::span<const TableId> write_only_ids,
                                          bool is_insertion) {
   if (settled_version_ == catalog.version()) return OkStatus();
   if (std::ranges::all_of(catalog.tables(), [](const auto& entry) {
@@ -51,27 +70,40 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
     attempts_.clear();
     return OkStatus();
   }
-  for (const TableId id : FindLockedTables(catalog, tables)) {
+  std::set<TableId> parent_ids;
+  for (const TableId id : FindLockedTables(catalog, tables, parent_ids)) {
     const catalog::TablePointer table = catalog.FindTable(id);
-    if (table->pending_switch == PendingSwitch::kPrimaryKey ||
-        (table->pending_switch == PendingSwitch::kSequence && is_insertion &&
-         std::ranges::count(tables, id, &catalog::Table::id) != 0)) {
-      TL_RETURN_IF_ERROR(WaitForSwitch(table));
-    }
+    const bool is_named = std::ranges::count(tables, id, &catalog::Table::id) != 0;
+    const bool changes_key = table->pending_switch == PendingSwitch::kPrimaryKey;
+    const std::optional<uint32_t> id_column =
+        table->pending_switch != PendingSwitch::kNone && is_insertion && is_named
+            ? table->FindAutoIncrementColumn()
+            : std::nullopt;
+    if (!changes_key && !id_column) continue;
+    const bool locks_unwritten_rows =
+        parent_ids.contains(id) || (is_named && std::ranges::count(write_only_ids, id) == 0);
+    const bool is_required = (changes_key && locks_unwritten_rows) ||
+                             (id_column && execution::NeedsLeases({*table, *id_column}));
+    TL_RETURN_IF_ERROR(WaitForSwitch(table, is_required));
   }
   return OkStatus();
 }
 
-Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table) {
+Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool is_required) {
   std::shared_ptr<Attempt> attempt = attempts_[table->id];
-  if (attempt == nullptr || attempt->version != table->version ||
-      (attempt->result && !attempt->result->ok())) {
-    attempt = attempts_[table->id] = std::make_shared<Attempt>(Attempt{table->version});
+  const bool is_first = attempt == nullptr || attempt->version != table->version;
+  if (is_first || (attempt->result && !attempt->result->ok())) {
+    attempt = attempts_[table->id] =
+        std::make_shared<Attempt>(Attempt{.version = table->version, .is_overdue = !is_first});
     fibers_.Start([this, table, attempt] { attempt->result = RunSwitch(table); });
   }
-  for (Duration elapsed{}; !attempt->result && elapsed < kSwitchTimeout; elapsed += kPollPeriod) {
+  for (Duration elapsed{};
+       !attempt->result && elapsed < kSwitchTimeout && (is_required || !attempt->is_overdue);
+       elapsed += kPollPeriod) {
     io::SleepFiber(kPollPeriod);
   }
+  attempt->is_overdue |= !attempt->result;
+  if (!is_required) return OkStatus();
   Status status = attempt->result.value_or(
       MakeError(errors::kRetryable, "transactions with the previous definition are still open"));
   if (!IsTransient(status) || HasErrorCode(status, errors::kStaleSchema)) return status;
@@ -87,12 +119,7 @@ Status SwitchCompleter::RunSwitch(const catalog::TablePointer& table) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   for (const auto& [id, job] : snapshot->jobs) {
     if (HasEnded(job) || job.table_id() != table->id) continue;
-    for (const RowTask& task : job.steps(0).tasks()) {
-      if (task.kind() != RowTask::RESTART_SEQUENCE) continue;
-      Cursor cursor;
-      TL_RETURN_IF_ERROR(RunTaskBatch(resources_, *client.CreateSession(), *snapshot->catalog,
-                                      snapshot->catalog->FindTable(table->id), task, cursor));
-    }
+    TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot->catalog, table->id, job.steps(0)));
   }
   return OkStatus();
 }

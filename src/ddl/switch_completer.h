@@ -15,6 +15,11 @@
 
 namespace twinleaf::ddl {
 
+// Runs the RESTART_SEQUENCE task of `step`, if there is one, on the table `table_id` of `catalog`.
+// That can be the version before `step`.
+Status RestartSequence(const Resources& resources, const catalog::Catalog& catalog,
+                       TableId table_id, const Step& step);
+
 // Completes each catalog::PendingSwitch once for one SQL thread: fences the table's older versions,
 // and moves a restarted sequence past the stored values. Both steps are idempotent and need no
 // master. The job takes them too.
@@ -26,17 +31,22 @@ class SwitchCompleter {
 
   // Call it on a fiber, before a statement locks or writes rows of `tables`, which belong to
   // `catalog`. Fails with errors::kRetryable if a partition is unavailable, or if older
-  // transactions delay the fence for seconds.
+  // transactions delay the fence for seconds, unless the statement is safe beside the previous
+  // version. That holds if it locks only rows that it writes, because a write locks both keys of
+  // its row, and if a unique key detects a repeated id.
   Status CompleteSwitches(const catalog::Catalog& catalog,
-                          std::span<const catalog::TablePointer> tables, bool is_insertion);
+                          std::span<const catalog::TablePointer> tables,
+                          std::span<const TableId> write_only_ids, bool is_insertion);
 
  private:
   struct Attempt {
     uint64_t version = 0;
+    bool is_overdue = false;  // This or an earlier attempt has failed or timed out.
     std::optional<Status> result;
   };
 
-  Status WaitForSwitch(const catalog::TablePointer& table);
+  // Without `is_required`, it does not wait for an overdue switch, and does not fail.
+  Status WaitForSwitch(const catalog::TablePointer& table, bool is_required);
   Status RunSwitch(const catalog::TablePointer& table);
 
   const Resources& resources_;

@@ -28,15 +28,6 @@ const catalog::Column& GetColumn(Sequence sequence) {
   return sequence.table.columns[sequence.position];
 }
 
-// Returns whether the column takes explicit values, and no unique key would detect a collision.
-bool NeedsLeases(Sequence sequence) {
-  return !GetColumn(sequence).is_hidden &&
-         std::ranges::none_of(sequence.table.indexes, [&](const catalog::Index& index) {
-           return index.is_unique && index.state == catalog::SchemaState::kPublic &&
-                  index.columns.size() == 1 && index.columns[0].position == sequence.position;
-         });
-}
-
 Duration GetBlockLifetime(bool needs_leases) {
   return needs_leases ? kLeaseDuration / 2 : kBlockLifetime;
 }
@@ -52,6 +43,14 @@ uint64_t GetMaxValue(const DataType& type) {
 }
 
 }  // namespace
+
+bool NeedsLeases(Sequence sequence) {
+  return !GetColumn(sequence).is_hidden &&
+         std::ranges::none_of(sequence.table.indexes, [&](const catalog::Index& index) {
+           return index.is_unique && index.state == catalog::SchemaState::kPublic &&
+                  index.columns.size() == 1 && index.columns[0].position == sequence.position;
+         });
+}
 
 StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence sequence,
                                            uint64_t count) {

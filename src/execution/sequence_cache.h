@@ -21,6 +21,9 @@ struct Sequence {
   uint32_t position = 0;
 };
 
+// Returns whether the column takes explicit values, and no unique key would detect a collision.
+bool NeedsLeases(Sequence sequence);
+
 // The blocks of sequence values that one aggregator process has claimed from the allocators (see
 // sequence_allocators.h). Thread-safe. Calls must be made on a fiber, with the DataClient of the
 // calling thread.

@@ -152,6 +152,7 @@ BoundFrom Binder::BindTable(const catalog::TablePointer& table, const std::strin
   source->kind = kind;
   source->alias = alias;
   source->table = table;
+  if (kind == Source::Kind::kTable) result_.source_table_ids.push_back(table->id);
   source->first_slot = state_.slots.size();
   BoundFrom from{.group = {.sources = {source}}, .aliases = {{table->database, alias}}};
   for (uint32_t position = 0; position < table->columns.size(); ++position) {

@@ -105,6 +105,7 @@ struct StatementPlan {
   std::vector<TableUse> table_uses;            // Without virtual tables and what is under views.
   std::vector<TableUse> indirect_table_uses;   // The tables and views under views.
   std::vector<ParameterType> parameter_types;  // For ParameterStage::kUntyped.
+  std::vector<TableId> source_table_ids;  // One for each occurrence of a table, also as a target.
   bool is_cacheable = true;
   bool has_locking_read = false;
   bool has_exclusive_read = false;  // FOR UPDATE

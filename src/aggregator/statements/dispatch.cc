@@ -68,7 +68,7 @@ StatusOr<PlanPointer> FindTextPlan(std::string_view text,
                                    const sql::NormalizedStatement& normalized, RowView literals,
                                    Session& session) {
   const planner::PlanContext context = MakePlanContext(session, literals);
-  if (PlanPointer plan = session.thread().statements().plans().Find(normalized.key, context)) {
+  if (PlanPointer plan = FindCachedPlan(normalized.key, context, session)) {
     return plan;
   }
   // Other statements use the thread's object while this one waits for a worker.
@@ -241,6 +241,12 @@ StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::st
       statement.parameter_count == context.parameters.size() + plan->parameter_types.size();
   CachePlan(key, context, plan, session);
   return plan;
+}
+
+PlanPointer FindCachedPlan(std::string_view key, const planner::PlanContext& context,
+                           Session& session) {
+  if (context.catalog != session.metadata().catalog.get()) return nullptr;
+  return session.thread().statements().plans().Find(key, context);
 }
 
 void CachePlan(std::string_view key, const planner::PlanContext& context, const PlanPointer& plan,

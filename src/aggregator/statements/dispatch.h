@@ -30,6 +30,9 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request);
 StatusOr<PlanPointer> BuildAndCachePlan(const sql::Statement& statement, std::string_view text,
                                         sql::Dialect dialect, std::string_view key,
                                         const planner::PlanContext& context, Session& session);
+// Returns null if the thread's cache has no such plan, or if `context` has a private catalog.
+PlanPointer FindCachedPlan(std::string_view key, const planner::PlanContext& context,
+                           Session& session);
 // Adds `plan` to the thread's cache, if it is cacheable and its catalog is current.
 void CachePlan(std::string_view key, const planner::PlanContext& context, const PlanPointer& plan,
                Session& session);

@@ -147,7 +147,7 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
                                                         execution::ResultSink* sink) {
   if (!plan.is_query || plan.has_locking_read || session.transaction().LocksAllReads()) {
     TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
-        *session.metadata().catalog, plan.tables, plan.is_insert));
+        *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert));
   }
   const auto probe_fences = [&] {
     std::vector<access::TableVersion> versions;
@@ -169,7 +169,7 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
-  return {.catalog = session.metadata().catalog.get(),
+  return {.catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
           .database = session.GetDatabase(),
           .settings = session.settings().plan,
           .select_limit = session.settings().select_limit,
@@ -200,6 +200,10 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
       }
       TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
       if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
+      if (use.operation != planner::TableOperation::kSelect &&
+          std::ranges::count(planned.source_table_ids, table->id) == 1) {
+        plan->write_only_table_ids.push_back(table->id);
+      }
     }
   }
   if (std::holds_alternative<sql::ExplainStatement>(statement.node)) plan->tables.clear();
@@ -221,6 +225,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->is_ignore = modify->is_ignore;
   } else {
     plan->is_query = true;
+    plan->write_only_table_ids.clear();
   }
   const auto* insert_statement = std::get_if<sql::InsertStatement>(&statement.node);
   plan->sets_found_rows =

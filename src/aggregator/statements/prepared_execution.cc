@@ -18,7 +18,7 @@ using ParameterValues = absl::InlinedVector<Value, 8>;
 
 StatusOr<PlanPointer> FindPlan(const PreparedText& prepared, std::string_view key,
                                const planner::PlanContext& context, Session& session) {
-  if (PlanPointer plan = session.thread().statements().plans().Find(key, context)) {
+  if (PlanPointer plan = FindCachedPlan(key, context, session)) {
     return plan;
   }
   TL_ASSIGN_OR_RETURN(const auto statement, session.compiler().Parse(prepared));
@@ -68,7 +68,7 @@ Status ExecuteDataStatement(const PreparedText& prepared, const Request& request
   const bool has_blobs = !request.blob_indexes.empty();
   const std::string blob_key = has_blobs ? MakeBlobKey(prepared, request) : std::string();
   const std::string_view key = has_blobs ? blob_key : prepared.key;
-  PlanPointer found = session.thread().statements().plans().Find(key, context);
+  PlanPointer found = FindCachedPlan(key, context, session);
   bool needs_conversion = true;
   if (found == nullptr) [[unlikely]] {
     TL_ASSIGN_OR_RETURN(found, FindDescription(prepared, context, session));

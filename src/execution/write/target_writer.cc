@@ -117,11 +117,24 @@ StatusOr<bool> TargetWriter::WriteRow(RowView old_row, RowView new_row, bool has
   return true;
 }
 
+// Transactions with the previous primary key may still be open, and lock only that key.
+Status TargetWriter::LockFormerKey(RowView row) {
+  if (target_.table->pending_switch != catalog::PendingSwitch::kPrimaryKey) return OkStatus();
+  EntryWriter& entries = rows_.entries();
+  for (const IndexCodec& codec : table_.writer.codecs()) {
+    if (!codec.index().shadow || !codec.index().shadow->stores_rows) continue;
+    codec.EncodeKey(row, &entries.key_buffer());
+    return entries.Apply(entries.Locate(codec, row), {Mutation::Kind::kLock, entries.key_buffer()},
+                         {});
+  }
+  return OkStatus();
+}
+
 Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
   TL_RETURN_IF_ERROR(Assign(target_.assignments, row_number));
   if (IsRowInSlots(old_row)) {
     ++counts_.unchanged;
-    return OkStatus();
+    return LockFormerKey(old_row);
   }
   TL_RETURN_IF_ERROR(Assign(target_.automatic_assignments, row_number));
   TL_ASSIGN_OR_RETURN(const bool is_valid, CompleteRow(row_number, /*is_insertion=*/false));
@@ -183,6 +196,7 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
       return UpdateRow(existing_row, row.number);
     }
     if (std::ranges::equal(existing_row, row.values) && IsReplacedInPlace()) {
+      TL_RETURN_IF_ERROR(LockFormerKey(existing_row));
       // The transaction's snapshot may have another version of the row, or none.
       TL_RETURN_IF_ERROR(rows_.WriteRow(table_, existing_row, row.values));
       ++counts_.inserted;

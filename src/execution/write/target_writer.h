@@ -78,6 +78,7 @@ class TargetWriter {
   StatusOr<bool> WriteRow(RowView old_row, RowView new_row, bool has_generated_value);
 
   Status LockDuplicate(const IndexCodec& index, Row* row);
+  Status LockFormerKey(RowView row);
   bool IsReplacedInPlace() const;
   void RecordLastRow(RowView row, uint64_t row_number);
 
