@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "types/latin1.h"
+
 namespace twinleaf::aggregator {
 namespace {
 
@@ -92,6 +94,13 @@ StatusOr<bool> DelimitedReader::ReadRecord(Record* record) {
   StatusOr<bool> has_record = ReadLine(false, record);
   TL_RETURN_IF_ERROR(source_status_);
   if (!has_record.ok() || !*has_record) return has_record;
+  // A value of a tab-separated file can contain line ends, but not if they are the file's only
+  // ones.
+  if (current_line_number_ == 1 && has_unescaped_line_end_ && !keeps_carriage_returns_ &&
+      has_plain_format_) {
+    return MakeFormatError(fmt::format("the file has other line ends than LINES TERMINATED BY {:?}",
+                                       format_->line_terminator));
+  }
   if (record->size() != field_names_.size()) {
     return MakeError(record->size() < field_names_.size() ? kTooFewFields : kTooManyFields,
                      "Line {} has {} fields, expected {}; check FIELDS TERMINATED BY {:?}, "
@@ -106,8 +115,11 @@ StatusOr<bool> DelimitedReader::ReadRecord(Record* record) {
 Status DelimitedReader::ReadPreamble() {
   record_line_number_ = 1;
   if (format_->character_set != "binary") {
-    Consume("\xef\xbb\xbf");
-    if (Consume("\xff\xfe") || Consume("\xfe\xff")) {
+    const auto consume_mark = [this](std::string_view mark) {
+      return Consume(format_->character_set == "latin1" ? DecodeLatin1(mark) : std::string(mark));
+    };
+    consume_mark("\xef\xbb\xbf");
+    if (consume_mark("\xff\xfe") || consume_mark("\xfe\xff")) {
       return MakeFormatError("the file is encoded in UTF-16; save it as UTF-8");
     }
   }
@@ -208,6 +220,7 @@ StatusOr<DelimitedReader::FieldEnd> DelimitedReader::ReadField(bool is_ignored,
       return MakeFormatError(fmt::format("it contains {:?}, but LINES TERMINATED BY is {:?}",
                                          std::string(1, byte), format_->line_terminator));
     }
+    has_unescaped_line_end_ |= byte == '\r' || byte == '\n';
     AppendOrdinaryBytes(&text);
   }
   if (is_ignored) return *end;

@@ -73,7 +73,8 @@ class DelimitedReader {
   bool is_preamble_read_ = false;
   bool is_first_record_ = true;
   bool keeps_carriage_returns_ = false;
-  bool has_null_marker_ = false;  // The current field has the escape sequence N.
+  bool has_unescaped_line_end_ = false;  // In an unenclosed field so far.
+  bool has_null_marker_ = false;         // The current field has the escape sequence N.
   // By byte value: whether it can start a terminator, an enclosure or an escape sequence.
   std::array<bool, 256> is_special_{};
   bool has_plain_format_ = false;                   // Whether ReadPlainLine() can handle it.

@@ -18,10 +18,7 @@ constexpr uint32_t kMaxFiberCount = 512;
 Status RetryTransientErrors(absl::FunctionRef<Status()> run) {
   for (int retry_count = 0;; ++retry_count) {
     const Status status = run();
-    // Other batches can fill a leaf's memory budget for a moment.
-    const bool lacks_memory = HasErrorCode(status, errors::kTransactionTooLarge) ||
-                              HasErrorCode(status, errors::kOutOfMemory);
-    if (!(IsTransient(status) || lacks_memory) || retry_count == kMaxRetryCount ||
+    if (!(IsTransient(status) || LacksMemory(status)) || retry_count == kMaxRetryCount ||
         HasErrorCode(status, errors::kStaleSchema)) {
       return ConvertBatchError(status);
     }
@@ -103,9 +100,7 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
                                      job.resources().control_client->GetMap()->state().catalog()));
     return OkStatus();
   });
-  if (HasErrorCode(status, errors::kStaleSchema) || HasErrorCode(status, errors::kNoMaster)) {
-    return false;
-  }
+  if (HasErrorCode(status, errors::kStaleSchema)) return false;
   TL_RETURN_IF_ERROR(status);
 
   const catalog::TablePointer current = catalog->FindTable(table->id);

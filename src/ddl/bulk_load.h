@@ -28,7 +28,7 @@ access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_tabl
 using RunLoader = absl::FunctionRef<StatusOr<uint64_t>(
     const catalog::Catalog& catalog, access::LoadId load_id, ProgressReporter report)>;
 
-// Returns false, without a call of `load`, if `table` has changed or there is no master. Checks the
+// Returns false if `table` has changed, or errors::kNoMaster, without a call of `load`. Checks the
 // unique keys, but no foreign key. Near the end, the table's writers wait and then its readers.
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job);
 

@@ -32,6 +32,11 @@ bool IsTransient(const Status& status) {
       [&](ErrorCode code) { return HasErrorCode(status, code); });
 }
 
+bool LacksMemory(const Status& status) {
+  return HasErrorCode(status, errors::kTransactionTooLarge) ||
+         HasErrorCode(status, errors::kOutOfMemory);
+}
+
 Status RetryUntilCancelled(absl::FunctionRef<Status()> check_cancellation,
                            absl::FunctionRef<Status()> run) {
   while (true) {

@@ -23,6 +23,9 @@ Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
 // Returns whether a failed data step can succeed if it is simply repeated later.
 bool IsTransient(const Status& status);
 
+// Returns whether `status` can mean that other statements fill a memory budget for a moment.
+bool LacksMemory(const Status& status);
+
 // Calls `run` until its result is not transient, or until `check_cancellation` fails.
 Status RetryUntilCancelled(absl::FunctionRef<Status()> check_cancellation,
                            absl::FunctionRef<Status()> run);

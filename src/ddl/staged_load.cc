@@ -73,9 +73,7 @@ StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader lo
     TL_ASSIGN_OR_RETURN(staging, MakeStagingCatalog(plan.staged_table, resources, builder));
     return OkStatus();
   });
-  if (HasErrorCode(status, errors::kStaleSchema) || HasErrorCode(status, errors::kNoMaster)) {
-    return false;
-  }
+  if (HasErrorCode(status, errors::kStaleSchema)) return false;
   TL_RETURN_IF_ERROR(status);
 
   const StatusOr<uint64_t> row_count = load(*staging, [&](uint64_t loaded_count) {

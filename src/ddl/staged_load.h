@@ -26,8 +26,8 @@ using TableLoader =
 // Makes an unknown outcome or a stale schema retryable: no row of a failed load becomes visible.
 Status ConvertBatchError(const Status& status);
 
-// Returns false, without a call of `load`, if `table` has rows or has changed, or if there is no
-// master. Fails, and loads nothing, if another statement adds a row meanwhile. The parents of the
+// Returns false if `table` has rows or has changed, or errors::kNoMaster, without a call of
+// `load`. Fails, and loads nothing, if another statement adds a row meanwhile. The parents of the
 // table's foreign keys cannot see the staged rows, so `load` must not rely on them.
 StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader load, OwnedJob& job);
 

@@ -296,10 +296,11 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
   for (size_t i = 0; i < file->columns.size(); ++i) {
     file->columns[i].name = fmt::format("field{}", i + 1);
     file->columns[i].type = DataType::Text(kLongTextLength);
-    if (load.character_set == "latin1" && !load.fields.empty() &&
-        load.fields[i]->kind == sql::Expression::Kind::kUserVariable) {
-      file->columns[i].type.collation = Collation::kLatin1SwedishCi;
-    }
+    if (load.fields.empty() || load.fields[i]->kind != sql::Expression::Kind::kUserVariable)
+      continue;
+    Collation& collation = file->columns[i].type.collation;
+    if (load.character_set == "latin1") collation = Collation::kLatin1SwedishCi;
+    if (load.character_set == "binary") collation = Collation::kBinary;
   }
   BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
   ExpressionList values(table.columns.size());

@@ -10,6 +10,8 @@
 #include "aggregator/statements/run_loader.h"
 #include "aggregator/statements/staged_loader.h"
 #include "base/errors.h"
+#include "base/node_memory.h"
+#include "ddl/parallel.h"
 #include "execution/fence_probe.h"
 #include "mysql/row_format.h"
 
@@ -19,12 +21,17 @@ namespace {
 constexpr ErrorCode kLocalFilesDisabled{3948, "42000"};
 // A file with fewer batches is loaded in one transaction.
 constexpr size_t kMinJobBatchCount = 16;
+// The batches that are read ahead take an eighth of a small memory budget.
+constexpr size_t kBatchesPerMemoryBudget = 8 * kMinJobBatchCount;
+constexpr Duration kElectionTimeout = std::chrono::seconds(10);
 
 // A batch is one parallel write to all partitions. It gives each of them a few hundred rows.
 size_t ChooseBatchSize(const catalog::Table& table, uint32_t partition_count) {
   constexpr size_t kSizePerPartition = size_t{32} << 10;
   if (table.is_reference) return kSizePerPartition;
-  return kSizePerPartition * std::clamp<size_t>(partition_count, 32, 128);
+  const size_t size =
+      std::min(kSizePerPartition * partition_count, GetMemoryBudget() / kBatchesPerMemoryBudget);
+  return std::clamp(size, 32 * kSizePerPartition, 128 * kSizePerPartition);
 }
 
 // The file that a client sends, which an empty message ends.
@@ -132,8 +139,7 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
                     RecordBatchReader& batches, const Request& request,
                     execution::StatementResult& total) {
   Session& session = request.session;
-  RecordBatch batch;
-  for (bool is_first = true;; is_first = false) {
+  for (RecordBatch batch;;) {
     TL_RETURN_IF_ERROR(batches.ReadBatch(batch));
     if (batch.empty()) return OkStatus();
     const Status status = session.RunWithCurrentMetadata([&]() -> Status {
@@ -141,10 +147,9 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
           table, session.metadata().catalog->FindTable(table.database, table.name)));
       TL_ASSIGN_OR_RETURN(const PlanPointer plan,
                           BuildPlan(statement, MakePlanContext(session, request.parameters)));
-      if (!is_first && std::ranges::count(plan->table_uses,
-                                          planner::TableUse{table.database, table.name}) != 0) {
-        return MakeUnsupportedError(
-            "a subquery that would read the earlier lines of its LOAD DATA");
+      // A subquery of the table would see the rows of earlier batches.
+      if (plan->write_only_table_ids.empty()) {
+        TL_RETURN_IF_ERROR(batches.AppendRemainingBatches(batch));
       }
       TL_ASSIGN_OR_RETURN(const execution::StatementResult outcome,
                           ExecutePlan(*plan, request, nullptr, &batch));
@@ -155,7 +160,8 @@ Status WriteBatches(const sql::Statement& statement, const catalog::Table& table
   }
 }
 
-// Returns nothing if the file must be loaded in one transaction.
+// Returns nothing if the file must be loaded in one transaction. After errors::kNoMaster, it still
+// can be.
 StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Statement& statement,
                                                               const catalog::TablePointer& table,
                                                               RecordBatchReader& batches,
@@ -163,13 +169,26 @@ StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Stateme
   Session& session = request.session;
   const auto& load = std::get<sql::LoadDataStatement>(statement.node);
   const auto run_job = load.is_ignore || load.is_replace ? LoadThroughStaging : LoadThroughRuns;
+  MonotonicTime election_deadline = MonotonicTime::max();
+  bool is_large = false;
   for (catalog::TablePointer current = table;
        !session.transaction().IsOpen() &&
        (current->foreign_keys.empty() || !session.settings().checks_foreign_keys);) {
-    TL_ASSIGN_OR_RETURN(const bool is_large, batches.ReadAhead(kMinJobBatchCount));
-    if (!is_large) break;
-    TL_ASSIGN_OR_RETURN(const auto total, run_job(statement, current, batches, request));
-    if (total) return total;
+    if (!is_large) {
+      TL_ASSIGN_OR_RETURN(is_large, batches.ReadAhead(kMinJobBatchCount));
+      if (!is_large) break;
+    }
+    auto total = run_job(statement, current, batches, request);
+    if (HasErrorCode(total.status(), errors::kNoMaster)) {
+      const MonotonicTime now = session.thread().GetTime();
+      election_deadline = std::min(election_deadline, now + kElectionTimeout);
+      if (now < election_deadline &&
+          !session.thread().control().GetMap()->state().settings().is_election_manual()) {
+        TL_RETURN_IF_ERROR(session.Sleep(ddl::kRetryDelay));
+        continue;
+      }
+    }
+    if (!total.ok() || total->has_value()) return total;
     // The job may have waited for a schema change.
     session.SynchronizeMetadata();
     const catalog::TablePointer previous =
@@ -187,10 +206,19 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
                    RecordBatchReader& batches, const Request& request) {
   Session& session = request.session;
   const auto& load = std::get<sql::LoadDataStatement>(statement.node);
-  TL_ASSIGN_OR_RETURN(auto total, LoadAsJob(statement, table, batches, request));
+  const auto job_outcome = LoadAsJob(statement, table, batches, request);
+  const bool lacks_master = HasErrorCode(job_outcome.status(), errors::kNoMaster);
+  if (!lacks_master || batches.has_returned_batch()) TL_RETURN_IF_ERROR(job_outcome.status());
+  std::optional<execution::StatementResult> total = job_outcome.value_or(std::nullopt);
   if (!total) {
-    TL_RETURN_IF_ERROR(session.transaction().RunAtomically(
-        [&] { return WriteBatches(statement, *table, batches, request, total.emplace()); }));
+    const Status status = session.transaction().RunAtomically(
+        [&] { return WriteBatches(statement, *table, batches, request, total.emplace()); });
+    if (lacks_master && HasErrorCode(status, errors::kTransactionTooLarge)) {
+      return MakeError(errors::kNoMaster,
+                       "There is no master, and the file is too large for one transaction: {}",
+                       GetMessage(status));
+    }
+    TL_RETURN_IF_ERROR(status);
   }
   const bool is_replace = load.is_replace;
   if (total->generated_id != 0) session.SetLastInsertId(total->generated_id);
@@ -212,12 +240,6 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
     sql::LoadDataStatement completed = statement;
     completed.character_set = GetCollationInfo(*collation).character_set_name;
     return ExecuteStatement(completed, request);
-  }
-  if (const std::optional<Collation> collation = session.settings().database_collation;
-      collation && statement.character_set.empty()) {
-    sql::LoadDataStatement qualified = statement;
-    qualified.character_set = GetCollationInfo(*collation).character_set_name;
-    return ExecuteStatement(qualified, request);
   }
   session.set_shape(nullptr, StatementClass::kWrite);
   TL_RETURN_IF_ERROR(ValidateStatement(statement, request.result.capabilities()));

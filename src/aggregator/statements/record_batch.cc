@@ -6,10 +6,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "io/long_work.h"
 #include "types/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
+
+constexpr std::string_view kMemorySubject = "Buffering the lines of LOAD DATA";
 
 // MySQL would read 01/02/27 as 2001-02-27, which is hardly ever what the file means.
 Status CheckDateOrder(const DateField& field, std::string_view text, uint64_t line_number) {
@@ -50,6 +53,11 @@ Status RecordBatch::Scan(const catalog::Table& table, absl::FunctionRef<Status(R
   return OkStatus();
 }
 
+size_t RecordBatch::GetSize() const {
+  return text_.size() + field_sizes_.size() * sizeof(uint32_t) +
+         line_numbers_.size() * sizeof(uint64_t);
+}
+
 Status RecordBatch::AddLineNumber(const Status& error) const {
   static const RE2 row_pattern("(?s)(.*) at row (\\d+)", RE2::Latin1);
   const std::string message(GetMessage(error));
@@ -67,15 +75,29 @@ StatusOr<bool> RecordBatchReader::ReadAhead(size_t batch_count) {
   while (parsed_batches_.size() < batch_count) {
     TL_RETURN_IF_ERROR(ParseBatch(parsed_batches_.emplace_back()));
     if (parsed_batches_.back().empty()) return false;
+    if (parsed_batches_.size() > 1 && GetReservedMemory() > GetMemoryBudget() / 2) break;
   }
   return true;
 }
 
 Status RecordBatchReader::ReadBatch(RecordBatch& batch) {
+  has_returned_batch_ = true;
   if (parsed_batches_.empty()) return ParseBatch(batch);
   batch = std::move(parsed_batches_.front());
   parsed_batches_.pop_front();
   return OkStatus();
+}
+
+Status RecordBatchReader::AppendRemainingBatches(RecordBatch& batch) {
+  for (RecordBatch next;;) {
+    TL_RETURN_IF_ERROR(ReadBatch(next));
+    if (next.empty()) return OkStatus();
+    TL_RETURN_IF_ERROR(
+        io::WaitForMemory(kMemorySubject, batch.GetSize() + next.GetSize(), batch.memory_));
+    batch.text_ += next.text_;
+    std::ranges::copy(next.field_sizes_, std::back_inserter(batch.field_sizes_));
+    std::ranges::copy(next.line_numbers_, std::back_inserter(batch.line_numbers_));
+  }
 }
 
 Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
@@ -99,7 +121,7 @@ Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
     }
     if (batch.line_numbers_.size() % 256 == 1) TL_RETURN_IF_ERROR(session_->CheckInterrupt());
   }
-  return OkStatus();
+  return io::WaitForMemory(kMemorySubject, batch.GetSize(), batch.memory_);
 }
 
 bool ReadsTables(const ExecutablePlan& plan) {

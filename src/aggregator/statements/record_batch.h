@@ -9,6 +9,7 @@
 
 #include "aggregator/delimited_reader.h"
 #include "aggregator/session.h"
+#include "base/node_memory.h"
 #include "execution/bulk_load.h"
 #include "execution/statement.h"
 
@@ -23,6 +24,7 @@ class RecordBatch final : public execution::VirtualTableReader {
   Status AddLineNumber(const Status& error) const;
 
   bool empty() const { return line_numbers_.empty(); }
+  size_t GetSize() const;  // In bytes.
   execution::LineRange GetLines() const { return {line_numbers_.front(), line_numbers_.back()}; }
 
  private:
@@ -33,6 +35,7 @@ class RecordBatch final : public execution::VirtualTableReader {
   std::string text_;  // Of all fields, one after the other.
   std::vector<uint32_t> field_sizes_;
   std::vector<uint64_t> line_numbers_;
+  MemoryReservation memory_;
 };
 
 // A field that is stored as it is, in a column that has a date.
@@ -52,6 +55,7 @@ class RecordBatchReader {
         session_(session) {}
 
   // Returns whether the file has `batch_count` batches or more, and keeps them for ReadBatch().
+  // Two are enough while more than half of the node's memory budget is in use.
   StatusOr<bool> ReadAhead(size_t batch_count);
 
   size_t batch_size() const { return batch_size_; }
@@ -66,6 +70,9 @@ class RecordBatchReader {
 
   // Replaces `batch`. It is empty at the end of the file.
   Status ReadBatch(RecordBatch& batch);
+  bool has_returned_batch() const { return has_returned_batch_; }
+  // Appends the rest of the file to `batch`.
+  Status AppendRemainingBatches(RecordBatch& batch);
 
  private:
   Status ParseBatch(RecordBatch& batch);
@@ -77,6 +84,7 @@ class RecordBatchReader {
   Session* session_;
   DelimitedReader::Record record_;
   std::deque<RecordBatch> parsed_batches_;
+  bool has_returned_batch_ = false;
 };
 
 // Returns whether the SET clause of a load has a subquery of a table or view.

@@ -23,6 +23,16 @@ constexpr size_t kMaxConcurrentBatchCount = 8;
 
 // A batch takes several times its size as text, values and runs.
 constexpr size_t kMemoryPerBatchByte = 8;
+// The part of that for the runs and their messages. The text and the values count themselves.
+constexpr size_t kRunMemoryPerBatchByte = 3;
+constexpr size_t kMinBatchSize = size_t{128} << 10;
+
+// Batches shrink as the first half of the memory budget fills, so concurrent loads share it.
+size_t FitBatchSize(size_t max_size) {
+  const size_t limit = GetMemoryBudget() / 2;
+  const size_t free_size = limit - std::min(limit, GetReservedMemory());
+  return std::min(max_size, std::max(free_size / kMemoryPerBatchByte, kMinBatchSize));
+}
 
 size_t GetConcurrentBatchCount(const SqlThread& thread) {
   return std::clamp(2 * thread.server().threads.size(), kMinConcurrentBatchCount,
@@ -69,7 +79,7 @@ class RunPipeline {
     ddl::RunInParallel(thread_.environment().loop, fiber_count, fiber_count, [&](size_t index) {
       sessions[index] = thread_.data_client().CreateSession();
       if (ReadsTables(plan_)) sessions[index]->BeginTransaction(access::Isolation::kReadCommitted);
-      for (RecordBatch batch; !is_finished_;) LoadNextBatch(batch, *sessions[index]);
+      while (!is_finished_) LoadNextBatch(*sessions[index]);
       return OkStatus();
     }).IgnoreError();
     if (!errors_.empty()) return errors_.begin()->second;
@@ -131,11 +141,15 @@ class RunPipeline {
 
   void RunOnWorker(Task task) { io::RunOnWorker(*thread_.environment().workers, std::move(task)); }
 
-  void LoadNextBatch(RecordBatch& batch, access::DataSession& data) {
+  void LoadNextBatch(access::DataSession& data) {
+    RecordBatch batch;
     const uint64_t index = batch_count_++;
     input_section_.Enter(index);
     const bool was_finished = is_finished_;
     Status status = was_finished ? OkStatus() : report_(total_.matched_rows);
+    batches_.set_batch_size(FitBatchSize(max_batch_size_));
+    MemoryReservation run_memory;
+    run_memory.ForceResize(kRunMemoryPerBatchByte * batches_.batch_size());
     if (status.ok() && !was_finished) status = batches_.ReadBatch(batch);
     const bool has_batch = status.ok() && !was_finished && !batch.empty();
     if (!has_batch) is_finished_ = true;
@@ -175,6 +189,7 @@ class RunPipeline {
   SqlThread& thread_;
   ddl::ProgressReporter report_;
   const WallTime statement_time_ = request_.session.GetStatementTime();
+  const size_t max_batch_size_ = batches_.batch_size();
   OrderedSection input_section_;
   OrderedSection id_section_;  // Ids are generated in the order of the file.
   uint64_t batch_count_ = 0;

@@ -29,6 +29,22 @@ TEST_F(LoadDataTest, ConvertsNeitherBinaryColumnsNorBinaryFiles) {
                       "HEX(id), HEX(value)"),
             "C3A9,E9");
   EXPECT_EQ(LoadValue("TEXT CHARSET latin1", "CHARACTER SET binary", "1\t\xe9\n"), "E9");
+  EXPECT_EQ(
+      LoadValue("TEXT CHARSET latin1", "CHARACTER SET binary (@a) SET value = @a", "\xc3\xa9\n"),
+      "C3A9");
+  EXPECT_EQ(LoadValue("TEXT", "CHARACTER SET binary (@a) SET value = @a", "\xc3\xa9\n"), "C3A9");
+}
+
+TEST_F(LoadDataTest, FindsAByteOrderMarkInALatin1File) {
+  EXPECT_EQ(LoadValue("TEXT", "CHARACTER SET latin1 (value)", "\xef\xbb\xbfx\n"), "78");
+  EXPECT_THAT(LoadValue("TEXT", "CHARACTER SET latin1 (value)", "\xff\xfex"), HasSubstr("UTF-16"));
+}
+
+TEST_F(LoadDataTest, DoesNotTakeAFileWithOtherLineEndsForOneValue) {
+  EXPECT_THAT(LoadValue("TEXT", "(value)", "a\rb\rc"), HasSubstr("other line ends"));
+  EXPECT_THAT(LoadValue("TEXT", "LINES TERMINATED BY '\r\n' (value)", "a\nb\n"),
+              HasSubstr("other line ends"));
+  EXPECT_EQ(LoadValue("TEXT", "(value)", "a\rb\n"), "610D62");
 }
 
 TEST_F(LoadDataTest, KeepsTheLastByteOfABinaryValue) {
@@ -115,10 +131,18 @@ TEST_F(LoadDataTest, ASubqueryHasOneValueForAllBatches) {
 }
 
 TEST_F(LoadDataTest, ASubqueryReadsNoEarlierBatch) {
-  client_->SetLocalFile(MakeLongLines(2));
-  EXPECT_THAT(Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE items (id) "
-                    "SET name = (SELECT COUNT(*) FROM (SELECT id FROM items) AS earlier)"),
-              IsError(1235));
+  ASSERT_EQ(Query("CREATE VIEW ids AS SELECT id FROM items"), "OK");
+  for (const auto& [line_count, modifier, source] :
+       {std::tuple(2, "", "items"), {2, "", "ids"}, {17, "", "items"}, {17, "IGNORE", "items"}}) {
+    ASSERT_EQ(Query("TRUNCATE items"), "OK");
+    ASSERT_EQ(Query("INSERT INTO items VALUES (0, 1)"), "OK 1");
+    client_->SetLocalFile(MakeLongLines(line_count));
+    EXPECT_EQ(Query(fmt::format("LOAD DATA LOCAL INFILE 'file' {} INTO TABLE items (id) "
+                                "SET name = (SELECT COUNT(*) FROM {})",
+                                modifier, source)),
+              fmt::format("OK {}", line_count));
+    EXPECT_EQ(Query("SELECT DISTINCT name FROM items"), "1") << source;
+  }
 }
 
 }  // namespace
