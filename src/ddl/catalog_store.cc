@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/parallel.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -94,6 +95,21 @@ Status CatalogStore::UpdateJob(uint64_t job_id,
     }
     TL_ASSIGN_OR_RETURN(snapshot, Synchronize());
   }
+}
+
+void CatalogStore::AbandonJob(uint64_t token, const Status& reason) {
+  const auto roll_back = [this, token, reason]() -> Status {
+    TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, Synchronize());
+    const Job* job = snapshot->FindJobByToken(token);
+    if (job == nullptr || job->owner_node_id() == 0) return OkStatus();
+    catalog::CatalogEditor editor(*snapshot->catalog);
+    JobEditor job_editor(*snapshot, editor, resources_.environment.clock->GetWallTime());
+    TL_RETURN_IF_ERROR(job_editor.RollBackJob(*job, reason));
+    return Submit(editor);
+  };
+  fibers_.Start([roll_back] {
+    while (!roll_back().ok()) io::SleepFiber(kRetryDelay);
+  });
 }
 
 }  // namespace twinleaf::ddl

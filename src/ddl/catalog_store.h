@@ -35,6 +35,10 @@ class CatalogStore {
   // after a conflict with another change.
   Status UpdateJob(uint64_t job_id, absl::FunctionRef<Status(const Job&, JobEditor&)> edit);
 
+  // Rolls back the job with `token` in the background, once there is a master, if it exists and
+  // still waits for its owner.
+  void AbandonJob(uint64_t token, const Status& reason);
+
   // Call it before a fence. On the master, it succeeds once a majority of the voters knows that the
   // current map is committed, so that aggregators can fetch the required definitions without it.
   Status WaitForDistribution();
@@ -44,6 +48,7 @@ class CatalogStore {
   SnapshotPointer snapshot_;
   std::vector<std::shared_ptr<io::FiberEvent>> waiters_;
   WeakPointerFactory<CatalogStore> weak_factory_{this};
+  io::FiberGroup fibers_{resources_.environment.loop};
 };
 
 }  // namespace twinleaf::ddl

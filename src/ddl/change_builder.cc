@@ -9,8 +9,11 @@
 namespace twinleaf::ddl {
 
 ChangeBuilder::ChangeBuilder(const CatalogSnapshot& snapshot, const SessionContext& session,
-                             WallTime now)
-    : snapshot_(snapshot), session_(session), editor_(*snapshot.catalog) {
+                             WallTime now, const Job* replaced_job)
+    : snapshot_(snapshot),
+      session_(session),
+      replaced_job_(replaced_job),
+      editor_(*snapshot.catalog) {
   evaluation_.time_zone = session.time_zone;
   evaluation_.statement_time = session.timestamp != WallTime() ? session.timestamp : now;
   evaluation_.strict = true;
@@ -44,13 +47,17 @@ bool ChangeBuilder::IsNameTaken(const sql::TableName& name) const {
 }
 
 Status ChangeBuilder::LockTable(const catalog::Table& table) {
+  job_.add_locked_table_ids(table.id);
   for (const auto& [id, other_job] : snapshot_.jobs) {
+    // A queued job may be waiting for the replaced one.
+    const bool has_priority = replaced_job_ != nullptr && other_job.is_queued() &&
+                              (!replaced_job_->is_queued() || replaced_job_->id() < id);
+    if (has_priority || &other_job == replaced_job_) continue;
     if (std::ranges::count(other_job.locked_table_ids(), table.id) != 0) {
       return MakeError(errors::kLockWaitTimeout, "Table '{}.{}' is being changed by schema job {}",
                        table.database, table.name, id);
     }
   }
-  job_.add_locked_table_ids(table.id);
   return OkStatus();
 }
 

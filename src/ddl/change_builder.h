@@ -17,8 +17,10 @@ namespace twinleaf::ddl {
 // The state of planning one statement as a job, against one snapshot. Performs no I/O.
 class ChangeBuilder {
  public:
-  // `snapshot` and `session` must outlive this object.
-  ChangeBuilder(const CatalogSnapshot& snapshot, const SessionContext& session, WallTime now);
+  // `snapshot` and `session` must outlive this object. `replaced_job` is null, or a job of
+  // `snapshot` whose tables and priority the new one takes over.
+  ChangeBuilder(const CatalogSnapshot& snapshot, const SessionContext& session, WallTime now,
+                const Job* replaced_job = nullptr);
 
   const CatalogSnapshot& snapshot() const { return snapshot_; }
   const catalog::Catalog& catalog() const { return *snapshot_.catalog; }
@@ -42,7 +44,8 @@ class ChangeBuilder {
   bool IsNameTaken(const sql::TableName& name) const;
 
   // Reserve a table for the job. While another job has it, they fail with errors::kLockWaitTimeout,
-  // and the statement is planned again later. `name` is qualified.
+  // and the statement is planned again later. It queues for all tables that it has asked for.
+  // `name` is qualified.
   Status LockTable(const catalog::Table& table);
   StatusOr<catalog::TablePointer> LockTableIfExists(const sql::TableName& name);
   // Fails unless `name`, which need not be qualified, is a base table.
@@ -58,6 +61,7 @@ class ChangeBuilder {
  private:
   const CatalogSnapshot& snapshot_;
   const SessionContext& session_;
+  const Job* replaced_job_;
   expression::EvaluationContext evaluation_;
   catalog::CatalogEditor editor_;
   Job job_;

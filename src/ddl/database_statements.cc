@@ -1,6 +1,10 @@
 // Databases and views.
 
+#include <fmt/format.h>
+#include <re2/re2.h>
+
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -60,6 +64,23 @@ Status NameViewColumns(const planner::StatementPlan& plan, catalog::View& view) 
   return OkStatus();
 }
 
+// mysqldump first creates each view as `SELECT 1 AS name, ...`, so that the real ones can follow in
+// any order. Returns `catalog` with NULL in those columns, which every function accepts.
+catalog::Catalog CopyWithUntypedStubViews(const catalog::Catalog& catalog) {
+  static const RE2 stub_pattern("(?i)select 1 as (`[^`]*`)+(, ?1 as (`[^`]*`)+)*");
+  catalog::Catalog copy = catalog;
+  for (const auto& [database_name, database] : catalog.databases()) {
+    for (const auto& [name, view] : database.views) {
+      if (!RE2::FullMatch(view.query, stub_pattern)) continue;
+      catalog::View untyped = view;
+      const std::vector<std::string_view> items(view.column_names.size(), "null");
+      untyped.query = fmt::format("select {}", fmt::join(items, ", "));
+      copy.ReplaceView(untyped);
+    }
+  }
+  return copy;
+}
+
 }  // namespace
 
 Status ValidateNewDatabaseName(std::string_view name, const catalog::Catalog& catalog) {
@@ -106,8 +127,10 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
         statement.if_exists);
   }
   Step& step = *builder.job().add_steps();
+  Status lock_status;
+  for (const auto& [name, table] : database->tables) lock_status.Update(builder.LockTable(*table));
+  TL_RETURN_IF_ERROR(lock_status);
   for (const auto& [name, table] : database->tables) {
-    TL_RETURN_IF_ERROR(builder.LockTable(*table));
     AddDrop(*table, step);
     builder.AddParentVersions(*table, step);
   }
@@ -192,14 +215,19 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
 
   TL_RETURN_IF_ERROR(ValidateDefinitionSize(name.name, sql::FormatQuery(*statement.query).size()));
   const SessionContext& session = builder.session();
-  const planner::PlanContext context{.catalog = &builder.catalog(),
-                                     .database = session.database,
-                                     .settings = session.plan_settings,
-                                     .find_virtual_table = session.find_virtual_table,
-                                     .visibility = session.visibility};
-  TL_ASSIGN_OR_RETURN(const planner::StatementPlan written_plan,
-                      planner::PlanQuery(*statement.query, context));
-  if (written_plan.columns.size() > kMaxColumnCount)
+  planner::PlanContext context{.catalog = &builder.catalog(),
+                               .database = session.database,
+                               .settings = session.plan_settings,
+                               .find_virtual_table = session.find_virtual_table,
+                               .visibility = session.visibility};
+  StatusOr<planner::StatementPlan> written_plan = planner::PlanQuery(*statement.query, context);
+  std::optional<catalog::Catalog> untyped_catalog;
+  if (Status error = written_plan.status(); !error.ok()) {
+    context.catalog = &untyped_catalog.emplace(CopyWithUntypedStubViews(builder.catalog()));
+    written_plan = planner::PlanQuery(*statement.query, context);
+    if (!written_plan.ok()) return error;
+  }
+  if (written_plan->columns.size() > kMaxColumnCount)
     return MakeError(planner::kTooManyColumns, "Too many columns");
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer expanded, QualifyView(*statement.query, context));
   catalog::View view{name.database, name.name, statement.columns, sql::FormatQuery(*expanded),
@@ -209,7 +237,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   // Planning the stored text, not the statement's, proves that readers of the view can plan it.
 
   TL_ASSIGN_OR_RETURN(const planner::StatementPlan plan,
-                      PlanView(view, builder.catalog(), session.find_virtual_table));
+                      PlanView(view, *context.catalog, session.find_virtual_table));
   for (const planner::TableUse& use : plan.table_uses) {
     if (!session.check_select_privilege) break;
     TL_RETURN_IF_ERROR(session.check_select_privilege({use.database, use.name}));

@@ -5,6 +5,7 @@
 
 #include "access/data_session.h"
 #include "catalog/entry_format.h"
+#include "ddl/names.h"
 #include "ddl/rewrite_history.h"
 
 namespace twinleaf::ddl {
@@ -28,6 +29,13 @@ bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
   return job.rewrite().retains_former_rows() || std::cmp_less(later_count, kRetainedJobCount);
 }
 
+void MoveToDatabase(const std::string& database, catalog::Table& table) {
+  table.database = database;
+  for (catalog::ForeignKey& key : table.foreign_keys) {
+    if (IsInternalName(key.parent_database)) key.parent_database.pop_back();
+  }
+}
+
 TableChange& FindOrAddChange(TableId table_id, Step& step) {
   for (TableChange& change : *step.mutable_tables()) {
     if (change.table_id() == table_id) return change;
@@ -41,6 +49,12 @@ TableChange& FindOrAddChange(TableId table_id, Step& step) {
 
 const Job* CatalogSnapshot::FindJob(uint64_t id) const {
   const auto found = jobs.find(id);
+  return found == jobs.end() ? nullptr : &found->second;
+}
+
+const Job* CatalogSnapshot::FindJobByToken(uint64_t token) const {
+  const auto found =
+      std::ranges::find(jobs, token, [](const auto& entry) { return entry.second.token(); });
   return found == jobs.end() ? nullptr : &found->second;
 }
 
@@ -140,6 +154,8 @@ void JobEditor::PutJob(Job job) {
   editor_.PutEntry(MakeJobKey(job.id()), catalog::SerializeEntry(job));
 }
 
+void JobEditor::DeleteJob(uint64_t id) { editor_.DeleteEntry(MakeJobKey(id)); }
+
 Status JobEditor::PublishFirstStep(Job job) {
   bool has_work = false;
   if (!job.steps().empty()) {
@@ -168,7 +184,7 @@ Status JobEditor::PublishFirstStep(Job job) {
       if (table == nullptr) continue;
       catalog::Table next_table = *table;
       next_table.version = change.version();
-      if (!change.new_database().empty()) next_table.database = change.new_database();
+      if (!change.new_database().empty()) MoveToDatabase(change.new_database(), next_table);
       editor_.PutTable(next_table);
     }
   }

@@ -21,6 +21,7 @@ using JobMap = std::map<uint64_t, Job>;
 struct CatalogSnapshot {
   // Returns null if there is no such job, or if it ended long ago.
   const Job* FindJob(uint64_t id) const;
+  const Job* FindJobByToken(uint64_t token) const;
 
   catalog::CatalogPointer catalog;
   JobMap jobs;
@@ -61,6 +62,7 @@ class JobEditor {
   // Requires IsReversible(job).
   Status RollBackJob(Job job, const Status& reason);
   void PutJob(Job job);
+  void DeleteJob(uint64_t id);
 
  private:
   Status PublishFirstStep(Job job);

@@ -1,6 +1,7 @@
 #include "ddl/job_client.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/errors.h"
 
@@ -47,39 +48,99 @@ StatusOr<SnapshotPointer> JobClient::WaitForMaster() {
   }
 }
 
+Status JobClient::SetOwner(Job& job) const {
+  const topology::ControlClient& control = *resources_.control_client;
+  const topology::Node* node = control.GetMap()->FindNode(control.GetNodeId());
+  if (node == nullptr)
+    return MakeError(errors::kRetryable, "This aggregator has not joined the cluster");
+  job.set_owner_node_id(node->id());
+  job.set_owner_boot_id(node->boot_id());
+  return OkStatus();
+}
+
+// Several tables may never be free at one instant, unless later jobs are kept from taking them.
+StatusOr<Job> JobClient::MakeQueuedJob(const Job& blocked, const Job* replaced_job) const {
+  const std::set<TableId> ids(blocked.locked_table_ids().begin(), blocked.locked_table_ids().end());
+  Job job;
+  if (ids.size() < 2 ||
+      (replaced_job != nullptr && (!replaced_job->is_queued() ||
+                                   std::ranges::includes(replaced_job->locked_table_ids(), ids)))) {
+    return job;
+  }
+  job.set_is_queued(true);
+  job.set_operation(blocked.operation());
+  job.set_database(blocked.database());
+  job.set_table_name(blocked.table_name());
+  job.add_steps()->set_is_reversible(true);
+  TL_RETURN_IF_ERROR(SetOwner(job));
+  if (replaced_job != nullptr) job = *replaced_job;
+  job.mutable_locked_table_ids()->Assign(ids.begin(), ids.end());
+  return job;
+}
+
 StatusOr<uint64_t> JobClient::StartJob(Planner plan, StatementResult* result) {
   const uint64_t token = (*resources_.environment.random)();
+  bool has_submitted = false;
+  StatusOr<uint64_t> id = SubmitJob(plan, token, result, has_submitted);
+  if (has_submitted && id.value_or(0) == 0) {
+    store_.AbandonJob(token, id.ok() ? MakeError(errors::kInterrupted, "Nothing was left to change")
+                                     : id.status());
+  }
+  return id;
+}
+
+StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementResult* result,
+                                        bool& has_submitted) {
+  const uint64_t previous_id = std::exchange(owned_job_id_, 0);
+  const auto record_start = [this](uint64_t id, const Job& job) {
+    if (job.owner_node_id() != 0) owned_job_id_ = id;
+    return id;
+  };
   bool may_have_started = false;
   while (true) {
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot,
                         may_have_started ? WaitForMaster() : store_.Synchronize());
-    for (const auto& [id, job] : snapshot->jobs) {
-      if (job.token() == token) return id;
-    }
+    const Job* own_job = snapshot->FindJobByToken(token);
+    if (own_job != nullptr && !own_job->is_queued()) return record_start(own_job->id(), *own_job);
+    if (own_job == nullptr) own_job = snapshot->FindJob(previous_id);
+    if (own_job != nullptr && !own_job->error().empty()) return DecodeStatus(own_job->error());
     // The new map may have ended the session, together with a user-level lock that guards the job.
     TL_RETURN_IF_ERROR(CheckInterrupt());
     const WallTime now = resources_.environment.clock->GetWallTime();
-    ChangeBuilder builder(*snapshot, session_, now);
+    ChangeBuilder builder(*snapshot, session_, now, own_job);
+    JobEditor editor(*snapshot, builder.editor(), now);
+    Job& job = builder.job();
     Status status = plan(builder);
     if (status.ok()) status = LockChangedTables(builder);
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
-      store_.WaitForChange(snapshot->catalog->version(), kPollInterval);
-      continue;
+      TL_ASSIGN_OR_RETURN(job, MakeQueuedJob(job, own_job));
+      if (job.steps().empty()) {
+        store_.WaitForChange(snapshot->catalog->version(), kPollInterval);
+        continue;
+      }
+    } else {
+      TL_RETURN_IF_ERROR(status);
+      *result = builder.result();
+      if (job.steps().empty()) return 0;
+      const HeldUserLocks& locks = session_.user_locks;
+      job.set_connection_id(locks.connection_id);
+      job.mutable_user_lock_names()->Assign(locks.names.begin(), locks.names.end());
+      if (own_job != nullptr) editor.DeleteJob(own_job->id());
     }
-    TL_RETURN_IF_ERROR(status);
-    *result = builder.result();
-    if (builder.job().steps().empty()) return 0;
-    builder.job().set_token(token);
-    const HeldUserLocks& locks = session_.user_locks;
-    builder.job().set_connection_id(locks.connection_id);
-    builder.job().mutable_user_lock_names()->Assign(locks.names.begin(), locks.names.end());
-    TL_ASSIGN_OR_RETURN(const uint64_t id,
-                        JobEditor(*snapshot, builder.editor(), now).StartJob(builder.job()));
+    job.set_token(token);
+    uint64_t id = job.id();
+    if (id != 0) {
+      editor.PutJob(job);
+    } else {
+      TL_ASSIGN_OR_RETURN(id, editor.StartJob(job));
+    }
     status = store_.Submit(builder.editor());
-    if (status.ok()) return id;
-    may_have_started |= HasErrorCode(status, errors::kOutcomeUnknown);
-    const bool can_repeat = HasErrorCode(status, errors::kVersionConflict) ||
-                            HasErrorCode(status, errors::kOutcomeUnknown) ||
+    if (status.ok() && !job.is_queued()) return record_start(id, job);
+    const bool is_unknown = HasErrorCode(status, errors::kOutcomeUnknown);
+    has_submitted |= status.ok() || is_unknown;
+    may_have_started |= is_unknown && !job.is_queued();
+    const bool can_repeat = status.ok() || is_unknown ||
+                            HasErrorCode(status, errors::kVersionConflict) ||
                             (may_have_started && HasErrorCode(status, errors::kNoMaster));
     if (!can_repeat) return status;
   }

@@ -9,6 +9,7 @@
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
 #include "ddl/row_task.h"
+#include "ddl/switch_completer.h"
 #include "execution/backup_scan.h"
 #include "execution/fence_probe.h"
 
@@ -25,6 +26,7 @@ constexpr size_t kConcurrentFenceCount = 4;
 constexpr Duration kMinTableLockTimeout = 100ms;
 constexpr Duration kMaxTableLockTimeout = 20s;
 constexpr uint32_t kMaxTakeoverCount = 5;
+constexpr Duration kPersistentErrorTimeout = 15s;
 
 // Returns whether two states of one job are at the same task of the same step.
 bool IsSameTask(const Job& left, const Job& right) {
@@ -77,12 +79,22 @@ void JobRunner::StartJobs() {
 void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
   uint32_t takeover_count = 0;
   Status last_error;
+  const io::Clock& clock = *resources_.environment.clock;
+  MonotonicTime error_deadline = MonotonicTime::max();
   while (IsMaster()) {
     const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
     const Job* job = snapshot.ok() ? (*snapshot)->FindJob(job_id) : nullptr;
     if (job == nullptr || HasEnded(*job)) return;
     if (takeover_count == 0) takeover_count = job->takeover_count() + 1;
     const Status status = ContinueStep(*job, **snapshot, is_takeover ? takeover_count : 0);
+    const MonotonicTime now = clock.GetMonotonicTime();
+    if (status.ok() || IsTransient(status) || HasErrorCode(status, errors::kNoMaster)) {
+      error_deadline = MonotonicTime::max();
+    } else if (now < error_deadline) {
+      error_deadline = std::min(error_deadline, now + kPersistentErrorTimeout);
+    } else if (job->step_error().empty()) {
+      RecordPersistentError(*job, status).IgnoreError();
+    }
     if (status.ok()) {
       is_takeover = false;
       continue;
@@ -93,6 +105,18 @@ void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
     last_error = status;
     io::SleepFiber(kRetryDelay);
   }
+}
+
+Status JobRunner::RecordPersistentError(const Job& job, const Status& error) {
+  return store_.UpdateJob(job.id(), [&](Job stored_job, JobEditor& editor) -> Status {
+    if (!IsSameTask(stored_job, job)) {
+      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+    }
+    if (IsReversible(stored_job)) return editor.RollBackJob(std::move(stored_job), error);
+    stored_job.set_step_error(EncodeStatus(error));
+    editor.PutJob(std::move(stored_job));
+    return OkStatus();
+  });
 }
 
 Status JobRunner::RecordTakeover(uint64_t job_id, uint32_t takeover_count) {
@@ -119,6 +143,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
                                uint32_t takeover_count) {
   Job next_job = job;
   next_job.clear_takeover_count();
+  next_job.clear_step_error();
   Status failure;
   const Step& step = job.steps(0);
   const bool commits_load = !step.tasks().empty() && step.tasks(0).kind() == RowTask::COMMIT_LOAD;
@@ -170,6 +195,8 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   if (!step.ends_under_table_lock()) return store_.UpdateJob(job.id(), store_progress);
 
   TL_ASSIGN_OR_RETURN(const execution::ExclusiveTableLock lock, LockTable(job, *table));
+  // Insertions can then continue if a partition is lost before the fence.
+  TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot.catalog, table->id, job.steps(1)));
   TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), store_progress));
   TL_RETURN_IF_ERROR(store_.WaitForDistribution());
   return resources_.data_client->FenceTable({table->id, table->version + 1}, {});
@@ -234,7 +261,9 @@ Status JobRunner::RunTaskSlice(Job& job) {
 Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadline) {
   const io::Clock& clock = *resources_.environment.clock;
   const std::unique_ptr<access::DataSession> session = resources_.data_client->CreateSession();
-  while (!IsFinished(cursor) && IsMaster() && clock.GetMonotonicTime() < deadline) {
+  Duration memory_wait{};  // It prolongs the slice, so that it can reach its limit.
+  while (!IsFinished(cursor) && IsMaster() &&
+         (clock.GetMonotonicTime() < deadline || memory_wait != Duration::zero())) {
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
     const Job* stored_job = snapshot->FindJob(job.id());
     if (stored_job == nullptr || !IsSameTask(*stored_job, job)) break;
@@ -246,6 +275,12 @@ Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadli
     const RowTask& task = job.steps(0).tasks(0);
     const Status status =
         RunTaskBatch(resources_, *session, *snapshot->catalog, table, task, cursor);
+    if (LacksMemory(status) && memory_wait < kPersistentErrorTimeout) {
+      io::SleepFiber(kRetryDelay);
+      memory_wait += clock.GetMonotonicTime() - start_time;
+      continue;
+    }
+    memory_wait = {};
     // A task's own failure is final, also if it tells the client to retry.
     if (IsTransient(status) && EncodeStatus(status) != task.failure()) {
       io::SleepFiber(kRetryDelay);

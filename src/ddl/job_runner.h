@@ -29,6 +29,8 @@ class JobRunner {
   void RunJob(uint64_t job_id, bool is_takeover);
   // Stores `takeover_count`, or rolls the job back if it may be what stops its masters.
   Status RecordTakeover(uint64_t job_id, uint32_t takeover_count);
+  // Rolls `job` back with `error`. If it is too late for that, stores `error` for SHOW SCHEMA JOBS.
+  Status RecordPersistentError(const Job& job, const Status& error);
 
   // Makes some progress with the current step of `job`, and stores it. A nonzero `takeover_count`
   // is recorded instead of running a task.

@@ -17,14 +17,21 @@ namespace twinleaf::ddl {
 namespace {
 
 template <typename Command>
-StatusOr<StatementResult> RunJob(const Command& command, JobClient& client) {
+StatusOr<StatementResult> RunJob(const Command& command, JobClient& client,
+                                 Status (*plan)(const Command&, ChangeBuilder&) = PlanChange) {
   StatementResult result;
   TL_ASSIGN_OR_RETURN(
       const uint64_t job_id,
-      client.StartJob([&](ChangeBuilder& builder) { return PlanChange(command, builder); },
-                      &result));
+      client.StartJob([&](ChangeBuilder& builder) { return plan(command, builder); }, &result));
   if (job_id != 0) TL_RETURN_IF_ERROR(client.WaitForJob(job_id));
   return result;
+}
+
+// No fence announces a new table, and an aggregator refuses it to the snapshots that it has taken
+// before it knew of it. So the statement waits for an answer from each aggregator.
+void AnnounceNewTable(const Resources& resources) {
+  io::AwaitCallback<uint64_t>(
+      [&](auto callback) { resources.control_client->FetchMapFromPeers(callback); });
 }
 
 struct CommandRunner {
@@ -34,8 +41,8 @@ struct CommandRunner {
   }
 
   StatusOr<StatementResult> operator()(const sql::AlterTable& command) const {
-    TL_ASSIGN_OR_RETURN(StatementResult result, RunJob(command, client));
-    if (!command.new_name.has_value()) return result;
+    StatusOr<StatementResult> result = RunJob(command, client);
+    if (!result.ok() || !command.new_name.has_value()) return result;
     const auto qualify = [this](const sql::TableName& name) {
       return sql::TableName{name.database.empty() ? session.database : name.database, name.name};
     };
@@ -70,13 +77,36 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::DdlStatement& statem
   JobClient client(resources_, *store_, session);
   TL_ASSIGN_OR_RETURN(StatementResult result,
                       std::visit(CommandRunner{client, session}, statement.command));
-  // No fence announces a new table, and an aggregator refuses it to the snapshots that it has taken
-  // before it knew of it. So the statement waits for an answer from each aggregator.
-  if (std::holds_alternative<sql::CreateTable>(statement.command)) {
-    io::AwaitCallback<uint64_t>(
-        [&](auto callback) { resources_.control_client->FetchMapFromPeers(callback); });
-  }
+  if (std::holds_alternative<sql::CreateTable>(statement.command)) AnnounceNewTable(resources_);
   return result;
+}
+
+Status SchemaService::CreateFilledTable(const sql::CreateTable& statement,
+                                        const sql::TableName& final_name,
+                                        absl::FunctionRef<Status()> fill,
+                                        const SessionContext& session) {
+  OwnedJob job(resources_, *store_, session);
+  TL_RETURN_IF_ERROR(job.Start([&](ChangeBuilder& builder) -> Status {
+    TL_RETURN_IF_ERROR(PlanChange(statement, builder));
+    builder.DescribeJob("CREATE TABLE", final_name);
+    Step& creation = *builder.job().mutable_steps(0);
+    creation.set_is_reversible(true);
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
+                        catalog::DecodeTable(creation.tables(0).definition()));
+    AddDrop(*table, *builder.job().add_rollback_steps());
+    return builder.LockTable(*table);
+  }));
+  AnnounceNewTable(resources_);
+  Status status = fill();
+  if (status.ok()) {
+    status = job.Replace([&](ChangeBuilder& builder) -> Status {
+      TL_RETURN_IF_ERROR(PlanChange(sql::RenameTables{{{statement.table, final_name}}}, builder));
+      builder.DescribeJob("CREATE TABLE", final_name);
+      return OkStatus();
+    });
+  }
+  if (!status.ok()) job.EndFirstStep(status, 0).IgnoreError();
+  return status;
 }
 
 StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& statement,

@@ -33,6 +33,10 @@ class SchemaService {
                                     const SessionContext& session);
   StatusOr<StatementResult> Execute(const sql::BackupStatement& statement,
                                     const SessionContext& session);
+  // Creates the table of `statement`, calls `fill`, and renames the table to `final_name`. The
+  // table is dropped if one of these fails, or if this aggregator does.
+  Status CreateFilledTable(const sql::CreateTable& statement, const sql::TableName& final_name,
+                           absl::FunctionRef<Status()> fill, const SessionContext& session);
 
   // Returns the connection that started a running job under the user-level lock `lock_name`.
   std::optional<uint32_t> FindConnectionWithJob(std::string_view lock_name);

@@ -129,6 +129,7 @@ void GenerateEvents(MetadataSource& source, RowWriter& writer) {
 }
 
 std::string DescribeCurrentTask(const ddl::Job& job) {
+  if (job.is_queued()) return "wait for other jobs";
   if (job.owner_node_id() != 0) return "copy rows";
   if (job.steps(0).tasks().empty()) return "wait for older transactions";
   const ddl::RowTask& task = job.steps(0).tasks(0);
@@ -139,7 +140,7 @@ std::string DescribeCurrentTask(const ddl::Job& job) {
 
 // The message can quote stored values.
 std::string DescribeJobError(const ddl::Job& job, const SessionSource& session) {
-  const Status error = ddl::DecodeStatus(job.error());
+  const Status error = ddl::DecodeStatus(job.step_error().empty() ? job.error() : job.step_error());
   if (session.IsReadable(job.database(), job.table_name())) return std::string(GetMessage(error));
   return fmt::format("Error {}; its message needs the SELECT privilege",
                      GetErrorCode(error).number);
@@ -161,7 +162,8 @@ void AddJob(const ddl::Job& job, uint32_t partition_count, const SessionSource& 
                  row_count, NullUnless(!has_ended, 100 * finished_count / partition_count),
                  FormatUtcTime(job.start_time_microseconds()),
                  FormatUtcTime(job.end_time_microseconds()),
-                 job.error().empty() ? Cell(std::nullopt) : DescribeJobError(job, session)});
+                 job.error().empty() && job.step_error().empty() ? Cell(std::nullopt)
+                                                                 : DescribeJobError(job, session)});
 }
 
 void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {

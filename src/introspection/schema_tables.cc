@@ -264,12 +264,12 @@ void GenerateCheckConstraints(MetadataSource& source, RowWriter& writer) {
 }
 
 void GenerateViews(MetadataSource& source, RowWriter& writer) {
-  const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
   for (const catalog::View* view : source.ListViews()) {
     const auto [user, host] = GetDefiner(*view);
     writer.AddRow({kCatalog, view->database, view->name, view->query, "NONE", "NO",
-                   fmt::format("{}@{}", user, host), "DEFINER", collation.character_set_name,
-                   collation.name});
+                   fmt::format("{}@{}", user, host), "DEFINER",
+                   GetCollationInfo(kDefaultCollation).character_set_name,
+                   GetCollationInfo(view->collation).name});
   }
 }
 

@@ -15,7 +15,6 @@ import pytest
 from tests.cluster.harness import Marketplace, create_large_table, query, wait_until
 from tests.cluster.test_schema_changes import LAST_JOB, LOAD_OPTIONS, ROW_COUNT
 from tests.cluster.test_stored_formats import ARCHIVE_DIRECTORY
-from tests.known_bugs import expect_promise, known_bug
 
 
 def get_backup_path(cluster, aggregator_index, name):
@@ -352,7 +351,6 @@ def test_restore_of_definitions_that_take_over_half_of_the_catalog(start_cluster
         assert query(connection, "SELECT id FROM d.t9") == [(1,)]
 
 
-@known_bug("a restore counts the definition of a table with a foreign key twice")
 def test_restore_of_child_tables_that_take_over_half_of_the_catalog(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
     with cluster.connect() as connection:
@@ -361,11 +359,11 @@ def test_restore_of_child_tables_that_take_over_half_of_the_catalog(start_cluste
         )
         query(connection, "BACKUP DATABASE d TO 'd'")
         query(connection, "DROP DATABASE d")
-        try:
-            query(connection, "RESTORE DATABASE d FROM 'd'")
-        except pymysql.MySQLError as error:
-            expect_promise("would exceed its limit" not in str(error), str(error))
-            raise
+        query(connection, "RESTORE DATABASE e FROM 'd'")
+        with pytest.raises(pymysql.MySQLError, match="1452"):
+            query(connection, "INSERT INTO e.t9 (id) VALUES (7)")
+        query(connection, "INSERT INTO e.p VALUES (7)")
+        query(connection, "INSERT INTO e.t9 (id) VALUES (7)")
 
 
 def test_restore_fits_the_minimum_memory_limit(start_cluster, tmp_path):

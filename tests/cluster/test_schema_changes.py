@@ -17,7 +17,6 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
-from tests.known_bugs import expect_promise, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
 ROW_COUNT = 1 << 17
@@ -296,7 +295,6 @@ def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
     assert row_count == id_count > 0
 
 
-@known_bug("The switch to a new sequence or key needs all partitions", is_deterministic=False)
 def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(start_cluster):
     cluster = start_cluster(partitions=4)
     tables = [f"shop.t{index}" for index in range(8)]
@@ -339,7 +337,6 @@ def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(st
             is_finished.set()
         list(changes)
         for table in tables:
-            expect_promise(
-                any(insert_row(connection, table) for _ in range(20)),
-                f"the healthy pair takes no row of {table}",
+            assert any(insert_row(connection, table) for _ in range(40)), (
+                f"the healthy pair takes no row of {table}"
             )

@@ -117,18 +117,9 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   for (const planner::ResultColumn& column : query.columns) insert.columns.push_back(column.name);
   create.table.name = ddl::MakeUnfinishedTableName((*session.thread().environment().random)());
   insert.table = create.table;
-
-  Status status = [&]() -> Status {
-    TL_RETURN_IF_ERROR(ChangeSchema({create}, session, /*is_interruptible=*/true));
-    TL_RETURN_IF_ERROR(FillTable(insert, request));
-    return ChangeSchema({sql::RenameTables{{{create.table, name}}}}, session,
-                        /*is_interruptible=*/true);
-  }();
-  if (status.ok()) return OkStatus();
-  const Status cleanup = ChangeSchema({sql::DropTables{{create.table}, /*if_exists=*/true}},
-                                      session, /*is_interruptible=*/false);
-  if (!cleanup.ok()) session.evaluation().warnings.Add(cleanup);
-  return status;
+  create.if_not_exists = false;
+  return CreateFilledTable(
+      create, name, [&] { return FillTable(insert, request); }, session);
 }
 
 }  // namespace twinleaf::aggregator

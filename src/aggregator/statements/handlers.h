@@ -41,7 +41,9 @@ PlanPointer DescribeShow(const sql::Statement& statement, Session& session);
 
 // The caller of these two has checked the privileges for the table that they change.
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request);
-Status ChangeSchema(const sql::DdlStatement& statement, Session& session, bool is_interruptible);
+// See ddl::SchemaService.
+Status CreateFilledTable(const sql::CreateTable& create, const sql::TableName& final_name,
+                         absl::FunctionRef<Status()> fill, Session& session);
 
 // Returns the table `name`, on which the session must have the `required` privileges.
 StatusOr<catalog::TablePointer> OpenTable(const sql::TableName& name, Privileges required,

@@ -115,44 +115,41 @@ const Account& ChooseDefiner(const sql::BackupStatement& /*statement*/, const Se
   return session.account();
 }
 
-template <typename Statement>
-StatusOr<ddl::StatementResult> SubmitSchemaChange(const Statement& statement, Session& session,
-                                                  bool is_interruptible) {
-  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
+ddl::SessionContext MakeSessionContext(Session& session, const Account& definer) {
   const SessionSettings& settings = session.settings();
-  const Account& definer = ChooseDefiner(statement, session);
-  const ddl::SessionContext context{
-      .database = std::string(session.GetDatabase()),
-      .foreign_key_checks = settings.checks_foreign_keys,
-      .allow_zero_dates = settings.allows_zero_dates,
-      .allow_zero_date_parts = settings.allows_zero_date_parts,
-      .generates_id_for_zero = settings.generates_id_for_zero,
-      .time_zone = settings.time_zone,
-      .timestamp = settings.timestamp,
-      .plan_settings = settings.plan,
-      .find_virtual_table = introspection::FindVirtualTable,
-      .visibility = &session,
-      .account_name = definer.name(),
-      .account_host = definer.host(),
-      .check_select_privilege =
-          [&session](const sql::TableName& table) {
-            return CheckPrivileges(session.account(), privilege::kSelect, table.database,
-                                   table.name);
-          },
-      .read_auto_increment_value =
-          [&session](const catalog::Table& table) {
-            return execution::ReadAutoIncrementValue(session.thread().data_client(), table);
-          },
-      .user_locks = session.user_locks().ListLocks(),
-      .check_interrupt = [&] { return is_interruptible ? session.CheckInterrupt() : OkStatus(); }};
-  return session.thread().schema_service().Execute(statement, context);
+  return {.database = std::string(session.GetDatabase()),
+          .foreign_key_checks = settings.checks_foreign_keys,
+          .allow_zero_dates = settings.allows_zero_dates,
+          .allow_zero_date_parts = settings.allows_zero_date_parts,
+          .generates_id_for_zero = settings.generates_id_for_zero,
+          .time_zone = settings.time_zone,
+          .timestamp = settings.timestamp,
+          .plan_settings = settings.plan,
+          .find_virtual_table = introspection::FindVirtualTable,
+          .visibility = &session,
+          .account_name = definer.name(),
+          .account_host = definer.host(),
+          .check_select_privilege =
+              [&session](const sql::TableName& table) {
+                return CheckPrivileges(session.account(), privilege::kSelect, table.database,
+                                       table.name);
+              },
+          .read_auto_increment_value =
+              [&session](const catalog::Table& table) {
+                return execution::ReadAutoIncrementValue(session.thread().data_client(), table);
+              },
+          .user_locks = session.user_locks().ListLocks(),
+          .check_interrupt = [&session] { return session.CheckInterrupt(); }};
 }
 
 template <typename Statement>
 Status RunSchemaChange(const Statement& statement, const Request& request) {
   Session& session = request.session;
+  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
+  const ddl::SessionContext context =
+      MakeSessionContext(session, ChooseDefiner(statement, session));
   TL_ASSIGN_OR_RETURN(const ddl::StatementResult outcome,
-                      SubmitSchemaChange(statement, session, /*is_interruptible=*/true));
+                      session.thread().schema_service().Execute(statement, context));
   request.result.affected_row_count = outcome.affected_rows;
   for (const Status& note : outcome.notes) {
     session.evaluation().warnings.Add(note, Warning::Level::kNote);
@@ -162,8 +159,10 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
 
 }  // namespace
 
-Status ChangeSchema(const sql::DdlStatement& statement, Session& session, bool is_interruptible) {
-  return SubmitSchemaChange(statement, session, is_interruptible).status();
+Status CreateFilledTable(const sql::CreateTable& create, const sql::TableName& final_name,
+                         absl::FunctionRef<Status()> fill, Session& session) {
+  return session.thread().schema_service().CreateFilledTable(
+      create, final_name, fill, MakeSessionContext(session, session.account()));
 }
 
 StatusOr<catalog::TablePointer> OpenTable(const sql::TableName& name, Privileges required,

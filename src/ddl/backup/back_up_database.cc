@@ -76,7 +76,7 @@ class BackupWriter {
     // The end of the change log needs every partition, so a failure is reported without it. A
     // backup with a manifest is complete, even if its job was cancelled after that.
     if (IsTransient(status)) {
-      job_.EndFirstStep(status, row_count_);
+      job_.EndFirstStep(status, row_count_).IgnoreError();
     } else {
       job_.Finish(status, row_count_).IgnoreError();
     }
@@ -89,14 +89,16 @@ class BackupWriter {
     builder.DescribeJob("BACKUP DATABASE", {name});
     TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name));
     database_ = *database;
+    Status lock_status;
     for (const auto& [table_name, table] : database->tables) {
       if (IsUnfinishedTableName(table_name)) {
         database_.tables.erase(table_name);
       } else {
         TL_RETURN_IF_ERROR(table->CheckUniqueKeys());
-        TL_RETURN_IF_ERROR(builder.LockTable(*table));
+        lock_status.Update(builder.LockTable(*table));
       }
     }
+    TL_RETURN_IF_ERROR(lock_status);
     context_ = MakeTaskContext(files_, database_);
     context_.set_change_log_id(builder.AllocateId());
     builder.job().add_steps()->set_is_reversible(true);

@@ -14,14 +14,9 @@ Status CheckOwnership(const Job& job) {
 }  // namespace
 
 Status OwnedJob::Start(JobClient::Planner plan) {
-  const auto plan_with_owner = [&](ChangeBuilder& builder) {
-    const topology::ControlClient& control = *resources_.control_client;
-    const topology::Node* node = control.GetMap()->FindNode(control.GetNodeId());
-    if (node == nullptr)
-      return MakeError(errors::kRetryable, "This aggregator has not joined the cluster");
-    builder.job().set_owner_node_id(node->id());
-    builder.job().set_owner_boot_id(node->boot_id());
-    loss_epoch_sum_ = SumLossEpochs(control.GetMap()->state());
+  const auto plan_with_owner = [&](ChangeBuilder& builder) -> Status {
+    TL_RETURN_IF_ERROR(client_.SetOwner(builder.job()));
+    loss_epoch_sum_ = SumLossEpochs(resources_.control_client->GetMap()->state());
     return plan(builder);
   };
   StatementResult unused_result;
@@ -60,7 +55,7 @@ void OwnedJob::ReportProgress(uint64_t row_count) {
       .IgnoreError();
 }
 
-void OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
+Status OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
   while (true) {
     const Status status = store_.UpdateJob(id_, [&](Job job, JobEditor& editor) {
       TL_RETURN_IF_ERROR(CheckOwnership(job));
@@ -70,15 +65,30 @@ void OwnedJob::EndFirstStep(const Status& outcome, uint64_t row_count) {
     });
     if (!IsTransient(status) && !HasErrorCode(status, errors::kNoMaster)) {
       // The job would otherwise wait for its owner, and the owner for the job.
-      if (outcome.ok() && !status.ok()) EndFirstStep(status, row_count);
-      return;
+      if (outcome.ok() && !status.ok()) EndFirstStep(status, row_count).IgnoreError();
+      return OkStatus();
+    }
+    if (const Status reason = outcome.ok() ? CheckInterrupt() : outcome; !reason.ok()) {
+      TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+      if (const Job* job = snapshot->FindJob(id_)) store_.AbandonJob(job->token(), reason);
+      if (!outcome.ok()) return outcome;
+      // The master may have stored the success before it failed.
+      return MakeError(errors::kOutcomeUnknown,
+                       "{} while there was no master. SHOW SCHEMA JOBS will report the outcome",
+                       GetMessage(reason));
     }
     io::SleepFiber(kRetryDelay);
   }
 }
 
+Status OwnedJob::Replace(JobClient::Planner plan) {
+  StatementResult unused_result;
+  TL_ASSIGN_OR_RETURN(const uint64_t id, client_.StartJob(plan, &unused_result));
+  return client_.WaitForJob(id);
+}
+
 Status OwnedJob::Finish(const Status& outcome, uint64_t row_count) {
-  EndFirstStep(outcome, row_count);
+  TL_RETURN_IF_ERROR(EndFirstStep(outcome, row_count));
   TL_RETURN_IF_ERROR(client_.WaitForJob(id_));
   if (!HasAcceptedDataLoss()) return OkStatus();
   return MakeError(

@@ -29,11 +29,15 @@ class OwnedJob {
   // Publishes `row_count` for SHOW SCHEMA JOBS, if it has not done so recently.
   void ReportProgress(uint64_t row_count);
 
-  // Ends the first step, or starts the rollback if `outcome` is an error. Waits for a master if
-  // there is none.
-  void EndFirstStep(const Status& outcome, uint64_t row_count);
+  // Ends the first step, or starts the rollback if `outcome` is an error. Without a master, a
+  // success waits for one until the statement is interrupted. An error is then returned, and the
+  // rollback is left to the background.
+  Status EndFirstStep(const Status& outcome, uint64_t row_count);
   // The same, and then waits for the end of the job. Returns the job's outcome.
   Status Finish(const Status& outcome, uint64_t row_count);
+  // Replaces the job with the one that `plan` builds, and returns the outcome of that. After an
+  // error the caller must still end the first step.
+  Status Replace(JobClient::Planner plan);
 
  private:
   bool HasAcceptedDataLoss() const;

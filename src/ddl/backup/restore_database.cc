@@ -121,13 +121,14 @@ class Restorer {
       }
       // The job counts towards the size limit of the catalog.
       TableChange& change = AddDefinition(table, publication);
-      if (table.foreign_keys.empty()) {
-        change.clear_definition();
-        change.set_new_database(name_);
-      }
+      change.clear_definition();
+      change.set_new_database(name_);
       builder.AddParentVersions(table, publication);
       table.database = hidden_name;
-      table.foreign_keys.clear();
+      // No visible parent may act on the hidden table.
+      for (catalog::ForeignKey& key : table.foreign_keys) {
+        key.parent_database = MakeInternalName(key.parent_database);
+      }
       AddDefinition(table, load);
       AddDrop(table, rollback);
       TL_RETURN_IF_ERROR(builder.LockTable(table));

@@ -80,6 +80,63 @@ TEST_F(ConcurrentSchemaChangeTest, ATransactionContinuesAcrossOtherChanges) {
   }
 }
 
+TEST_F(ConcurrentSchemaChangeTest, ATransactionKeepsTheDefaultsOfItsFirstWrite) {
+  const auto later = ConnectAs(1, "root");
+  for (const char* clause : {"ALTER credit SET DEFAULT 2", "MODIFY credit BIGINT DEFAULT 2"}) {
+    SCOPED_TRACE(clause);
+    CreateLedger();
+    ASSERT_EQ(Query("ALTER TABLE ledger ALTER credit SET DEFAULT 1"), "OK");
+    ASSERT_EQ(other_->Query("BEGIN"), "OK");
+    ASSERT_EQ(other_->Query("INSERT INTO ledger (id) VALUES (1)"), "OK 1");
+    client_->SendQuery(fmt::format("ALTER TABLE ledger {}", clause));
+    simulator_.RunFor(100ms);
+    // The two sessions share a plan cache.
+    ASSERT_EQ(other_->Query("INSERT INTO ledger (id) VALUES (2)"), "OK 1");
+    ASSERT_EQ(later->Query("INSERT INTO ledger (id) VALUES (3)"), "OK 1");
+    ASSERT_EQ(other_->Query("INSERT INTO ledger (id) VALUES (4)"), "OK 1");
+    ASSERT_EQ(other_->Query("COMMIT AND CHAIN"), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+    ASSERT_EQ(other_->Query("INSERT INTO ledger (id) VALUES (5)"), "OK 1");
+    ASSERT_EQ(other_->Query("COMMIT"), "OK");
+    EXPECT_EQ(Query("SELECT credit FROM ledger ORDER BY id"), "1;1;2;1;2");
+  }
+}
+
+TEST_F(ConcurrentSchemaChangeTest, AChangeOfSeveralTablesIsNotOvertakenUntilItIsKilled) {
+  const auto waiter = ConnectAs(1, "root");
+  const auto later = ConnectAs(0, "root");
+  const std::string waiter_id = waiter->Query("SELECT CONNECTION_ID()");
+  ASSERT_EQ(other_->Query("BEGIN"), "OK");
+  ASSERT_EQ(other_->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  client_->SendQuery("ALTER TABLE items COMMENT 'x'");
+  simulator_.RunFor(100ms);
+  waiter->SendQuery("DROP DATABASE shop");
+  simulator_.RunFor(100ms);
+  later->SendQuery("DROP TABLE next");
+  simulator_.RunFor(1s);
+  EXPECT_EQ(other_->Query("SHOW TABLES"), "items;ledger;next");
+  ASSERT_EQ(other_->Query("KILL QUERY " + waiter_id), "OK");
+  EXPECT_THAT(waiter->ReadAnswer(), IsError(1317));
+  EXPECT_EQ(later->ReadAnswer(), "OK");
+
+  waiter->SendQuery("RENAME TABLE ledger TO archive, items TO next");
+  simulator_.RunFor(100ms);
+  later->SendQuery("DROP DATABASE shop");
+  simulator_.RunFor(100ms);
+  ASSERT_EQ(other_->Query("COMMIT"), "OK");
+  EXPECT_EQ(client_->ReadAnswer(), "OK");
+  EXPECT_EQ(waiter->ReadAnswer(), "OK");
+  EXPECT_EQ(later->ReadAnswer(), "OK 2");
+  EXPECT_EQ(Query("SHOW SCHEMA JOBS WHERE state = 'running'"), "");
+}
+
+TEST_F(ConcurrentSchemaChangeTest, DropDatabaseWaitsForATableThatIsBeingFilled) {
+  other_->SendQuery("CREATE TABLE report SELECT SLEEP(1) AS x");
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(Query("DROP DATABASE shop"), "OK 4");
+  EXPECT_EQ(other_->ReadAnswer(), "OK 1");
+}
+
 TEST_F(ConcurrentSchemaChangeTest, AReadCommittedReaderContinuesAcrossTruncate) {
   ASSERT_EQ(Query("INSERT INTO ledger VALUES (1, 5, 0)"), "OK 1");
   ASSERT_EQ(other_->Query("BEGIN"), "OK");

@@ -249,6 +249,57 @@ TEST(SequenceRestartTest, InsertsContinueWithDistinctIdsIfTheMasterDies) {
   });
 }
 
+// Starts `change` of t, and kills a pair as soon as the master has published the switch.
+void LosePairDuringSwitch(TableCluster& test, TestClient& administrator, std::string_view change) {
+  simulation::SimulatedCluster& cluster = test.cluster;
+  const auto& voter_ids = cluster.GetMap().state().voter_ids();
+  ASSERT_GE(voter_ids.size(), 5);
+  administrator.SendQuery(change);
+  const Duration deadline = cluster.now() + 10s;
+  while ((*catalog::Catalog::Decode(cluster.GetMap().state().catalog()))
+             ->FindTable("d", "t")
+             ->pending_switch == catalog::PendingSwitch::kNone) {
+    ASSERT_LT(cluster.now(), deadline);
+    cluster.RunFor(50us);
+  }
+  cluster.FindPartner(cluster.GetLeaf(0))->Kill();
+  cluster.GetLeaf(0).Kill();
+  cluster.RunFor(10s);
+}
+
+TEST(SequenceRestartTest, InsertsContinueIfAPairIsLostBeforeTheFence) {
+  TableCluster test;
+  for (const char* sql : {"ALTER TABLE t MODIFY id INT AUTO_INCREMENT",
+                          "INSERT INTO t (id) VALUES (7), (500)", "DELETE FROM t WHERE id = 500"}) {
+    ASSERT_THAT(test.client->Query(sql), testing::StartsWith("OK"));
+  }
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+  LosePairDuringSwitch(test, *administrator, "ALTER TABLE t AUTO_INCREMENT = 1");
+  int inserted_count = 0;
+  for (int i = 0; i < 16; ++i) {
+    if (test.client->Query("INSERT INTO t VALUES ()") != "OK 1") continue;
+    ++inserted_count;
+    EXPECT_EQ(test.client->Query("SELECT LAST_INSERT_ID() > 7"), "1");
+  }
+  EXPECT_GE(inserted_count, 4);
+}
+
+TEST(PrimaryKeyChangeTest, WritesContinueIfAPairIsLostBeforeTheFence) {
+  TableCluster test;
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+  LosePairDuringSwitch(test, *administrator, kKeyChange);
+  int inserted_count = 0;
+  for (int id = 1; id <= 32; ++id) {
+    if (test.client->Query(fmt::format("INSERT INTO t (id) VALUES ({})", id)) != "OK 1") continue;
+    ++inserted_count;
+    EXPECT_EQ(test.client->Query(fmt::format("UPDATE t SET value = 1 WHERE id = {}", id)), "OK 1");
+    EXPECT_THAT(test.client->Query(fmt::format("SELECT 1 FROM t WHERE id = {} FOR UPDATE", id)),
+                testing::StartsWith("ERROR 1213"));
+    EXPECT_EQ(test.client->Query(fmt::format("DELETE FROM t WHERE id = {}", id)), "OK 1");
+  }
+  EXPECT_GE(inserted_count, 4);
+}
+
 TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence) {
   constexpr std::string_view kLockingRead = "SELECT id FROM t WHERE id = 1 FOR UPDATE";
   TableCluster test;
@@ -285,6 +336,12 @@ TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBefor
   ASSERT_EQ(stale->Query(kLockingRead), "1");
   cluster.fabric().Heal();
   EXPECT_THAT(test.client->Query(kLockingRead), testing::StartsWith("ERROR 1213"));
+  ASSERT_EQ(test.client->Query("SET innodb_lock_wait_timeout = 1"), "OK");
+  for (const char* write :
+       {"UPDATE t SET value = value WHERE id = 1", "UPDATE t SET value = value + 1 WHERE id = 1",
+        "REPLACE INTO t VALUES (1, 0, '')", "DELETE FROM t WHERE id = 1"}) {
+    EXPECT_THAT(test.client->Query(write), testing::StartsWith("ERROR 1205")) << write;
+  }
   ASSERT_EQ(stale->Query("COMMIT"), "OK");
   EXPECT_EQ(test.client->Query(kLockingRead), "1");
 }

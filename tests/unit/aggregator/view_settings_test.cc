@@ -14,6 +14,30 @@ TEST_F(ViewSettingsTest, LiteralsHaveTheCollationOfTheCreator) {
   EXPECT_EQ(Query("SELECT * FROM folded, exact"), "1,0");
   EXPECT_EQ(ConnectAs(1, "root")->Query("SELECT * FROM folded, exact"), "1,0");
   EXPECT_THAT(Query("SHOW CREATE VIEW exact"), testing::EndsWith("utf8mb4_bin"));
+  EXPECT_EQ(
+      Query("SELECT collation_connection FROM information_schema.views WHERE table_name = 'exact'"),
+      "utf8mb4_bin");
+}
+
+TEST_F(ViewSettingsTest, CanBeCreatedOverTheStubViewOfADump) {
+  for (const char* expression :
+       {"details->>'$.a'", "TIMESTAMP(day, starts)", "ADDTIME(created, '01:00:00')",
+        "TIMEDIFF(TIMESTAMP'2020-01-02 00:00:00', created)"}) {
+    SCOPED_TRACE(expression);
+    ASSERT_EQ(
+        Query(
+            "CREATE OR REPLACE VIEW v AS SELECT 1 AS details, 1 AS day, 1 AS starts, 1 AS created"),
+        "OK");
+    ASSERT_EQ(
+        Query(fmt::format("CREATE OR REPLACE VIEW report AS SELECT {} AS x FROM v", expression)),
+        "OK");
+    ASSERT_EQ(Query("CREATE OR REPLACE VIEW summary AS SELECT x FROM report"), "OK");
+    ASSERT_EQ(
+        Query("ALTER VIEW v AS SELECT JSON_OBJECT('a', 2) AS details, DATE'2020-01-01' AS day, "
+              "TIME'10:00' AS starts, TIMESTAMP'2020-01-01 09:00:00' AS created"),
+        "OK");
+    EXPECT_EQ(Query("SELECT x FROM summary"), Query(fmt::format("SELECT {} FROM v", expression)));
+  }
 }
 
 TEST_F(ViewSettingsTest, ItsDefinitionNamesTheDatabaseOfItsTables) {
