@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -66,6 +67,15 @@ struct StatementOptions {
   Duration lock_wait_timeout = std::chrono::seconds(50);
 };
 
+// The storage id of all move records (execution/write/move_record.h).
+inline constexpr uint32_t kMoveRecordStorageId = 0;
+
+struct MoveRecordPlacement {
+  PartitionId holder = 0;  // The partition that stores the record.
+  Epoch epoch = 0;         // Of the partition that the record is about.
+  uint64_t timestamp = 0;
+};
+
 // The transaction state of one client connection. Used on one loop; calls that wait must be made
 // on a fiber. Destruction rolls back an open transaction without waiting.
 //
@@ -97,6 +107,11 @@ class DataSession {
   // Returns the partition in which the transaction takes shared locks on reference tables, which is
   // `preferred` if it has none yet. With two copies, it would deadlock with a writer of the row.
   virtual PartitionId ChooseReferenceCopy(PartitionId preferred) { return preferred; }
+
+  // Returns nothing unless `partition` has a stale copy and another pair is available. Otherwise
+  // it also raises the map counters kMoveRecordStorageId and `index_id` to 1, in the background.
+  virtual std::optional<MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
+                                                             uint32_t index_id) = 0;
 
   // Makes the session depend on a lock that ends if this aggregator is declared down after version
   // `map_version` of the cluster map; zero removes the dependency. A leaf that knows of such a

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "ddl/constraint_validation.h"
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
 #include "ddl/table_repair.h"
@@ -14,9 +15,13 @@
 #include "execution/table_codec.h"
 #include "execution/table_lock.h"
 #include "io/await_callback.h"
+#include "topology/partition_rules.h"
 
 namespace twinleaf::ddl {
 namespace {
+
+// More would displace the other events from the cluster's history.
+constexpr size_t kMaxWarningCount = 200;
 
 catalog::Table CopyWithDisabledIndexes(catalog::Table table,
                                        const std::set<catalog::StorageId>& index_ids) {
@@ -88,7 +93,9 @@ std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
 }
 
 bool LossRepairer::HasWork() {
-  return IsMaster() && (NeedsRepair() || FindJobWithUnneededRows() || CanDeleteUnusedStorage());
+  return IsMaster() &&
+         (NeedsRepair() || GetState().needs_validation() || FindJobWithUnneededRows() ||
+          CanDeleteUnusedStorage() || CanDeleteMoveRecords());
 }
 
 void LossRepairer::HandleMapChange() {
@@ -112,26 +119,26 @@ void LossRepairer::HandleMapChange() {
 }
 
 Status LossRepairer::RunNextTask() {
+  warnings_.clear();
   if (NeedsRepair()) return RepairTables();
+  if (GetState().needs_validation()) return ValidateTables();
+  if (CanDeleteMoveRecords()) return DeleteMoveRecords();
   const std::optional<Job> job = FindJobWithUnneededRows();
   return job ? DeleteFormerRows(*job) : DeleteUnusedStorage();
 }
 
 Status LossRepairer::RepairTables() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
-  const uint64_t loss_epoch_sum = SumLossEpochs(map->state());
   // Jobs on the tables that are open again have begun after the cancellation.
   const auto& repaired_ids = map->state().repaired_table_ids();
   if (repaired_ids.empty()) TL_RETURN_IF_ERROR(CancelUndecidedJobs());
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
-  topology::MapChange change;
-  topology::RepairProgress& progress = *change.mutable_repair();
-  progress.set_loss_epoch_sum(loss_epoch_sum);
+  topology::RepairProgress progress;
+  progress.set_loss_epoch_sum(SumLossEpochs(map->state()));
   std::set<TableId> table_ids(repaired_ids.begin(), repaired_ids.end());
   const auto submit_progress = [&] {
     progress.mutable_table_ids()->Assign(table_ids.begin(), table_ids.end());
-    return io::AwaitCallback<Status>(
-        [&](auto callback) { resources_.control_client->SubmitChange(change, callback); });
+    return SubmitProgress(progress);
   };
 
   // A table that needs a lost pair does not delay the others.
@@ -141,7 +148,7 @@ Status LossRepairer::RepairTables() {
   for (const auto& [id, table] : snapshot->catalog->tables()) {
     if (table_ids.contains(id)) continue;
     const Status status = RepairCurrentTable(id, map->state());
-    TL_RETURN_IF_ERROR(CheckRepair(loss_epoch_sum));
+    TL_RETURN_IF_ERROR(CheckRepair(map->state()));
     if (status.ok()) {
       table_ids.insert(id);
     } else {
@@ -152,16 +159,58 @@ Status LossRepairer::RepairTables() {
     TL_RETURN_IF_ERROR(submit_progress());
     submission_time = clock.GetMonotonicTime();
   }
-  // After a forced election, storage that the catalog does not know can be all that is left of a
-  // table.
-  has_unused_storage_ = map->GetPartition(0).forced_epoch() == 0;
   progress.set_is_complete(first_error.ok());
   TL_RETURN_IF_ERROR(submit_progress());
   return first_error;
 }
 
-Status LossRepairer::CheckRepair(uint64_t loss_epoch_sum) const {
-  if (IsMaster() && NeedsRepair() && SumLossEpochs(GetState()) == loss_epoch_sum) return OkStatus();
+Status LossRepairer::ValidateTables() {
+  topology::RepairProgress progress;
+  progress.set_loss_epoch_sum(SumLossEpochs(GetState()));
+  progress.set_is_validated(true);
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  const auto check_cancellation = [&] { return CheckRepair(map->state()); };
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  for (const auto& entry : snapshot->catalog->tables()) {
+    TL_RETURN_IF_ERROR(RetryUntilCancelled(check_cancellation, [&]() -> Status {
+      TL_ASSIGN_OR_RETURN(const SnapshotPointer current, store_.GetSnapshot());
+      const catalog::TablePointer table = current->catalog->FindTable(entry.first);
+      if (table == nullptr) return OkStatus();
+      TL_ASSIGN_OR_RETURN(
+          const std::vector<std::string> warnings,
+          ValidateConstraints(resources_, *current->catalog, *table, check_cancellation));
+      warnings_.insert(warnings_.end(), warnings.begin(), warnings.end());
+      return OkStatus();
+    }));
+  }
+  // After a forced election, storage that the catalog does not know can be all that is left of a
+  // table.
+  has_unused_storage_ = map->GetPartition(0).forced_epoch() == 0;
+  if (CanDeleteUnusedStorage() && AreAllPartitionsServing(GetState())) {
+    TL_RETURN_IF_ERROR(DeleteUnusedStorage());
+  }
+  return SubmitProgress(std::move(progress));
+}
+
+Status LossRepairer::SubmitProgress(topology::RepairProgress progress) {
+  std::vector<std::string> warnings = std::exchange(warnings_, {});
+  if (warnings.size() > kMaxWarningCount) {
+    for (const std::string& warning : warnings) spdlog::warn("{:?}", warning);
+    warnings[kMaxWarningCount] =
+        fmt::format("The master's log has {} further warnings", warnings.size() - kMaxWarningCount);
+    warnings.resize(kMaxWarningCount + 1);
+  }
+  progress.mutable_warnings()->Assign(warnings.begin(), warnings.end());
+  topology::MapChange change;
+  *change.mutable_repair() = std::move(progress);
+  return io::AwaitCallback<Status>(
+      [&](auto callback) { resources_.control_client->SubmitChange(change, callback); });
+}
+
+Status LossRepairer::CheckRepair(const topology::ClusterState& state) const {
+  if (IsMaster() && GetState().term() == state.term() &&
+      SumLossEpochs(GetState()) == SumLossEpochs(state))
+    return OkStatus();
   return MakeError(errors::kInterrupted,
                    "The master has changed, or another FORCE command has run");
 }
@@ -202,10 +251,9 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
       TL_RETURN_IF_ERROR(client.FenceTableAndIngest({id, table->version}, table->lock->storage_id));
     }
   }
-  const uint64_t loss_epoch_sum = SumLossEpochs(state);
-  TL_ASSIGN_OR_RETURN(const std::set<catalog::StorageId> violated_ids,
-                      RepairTable(resources_, state, snapshot->jobs, *table,
-                                  [&] { return CheckRepair(loss_epoch_sum); }));
+  TL_ASSIGN_OR_RETURN(const RepairResult result,
+                      RepairTable(resources_, store_, state, snapshot->jobs, *table,
+                                  [&] { return CheckRepair(state); }));
   // Another FORCE starts the repair again, also in the partitions in which the table is open by
   // then.
   for (const auto& [job_id, job] : snapshot->jobs) {
@@ -215,7 +263,17 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
       return OkStatus();
     }));
   }
-  return violated_ids.empty() ? OkStatus() : DisableIndexes(id, violated_ids);
+  if (!result.violated_index_ids.empty()) {
+    TL_RETURN_IF_ERROR(DisableIndexes(id, result.violated_index_ids));
+  }
+  warnings_.insert(warnings_.end(), result.warnings.begin(), result.warnings.end());
+  for (const catalog::Index& index : table->indexes) {
+    if (!index.has_duplicates && !result.violated_index_ids.contains(index.id)) continue;
+    warnings_.push_back(fmt::format(
+        "Rows violate unique key '{}' of table '{}.{}', which refuses writes until that is dropped",
+        index.name, table->database, table->name));
+  }
+  return OkStatus();
 }
 
 Status LossRepairer::DisableIndexes(TableId id, const std::set<catalog::StorageId>& index_ids) {
@@ -274,6 +332,28 @@ Status LossRepairer::DeleteUnusedStorage() {
   if (!ranges.empty()) TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, ranges));
   has_unused_storage_ = false;
   return OkStatus();
+}
+
+bool LossRepairer::CanDeleteMoveRecords() const {
+  const auto has_stale_copy = [](const topology::Partition& partition) {
+    return HasStaleCopy(partition, partition.epoch());
+  };
+  return resources_.data_client->ReadLocalMapCounter(access::kMoveRecordStorageId).value_or(0) !=
+             0 &&
+         std::ranges::none_of(GetState().partitions(), has_stale_copy) &&
+         AreAllPartitionsServing(GetState());
+}
+
+Status LossRepairer::DeleteMoveRecords() {
+  const KeyRange range = execution::GetStorageRange(access::kMoveRecordStorageId);
+  // A deposed master's map could lack a later failure.
+  TL_RETURN_IF_ERROR(store_.Synchronize().status());
+  if (NeedsRepair() || !CanDeleteMoveRecords()) return OkStatus();
+  TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, {&range, 1}));
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  catalog::CatalogEditor editor(*snapshot->catalog);
+  editor.DeleteEntry(access::MakeMapCounterKey(access::kMoveRecordStorageId));
+  return store_.Submit(editor);
 }
 
 Status LossRepairer::DeleteFormerRows(const Job& job) {

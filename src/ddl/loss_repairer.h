@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <optional>
 #include <set>
+#include <string>
+#include <vector>
 
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
@@ -13,8 +15,9 @@
 namespace twinleaf::ddl {
 
 // FORCE takes single partitions back, and closes them to clients. While this node is the master,
-// this class repairs each table (table_repair.h) and then opens them for it. It
-// also deletes the former rows that no repair can need any more (rewrite_history.h).
+// this class repairs each table (table_repair.h) and then opens them for it. It then reports
+// violated constraints. It also deletes the former rows (rewrite_history.h) and the move records
+// that no repair can need any more.
 class LossRepairer {
  public:
   // Both arguments must outlive this object.
@@ -31,22 +34,29 @@ class LossRepairer {
   void HandleMapChange();
   Status RunNextTask();
   Status RepairTables();
-  // Fails once the repair for `loss_epoch_sum` is not this node's to continue.
-  Status CheckRepair(uint64_t loss_epoch_sum) const;
+  // Fails once an election or a FORCE has followed `state`, in which this node was the master.
+  Status CheckRepair(const topology::ClusterState& state) const;
   // Their progress in the unrepaired partitions may be lost.
   Status CancelUndecidedJobs();
+  // These two add to `warnings_`.
   Status RepairCurrentTable(TableId id, const topology::ClusterState& state);
+  Status ValidateTables();
+  // Also reports and clears `warnings_`.
+  Status SubmitProgress(topology::RepairProgress progress);
   // Makes the indexes `index_ids` of a table unreadable. See catalog::Table::CheckUniqueKeys().
   Status DisableIndexes(TableId id, const std::set<catalog::StorageId>& index_ids);
   Status DeleteFormerRows(const Job& job);
   // The repaired partitions have missed the deletion of dropped tables and indexes.
   bool CanDeleteUnusedStorage();
   Status DeleteUnusedStorage();
+  bool CanDeleteMoveRecords() const;
+  Status DeleteMoveRecords();
 
   const Resources& resources_;
   CatalogStore& store_;
   // Of the latest map.
   uint64_t loss_epoch_sum_ = 0;
+  std::vector<std::string> warnings_;
   bool is_running_ = false;
   bool has_unused_storage_ = false;
   WeakPointerFactory<LossRepairer> weak_factory_{this};

@@ -178,21 +178,13 @@ class Batch {
   Status RestartSequence(const catalog::Catalog& catalog) {
     const std::optional<uint32_t> position = table_->FindColumn(task_.name());
     if (!position.has_value()) return MakeMismatchError();
-    TL_ASSIGN_OR_RETURN(const sql::Statement query,
-                        sql::ParseStatement(fmt::format("SELECT MAX({}) FROM {}",
-                                                        sql::QuoteIdentifier(task_.name()),
-                                                        sql::QuoteIdentifier(table_->name)),
-                                            {}));
-    TL_ASSIGN_OR_RETURN(
-        const planner::StatementPlan plan,
-        planner::PlanStatement(query, {.catalog = &catalog, .database = table_->database}));
-    TL_ASSIGN_OR_RETURN(const auto executable,
-                        execution::CompileStatement(plan.statement, catalog));
     execution::StatementContext context{
         .client = resources_.data_client, .session = &session_, .evaluation = &evaluation_};
-    ValueSink maximum;
-    TL_RETURN_IF_ERROR(executable->Execute(context, &maximum).status());
-    return AdvancePast(*position, ConvertToInteger(maximum.value));
+    const std::string query =
+        fmt::format("SELECT MAX({}) FROM {}", sql::QuoteIdentifier(task_.name()),
+                    sql::QuoteIdentifier(table_->name));
+    TL_ASSIGN_OR_RETURN(const Value maximum, QueryValue(query, catalog, table_->database, context));
+    return AdvancePast(*position, ConvertToInteger(maximum));
   }
 
   Status AdvancePast(uint32_t position, Int128 maximum) {
@@ -213,6 +205,17 @@ class Batch {
 };
 
 }  // namespace
+
+StatusOr<Value> QueryValue(std::string_view text, const catalog::Catalog& catalog,
+                           std::string_view database, execution::StatementContext& context) {
+  TL_ASSIGN_OR_RETURN(const sql::Statement query, sql::ParseStatement(text, {}));
+  TL_ASSIGN_OR_RETURN(const planner::StatementPlan plan,
+                      planner::PlanStatement(query, {.catalog = &catalog, .database = database}));
+  TL_ASSIGN_OR_RETURN(const auto executable, execution::CompileStatement(plan.statement, catalog));
+  ValueSink sink;
+  TL_RETURN_IF_ERROR(executable->Execute(context, &sink).status());
+  return sink.value;
+}
 
 Status FenceTable(const TableChange& change, access::DataClient& client) {
   if (change.version() == 1) return OkStatus();

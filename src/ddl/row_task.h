@@ -6,8 +6,13 @@
 #include "catalog/catalog.h"
 #include "ddl/context.h"
 #include "ddl/job.pb.h"
+#include "execution/statement.h"
 
 namespace twinleaf::ddl {
+
+// Returns the only value of the query `text`. Must be called on a fiber.
+StatusOr<Value> QueryValue(std::string_view text, const catalog::Catalog& catalog,
+                           std::string_view database, execution::StatementContext& context);
 
 // Makes every partition refuse the versions before `change`, and deletes its obsolete storage.
 Status FenceTable(const TableChange& change, access::DataClient& client);

@@ -16,7 +16,28 @@ bool IsKeyColumn(const catalog::Table& table, uint32_t position) {
                             &catalog::IndexColumn::position) != 0;
 }
 
+// Replaces `*value` by the nearest one that `column` allows.
+Status FitToColumn(const catalog::Column& column, Value* value) {
+  // Only these can become narrower without a rewrite.
+  const DataType& type = column.type;
+  const bool has_size =
+      (type.IsInteger() && type.id <= TypeId::kBigInt) || (type.IsString() && !type.HasMembers());
+  if (!has_size && !value->is_null()) return OkStatus();
+  ConversionContext conversion;
+  conversion.strict = false;
+  return AssignToColumn(type, type, {column.name}, conversion, value);
+}
+
 }  // namespace
+
+bool HasOversizedKey(const catalog::Table& table, const Row& row) {
+  for (uint32_t position = 0; position < row.size(); ++position) {
+    if (!IsKeyColumn(table, position)) continue;
+    Value value = row[position];
+    if (!FitToColumn(table.columns[position], &value).ok() || value != row[position]) return true;
+  }
+  return false;
+}
 
 Status RowUpgrader::AddRewrite(const Rewrite& rewrite, catalog::TablePointer definition,
                                const io::Environment& environment) {
@@ -48,15 +69,7 @@ StatusOr<Row> RowUpgrader::UpgradeRow(std::string value, const execution::IndexC
   for (uint32_t position = 0; position < row.size(); ++position) {
     const catalog::Column& column = table.columns[position];
     if (column.is_hidden || IsKeyColumn(table, position)) continue;
-    // Only these can become narrower without a rewrite.
-    const DataType& type = column.type;
-    const bool has_size =
-        (type.IsInteger() && type.id <= TypeId::kBigInt) || (type.IsString() && !type.HasMembers());
-    if (!has_size && !row[position].is_null()) continue;
-    ConversionContext conversion;
-    conversion.strict = false;
-    TL_RETURN_IF_ERROR(
-        AssignToColumn(column.type, column.type, {column.name}, conversion, &row[position]));
+    TL_RETURN_IF_ERROR(FitToColumn(column, &row[position]));
   }
   return row;
 }

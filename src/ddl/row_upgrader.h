@@ -52,6 +52,10 @@ class RowUpgrader {
   std::deque<BoundRewrite> rewrites_;
 };
 
+// Returns whether a value of the primary or shard key of `row` exceeds the type of its column.
+// RowUpgrader keeps such a value, because it identifies the row.
+bool HasOversizedKey(const catalog::Table& table, const Row& row);
+
 }  // namespace twinleaf::ddl
 
 #endif  // TWINLEAF_DDL_ROW_UPGRADER_H_

@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "ddl/displaced_rows.h"
+#include "ddl/move_history.h"
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
 #include "ddl/row_upgrader.h"
@@ -23,6 +25,8 @@ namespace {
 using catalog::Index;
 using catalog::StorageId;
 using execution::IndexCodec;
+using execution::MakeMoveRecordPrefix;
+using execution::MoveSubject;
 using execution::RepairTransaction;
 using execution::StoredEntry;
 using Entries = std::vector<StoredEntry>;
@@ -34,13 +38,24 @@ constexpr uint64_t kClaimedNumberCount = 16;
 
 StatusOr<Value> GenerateNoNumber(const catalog::Column& /*column*/) { return Value::Null(); }
 
+// Returns `table` with the columns of the primary key of `former` that it lacks, as hidden ones.
+catalog::Table AddFormerKeyColumns(catalog::Table table, const catalog::Table& former) {
+  for (const catalog::IndexColumn& part : former.GetPrimaryIndex().columns) {
+    if (table.FindColumnById(former.columns[part.position].id)) continue;
+    table.columns.push_back(former.columns[part.position]);
+    table.columns.back().is_hidden = true;
+  }
+  return table;
+}
+
 class TableRepair {
  public:
-  TableRepair(const Resources& resources, const topology::ClusterState& state,
+  TableRepair(const Resources& resources, CatalogStore& store, const topology::ClusterState& state,
               const catalog::Table& table, absl::FunctionRef<Status()> check_cancellation)
       : environment_(resources.environment),
         client_(*resources.data_client),
         control_(*resources.control_client),
+        store_(store),
         state_(state),
         table_(table),
         check_cancellation_(check_cancellation),
@@ -51,12 +66,14 @@ class TableRepair {
     }
   }
 
-  StatusOr<std::set<StorageId>> Run(const JobMap& jobs) {
+  StatusOr<RepairResult> Run(const JobMap& jobs) {
     TL_RETURN_IF_ERROR(LoadRewrites(jobs));
+    TL_RETURN_IF_ERROR(ReplayMoves());
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       if (table_.columns[position].sequence_id != 0) TL_RETURN_IF_ERROR(RaiseSequence(position));
     }
     for (size_t i = 0; i < key_changes_.size(); ++i) {
+      TL_RETURN_IF_ERROR(FindMissingPartitions(key_changes_[i]));
       TL_RETURN_IF_ERROR(RepeatKeyChange(
           key_changes_[i], i + 1 < key_changes_.size() ? *key_changes_[i + 1].definition : table_));
     }
@@ -71,15 +88,19 @@ class TableRepair {
         TL_RETURN_IF_ERROR(AddMissingEntries(codec));
       }
     }
-    if (!obsolete_ranges_.empty())
-      TL_RETURN_IF_ERROR(client_.FenceTable({table_.id, 0}, obsolete_ranges_));
-    return std::move(violated_index_ids_);
+    const uint64_t version = key_changes_.empty() ? 0 : GetBuildVersion(key_changes_.back()) + 1;
+    if (version != 0 || !obsolete_ranges_.empty()) {
+      TL_RETURN_IF_ERROR(client_.FenceTable({table_.id, version}, obsolete_ranges_));
+    }
+    TL_ASSIGN_OR_RETURN(std::vector<std::string> warnings, ListWarnings());
+    return RepairResult{std::move(violated_index_ids_), std::move(warnings)};
   }
 
  private:
   struct KeyChange {
     const Rewrite* rewrite = nullptr;
     catalog::TablePointer definition;
+    std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
   using BatchVisitor = absl::FunctionRef<Status(const Entries&, RepairTransaction&)>;
 
@@ -87,13 +108,6 @@ class TableRepair {
     return state_.partitions(static_cast<int>(id)).unrepaired_epoch();
   }
   bool IsUnrepaired(PartitionId id) const { return GetUnrepairedEpoch(id) != 0; }
-
-  bool AreAllPartitionsServing() const {
-    const topology::ClusterState& current = control_.GetMap()->state();
-    return std::ranges::all_of(current.partitions(), [&](const topology::Partition& partition) {
-      return IsServing(partition, MakeLeafLookup(current));
-    });
-  }
 
   // `source` is the entry from which `row` was decoded.
   StoredEntry EncodeEntry(const IndexCodec& codec, const Row& row,
@@ -115,10 +129,15 @@ class TableRepair {
   // Calls `visit` for each batch of entries, and commits what it has written.
   Status VisitEntries(std::span<const PartitionId> partitions, StorageId id,
                       BatchVisitor visit) const {
+    return VisitRange(partitions, execution::GetStorageRange(id), visit);
+  }
+
+  Status VisitRange(std::span<const PartitionId> partitions, const KeyRange& whole_range,
+                    BatchVisitor visit) const {
     return RunInParallel(
         environment_.loop, partitions.size(), kConcurrentPartitionCount,
         [&](size_t index) -> Status {
-          KeyRange range = execution::GetStorageRange(id);
+          KeyRange range = whole_range;
           for (uint32_t max_count = kMaxBatchEntryCount; range.begin != range.end;) {
             TL_RETURN_IF_ERROR(check_cancellation_());
             Status status = VisitBatch(partitions[index], max_count, visit, range);
@@ -126,7 +145,8 @@ class TableRepair {
               max_count = std::min(2 * max_count, kMaxBatchEntryCount);
               continue;
             }
-            if (HasErrorCode(status, errors::kRetryable) && !AreAllPartitionsServing())
+            if (HasErrorCode(status, errors::kRetryable) &&
+                !AreAllPartitionsServing(control_.GetMap()->state()))
               return status;
             // Large rows can exceed a limit of the transaction.
             if (HasErrorCode(status, errors::kStaleSchema) ||
@@ -180,6 +200,42 @@ class TableRepair {
     return OkStatus();
   }
 
+  // A lost pair delays the repair only if the index is known to have had move records.
+  StatusOr<std::vector<PartitionId>> ListPossibleHolders(StorageId index_id) const {
+    TL_ASSIGN_OR_RETURN(const uint64_t counter, client_.ReadLocalMapCounter(index_id));
+    const topology::ClusterMap& map = *control_.GetMap();
+    std::vector<PartitionId> ids = all_partitions_;
+    std::erase_if(ids, [&](PartitionId id) {
+      return counter == 0 && !IsServing(map.GetPartition(id), MakeLeafLookup(map.state()));
+    });
+    return ids;
+  }
+
+  Status ReplayMoves() {
+    std::vector<StorageId> index_ids = {primary_.index().id};
+    for (const KeyChange& change : key_changes_) {
+      index_ids.push_back(change.definition->GetPrimaryIndex().id);
+    }
+    const auto add_holders = [this](const Entries& records, RepairTransaction&) {
+      moves_.AddHolders(records);
+      return OkStatus();
+    };
+    for (const StorageId id : index_ids) {
+      TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> partitions, ListPossibleHolders(id));
+      for (const MoveSubject subject : {MoveSubject::kEntry, MoveSubject::kFormerRow}) {
+        if (subject == MoveSubject::kFormerRow && key_changes_.empty()) continue;
+        TL_RETURN_IF_ERROR(VisitRange(
+            partitions, MakePrefixRange(MakeMoveRecordPrefix(id, subject)), add_holders));
+      }
+      const std::string prefix = MakeMoveRecordPrefix(id, MoveSubject::kEntry);
+      const auto replay = [&](const Entries& records, RepairTransaction& transaction) {
+        return moves_.ReplayRecords(prefix, records, transaction);
+      };
+      TL_RETURN_IF_ERROR(VisitRange(moves_.ListHolders(), MakePrefixRange(prefix), replay));
+    }
+    return OkStatus();
+  }
+
   Status RaiseSequence(uint32_t position) {
     Int128 maximum = 0;
     const auto update_maximum = [&](const Entries& entries, RepairTransaction&) -> Status {
@@ -217,25 +273,126 @@ class TableRepair {
         });
   }
 
+  // Returns the version of the table under which `change` has built its index. Its definition has
+  // the version from before the job; see transition.cc.
+  static uint64_t GetBuildVersion(const KeyChange& change) {
+    return change.definition->version + 2;
+  }
+
+  // The map does not show what an old disk lacks, but that disk's fence of the table does.
+  Status FindMissingPartitions(KeyChange& change) const {
+    const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
+    for (const PartitionId id : unrepaired_partitions_) {
+      if (!MayHaveMissedRewrite(*change.rewrite, state_, id)) {
+        RepairTransaction probe(client_, building_table);
+        const Status status = probe.Finish(
+            probe.ScanEntries(id, execution::GetStorageRange(primary_.index().id), /*max_count=*/0)
+                .status());
+        if (HasErrorCode(status, errors::kStaleSchema)) continue;
+        TL_RETURN_IF_ERROR(status);
+      }
+      change.missing_partitions.insert(id);
+    }
+    return OkStatus();
+  }
+
+  // Returns the entry of `codec` for `former`. It keeps the former key, as those of the job do.
+  StatusOr<StoredEntry> ConvertFormerRow(const IndexCodec& former_codec, const StoredEntry& former,
+                                         const IndexCodec& codec) {
+    const catalog::Table& target = codec.table();
+    TL_ASSIGN_OR_RETURN(Row row, UpgradeRow(former, codec));
+    Row former_row;
+    TL_RETURN_IF_ERROR(former_codec.DecodeValue(former.value, &former_row));
+    for (const catalog::IndexColumn& part : former_codec.index().columns) {
+      row[*target.FindColumnById(former_codec.table().columns[part.position].id)] =
+          former_row[part.position];
+    }
+    for (const catalog::IndexColumn& part : codec.index().columns) {
+      Value& value = row[part.position];
+      if (value.is_null()) value = GetZeroValue(target.columns[part.position].type);
+    }
+    return EncodeEntry(codec, row, former);
+  }
+
+  // Returns the indexes of the `former_rows` whose new entries are lost. `rows` has the entries
+  // that their values imply, which differ from the job's if a partition has lost an update.
+  StatusOr<std::vector<size_t>> FindLostRows(const KeyChange& change, const Entries& former_rows,
+                                             const Entries& rows,
+                                             RepairTransaction& transaction) const {
+    const StorageId index_id = FindNewPrimaryIndex(*change.definition)->id;
+    TL_ASSIGN_OR_RETURN(const MoveHistory::Records copies,
+                        moves_.ReadRecords(MakeMoveRecordPrefix(index_id, MoveSubject::kFormerRow),
+                                           former_rows, transaction));
+    Entries targets(rows.size());
+    for (size_t i = 0; i < rows.size(); ++i) {
+      targets[i] = copies[i] ? StoredEntry{copies[i]->target_partition, copies[i]->payload}
+                             : StoredEntry{rows[i].partition, rows[i].key};
+    }
+    TL_ASSIGN_OR_RETURN(const MoveHistory::Records replayed,
+                        moves_.ReadRecords(MakeMoveRecordPrefix(index_id, MoveSubject::kEntry),
+                                           targets, transaction));
+    std::vector<size_t> indexes;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      if (!replayed[i] && change.missing_partitions.contains(targets[i].partition)) {
+        indexes.push_back(i);
+      }
+    }
+    return indexes;
+  }
+
   // Copies the former rows that the change has moved to a partition which has lost them.
-  Status RepeatKeyChange(const KeyChange& change, const catalog::Table& target) {
+  Status RepeatKeyChange(const KeyChange& change, const catalog::Table& next_definition) {
+    const IndexCodec former_codec(*change.definition, change.definition->GetPrimaryIndex());
+    const catalog::Table target = AddFormerKeyColumns(next_definition, *change.definition);
     const IndexCodec codec(target, target.GetPrimaryIndex());
     const auto copy_rows = [&](const Entries& former_rows,
                                RepairTransaction& transaction) -> Status {
       Entries rows;
       for (const StoredEntry& former : former_rows) {
-        TL_ASSIGN_OR_RETURN(const Row row, UpgradeRow(former, codec));
-        StoredEntry entry = EncodeEntry(codec, row, former);
-        if (MayHaveMissedRewrite(*change.rewrite, state_, entry.partition))
-          rows.push_back(std::move(entry));
+        TL_ASSIGN_OR_RETURN(rows.emplace_back(), ConvertFormerRow(former_codec, former, codec));
       }
-      TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(rows));
-      for (size_t i = 0; i < rows.size(); ++i) {
-        if (!values[i]) transaction.PutEntry(rows[i]);
+      TL_ASSIGN_OR_RETURN(const std::vector<size_t> lost_indexes,
+                          FindLostRows(change, former_rows, rows, transaction));
+      Entries sources;
+      Entries insertions;
+      for (const size_t i : lost_indexes) {
+        if (change.missing_partitions.contains(rows[i].partition)) {
+          sources.push_back(former_rows[i]);
+          insertions.push_back(std::move(rows[i]));
+        } else {
+          TL_RETURN_IF_ERROR(DisplaceRow(former_rows[i], transaction));
+        }
       }
-      return OkStatus();
+      return InsertFormerRows(former_codec, sources, insertions, transaction);
     };
-    return VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, copy_rows);
+    return VisitEntries(all_partitions_, former_codec.index().id, copy_rows);
+  }
+
+  // Inserts `rows`, the new entries of `former_rows`, or displaces those whose key another row has.
+  Status InsertFormerRows(const IndexCodec& former_codec, const Entries& former_rows,
+                          const Entries& rows, RepairTransaction& transaction) {
+    TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(rows));
+    std::map<std::pair<PartitionId, std::string>, std::optional<std::string>> values_by_key;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      std::optional<std::string>& value =
+          values_by_key.try_emplace({rows[i].partition, rows[i].key}, values[i]).first->second;
+      if (!value) {
+        transaction.PutEntry(rows[i]);
+        value = rows[i].value;
+        continue;
+      }
+      // One copy of a reference table stands for all, unless one that lost nothing replaces them.
+      if (table_.is_reference &&
+          (rows[i].partition != 0 || unrepaired_partitions_ != all_partitions_)) {
+        continue;
+      }
+      TL_ASSIGN_OR_RETURN(const StoredEntry owner,
+                          ConvertEntry(former_codec, {.value = *value}, former_codec));
+      if (owner.key != former_rows[i].key) {
+        TL_RETURN_IF_ERROR(DisplaceRow(former_rows[i], transaction));
+      }
+    }
+    return OkStatus();
   }
 
   Status UpgradeRows() {
@@ -245,6 +402,7 @@ class TableRepair {
         TL_ASSIGN_OR_RETURN(const Row row, UpgradeRow(stored, primary_));
         const StoredEntry upgraded = EncodeEntry(primary_, row, stored);
         if (upgraded != unchanged) transaction.PutEntry(upgraded);
+        has_oversized_key_ |= HasOversizedKey(table_, row);
       }
       return OkStatus();
     };
@@ -366,16 +524,51 @@ class TableRepair {
       violated_index_ids_.insert(codec.index().id);
       return false;
     }
-    // One primary key means one row. It has left an unrepaired partition, which has lost that
-    // write.
+    // An unrepaired partition has lost the write that freed the key.
     TL_ASSIGN_OR_RETURN(const StoredEntry other_row, ConvertEntry(codec, other_entry, primary_));
-    transaction.DeleteEntry(IsUnrepaired(row.partition) ? row : other_row);
+    StoredEntry displaced = IsUnrepaired(row.partition) ? row : other_row;
+    TL_ASSIGN_OR_RETURN(Values values, transaction.ReadValues({&displaced, 1}));
+    if (values[0]) {
+      displaced.value = *std::move(values[0]);
+      TL_RETURN_IF_ERROR(DisplaceRow(displaced, transaction));
+      transaction.DeleteEntry(displaced);
+    }
     return !IsUnrepaired(row.partition);
+  }
+
+  // Copies `source`, a present or former row, to the side table.
+  Status DisplaceRow(const StoredEntry& source, RepairTransaction& transaction) {
+    if (side_table_ == nullptr) {
+      TL_ASSIGN_OR_RETURN(side_table_, FindOrCreateSideTable(store_, table_));
+    }
+    TL_ASSIGN_OR_RETURN(const Row row,
+                        upgrader_.UpgradeRow(source.value, primary_, GenerateNoNumber));
+    transaction.PutEntry(
+        EncodeDisplacedRow(table_, *side_table_, row, source, all_partitions_.size()));
+    return OkStatus();
+  }
+
+  StatusOr<std::vector<std::string>> ListWarnings() {
+    std::vector<std::string> warnings;
+    // An earlier attempt may have filled it.
+    TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+    if (const catalog::TablePointer side_table = FindSideTable(*snapshot->catalog, table_)) {
+      warnings.push_back(fmt::format(
+          "Older rows of table '{0}.{1}' repeat its primary key, and are now in '{0}.{2}'",
+          table_.database, table_.name, side_table->name));
+    }
+    if (has_oversized_key_) {
+      warnings.push_back(fmt::format(
+          "Older rows of table '{}.{}' have keys that exceed their columns' types; widen those",
+          table_.database, table_.name));
+    }
+    return warnings;
   }
 
   const io::Environment& environment_;
   access::DataClient& client_;
   const topology::ControlClient& control_;
+  CatalogStore& store_;
   const topology::ClusterState& state_;
   const catalog::Table& table_;
   const absl::FunctionRef<Status()> check_cancellation_;
@@ -383,6 +576,7 @@ class TableRepair {
   std::vector<PartitionId> all_partitions_;
   std::vector<PartitionId> unrepaired_partitions_;
 
+  MoveHistory moves_{state_};
   RowUpgrader upgrader_;
   // Oldest first. Each builds the primary index of the next, and the last that of the table.
   std::vector<KeyChange> key_changes_;
@@ -391,15 +585,23 @@ class TableRepair {
   std::vector<KeyRange> obsolete_ranges_;
   std::map<catalog::ColumnId, execution::ValueRange> claimed_numbers_;
   std::set<StorageId> violated_index_ids_;
+  catalog::TablePointer side_table_;
+  bool has_oversized_key_ = false;
 };
 
 }  // namespace
 
-StatusOr<std::set<catalog::StorageId>> RepairTable(const Resources& resources,
-                                                   const topology::ClusterState& state,
-                                                   const JobMap& jobs, const catalog::Table& table,
-                                                   absl::FunctionRef<Status()> check_cancellation) {
-  return TableRepair(resources, state, table, check_cancellation).Run(jobs);
+bool AreAllPartitionsServing(const topology::ClusterState& state) {
+  return std::ranges::all_of(state.partitions(), [&](const topology::Partition& partition) {
+    return IsServing(partition, MakeLeafLookup(state));
+  });
+}
+
+StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
+                                   const topology::ClusterState& state, const JobMap& jobs,
+                                   const catalog::Table& table,
+                                   absl::FunctionRef<Status()> check_cancellation) {
+  return TableRepair(resources, store, state, table, check_cancellation).Run(jobs);
 }
 
 }  // namespace twinleaf::ddl

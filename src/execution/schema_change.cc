@@ -7,6 +7,7 @@
 #include "execution/errors.h"
 #include "execution/program_kinds.h"
 #include "execution/sequence_allocators.h"
+#include "execution/write/move_record.h"
 #include "execution/write/row_writer.h"
 #include "execution/write/write_graph.h"
 
@@ -202,9 +203,14 @@ StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSessio
   const size_t index_position =
       std::ranges::find(table->indexes, index.id, &catalog::Index::id) - table->indexes.begin();
   const IndexCodec codec(*table, table->indexes.at(index_position));
+  const IndexCodec primary(*table, table->GetPrimaryIndex());
   return RunRowBatch(
       {table, max_row_count, index.is_global ? 0 : index_position}, client, session,
-      [&](const Row& row, EntryWriter& entries) {
+      [&](const Row& row, EntryWriter& entries) -> Status {
+        if (codec.StoresRows()) {
+          TL_RETURN_IF_ERROR(RecordCopy(primary, codec, row, entries));
+          TL_RETURN_IF_ERROR(RecordArrival(codec, row, entries));
+        }
         return TableWriter::BackfillEntry(codec, row, entries);
       },
       position);

@@ -88,10 +88,11 @@ class IndexCodec {
   // Returns the message of error 1062 for the key of `row`.
   std::string FormatDuplicateMessage(RowView row) const;
 
- private:
   bool StoresRows() const {
     return is_primary() || (index_->shadow && index_->shadow->stores_rows);
   }
+
+ private:
   const std::vector<catalog::IndexColumn>& GetPrimaryKey() const {
     return index_->shadow ? index_->shadow->primary_key : table_->GetPrimaryIndex().columns;
   }

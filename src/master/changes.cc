@@ -310,6 +310,9 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
       ApplyLeafRequest(editor, change.partitions());
       return OkStatus();
     case topology::MapChange::kRepair:
+      if (requester.node_id != state.master_id()) {
+        return MakeError(errors::kVersionConflict, "another master has taken over the repair");
+      }
       return RecordRepairProgress(editor, change.repair());
     case topology::MapChange::CHANGE_NOT_SET:
       break;

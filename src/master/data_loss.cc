@@ -124,6 +124,13 @@ Status RecordRepairProgress(MapEditor& editor, const topology::RepairProgress& p
   if (SumLossEpochs(editor.state()) != progress.loss_epoch_sum()) {
     return MakeError(errors::kVersionConflict, "another FORCE command has run during the repair");
   }
+  for (const std::string& warning : progress.warnings()) {
+    editor.AddEvent("repair_warning", "", warning);
+  }
+  if (progress.is_validated() && editor.state().needs_validation()) {
+    editor.state().clear_needs_validation();
+    editor.AddEvent("constraints_validated", "");
+  }
   *editor.state().mutable_repaired_table_ids() = progress.table_ids();
   if (!progress.is_complete()) return OkStatus();
   editor.state().clear_repaired_table_ids();
@@ -132,6 +139,7 @@ Status RecordRepairProgress(MapEditor& editor, const topology::RepairProgress& p
     if (EndRepair(&partition)) ++partition_count;
   }
   if (partition_count == 0) return OkStatus();
+  editor.state().set_needs_validation(true);
   editor.AddEvent("tables_repaired", "", fmt::format("{} partitions serve again", partition_count));
   return OkStatus();
 }

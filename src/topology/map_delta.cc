@@ -28,6 +28,7 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   *target.mutable_voter_ids() = source.voter_ids();
   *target.mutable_term_starts() = source.term_starts();
   *target.mutable_repaired_table_ids() = source.repaired_table_ids();
+  target.set_needs_validation(source.needs_validation());
 }
 
 void AddCatalogChanges(const CatalogState& base, const CatalogState& target, MapDelta& delta) {

@@ -24,7 +24,7 @@ class RoutingCoordinator final : public Coordinator {
   uint32_t GetPartitionCount() const override { return router_.partition_count(); }
 
   std::unique_ptr<access::DataSession> CreateSession() override {
-    return std::make_unique<Session>(&router_);
+    return std::make_unique<Session>(&router_, &move_record_placer_);
   }
 
   Status FenceTable(access::TableVersion minimum,
@@ -122,6 +122,7 @@ class RoutingCoordinator final : public Coordinator {
 
   topology::ControlClient* control_;
   Router router_;
+  const MoveRecordPlacer move_record_placer_{&router_, control_, this};
   std::map<uint32_t, uint64_t> pending_counters_;
   io::FiberGroup fibers_{router_.environment().loop};
 };

@@ -66,23 +66,36 @@ Status CheckReplicas(const Request& request) {
 }
 
 // The master moves the copies whether or not anybody waits.
-Status WaitUntilSettled(Session& session) {
+Status WaitUntilSettled(Session& session, bool is_forced) {
   SqlThread& thread = session.thread();
   uint64_t map_version = 0;
   MonotonicTime deadline;
   while (true) {
     const topology::ClusterMapPointer map = thread.control().GetMap();
     const uint32_t unsettled_count = topology::CountUnsettledPartitions(map->state());
-    if (unsettled_count == 0) return OkStatus();
+    if (unsettled_count == 0 && !(is_forced && map->state().needs_validation())) return OkStatus();
     if (std::exchange(map_version, map->version()) != map->version()) {
       deadline = thread.GetTime() + kProgressTimeout;
     } else if (thread.GetTime() > deadline) {
-      session.evaluation().warnings.Add(MakeError(
-          errors::kInternal, "{} partitions are still being moved or copied; see SHOW PARTITIONS",
-          unsettled_count));
+      session.evaluation().warnings.Add(
+          unsettled_count == 0
+              ? MakeError(errors::kInternal,
+                          "Constraints are still being validated; see SHOW CLUSTER EVENTS")
+              : MakeError(errors::kInternal,
+                          "{} partitions are still being moved or copied; see SHOW PARTITIONS",
+                          unsettled_count));
       return OkStatus();
     }
     TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
+  }
+}
+
+// Passes on what the repair after FORCE has reported after `map_version`.
+void AddRepairWarnings(uint64_t map_version, Session& session) {
+  for (const topology::ClusterEvent& event :
+       session.thread().control().GetMap()->state().events()) {
+    if (event.map_version() <= map_version || event.kind() != "repair_warning") continue;
+    session.evaluation().warnings.Add(MakeErrorFromText(errors::kInternal, event.detail()));
   }
 }
 
@@ -202,13 +215,16 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   }
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
+  const uint64_t map_version = session.thread().control().GetMap()->version();
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
   if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
     return OkStatus();
   }
-  return WaitUntilSettled(session);
+  TL_RETURN_IF_ERROR(WaitUntilSettled(session, statement.is_forced));
+  if (statement.is_forced) AddRepairWarnings(map_version, session);
+  return OkStatus();
 }
 
 Status ExecuteStatement(const sql::KillStatement& statement, const Request& request) {

@@ -81,6 +81,10 @@ class EntryWriter {
 
   // See access::DataSession.
   virtual PartitionId ChooseReferenceCopy(PartitionId preferred) { return preferred; }
+  virtual std::optional<access::MoveRecordPlacement> PlaceMoveRecord(
+      PartitionId /*partition*/, catalog::StorageId /*index_id*/) {
+    return std::nullopt;
+  }
 
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
@@ -138,6 +142,11 @@ class RemoteEntryWriter final : public EntryWriter {
                       access::LockMode mode) override;
   PartitionId ChooseReferenceCopy(PartitionId preferred) override {
     return channel_.session().ChooseReferenceCopy(preferred);
+  }
+  std::optional<access::MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
+                                                             catalog::StorageId index_id) override {
+    if (partition == kEveryPartition) return std::nullopt;
+    return channel_.session().PlaceMoveRecord(partition, index_id);
   }
   Status Flush() override { return SendAll(/*is_last=*/false); }
 

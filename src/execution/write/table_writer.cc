@@ -4,6 +4,7 @@
 #include <string>
 #include <tuple>
 
+#include "execution/write/move_record.h"
 #include "execution/write/transitional_columns.h"
 
 namespace twinleaf::execution {
@@ -64,6 +65,11 @@ bool LacksShadowKey(const catalog::Index& index, RowView row) {
          });
 }
 
+bool HaveDifferentKeys(const IndexCodec& codec, RowView left, RowView right) {
+  return !AreColumnsEqual(codec.index().columns, left, right) ||
+         !AreColumnsEqual(codec.routing_columns(), left, right);
+}
+
 }  // namespace
 
 TableWriter::TableWriter(catalog::TablePointer table)
@@ -99,6 +105,10 @@ Status TableWriter::InsertRow(RowView row, bool has_generated_value, EntryWriter
 
 Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const {
   const bool is_relocated = IsRelocated(old_row, new_row);
+  const bool is_moved = is_relocated || std::ranges::any_of(codecs_, [&](const IndexCodec& codec) {
+                          return codec.index().shadow && codec.StoresRows() &&
+                                 HaveDifferentKeys(codec, old_row, new_row);
+                        });
   for (const IndexCodec& codec : codecs_) {
     if (!codec.is_primary()) {
       if (AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
@@ -106,16 +116,21 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
       TL_RETURN_IF_ERROR(ApplyToEntry(Kind::kPut, codec, new_row, entries));
       continue;
     }
+    const bool records_move = is_moved && codec.StoresRows();
+    if (records_move && !LacksShadowKey(codec.index(), old_row)) {
+      TL_RETURN_IF_ERROR(RecordDeparture(codec, old_row, entries));
+    }
     TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
     TL_RETURN_IF_ERROR(InsertEntry(codec, new_row, /*has_generated_value=*/false, entries));
+    if (records_move && codec.index().state != SchemaState::kDeleteOnly) {
+      TL_RETURN_IF_ERROR(RecordArrival(codec, new_row, entries));
+    }
   }
   return OkStatus();
 }
 
 bool TableWriter::IsRelocated(RowView old_row, RowView new_row) const {
-  const IndexCodec& primary = codecs_.front();
-  return !AreColumnsEqual(primary.index().columns, old_row, new_row) ||
-         !AreColumnsEqual(primary.routing_columns(), old_row, new_row);
+  return HaveDifferentKeys(codecs_.front(), old_row, new_row);
 }
 
 Status TableWriter::DeleteRow(RowView old_row, EntryWriter& entries) const {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "access/data_session.h"
+#include "transaction/client/move_record_placer.h"
 #include "transaction/client/read_coordinator.h"
 #include "transaction/client/session_state.h"
 
@@ -16,8 +17,11 @@ namespace twinleaf::transaction {
 // session_writes.cc has the write calls, and ReadCoordinator the reads.
 class Session final : public access::DataSession {
  public:
-  explicit Session(Router* router)
-      : router_(router), state_{router}, timeout_timer_(router->environment().loop) {}
+  Session(Router* router, const MoveRecordPlacer* move_record_placer)
+      : router_(router),
+        move_record_placer_(move_record_placer),
+        state_{router},
+        timeout_timer_(router->environment().loop) {}
 
   void BeginTransaction(access::Isolation isolation) override;
   bool IsInTransaction() const override { return is_in_transaction_; }
@@ -29,6 +33,10 @@ class Session final : public access::DataSession {
   Status RollbackToSavepoint(uint64_t savepoint) override;
   PartitionId ChooseAvailablePartition() override;
   PartitionId ChooseReferenceCopy(PartitionId preferred) override;
+  std::optional<access::MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
+                                                             uint32_t index_id) override {
+    return move_record_placer_->PlaceRecord(partition, index_id);
+  }
   void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
   std::weak_ptr<const void> WatchUndecidedCommits() const override {
     return state_.waiter.undecided_commits;
@@ -68,6 +76,7 @@ class Session final : public access::DataSession {
   Status WaitForWrites(RequestBatch& batch);
 
   Router* router_;
+  const MoveRecordPlacer* move_record_placer_;
   SessionState state_;
   ReadCoordinator reads_{&state_};
   io::Timer timeout_timer_;

@@ -43,6 +43,10 @@ class InstrumentedDataClient::Session final : public access::DataSession {
     return session_->RollbackToSavepoint(savepoint);
   }
   PartitionId ChooseAvailablePartition() override { return session_->ChooseAvailablePartition(); }
+  std::optional<access::MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
+                                                             uint32_t index_id) override {
+    return session_->PlaceMoveRecord(partition, index_id);
+  }
   const access::WriteConflicts* GetWriteConflicts() const override {
     return session_->GetWriteConflicts();
   }

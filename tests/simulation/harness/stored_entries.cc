@@ -75,6 +75,7 @@ Status CheckStoredEntries(access::DataClient& client, const catalog::Catalog& ca
   std::vector<StoredEntries> partitions(client.GetPartitionCount());
   for (PartitionId id = 0; id < partitions.size(); ++id) {
     TL_ASSIGN_OR_RETURN(partitions[id], ReadStoredEntries(client, id));
+    ExtractEntries(partitions[id], access::kMoveRecordStorageId);
   }
   for (const auto& [table_id, table] : catalog.tables()) {
     std::vector<Row> rows;

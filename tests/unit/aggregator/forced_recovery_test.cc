@@ -9,76 +9,14 @@
 #include "catalog/catalog.h"
 #include "io/fiber.h"
 #include "tests/simulation/harness/stored_entries.h"
-#include "tests/unit/aggregator/cluster_fixture.h"
+#include "tests/unit/aggregator/forced_recovery_fixture.h"
 #include "tests/unit/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
 using namespace std::chrono_literals;
-using simulation::SimulatedNode;
 using testing::HasSubstr;
-using topology::NodeChange;
-
-class ForcedRecoveryTest : public ClusterFixture {
- protected:
-  void SetUp() override { StartWithLeaves(4); }
-
-  void StartWithLeaves(int leaf_count) {
-    StartSqlCluster({.aggregator_count = 5, .leaf_count = leaf_count});
-    lost_leaf_ = &cluster_->GetPrimary(0);
-    stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
-    Execute(
-        "CREATE VIEW numbers AS WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r "
-        "WHERE n < 100) SELECT n FROM r");
-  }
-
-  SimulatedNode& FindLeafOfOtherPair() const {
-    return **std::ranges::find_if(cluster_->leaves(), [this](const SimulatedNode* leaf) {
-      return leaf != stale_leaf_ && leaf != lost_leaf_;
-    });
-  }
-
-  void StopFirstLeaf() {
-    cluster_->RunFor(1s);
-    stale_leaf_->Kill();
-    cluster_->RunFor(2s);
-  }
-
-  void LoseSecondLeaf() {
-    lost_leaf_->Kill();
-    cluster_->StartNode(*stale_leaf_);
-    cluster_->RunFor(2s);
-  }
-
-  void ForceStaleLeaf() {
-    cluster_->RunFor(1s);
-    LoseSecondLeaf();
-    Execute(fmt::format("REMOVE LEAF '{}' FORCE", lost_leaf_->name()));
-  }
-
-  // Returns before the repair has ended.
-  void SubmitForce() {
-    topology::MapChange change;
-    change.mutable_node()->set_action(NodeChange::REMOVE);
-    change.mutable_node()->add_nodes(lost_leaf_->name());
-    change.mutable_node()->set_accepts_data_loss(true);
-    EXPECT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
-  }
-
-  void ExpectConsistentEntries() {
-    cluster_->RunFor(5s);
-    const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
-    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4),
-                                  [&](access::DataClient& client) {
-                                    return simulation::CheckStoredEntries(client, *catalog);
-                                  }),
-              OkStatus());
-  }
-
-  SimulatedNode* stale_leaf_ = nullptr;
-  SimulatedNode* lost_leaf_ = nullptr;
-};
 
 TEST_F(ForcedRecoveryTest, GlobalIndexesAgreeWithTheRows) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, email VARCHAR(20), UNIQUE KEY (email))");
@@ -134,6 +72,125 @@ TEST_F(ForcedRecoveryTest, RowThatMovedToAnotherPartitionExistsOnce) {
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(tenant) - COUNT(DISTINCT tenant % 1000) FROM t"), "0");
   ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastUpdatesOfTheirShardKey) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  for (int i = 0; i < 3; ++i) Execute("UPDATE t SET id = id + 1 ORDER BY id DESC");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag), SUM(id = tag + 3) FROM t"), "100,100,100");
+
+  // The move records are deleted once no copy is stale.
+  cluster_->RunFor(10s);
+  size_t entry_count = 0;
+  const auto count_entries = [&](access::DataClient& client) -> Status {
+    for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+      TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
+      entry_count += entries.size();
+    }
+    return OkStatus();
+  };
+  EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), count_entries), OkStatus());
+  EXPECT_EQ(entry_count, 100);
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastAWrittenColumnThatBecomesTheKey) {
+  const std::vector<std::vector<std::string>> sequences = {
+      {"ALTER TABLE t ADD code INT", "UPDATE t SET code = id + 500"},
+      {"ALTER TABLE t ADD code INT AUTO_INCREMENT UNIQUE"},
+      {"ALTER TABLE t ADD code CHAR(36) DEFAULT (UUID())"}};
+  for (const int leaf_count : {2, 4}) {
+    for (const std::vector<std::string>& statements : sequences) {
+      SCOPED_TRACE(fmt::format("{} on {} leaves", statements[0], leaf_count));
+      StartWithLeaves(leaf_count);
+      Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+      Execute("INSERT INTO t SELECT n FROM numbers");
+      StopFirstLeaf();
+      for (const std::string& statement : statements) Execute(statement);
+      Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+      ForceStaleLeaf();
+      // Only another pair could know the updated values.
+      const bool repeats_key = leaf_count == 2 && statements.size() == 2;
+      EXPECT_EQ(Query("SHOW WARNINGS").find("t_displaced") != std::string::npos, repeats_key);
+      EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), repeats_key ? "1" : "100");
+      EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), COUNT(DISTINCT id) FROM ({}) AS u",
+                                  SelectWithDisplacedRows("id"))),
+                "100,100");
+      ExpectConsistentEntries();
+    }
+  }
+}
+
+TEST_F(ForcedRecoveryTest, RowWhosePrimaryKeyWasReusedIsDisplaced) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tenant INT, SHARD KEY (tenant))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("DELETE FROM t");
+  Execute("INSERT INTO t SELECT n, n + 1000 FROM numbers");
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("are now in 'shop.t_displaced_"));
+  const std::string side_table = Query("SHOW TABLES LIKE 't_displaced%'");
+  EXPECT_EQ(
+      Query(fmt::format("SELECT DISTINCT t.tenant - s.tenant FROM {} AS s LEFT JOIN t USING (id)",
+                        side_table)),
+      "1000");
+  Execute("DROP TABLE " + side_table);
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, ViolatedConstraintsAreReported) {
+  Execute("CREATE TABLE parent (id INT PRIMARY KEY)");
+  Execute(
+      "CREATE TABLE child (id INT PRIMARY KEY, parent_id INT, CONSTRAINT owner FOREIGN KEY "
+      "(parent_id) REFERENCES parent (id))");
+  Execute(
+      "CREATE TABLE t (id INT PRIMARY KEY CHECK (id > 0), amount INT, next_id INT REFERENCES t "
+      "(id))");
+  Execute("INSERT INTO parent SELECT n + 1000 FROM numbers");
+  Execute("INSERT INTO child SELECT n, IF(n < 90, n + 1000, NULL) FROM numbers");
+  Execute("INSERT INTO t SELECT n, -1, n FROM numbers");
+  StopFirstLeaf();
+  Execute("DELETE FROM child");
+  Execute("DELETE FROM parent");
+  Execute("UPDATE t SET amount = 1");
+  Execute("ALTER TABLE t ADD CONSTRAINT positive CHECK (amount > 0)");
+  ForceStaleLeaf();
+  const std::string warnings = Query("SHOW WARNINGS");
+  EXPECT_EQ(warnings,
+            fmt::format(
+                "Warning,1105,{} rows violate foreign key 'owner' of table 'shop.child';"
+                "Warning,1105,{} rows violate check 'positive' of table 'shop.t'",
+                Query("SELECT COUNT(*) FROM child WHERE parent_id NOT IN (SELECT id FROM parent)"),
+                Query("SELECT COUNT(*) FROM t WHERE amount < 0")));
+  EXPECT_EQ(CountEvents("repair_warning"), 2);
+  EXPECT_EQ(CountEvents("constraints_validated"), 1);
+}
+
+TEST_F(ForcedRecoveryTest, KeyThatExceedsItsNarrowedColumnIsReported) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n + 1000 FROM numbers");
+  StopFirstLeaf();
+  Execute("DELETE FROM t");
+  Execute("ALTER TABLE t MODIFY id TINYINT");
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("'shop.t' have keys that exceed"));
+}
+
+TEST_F(ForcedRecoveryTest, OnlyTheMasterOpensATable) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT UNIQUE)");
+  StopFirstLeaf();
+  SimulatedNode& other = FindLeafOfOtherPair();
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) leaf->Kill();
+  LoseSecondLeaf();
+  SubmitForce();
+  topology::MapChange change;
+  change.mutable_repair()->set_loss_epoch_sum(SumLossEpochs(GetState()));
+  change.mutable_repair()->set_is_complete(true);
+  EXPECT_THAT(GetMessage(cluster_->SubmitChange(cluster_->GetAggregator(4), change)),
+              HasSubstr("another master"));
+  EXPECT_EQ(CountEvents("tables_repaired"), 0);
 }
 
 TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
@@ -201,6 +258,27 @@ TEST_F(ForcedRecoveryTest, FormerRowsDoNotReturnToAPairThatOnlyMissedTheirDeleti
   cluster_->RunFor(5s);
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
+TEST_F(ForcedRecoveryTest, KeyChangeIsRepeatedOnlyOnAnOldDiskFromBeforeIt) {
+  for (const bool is_before_change : {true, false}) {
+    StartWithLeaves(2);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+    Execute("INSERT INTO t SELECT n, n FROM numbers");
+    StopFirstLeaf();
+    auto image = lost_leaf_->disk().CaptureImage();
+    Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+    Execute("DELETE FROM t WHERE id > 50");
+    cluster_->RunFor(1s);
+    if (!is_before_change) image = lost_leaf_->disk().CaptureImage();
+    Execute("DELETE FROM t");
+    lost_leaf_->Kill();
+    lost_leaf_->disk().RestoreImage(image);
+    cluster_->StartNode(*lost_leaf_);
+    cluster_->RunFor(15s);
+    Execute(fmt::format("ATTACH LEAF '{}' FORCE", lost_leaf_->name()));
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), is_before_change ? "100" : "50");
+  }
 }
 
 TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
