@@ -100,6 +100,8 @@ class TableRepair {
   struct KeyChange {
     const Rewrite* rewrite = nullptr;
     catalog::TablePointer definition;
+    // No copy was stale when writers ceased to maintain the former rows.
+    bool has_reached_all_copies = false;
     std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
   using BatchVisitor = absl::FunctionRef<Status(const Entries&, RepairTransaction&)>;
@@ -191,7 +193,8 @@ class TableRepair {
       TL_RETURN_IF_ERROR(upgrader_.AddRewrite(job.rewrite(), definition, environment_));
       if (FindNewPrimaryIndex(*definition) == nullptr) continue;
       continue_key_changes(*definition);
-      key_changes_.push_back({&job.rewrite(), definition});
+      key_changes_.push_back({&job.rewrite(), definition,
+                              job.steps_size() <= 1 && job.rewrite().stale_partitions().empty()});
       if (HasEnded(job) && !job.rewrite().retains_former_rows()) {
         obsolete_ranges_.push_back(execution::GetStorageRange(definition->GetPrimaryIndex().id));
       }
@@ -283,7 +286,10 @@ class TableRepair {
   Status FindMissingPartitions(KeyChange& change) const {
     const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
     for (const PartitionId id : unrepaired_partitions_) {
-      if (!MayHaveMissedRewrite(*change.rewrite, state_, id)) {
+      const bool was_stale =
+          GetUnrepairedEpoch(id) < state_.partitions(static_cast<int>(id)).loss_epoch();
+      if ((was_stale && change.has_reached_all_copies) ||
+          !MayHaveMissedRewrite(*change.rewrite, state_, id)) {
         RepairTransaction probe(client_, building_table);
         const Status status = probe.Finish(
             probe.ScanEntries(id, execution::GetStorageRange(primary_.index().id), /*max_count=*/0)

@@ -1,6 +1,7 @@
 """What the tables hold after REMOVE LEAF ... FORCE."""
 
 import contextlib
+import re
 
 import pytest
 
@@ -27,6 +28,11 @@ def create_table(connection, keys):
     query(connection, f"CREATE TABLE t (tag INT, id INT, amount INT NOT NULL, {keys})")
     rows = ", ".join(f"({tag}, {tag}, {tag})" for tag in range(ROW_COUNT))
     query(connection, f"INSERT INTO t VALUES {rows}")
+
+
+def find_partition(connection, key):
+    plan = query(connection, f"EXPLAIN SELECT id FROM t WHERE id = {key}")
+    return int(re.findall(r"partitions=(\d+)", str(plan))[0])
 
 
 def read_tags(connection):

@@ -281,6 +281,36 @@ TEST_F(ForcedRecoveryTest, KeyChangeIsRepeatedOnlyOnAnOldDiskFromBeforeIt) {
   }
 }
 
+TEST_F(ForcedRecoveryTest, RowsDeletedInTheLastStepOfAKeyChangeDoNotReturn) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  const auto is_former_index_delete_only = [&] {
+    const auto table =
+        catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t");
+    return table->shard_key.size() == 2 &&
+           table->indexes.back().state == catalog::SchemaState::kDeleteOnly;
+  };
+  const std::unique_ptr<TestClient> writer = Connect(0);
+  const std::unique_ptr<TestClient> changer = Connect(1);
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetExtraLatency(20ms);
+  changer->SendQuery("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (amount, id)");
+  for (int i = 0; i < 10'000 && !is_former_index_delete_only(); ++i) cluster_->RunFor(1ms);
+  cluster_->RunFor(2ms);
+  // The last fence, which deletes the former rows, waits for this transaction.
+  ASSERT_EQ(writer->Query("BEGIN"), "OK");
+  ASSERT_EQ(writer->Query("INSERT INTO t SELECT -n, 0 FROM numbers"), "OK 100");
+  cluster_->RunFor(500ms);
+  for (int id = 11; id <= 100; ++id) {
+    Execute(fmt::format("DELETE FROM t WHERE id = {0} AND amount = {0}", id));
+  }
+  StopFirstLeaf();
+  ASSERT_NE(Query("SHOW SCHEMA JOBS WHERE state = 'running'"), "");
+  ASSERT_EQ(writer->Query("ROLLBACK"), "OK");
+  EXPECT_EQ(changer->ReadAnswer(), "OK");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "10");
+}
+
 TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
   Execute("INSERT INTO t SELECT n, n + 100 FROM numbers");
