@@ -98,17 +98,20 @@ def test_damaged_rows_are_found_and_repaired(pair):
     invert_byte(path, path.stat().st_size // 2)
     # The leaf exits if it cannot compact the damaged file, and relies on its supervisor. That can
     # happen before the start has returned.
-    try:
+    with contextlib.suppress(RuntimeError):
         pair.start_node("leaf-0")
-    except RuntimeError:
+
+    def has_exited():
+        return not pair.get_node("leaf-0")["running"]
+
+    wait_until(
+        lambda: has_exited() or check_replicas(pair) == ["equal"] * PARTITION_COUNT,
+        "the repair or the exit",
+    )
+    # Only one exit is allowed, and only after the shard was set aside.
+    if has_exited():
         assert (pair.directory / "leaf-0/shard-0.damaged").is_dir()
-
-    def restart_until_equal():
-        if not pair.get_node("leaf-0")["running"]:
-            pair.start_node("leaf-0")
-        return check_replicas(pair) == ["equal"] * PARTITION_COUNT
-
-    wait_until(restart_until_equal, "the repair")
+        pair.start_node("leaf-0")
     assert "damaged" in (pair.directory / "leaf-0.log").read_text()
     assert_repaired(pair, 3000)
     insert_rows(pair, 3000, 12000)
