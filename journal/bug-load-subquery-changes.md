@@ -6,7 +6,7 @@
 
 **Cause.** Each batch ran the subquery again, without locks.
 
-**Fix.** Subqueries lock their rows until the last batch. One that would read the load's own earlier batches gets error
-1235.
+**Fix.** Subqueries lock their rows until the last batch. If one reads the loaded table, also through a view, a load
+in one transaction is a single batch. A first fix refused such loads with error 1235, although they had worked.
 
 **Test.** `LoadDataTest.ASubqueryHasOneValueForAllBatches` and `ASubqueryReadsNoEarlierBatch`.

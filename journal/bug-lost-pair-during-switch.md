@@ -1,15 +1,22 @@
-# A pair that is lost during the switch to a new key or sequence blocks the table
+# A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)
 
 **Found by** a model-run review of the [fix of the double lock](bug-key-change-double-lock.md).
 
-**Symptom.** Statements that lock rows by a new primary key, or generate a lowered AUTO_INCREMENT value, get error 1213
-on the healthy pairs too, until the pair returns.
+**Symptom.** Statements that locked rows by a new primary key, or generated a lowered AUTO_INCREMENT value, got error
+1213 on the healthy pairs too, until the pair returned.
 
 **Cause.** They first fence the previous version in all partitions.
 
-**Fix.** **Open.** The lost pair may still serve an aggregator with the old definition, so skipping it would allow two
-locks of one row, or a repeated id. The version now lasts only for its fence and for the query of the highest id; a pass
-over the rows gets a version of its own.
+**Fix.** Writers go on if that fence fails or takes 2 s. A write locks both keys of its row, now also if it changes
+nothing. The job starts the new sequence above the highest id before it publishes it, and a unique key detects an id
+that a writer of the old version has added since.
 
-**Test.** `test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced`, which is expected to fail, and
-`SchemaJobTest.NoPassOverTheRowsProlongsTheSwitchToANewKey`.
+**Open.** Statements that lock a row without writing it still get 1213, and so do inserts into an AUTO_INCREMENT column
+without a unique key of its own. A lost pair cannot be told from one that still serves an aggregator with the old
+definition, so going on could give a row two lock holders, or repeat an id. Locking reads could take both keys as
+writes do, which would need a second lock call in every locking plan. That was not attempted.
+
+**Tests.** `PrimaryKeyChangeTest.WritesContinueIfAPairIsLostBeforeTheFence`,
+`LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence` and
+`SequenceRestartTest.InsertsContinueIfAPairIsLostBeforeTheFence`. The case `locking-read` of
+`test_table_is_usable_if_a_pair_is_lost_during_a_switch` is expected to fail.

@@ -8,10 +8,8 @@
 against the catalog's 16 MiB. The owner dropped the error, and waited for the job.
 
 **Fix.** The limit applies to the size after a change, with 2 MiB more for changes that add no entry, such as a job's
-progress. The job keeps a second definition only of tables with foreign keys. An owner that cannot advance its job
-rolls it back.
+progress. The job keeps no second definition: a hidden table has its foreign keys, with internal names for their
+databases. An owner that cannot advance its job rolls it back.
 
-**Test.** `test_restore_of_definitions_that_take_over_half_of_the_catalog`.
-
-**Open.** Tables with foreign keys still count twice, so over 8 MiB of their definitions are refused. The job should keep
-only their keys. `test_restore_of_child_tables_that_take_over_half_of_the_catalog` is expected to fail.
+**Tests.** `test_restore_of_definitions_that_take_over_half_of_the_catalog` and
+`test_restore_of_child_tables_that_take_over_half_of_the_catalog`.

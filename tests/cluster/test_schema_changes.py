@@ -17,6 +17,7 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
+from tests.known_bugs import expect_promise, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
 ROW_COUNT = 1 << 17
@@ -295,29 +296,42 @@ def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
     assert row_count == id_count > 0
 
 
-def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(start_cluster):
+@pytest.mark.parametrize(
+    ("clauses", "statement"),
+    [
+        pytest.param(["AUTO_INCREMENT = 1"], "INSERT INTO {} VALUES ()", id="insert"),
+        pytest.param(
+            ["MODIFY id INT UNSIGNED", "MODIFY id INT"],
+            "SELECT * FROM {} WHERE id = {} FOR UPDATE",
+            id="locking-read",
+            marks=known_bug("journal/bug-lost-pair-during-switch.md", is_deterministic=False),
+        ),
+    ],
+)
+def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, clauses, statement):
     cluster = start_cluster(partitions=4)
     tables = [f"shop.t{index}" for index in range(8)]
     is_finished = threading.Event()
 
-    def insert_row(writer, table):
+    def run_statement(client, table, row_id):
         try:
-            query(writer, f"INSERT INTO {table} VALUES ()")
+            query(client, statement.format(table, row_id))
         except pymysql.MySQLError as error:
             if error.args[0] != RETRYABLE_ERROR:
                 raise
             return False
         return True
 
-    def replace_sequence(table):
+    def repeat_changes(table):
         # The last change waits for the lost pair.
         with (
             cluster.connect(read_timeout=5) as changer,
             contextlib.suppress(pymysql.MySQLError),
         ):
             while not is_finished.is_set():
-                insert_row(changer, table)
-                query(changer, f"ALTER TABLE {table} AUTO_INCREMENT = 1")
+                run_statement(changer, table, 0)
+                for clause in clauses:
+                    query(changer, f"ALTER TABLE {table} {clause}")
 
     with cluster.connect(1) as connection, ThreadPoolExecutor(len(tables)) as executor:
         query(connection, "CREATE DATABASE shop")
@@ -326,7 +340,7 @@ def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(st
         [pair] = query(connection, "SELECT name, partner FROM information_schema.leaves LIMIT 1")
         process_ids = [cluster.get_pid(name) for name in pair]
         try:
-            changes = executor.map(replace_sequence, tables)
+            changes = executor.map(repeat_changes, tables)
             wait_until(
                 lambda: query(connection, "SHOW SCHEMA JOBS WHERE operation = 'ALTER TABLE'")[8:],
                 "a repeated change",
@@ -337,6 +351,7 @@ def test_table_takes_inserts_if_a_pair_is_lost_while_its_sequence_is_replaced(st
             is_finished.set()
         list(changes)
         for table in tables:
-            assert any(insert_row(connection, table) for _ in range(40)), (
-                f"the healthy pair takes no row of {table}"
+            expect_promise(
+                any(run_statement(connection, table, row_id) for row_id in range(40)),
+                f"the healthy pair serves no row of {table}",
             )
