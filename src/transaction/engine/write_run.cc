@@ -409,6 +409,14 @@ Status WriteRun::LockIncrementedKeys() {
     const std::string key = branch_->escrow.increments().front().counter->key;
     TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   }
+  // A rollback to a savepoint removes increments, but keeps their locks.
+  std::vector<std::string> keys;
+  for (const auto* lock : branch_->held_locks) {
+    if (lock->mode == access::LockMode::kIncrement) keys.push_back(lock->key);
+  }
+  for (const std::string& key : keys) {
+    TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  }
   return OkStatus();
 }
 

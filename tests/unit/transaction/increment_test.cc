@@ -64,6 +64,19 @@ TEST_F(IncrementTest, OnlyUncertainDecrementWaitsForLastUnits) {
   EXPECT_EQ(Describe(reader_.Wait(reader_.Start({Add(0, "stock", 5)}), 20ms)), "stock=5");
 }
 
+TEST_F(IncrementTest, ReadAfterAnUndoneIncrementExcludesOthers) {
+  first_.Begin();
+  ASSERT_EQ(Describe(first_.Run({Put(1, "order", "1")})), "");
+  const auto savepoint = first_.session().CreateSavepoint();
+  ASSERT_EQ(Describe(first_.Run({Increment(0, "stock", -1)})), "");
+  ASSERT_TRUE(first_.session().RollbackToSavepoint(savepoint).ok());
+  EXPECT_EQ(Describe(first_.Run({Get(0, "stock")})), "stock=10");
+  const auto waiting = StartIncrement(second_, -2);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(second_.Wait(waiting)), "");
+}
+
 TEST_F(IncrementTest, DecrementWaitsForUndecidedIncrease) {
   ASSERT_TRUE(IncrementsAtOnce(first_, 5));
   const auto waiting = StartIncrement(second_, -11);
