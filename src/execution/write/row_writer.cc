@@ -24,6 +24,15 @@ bool HasNull(const std::vector<uint32_t>& positions, RowView row) {
   return std::ranges::any_of(positions, [&](uint32_t position) { return row[position].is_null(); });
 }
 
+// Converts the value of a child to the type of its parent. Returns false if no parent can equal it.
+bool ConvertToParentValue(const Value& child_value, const DataType& type, Value* value) {
+  if (type.id != TypeId::kSet || child_value.kind() != ValueKind::kString) {
+    return ConvertToKeyValue(child_value, type, {}, value) == KeyMatch::kExact;
+  }
+  value->SetString(GetMemberText(type, GetMemberNumber(type, child_value.GetString())));
+  return CompareStrings(value->GetString(), child_value.GetString(), type.collation) == 0;
+}
+
 // `key` is a foreign key of the row's table to that same table.
 bool ReferencesItself(const catalog::Table& table, const catalog::ForeignKey& key,
                       const std::vector<uint32_t>& parent_columns, RowView row) {
@@ -31,7 +40,7 @@ bool ReferencesItself(const catalog::Table& table, const catalog::ForeignKey& ke
     if (row[child] == row[parent]) return true;
     const catalog::Column& column = table.columns[parent];
     Value value;
-    if (ConvertToKeyValue(row[child], column.type, {}, &value) != KeyMatch::kExact) return false;
+    if (!ConvertToParentValue(row[child], column.type, &value)) return false;
     std::string child_key;
     std::string parent_key;
     AppendIndexKeyPart(value, column, /*prefix_length=*/0, &child_key);
@@ -49,8 +58,8 @@ std::optional<PartitionId> LocateParent(const ParentLink& link, const IndexCodec
   Row parent_row(parent.columns.size());
   for (size_t i = 0; i < link.parent_columns.size(); ++i) {
     const uint32_t position = link.parent_columns[i];
-    if (ConvertToKeyValue(child_row[link.key->columns[i]], parent.columns[position].type, {},
-                          &parent_row[position]) != KeyMatch::kExact) {
+    if (!ConvertToParentValue(child_row[link.key->columns[i]], parent.columns[position].type,
+                              &parent_row[position])) {
       return std::nullopt;
     }
   }
@@ -220,7 +229,12 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     }
     Row changed_row;
     if (!new_key.empty()) changed_row = row;
-    for (size_t i = 0; i < new_key.size(); ++i) changed_row[link.key->columns[i]] = new_key[i];
+    for (size_t i = 0; i < new_key.size(); ++i) {
+      // The child may spell an unchanged part differently.
+      if (sets_null || new_row[link.parent_columns[i]] != old_key[i]) {
+        changed_row[link.key->columns[i]] = new_key[i];
+      }
+    }
     // The statement is not at fault for a child that violates a new check, so it can be retried.
     if (child.change_rules && !changed_row.empty()) {
       TL_RETURN_IF_ERROR(ApplySchemaChange(*child.change_rules, /*is_insertion=*/false,
