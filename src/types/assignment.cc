@@ -324,7 +324,8 @@ class Assignment {
     Int128 min_number = is_enum ? 1 : 0;
     Int128 number = 0;
     bool is_valid = true;
-    if (value_.IsEnumError()) {
+    if (value_.IsEnumError() ||
+        (source_.id == TypeId::kEnum && value_ == MakeInvalidMember(source_))) {
       min_number = 0;
     } else if (source_.IsInteger()) {
       number = value_.GetInt128();

@@ -374,6 +374,8 @@ DataType MergeTypes(const DataType& left, const DataType& right) {
   if (merged.HasMembers() || merged.IsHexLiteral()) {
     return DataType::Varchar(merged.length, merged.collation).WithNullable(merged.nullable);
   }
+  // JDBC converts a TINYINT(1) to a Boolean.
+  if (merged.id == TypeId::kTinyInt && merged.length == 1) merged.length = 0;
   return merged;
 }
 
