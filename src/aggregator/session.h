@@ -28,6 +28,9 @@ struct Identity {
   uint64_t account_id = 0;
   std::string client_host;
   bool uses_tls = false;
+  // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its
+  // catalog is confirmed by the preceding COM_INIT_DB, whose failure ends the dump.
+  bool is_dump_program = false;
 };
 
 // The statements of PREPARE.

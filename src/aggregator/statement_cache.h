@@ -43,6 +43,7 @@ struct ExecutablePlan {
   bool sets_found_rows =
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool has_locking_read = false;
+  bool is_unrestricted_write = false;
   bool has_exclusive_read = false;
 };
 

@@ -122,6 +122,7 @@ Status SetDatabaseCharacterSet(Value* value, SessionSettings* settings) {
 }
 
 Status SetTrackedVariables(Value* value, SessionSettings* /*settings*/) {
+  if (value->is_null()) return OkStatus();
   const std::string list = absl::AsciiStrToLower(std::string(value->GetString()));
   std::vector<std::string_view> names;
   // Drivers also list variables that Twinleaf lacks, which never change.
@@ -309,7 +310,9 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
   const bool is_string = value->kind() == ValueKind::kString;
   const bool is_integer = value->kind() == ValueKind::kInt || value->kind() == ValueKind::kUint;
   if (value->is_null()) {
-    if (variable.name == "character_set_results") return OkStatus();
+    if (variable.setter == SetResultCharacterSet || variable.setter == SetTrackedVariables) {
+      return OkStatus();
+    }
     return MakeWrongValueError(variable, *value);
   }
   if (variable.type == kBoolean && (is_string || is_integer)) {
@@ -388,7 +391,8 @@ Status SystemVariables::AddSqlMode(std::string_view mode) {
 }
 
 bool SystemVariables::IsTracked(const VariableDefinition& variable) const {
-  const std::string list(Get(**FindVariable("session_track_system_variables")).GetString());
+  const VariableDefinition& tracked = **FindVariable("session_track_system_variables");
+  const std::string list = FormatVariableValue(tracked, Get(tracked));
   const std::set<std::string, std::less<>> names = absl::StrSplit(list, ',');
   return names.contains("*") || names.contains(variable.name);
 }

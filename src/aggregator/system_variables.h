@@ -48,6 +48,7 @@ struct SessionSettings {
   bool allows_division_by_zero = false;
   bool generates_id_for_zero = true;
   bool checks_foreign_keys = true;
+  bool refuses_unrestricted_writes = false;
   bool checks_uniqueness = true;  // Uniqueness is checked regardless.
   WallTime timestamp;             // Replaces the time of each statement unless it is zero.
   uint64_t select_limit = UINT64_MAX;
@@ -106,6 +107,7 @@ class SystemVariables {
   // Adds the flag `mode` to sql_mode.
   Status AddSqlMode(std::string_view mode);
   void set_dialect(sql::Dialect dialect) { settings_.dialect = dialect; }
+  void RefuseUnrestrictedWrites() { settings_.refuses_unrestricted_writes = true; }
   // Makes character_set_database follow the current database again.
   void ClearDatabaseCharacterSet() { settings_.database_collation.reset(); }
 

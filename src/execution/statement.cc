@@ -53,7 +53,9 @@ class QueryBody : public StatementBody {
       return OkStatus();
     });
     if (status.ok()) status = send_held_rows();
-    if (found_row_count_) result.matched_rows = frame[*found_row_count_].GetUint();
+    result.matched_rows = found_row_count_
+                              ? frame[*found_row_count_].GetUint()
+                              : result.affected_rows + frame.evaluation().skipped_row_count;
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
                                HasErrorCode(status, errors::kStaleSchema) ||

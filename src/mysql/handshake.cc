@@ -69,6 +69,12 @@ StatusOr<LoginRequest> ParseHandshakeResponse(std::string_view message,
   }
   request.plugin = reader.ReadNullTerminatedString();
   if (!reader.ok()) return MakeError(kBadHandshake, "Bad handshake: the response is truncated");
+  MessageReader attributes(reader.ReadLengthEncodedString());
+  while (attributes.ok() && !attributes.empty()) {
+    const std::string_view name = attributes.ReadLengthEncodedString();
+    const std::string_view value = attributes.ReadLengthEncodedString();
+    if (name == "program_name") request.program_name = value;
+  }
   return request;
 }
 

@@ -33,6 +33,7 @@ struct LoginRequest {
   std::string authentication_data;
   std::string database;
   std::string plugin;
+  std::string program_name;  // The connection attribute of that name, if any.
 };
 
 enum class AuthenticationProgress : uint8_t { kFastPathSucceeded = 3, kPasswordRequired = 4 };

@@ -246,6 +246,8 @@ struct RowLimit {
   Expression offset;  // Optional.
   // Set for the outermost LIMIT, whose skipped rows FOUND_ROWS() includes.
   bool counts_skipped_rows = false;
+  // The rows after the limit are read too, and count as skipped. Only on the aggregator.
+  bool reads_all_rows = false;
 };
 
 // A stable sort. `slots` includes the keys.

@@ -338,7 +338,10 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
   }
   if (is_merged) {
     from.group = std::move(query->from);
-    for (const SourcePointer& source : from.group.sources) source->is_merged = true;
+    for (const SourcePointer& source : from.group.sources) {
+      source->is_merged = true;
+      source->merged_alias = alias;
+    }
   } else {
     from.group.sources.push_back(MakeDerivedSource(std::move(query)));
     from.group.sources[0]->alias = alias;

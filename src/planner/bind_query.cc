@@ -1,6 +1,7 @@
 // Binds the clauses of a query block.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "expression/call_coercion.h"
@@ -41,11 +42,11 @@ bool CanSkipInputRows(const BoundQuery& query, const LockContext& context) {
          !(query.limit && std::ranges::any_of(query.from.sources, is_locked_outside));
 }
 
-// Locks the tables in `group` that `names` lists, or all if it is empty, and returns the number of
+// Locks the tables in `group` that `names` lists, or all if it is empty, and returns the
 // names that were found.
-size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan::RowLock lock,
-                  LockContext context = {}) {
-  size_t found_count = 0;
+std::set<std::string> LockTables(JoinGroup& group, const std::vector<std::string>& names,
+                                 plan::RowLock lock, LockContext context = {}) {
+  std::set<std::string> found_names;
   for (const SourcePointer& source : group.sources) {
     if (source->table != nullptr && names.empty()) context.locked_tables.push_back(source->table);
   }
@@ -53,9 +54,13 @@ size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan:
     if (source->is_subquery) continue;
     LockContext outer_join = context;
     outer_join.is_nullable = true;
-    found_count += LockTables(source->group, names, lock, outer_join);
-    if (!names.empty() && std::ranges::find(names, source->alias) == names.end()) continue;
-    ++found_count;
+    const bool is_in_named_table = std::ranges::count(names, source->merged_alias) > 0;
+    found_names.merge(LockTables(
+        source->group, is_in_named_table ? std::vector<std::string>() : names, lock, outer_join));
+    const bool is_named = std::ranges::count(names, source->alias) > 0;
+    if (!names.empty() && !is_named && !is_in_named_table) continue;
+    if (is_named) found_names.insert(source->alias);
+    if (is_in_named_table) found_names.insert(source->merged_alias);
     const bool skips_rows = lock.wait == plan::RowLock::Wait::kSkipLocked;
     if (skips_rows && source->is_merged && context.is_nullable) continue;
     source->lock = lock;
@@ -71,7 +76,7 @@ size_t LockTables(JoinGroup& group, const std::vector<std::string>& names, plan:
     if (source->query != nullptr) lock_query(*source->query);
     for (const Branch& branch : source->branches) lock_query(*branch.query);
   }
-  return found_count;
+  return found_names;
 }
 
 }  // namespace
@@ -323,7 +328,7 @@ Status Binder::ApplyLocking(const sql::LockingClause& locking, BoundQuery& query
                                ? access::LockMode::kShared
                                : access::LockMode::kExclusive,
                            static_cast<plan::RowLock::Wait>(locking.wait)};
-  if (LockTables(query.from, locking.tables, lock) < locking.tables.size()) {
+  if (LockTables(query.from, locking.tables, lock).size() < locking.tables.size()) {
     return MakeError(kUnknownLockTable, "Unresolved table name in locking clause");
   }
   return OkStatus();

@@ -51,6 +51,7 @@ struct Source {
   SlotSet slots;          // Those that expressions outside the source can read.
   SlotSet earlier_slots;  // Those of the sources that STRAIGHT_JOIN puts before this one.
   std::string alias;
+  std::string merged_alias;  // Of the outermost view or derived table that it was merged from.
   catalog::TablePointer table;
   Slot first_slot = 0;                // Column `i` of `table` is in slot `first_slot + i`.
   std::optional<plan::RowLock> lock;  // Of a locking clause, or of a table that is changed.
@@ -103,6 +104,7 @@ struct BoundQuery {
   bool is_distinct = false;
   std::vector<OrderKey> order;
   std::optional<plan::RowLimit> limit;
+  std::optional<plan::RowLimit> counting_limit;  // Replaces `limit`. It has `reads_all_rows`.
   // It calls a function like RAND() or assigns a variable, so as a derived table it runs once.
   bool is_volatile = false;
   // What the subqueries after grouping read from this query. A column of a merged derived table can
@@ -150,6 +152,7 @@ struct PlanningState {
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   bool assigns_variables = false;
   bool changes_user_locks = false;
+  bool locks_whole_table = false;  // A table with Source::lock is read without key ranges.
   size_t volatile_call_count = 0;
   size_t work = 0;
   size_t max_work = 0;

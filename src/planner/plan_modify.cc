@@ -201,6 +201,7 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
   }
   state_.default_lock = plan::RowLock{access::LockMode::kShared};
   modify.source = optimizer_.PlanRoot(query);
+  result_.is_unrestricted_write = state_.locks_whole_table && !query.limit;
   const auto* remote = std::get_if<plan::Remote>(&modify.source->operation);
   if (query.order.empty() && (remote == nullptr || remote->route.SpansPartitions())) {
     if (std::vector<plan::SortKey> keys = ChooseWriteOrder(query.from, modify.targets[0]);

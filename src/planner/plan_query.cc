@@ -92,6 +92,10 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
     ApplyAggregate({.keys = {keys.begin(), keys.end()}}, stream);
   }
   ApplyOrderAndLimit(ComputeSortKeys(query.order, computed, stream), query.limit, stream);
+  if (query.counting_limit) {
+    stream.Close();
+    stream.node = MakeNode(plan::Limit{stream.node, *query.counting_limit});
+  }
   if (!query.is_distinct) ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
   return stream;
 }

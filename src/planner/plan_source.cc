@@ -134,6 +134,7 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
   if (path.is_ordered && order.has_limit && !locks_ranges)
     stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
   stream.cost = path.cost + stream.cost * stream.row_count;
+  state_.locks_whole_table |= source.lock && path.ranges.empty() && path.alternatives.empty();
   plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
   scan.lock = lock;
   (lock ? stream.reads_latest_rows : stream.reads_snapshot) = true;

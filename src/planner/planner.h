@@ -108,8 +108,9 @@ struct StatementPlan {
   std::vector<TableId> source_table_ids;  // One for each occurrence of a table, also as a target.
   bool is_cacheable = true;
   bool has_locking_read = false;
-  bool has_exclusive_read = false;  // FOR UPDATE
-  size_t work = 0;                  // The planning steps, with which the size of the plan grows.
+  bool has_exclusive_read = false;     // FOR UPDATE
+  bool is_unrestricted_write = false;  // UPDATE or DELETE without a key range or a LIMIT
+  size_t work = 0;                     // The planning steps, with which the size of the plan grows.
 };
 
 // Plans SELECT, INSERT, REPLACE, UPDATE and DELETE, and these:

@@ -85,6 +85,12 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     bound->limit = {expression::MakeConstant(Value::Uint(context_.select_limit))};
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
+  // AddFoundRowCount() evaluates the query again, which would repeat @n := @n + 1 or GET_LOCK().
+  const bool has_side_effects = state_.assigns_variables || state_.changes_user_locks;
+  if (counts_found_rows && has_side_effects && bound->limit) {
+    bound->limit->reads_all_rows = true;
+    bound->limit.swap(bound->counting_limit);
+  }
   state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
   auto& body = result_.statement.body.emplace<plan::Query>();
   body.root = optimizer_.PlanRoot(*bound);
@@ -93,7 +99,7 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     result_.columns.push_back(output.column);
   }
   SlotSet required(body.outputs.begin(), body.outputs.end());
-  if (counts_found_rows) {
+  if (counts_found_rows && !has_side_effects) {
     TL_RETURN_IF_ERROR(AddFoundRowCount(query, body));
     required.insert(*body.found_row_count);
   }
@@ -101,12 +107,6 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
 }
 
 Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
-  // The query is evaluated twice, which would repeat an assignment such as @n := @n + 1.
-  if (state_.assigns_variables)
-    return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with an assignment to a variable");
-  if (state_.changes_user_locks) {
-    return MakeUnsupportedError("SQL_CALC_FOUND_ROWS with GET_LOCK() or RELEASE_LOCK()");
-  }
   query.order_by.clear();
   query.limit = {};
   query.locking = {};

@@ -514,6 +514,17 @@ def test_updates_of_a_moving_row_only_queue(sessions, executor):
     assert query(sessions[0], "SELECT total FROM invoice") == [(20 * len(sessions),)]
 
 
+@pytest.mark.parametrize("source", ["open_job AS v", "(SELECT id FROM job) AS v"])
+def test_locking_clause_names_a_view_or_derived_table(sessions, source):
+    holder, other, *_ = sessions
+    create_jobs(holder, 2)
+    query(holder, "CREATE VIEW open_job AS SELECT id FROM job")
+    join = f"SELECT 1 FROM {source}, job WHERE v.id = 1 AND job.id = 2 FOR UPDATE OF v"
+    assert run_statements(holder, "BEGIN", join) == [(1,)]
+    probe = "SELECT 1 FROM job WHERE id = {} FOR UPDATE NOWAIT"
+    assert [get_error_number(other, probe.format(key)) for key in (1, 2)] == [LOCK_NOT_AVAILABLE, 0]
+
+
 @known_bug("A locking join takes shared locks on several copies of a reference row")
 def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(sessions, executor):
     reader, updater, *_ = sessions

@@ -28,7 +28,8 @@ Status ExecuteStatement(const sql::UseStatement& statement, const Request& reque
 }
 
 Status ExecuteStatement(const sql::DoStatement& statement, const Request& request) {
-  return EvaluateExpressions(statement.expressions, request).status();
+  return RunWithVariableHints(
+      request, [&] { return EvaluateExpressions(statement.expressions, request).status(); });
 }
 
 Status ExecuteStatement(const sql::TransactionStatement& statement, const Request& request) {
@@ -218,10 +219,10 @@ Status ExecuteParsed(const sql::Statement& statement, const Request& request) {
         if constexpr (kIsDataStatement<Node>) {
           return ExecuteUncached(statement, request);
         } else if constexpr (std::is_same_v<Node, sql::DdlStatement>) {
-          Session& session = request.session;
-          return RunWithVariableHints(session.statement_text(), session.settings().dialect, session,
-                                      request.result,
-                                      [&] { return ExecuteStatement(node, request); });
+          if (std::holds_alternative<sql::CreateView>(node.command)) {
+            return ExecuteStatement(node, request);
+          }
+          return RunWithVariableHints(request, [&] { return ExecuteStatement(node, request); });
         } else {
           return ExecuteStatement(node, request);
         }

@@ -130,8 +130,13 @@ introspection::InformationSchema& GeneratedTableReader::OpenSchema(bool needs_ne
   return schema_.emplace(catalog_, thread.control(), static_cast<SessionSource&>(*this));
 }
 
-Status GeneratedTableReader::CheckCatalog() const {
-  if (is_catalog_confirmed_ || !schema_ || !schema_->HasReadCatalog()) return OkStatus();
+Status GeneratedTableReader::CheckCatalog() {
+  return schema_ && schema_->HasReadCatalog() ? ConfirmCatalog() : OkStatus();
+}
+
+Status GeneratedTableReader::ConfirmCatalog() {
+  OpenSchema(/*needs_newest_catalog=*/true);
+  if (is_catalog_confirmed_) return OkStatus();
   return MakeError(errors::kRetryable,
                    "Neither a master nor a majority of the voters confirms this aggregator's "
                    "schema; try restarting transaction");
@@ -143,6 +148,7 @@ StatusOr<sql::Statement> GeneratedTableReader::RewriteShow(const sql::ShowStatem
       show.kind != kVariables && show.kind != kStatus && show.kind != kProcessList;
   StatusOr<sql::Statement> query =
       OpenSchema(needs_catalog).RewriteShow(show, session_->GetDatabase());
+  is_catalog_confirmed_ |= show.kind == kTables && session_->identity().is_dump_program;
   // Any leaf can confirm the definition of one table.
   if (!is_catalog_confirmed_ &&
       (show.kind == kColumns || show.kind == kIndexes || show.kind == kCreateTable)) {

@@ -20,11 +20,14 @@ class GeneratedTableReader final : public execution::VirtualTableReader,
   StatusOr<sql::Statement> RewriteShow(const sql::ShowStatement& show);
   Status Scan(const catalog::Table& table, absl::FunctionRef<Status(RowView)> consume) override;
 
+  // Fails with errors::kRetryable if the catalog may be outdated.
+  Status ConfirmCatalog();
+
  private:
   // The first call fixes the catalog version. With `needs_newest_catalog`, that version includes
   // the changes that were just made through other aggregators.
   introspection::InformationSchema& OpenSchema(bool needs_newest_catalog);
-  Status CheckCatalog() const;
+  Status CheckCatalog();
 
   StatusOr<std::vector<Row>> ListRows(introspection::SessionTable table) override;
   bool IsVisible(std::string_view database, std::string_view table) const override;

@@ -17,6 +17,7 @@ namespace twinleaf::aggregator {
 namespace {
 
 constexpr ErrorCode kTooManyRows{1172, "42000"};
+constexpr ErrorCode kUnrestrictedWrite{1175, "HY000"};
 constexpr ErrorCode kNoData{1329, "02000"};
 constexpr uint64_t kMaxExecutionTimeMs = UINT32_MAX;
 
@@ -215,6 +216,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->is_cacheable = planned.is_cacheable;
   plan->has_locking_read = planned.has_locking_read;
   plan->has_exclusive_read = planned.has_exclusive_read;
+  plan->is_unrestricted_write = planned.is_unrestricted_write;
   // A result column is kept as its definition and as its packet.
   plan->node_count = planned.work + planned.statement.slot_types.size() + 2 * plan->columns.size();
   if (const auto* insert = std::get_if<plan::Insert>(&planned.statement.body)) {
@@ -289,6 +291,11 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   Session& session = request.session;
   if (!plan.table_uses.empty()) {
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, session));
+    if (plan.is_unrestricted_write && session.settings().refuses_unrestricted_writes) {
+      return MakeError(kUnrestrictedWrite,
+                       "You are using safe update mode and you tried to update a table without a "
+                       "WHERE that uses a KEY column");
+    }
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
     TL_RETURN_IF_ERROR(
         session.transaction().PrepareStatement(!plan.is_query || plan.has_exclusive_read));

@@ -5,6 +5,7 @@
 
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/variable_hints.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -129,8 +130,11 @@ Status ExecuteStatement(const sql::SetStatement& statement, const Request& reque
                                                 : assignment.value);
   }
   std::vector<DataType> types;
-  TL_ASSIGN_OR_RETURN(const Row values,
-                      EvaluateExpressions(std::move(expressions), request, &types));
+  Row values;
+  TL_RETURN_IF_ERROR(RunWithVariableHints(request, [&]() -> Status {
+    TL_ASSIGN_OR_RETURN(values, EvaluateExpressions(std::move(expressions), request, &types));
+    return OkStatus();
+  }));
   VariableUpdate update(&request.session);
   for (size_t i = 0; i < values.size(); ++i) {
     const sql::VariableAssignment& assignment = statement.assignments[i];

@@ -88,8 +88,7 @@ Status ExecuteStatement(const sql::ShowStatement& statement, const Request& requ
   GeneratedTableReader tables(&session);
   const StatusOr<PlanPointer> planned =
       PlanShow(statement, request.parameters.size(), request.parameters, tables, session);
-  // mysqldump takes any error of SHOW TABLES for an empty database, unless its next statement
-  // fails.
+  // A proxy can hide Identity::is_dump_program. Then the dump's next statement must fail.
   if (statement.kind == Kind::kTables && HasErrorCode(planned.status(), errors::kRetryable)) {
     request.result.channel().CloseWithError(planned.status());
   }

@@ -4,6 +4,7 @@
 #include <absl/strings/ascii.h>
 #include <re2/re2.h>
 
+#include <map>
 #include <set>
 #include <string>
 #include <utility>
@@ -15,21 +16,34 @@
 namespace twinleaf::aggregator {
 namespace {
 
-// Returns the text of the hint comments that follow the keywords of all query blocks.
+// Returns the text of the hint comments that follow the keywords of all query blocks, in the order
+// in which the blocks end.
 std::string CollectHints(std::string_view text, sql::Dialect dialect) {
   if (text.find("/*+") == std::string_view::npos) return {};
   static const RE2 pattern(R"((?is)^(?:SELECT|INSERT|REPLACE|UPDATE|DELETE)\s*/\*\+(.*?)\*/)",
                            RE2::Latin1);
   const char* const last_hint = text.data() + text.rfind("/*+");
   std::string hints;
+  // The hints of the open blocks, by their depth of parentheses. A write encloses its query.
+  std::map<int, std::string> open_hints;
+  const auto end_blocks = [&](int min_depth) {
+    while (!open_hints.empty() && open_hints.rbegin()->first >= min_depth) {
+      hints += open_hints.extract(open_hints.rbegin()->first).mapped() + ' ';
+    }
+  };
+  int depth = 0;
   sql::Lexer lexer(text, dialect);
   for (sql::Token token = lexer.ReadToken(); token.text.data() < last_hint;) {
     const char* const start = std::exchange(token, lexer.ReadToken()).text.data();
+    if (*start == '(') ++depth;
+    if (*start == ')') end_blocks(depth--);
     std::string comment;
     if (RE2::PartialMatch(re2::StringPiece(start, token.text.data() - start), pattern, &comment)) {
-      hints += comment + ' ';
+      end_blocks(depth);
+      open_hints[absl::ascii_toupper(*start) == 'S' ? depth : -1] = std::move(comment);
     }
   }
+  end_blocks(-1);
   return hints;
 }
 
@@ -70,8 +84,12 @@ Status ApplyHints(re2::StringPiece comment, Session& session) {
     absl::AsciiStrToLower(&name);
     if (unassigned_names.erase(name) == 0) continue;
     const Status status = session.variables().Set(name, ParseHintValue(value));
-    if (HasErrorCode(status, errors::kUnsupported)) return status;
-    if (!status.ok()) session.evaluation().warnings.Add(status);
+    if (HasErrorCode(status, errors::kUnsupported)) {
+      if (name != "sql_safe_updates") return status;
+      session.variables().RefuseUnrestrictedWrites();
+    } else if (!status.ok()) {
+      session.evaluation().warnings.Add(status);
+    }
   }
   return OkStatus();
 }

@@ -7,6 +7,7 @@
 
 #include "aggregator/result_writer.h"
 #include "aggregator/session.h"
+#include "aggregator/statements/handlers.h"
 
 namespace twinleaf::aggregator {
 
@@ -14,6 +15,13 @@ namespace twinleaf::aggregator {
 // Does not wait before that call. As in MySQL, an invalid hint is a warning.
 Status RunWithVariableHints(std::string_view text, sql::Dialect dialect, Session& session,
                             ResultWriter& result, absl::FunctionRef<Status()> execute);
+
+// The same for the session's current statement.
+inline Status RunWithVariableHints(const Request& request, absl::FunctionRef<Status()> execute) {
+  Session& session = request.session;
+  return RunWithVariableHints(session.statement_text(), session.settings().dialect, session,
+                              request.result, execute);
+}
 
 }  // namespace twinleaf::aggregator
 

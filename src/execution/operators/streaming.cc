@@ -93,16 +93,21 @@ class LimitOperator : public Operator {
 
   Status Run(Frame& frame, RowConsumer consume) const override {
     TL_ASSIGN_OR_RETURN(const uint64_t end, EvaluateLimitEnd(limit_, frame));
-    if (end == 0) return OkStatus();
+    if (end == 0 && !limit_.reads_all_rows) return OkStatus();
     uint64_t offset = 0;
     if (!is_partial_) {
       TL_ASSIGN_OR_RETURN(offset, EvaluateRowCount(limit_.offset, frame));
     }
     uint64_t row_count = 0;
     Status status = input_->Run(frame, [&]() -> Status {
-      if (row_count >= offset) TL_RETURN_IF_ERROR(consume());
-      return ++row_count == end ? StopRows() : OkStatus();
+      if (row_count >= offset && row_count < end) TL_RETURN_IF_ERROR(consume());
+      return ++row_count == end && !limit_.reads_all_rows ? StopRows() : OkStatus();
     });
+    if (limit_.reads_all_rows) {
+      frame.evaluation().skipped_row_count =
+          std::min(row_count, offset) + (row_count - std::min(row_count, end));
+      return status;
+    }
     if (limit_.counts_skipped_rows && !is_partial_)
       frame.evaluation().skipped_row_count = std::min(row_count, offset);
     return row_count == end ? OkStatus() : std::move(status);

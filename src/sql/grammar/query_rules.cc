@@ -372,8 +372,10 @@ ExpressionPointer ReadLimitValue(TokenStream& tokens) {
 
 // Optimizer hints are in a comment directly after SELECT.
 uint64_t FindMaxExecutionTime(const TokenStream& tokens) {
-  if (!tokens.Is("SELECT")) return 0;
-  const std::string_view gap(tokens.Peek().text.data(), tokens.Peek(1).text.data());
+  size_t index = 0;
+  while (tokens.Is("(", index)) ++index;
+  if (!tokens.Is("SELECT", index)) return 0;
+  const std::string_view gap(tokens.Peek(index).text.data(), tokens.Peek(index + 1).text.data());
   if (gap.find("/*+") == std::string_view::npos) return 0;
   static const RE2 pattern(R"((?i)MAX_EXECUTION_TIME\s*\(\s*(\d+)\s*\))");
   uint64_t milliseconds = 0;

@@ -49,7 +49,7 @@ ExpressionPointer ReadCharacterSetName(TokenStream& tokens) {
 }
 
 // Starts after NAMES or CHARACTER SET.
-void ReadSetNames(TokenStream& tokens, SetStatement& statement) {
+void ReadSetNames(TokenStream& tokens, bool uses_database_collation, SetStatement& statement) {
   const ExpressionPointer character_set = ReadCharacterSetName(tokens);
   for (const char* name :
        {"character_set_client", "character_set_results", "character_set_connection"}) {
@@ -58,6 +58,11 @@ void ReadSetNames(TokenStream& tokens, SetStatement& statement) {
   if (tokens.Accept("COLLATE")) {
     statement.assignments.push_back(
         {.name = "collation_connection", .value = ReadCharacterSetName(tokens)});
+  } else if (uses_database_collation) {
+    statement.assignments.push_back(
+        {.name = "collation_connection",
+         .value = std::make_shared<Expression>(
+             Expression{.kind = Expression::Kind::kSystemVariable, .name = "collation_database"})});
   }
 }
 
@@ -66,8 +71,9 @@ SetStatement ReadSet(TokenStream& tokens) {
   SetStatement statement;
   VariableScope scope = VariableScope::kSession;  // A scope keyword applies until the next one.
   do {
-    if (tokens.Accept("NAMES") || AcceptCharacterSetKeyword(tokens)) {
-      ReadSetNames(tokens, statement);
+    if (const bool is_names = tokens.Accept("NAMES");
+        is_names || AcceptCharacterSetKeyword(tokens)) {
+      ReadSetNames(tokens, /*uses_database_collation=*/!is_names, statement);
       continue;
     }
     VariableAssignment assignment{.is_user_variable = tokens.Accept("@")};

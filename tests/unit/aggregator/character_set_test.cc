@@ -32,6 +32,14 @@ TEST_F(CharacterSetTest, ResultsHaveTheEncodingThatTheClientSends) {
   EXPECT_EQ(Query("SELECT * FROM names"), "\"é\",\xe9");
 }
 
+TEST_F(CharacterSetTest, SetCharacterSetTakesTheCollationOfTheDatabase) {
+  Query("CREATE DATABASE archive COLLATE utf8mb4_bin");
+  Query("USE archive");
+  ASSERT_EQ(Query("SET CHARACTER SET utf8mb3"), "OK");
+  EXPECT_EQ(Query("SELECT @@character_set_client, @@collation_connection, 'a' = 'A'"),
+            "utf8mb3,utf8mb4_bin,0");
+}
+
 TEST_F(CharacterSetTest, ResetRestoresTheGlobalCharacterSet) {
   ASSERT_EQ(Query("SET GLOBAL character_set_client = latin1"), "OK");
   client_->SendCommand("\x1f");

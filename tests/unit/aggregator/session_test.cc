@@ -194,8 +194,17 @@ TEST_F(SessionTest, AllBatchesOfALoadHaveOneStatementTime) {
   EXPECT_EQ(Query("SELECT COUNT(DISTINCT loaded_at) FROM files"), "1");
 }
 
-TEST_F(SessionTest, AQueryThatIsEvaluatedTwiceAcquiresNoUserLock) {
-  EXPECT_THAT(Query("SELECT SQL_CALC_FOUND_ROWS GET_LOCK('a', 0) LIMIT 1"), IsError(1235));
+TEST_F(SessionTest, CountingFoundRowsRepeatsNoSideEffect) {
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c')"), "OK 3");
+  const std::string select = "SELECT SQL_CALC_FOUND_ROWS id";
+  EXPECT_EQ(Query(select + ", GET_LOCK(name, 0) FROM items ORDER BY id LIMIT 1, 1"), "2,1");
+  EXPECT_EQ(Query("SELECT FOUND_ROWS(), RELEASE_ALL_LOCKS()"), "3,1");
+  EXPECT_EQ(Query(select + " FROM items WHERE GET_LOCK(name, 0) ORDER BY id LIMIT 2"), "1;2");
+  EXPECT_EQ(Query("SELECT FOUND_ROWS(), RELEASE_ALL_LOCKS()"), "3,3");
+  EXPECT_EQ(Query(select + ", GET_LOCK(name, 0) FROM items LIMIT 0"), "");
+  EXPECT_EQ(Query("SELECT FOUND_ROWS(), RELEASE_ALL_LOCKS(), @n := 0"), "3,0,0");
+  EXPECT_EQ(Query(select + ", @n := @n + 1 FROM items ORDER BY id"), "1,1;2,2;3,3");
+  EXPECT_EQ(Query("SELECT FOUND_ROWS(), @n"), "3,3");
 }
 
 }  // namespace

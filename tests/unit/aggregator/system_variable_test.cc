@@ -39,6 +39,49 @@ TEST_F(SystemVariableTest, HintAppliesFromAnyQueryBlock) {
   EXPECT_EQ(Query("SELECT h FROM hours"), "5;5");
 }
 
+TEST_F(SystemVariableTest, HintOfAnInnerOrEarlierQueryBlockHasPrecedence) {
+  const std::string first = "SELECT /*+ SET_VAR(time_zone = '+01:00') */ ";
+  const std::string second = "SELECT /*+ SET_VAR(time_zone = '+02:00') */ ";
+  const std::string hour = "HOUR(FROM_UNIXTIME(0))";
+  EXPECT_EQ(Query(first + "(" + second + hour + ")"), "2");
+  EXPECT_EQ(Query(first + hour + " UNION " + second + hour), "1");
+  ASSERT_EQ(Query("INSERT /*+ SET_VAR(time_zone = '+03:00') */ items (id) " + first + hour),
+            "OK 1");
+  EXPECT_EQ(Query("SELECT id FROM items"), "1");
+}
+
+TEST_F(SystemVariableTest, HintAppliesToTheValuesOfSetAndDo) {
+  const std::string hour = "(SELECT /*+ SET_VAR(time_zone = '+05:00') */ HOUR(FROM_UNIXTIME(0)))";
+  ASSERT_EQ(Query("SET @first = " + hour + ", time_zone = '+01:00'"), "OK");
+  ASSERT_EQ(Query("DO @second := " + hour), "OK");
+  EXPECT_EQ(Query("SELECT @first, @second, @@time_zone"), "5,5,+01:00");
+}
+
+TEST_F(SystemVariableTest, HintInAViewDefinitionIsIgnored) {
+  EXPECT_EQ(Query("CREATE VIEW v AS SELECT /*+ SET_VAR(div_precision_increment = 8) */ 1 / 3"),
+            "OK");
+  EXPECT_EQ(Query("SELECT * FROM v"), "0.3333");
+}
+
+TEST_F(SystemVariableTest, SafeUpdatesHintRequiresAKeyOrALimit) {
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a'), (2, 'b'), (3, 'c')"), "OK 3");
+  const std::string deletion = "DELETE /*+ SET_VAR(sql_safe_updates = ON) */ FROM items ";
+  EXPECT_THAT(Query(deletion + "WHERE name = 'a'"), IsError(1175));
+  EXPECT_EQ(Query(deletion + "WHERE id = 1"), "OK 1");
+  EXPECT_EQ(Query(deletion + "WHERE name = 'b' LIMIT 5"), "OK 1");
+  EXPECT_EQ(Query("DELETE FROM items WHERE name = 'c'"), "OK 1");
+}
+
+TEST_F(SystemVariableTest, TimeoutHintAppliesToAParenthesizedQuery) {
+  EXPECT_THAT(Query("(SELECT /*+ MAX_EXECUTION_TIME(100) */ SLEEP(1))"), IsError(3024));
+}
+
+TEST_F(SystemVariableTest, NullDisablesTheTrackingOfVariables) {
+  ASSERT_EQ(Query("SET session_track_system_variables = NULL"), "OK");
+  ASSERT_EQ(Query("SET time_zone = '+01:00'"), "OK");
+  EXPECT_EQ(Query("SELECT @@session_track_system_variables"), "NULL");
+}
+
 TEST_F(SystemVariableTest, MaxExecutionTimeEndsOnlySelect) {
   Query("SET max_execution_time = 100");
   EXPECT_EQ(Query("SET @result = SLEEP(1)"), "OK");
