@@ -13,8 +13,8 @@ The error alone made it worse: mysqldump takes a failed `SHOW TABLES` for an emp
 the connection, so that the next statement of the dump fails. An answer from all partitions, with no newer map, also
 confirms the schema, so that a dump works after the loss of most voters.
 
-**Open.** With `--skip-lock-tables` the dump has no next statement, so through a cut-off aggregator it is empty and exits
-with 0. Before the fix, that happened only if the aggregator knew no table of the database.
-`test_dump_through_a_cut_off_aggregator_fails` is expected to fail.
+With `--skip-lock-tables` the dump has no next statement, and no answer to `SHOW TABLES` makes it fail. So for a client
+whose `program_name` is `mysqldump`, the preceding `COM_INIT_DB` confirms the catalog. Doing that for all clients would
+refuse logins with a database while most voters and one pair are down.
 
-**Test.** `SessionTest.CutOffAggregatorDoesNotListAnOldSchema`.
+**Test.** `SessionTest.CutOffAggregatorDoesNotListAnOldSchema`, `test_dump_through_a_cut_off_aggregator_fails`.

@@ -167,3 +167,10 @@ def test_calculated_found_rows_come_from_the_snapshot_of_the_rows(cluster, datab
         counts.append((len(rows), query(connection, "SELECT FOUND_ROWS()")[0][0]))
     assert len(set(counts)) > 1
     assert all(row_count == found_count for row_count, found_count in counts)
+
+
+def test_only_a_plain_column_has_the_length_of_a_boolean(connection):
+    query(connection, "CREATE TABLE levels (level TINYINT(1))")
+    with connection.cursor() as cursor:
+        cursor.execute("SELECT level, COALESCE(level), MAX(level) OVER () FROM levels")
+        assert [column[3] for column in cursor.description] == [1, 4, 4]
