@@ -111,7 +111,10 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
                         });
   for (const IndexCodec& codec : codecs_) {
     if (!codec.is_primary()) {
-      if (AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
+      // A shadow's entry lacks this primary key, by which the row can move behind the backfill.
+      const bool may_lack_entry =
+          is_relocated && codec.index().shadow && codec.index().state == SchemaState::kWriteOnly;
+      if (!may_lack_entry && AreColumnsEqual(codec.stored_columns(), old_row, new_row)) continue;
     } else if (!is_relocated) {
       TL_RETURN_IF_ERROR(ApplyToEntry(Kind::kPut, codec, new_row, entries));
       continue;

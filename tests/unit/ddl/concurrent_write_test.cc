@@ -170,5 +170,29 @@ TEST(UnfinishedChangeTest, ARowThatMovesBehindTheJobGetsItsNewColumns) {
   }
 }
 
+TEST(UnfinishedChangeTest, ARowThatMovesBehindAKeyChangeGetsItsIndexEntries) {
+  SteppedDatabase database(4);
+  ASSERT_EQ(database
+                .Run("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL, a INT, b INT UNIQUE, "
+                     "KEY (a))")
+                .status(),
+            OkStatus());
+  for (int id = 0; id < 40; ++id) {
+    ASSERT_EQ(database.Run(fmt::format("INSERT INTO t VALUES ({0}, {0}, {0}, {0})", id)).status(),
+              OkStatus());
+  }
+  ASSERT_EQ(database.StartJob("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)"),
+            OkStatus());
+  for (; database.FindRunningJob() != nullptr; database.AdvanceJob()) {
+    ASSERT_EQ(database.Run("UPDATE t SET id = id + 100").status(), OkStatus());
+  }
+  ASSERT_EQ(database.GetJobOutcome(), OkStatus());
+  EXPECT_THAT(*database.Run("SELECT COUNT(*) FROM t FORCE INDEX (a) WHERE a >= 0"),
+              testing::ElementsAre("40"));
+  ASSERT_EQ(database.Run("INSERT IGNORE INTO t SELECT 0, code + 100, a, b FROM t").status(),
+            OkStatus());
+  EXPECT_THAT(*database.Run("SELECT COUNT(*) FROM t"), testing::ElementsAre("40"));
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl
