@@ -1,1 +1,1 @@
-twinleaf_add_library(consensus twinleaf_rpc)
+twinleaf_add_library(consensus twinleaf_rpc zstd)

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "consensus/payload_codec.h"
 #include "consensus/protocol.h"
 
 namespace twinleaf::consensus {
@@ -22,11 +23,7 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
   reply.set_phase(request.phase());
   reply.set_is_verified(is_verified_);
   reply.set_promised_term(state_.promised_term());
-  Value& value = *reply.mutable_accepted();
-  value.set_index(accepted().index());
-  value.set_term(accepted().term());
-  *value.mutable_voter_ids() = accepted().voter_ids();
-  *value.mutable_previous_voter_ids() = accepted().previous_voter_ids();
+  *reply.mutable_accepted() = CopyWithoutPayload(accepted());
 
   if (request.phase() == VoteRequest::PRE_VOTE) {
     reply.set_is_granted(request.is_handover() || !IsFollowingOtherLeader(candidate_id));
@@ -36,7 +33,9 @@ void Acceptor::HandleVoteRequest(NodeId candidate_id, const VoteRequest& request
     state_.set_promised_term(request.term());
     RecordLeaderContact(candidate_id);
     reply.set_is_granted(true);
-    value.set_payload(accepted().payload());
+    const std::string_view payload = accepted().payload();
+    *reply.mutable_payload() =
+        EncodePayload(payload, HashPayload(payload) == request.payload_hash() ? payload : "");
     writer_.Write([this, candidate_id, message = std::move(message)] {
       SendMessage(*transport_, candidate_id, message);
     });
@@ -56,9 +55,14 @@ void Acceptor::HandleReplicateRequest(NodeId leader_id, ReplicateRequest request
     return;
   }
   RecordLeaderContact(leader_id);
+  std::optional<std::string> payload;
   if (request.has_value() && (term != accepted().term() || request.index() > accepted().index())) {
+    payload = DecodePayload(request.payload(), accepted().payload());
+  }
+  if (payload) {
     state_.set_promised_term(term);
     *state_.mutable_accepted() = std::move(*request.mutable_value());
+    state_.mutable_accepted()->set_payload(*std::move(payload));
     writer_.Write([this, leader_id, term, round, index = accepted().index()] {
       durable_term_ = term;
       durable_index_ = index;

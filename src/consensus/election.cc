@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "consensus/payload_codec.h"
 
 namespace twinleaf::consensus {
 namespace {
@@ -17,11 +18,12 @@ constexpr uint64_t kForcedIndexGap = 1'000'000;
 }  // namespace
 
 Election::Election(const io::Environment& environment, rpc::Transport* transport, ElectionMode mode,
-                   Value committed, Callback callback)
+                   Value committed, std::string known_payload, Callback callback)
     : environment_(environment),
       transport_(transport),
       mode_(mode),
       committed_(std::move(committed)),
+      known_payload_(std::move(known_payload)),
       callback_(std::move(callback)),
       id_((*environment.random)()),
       highest_promised_term_(committed_.term()),
@@ -43,6 +45,11 @@ void Election::HandleVoteReply(NodeId voter_id, BootId boot_id, VoteReply reply)
     const auto promise = promise_boot_ids_.find(voter_id);
     if (promise == promise_boot_ids_.end() || promise->second != boot_id) return;
   } else if (IsNewer(reply.accepted(), newest_)) {
+    if (phase_ == VoteRequest::PROMISE) {
+      std::optional<std::string> payload = DecodePayload(reply.payload(), known_payload_);
+      if (!payload) return;
+      reply.mutable_accepted()->set_payload(*std::move(payload));
+    }
     newest_ = std::move(*reply.mutable_accepted());
     AskVoters(newest_);
   }
@@ -77,6 +84,7 @@ void Election::AskVoters(const Value& value) {
   request.set_election_id(id_);
   request.set_phase(phase_);
   request.set_term(term_);
+  if (phase_ == VoteRequest::PROMISE) request.set_payload_hash(HashPayload(known_payload_));
   request.set_is_handover(mode_ != ElectionMode::kAutomatic);
   for (const NodeId voter_id : known_voter_ids_) {
     // A voter that has not promised would refuse the confirmation and end the election.

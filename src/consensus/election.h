@@ -38,9 +38,10 @@ class Election {
   using Callback = absl::AnyInvocable<void(StatusOr<Value>)>;
 
   // `committed` is the newest value that the node knows to be committed. Its voters are asked
-  // first, and no older value is adopted. Only kForced reads its payload.
+  // first, and no older value is adopted. Only kForced reads its payload. Voters need not send
+  // `known_payload`.
   Election(const io::Environment& environment, rpc::Transport* transport, ElectionMode mode,
-           Value committed, Callback callback);
+           Value committed, std::string known_payload, Callback callback);
 
   void HandleVoteReply(NodeId voter_id, BootId boot_id, VoteReply reply);
 
@@ -55,6 +56,7 @@ class Election {
   rpc::Transport* transport_;
   ElectionMode mode_;
   Value committed_;
+  std::string known_payload_;
   Callback callback_;
   uint64_t id_;
   uint64_t term_ = 0;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "consensus/payload_codec.h"
 
 namespace twinleaf::consensus {
 namespace {
@@ -17,6 +18,8 @@ Leader::Leader(const io::Environment& environment, rpc::Transport* transport, Va
     : environment_(environment),
       transport_(transport),
       value_(std::move(adopted)),
+      adopted_index_(value_.index()),
+      payload_delta_(EncodePayload(value_.payload(), value_.payload())),
       committed_(std::move(committed)),
       deposed_(std::move(deposed)),
       confirmed_time_(environment.clock->GetMonotonicTime()),
@@ -29,6 +32,8 @@ void Leader::Propose(std::string payload, const std::set<NodeId>& voter_ids, Tas
   TL_CHECK(!committed_, "index {} is not committed yet", value_.index());
   committed_ = std::move(committed);
   value_.set_index(value_.index() + 1);
+  payload_delta_ = EncodePayload(payload, value_.payload());
+  whole_payload_.reset();
   value_.set_payload(std::move(payload));
   value_.clear_previous_voter_ids();
   if (!std::ranges::equal(voter_ids, value_.voter_ids())) {
@@ -72,7 +77,8 @@ void Leader::HandleReplicateReply(NodeId node_id, BootId boot_id, const Replicat
     follower = {.boot_id = boot_id,
                 .first_round = round_ + 1,
                 .first_index = value_.index(),
-                .value_round = follower.value_round};
+                .value_round = follower.value_round,
+                .sent_index = follower.sent_index};
   }
   follower.answered_round = std::max(follower.answered_round, reply.round());
   follower.accepted_index = reply.accepted_index();
@@ -117,7 +123,8 @@ void Leader::SendRequest(NodeId node_id, Follower& follower) {
   request.set_index(value_.index());
   if (follower.accepted_index != value_.index() &&
       follower.answered_round >= follower.value_round) {
-    *request.mutable_value() = value_;
+    *request.mutable_value() = CopyWithoutPayload(value_);
+    *request.mutable_payload() = ChoosePayload(follower);
     follower.value_round = round_;
   }
   if (follower.boot_id != 0 && confirmed_round_ >= follower.first_round &&
@@ -125,6 +132,17 @@ void Leader::SendRequest(NodeId node_id, Follower& follower) {
     request.set_verified_boot_id(follower.boot_id);
   }
   SendMessage(*transport_, node_id, message);
+}
+
+// A follower ignores a delta whose base it lacks, so each value is sent as one at most once.
+const EncodedPayload& Leader::ChoosePayload(Follower& follower) {
+  const uint64_t index = value_.index();
+  if (std::exchange(follower.sent_index, index) != index &&
+      (index == adopted_index_ || follower.accepted_index + 1 == index)) {
+    return payload_delta_;
+  }
+  if (!whole_payload_) whole_payload_ = EncodePayload(value_.payload(), {});
+  return *whole_payload_;
 }
 
 bool Leader::HasQuorum(absl::FunctionRef<bool(const Follower&)> agrees) const {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -60,6 +61,7 @@ class Leader {
     uint64_t answered_round = 0;
     // The round that last carried a value. No other is sent before its answer.
     uint64_t value_round = 0;
+    uint64_t sent_index = 0;  // Of that value.
     uint64_t accepted_index = 0;
     uint64_t durable_index = 0;
     bool is_verified = false;
@@ -74,6 +76,7 @@ class Leader {
   void HandleTick();
   void StartRound();
   void SendRequest(NodeId node_id, Follower& follower);
+  const EncodedPayload& ChoosePayload(Follower& follower);
   bool HasQuorum(absl::FunctionRef<bool(const Follower&)> agrees) const;
   void CompleteRoundsAndProposal();
   void StepDown();
@@ -81,6 +84,10 @@ class Leader {
   io::Environment environment_;
   rpc::Transport* transport_;
   Value value_;
+  const uint64_t adopted_index_;
+  // The payload of `value_`, encoded against the previous one, and on demand without a base.
+  EncodedPayload payload_delta_;
+  std::optional<EncodedPayload> whole_payload_;
   Task committed_;
   Task deposed_;
   bool is_deposed_ = false;

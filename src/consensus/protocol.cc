@@ -27,6 +27,15 @@ struct VoteCount {
 
 }  // namespace
 
+Value CopyWithoutPayload(const Value& value) {
+  Value copy;
+  copy.set_index(value.index());
+  copy.set_term(value.term());
+  *copy.mutable_voter_ids() = value.voter_ids();
+  *copy.mutable_previous_voter_ids() = value.previous_voter_ids();
+  return copy;
+}
+
 bool IsNewer(const Value& left, const Value& right) {
   return std::pair(left.index(), left.term()) > std::pair(right.index(), right.term());
 }

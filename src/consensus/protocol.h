@@ -16,7 +16,7 @@
 namespace twinleaf::consensus {
 
 inline constexpr Duration kRoundPeriod = std::chrono::milliseconds(100);
-// A voter that has not heard from its leader for this long grants pre-votes.
+// A voter that has not heard from its leader for this long normally grants pre-votes.
 inline constexpr Duration kLeaderTimeout = std::chrono::milliseconds(700);
 
 // Returns the part of `term` that counts elections.
@@ -28,6 +28,8 @@ inline uint64_t GetFirstTerm(uint64_t term_number) { return term_number << 32; }
 inline uint64_t CreateNextTerm(uint64_t term, std::mt19937_64& random) {
   return GetFirstTerm(GetTermNumber(term) + 1) | (random() >> 32);
 }
+
+Value CopyWithoutPayload(const Value& value);
 
 bool IsNewer(const Value& left, const Value& right);
 

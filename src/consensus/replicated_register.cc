@@ -46,7 +46,7 @@ void ReplicatedRegister::StartElection(ElectionMode mode, Value committed,
   StepDown();
   election_callback_ = std::move(callback);
   election_ = std::make_unique<Election>(
-      environment_, transport_, mode, std::move(committed),
+      environment_, transport_, mode, std::move(committed), acceptor_.accepted().payload(),
       [this](StatusOr<Value> adopted) { HandleElectionResult(std::move(adopted)); });
 }
 

@@ -30,6 +30,9 @@ class File {
   virtual Status Sync() = 0;
   virtual StatusOr<uint64_t> GetSize() = 0;
 
+  // Blocks. Reads the first block with direct I/O, and returns the duration.
+  virtual StatusOr<Duration> MeasureReadLatency() = 0;
+
   // Writes `data` without blocking, and runs `callback` on `loop`, the caller's loop, once it is
   // durable. `offset` and the size of `data` are multiples of kBlockSize. `data` is copied. The
   // file must outlive the write. Fastest over blocks that were written and synced before.

@@ -7,6 +7,8 @@
 #include <chrono>
 #include <vector>
 
+#include "master/messages.h"
+
 namespace twinleaf::master {
 namespace {
 
@@ -23,7 +25,7 @@ constexpr uint64_t kOutlierFactor = 4;
 constexpr uint64_t kMinLeafDelayMicroseconds = 25'000;
 // The master's own work delays its control thread.
 constexpr uint64_t kMinAggregatorDelayMicroseconds = 100'000;
-constexpr uint64_t kMinSyncMicroseconds = 4000;
+constexpr uint64_t kMinDiskLatencyMicroseconds = 4000;
 // A node that uses this much, and at least as much as its baseline, is overloaded and not degraded.
 constexpr uint64_t kMinOverloadCpuPercent = 25;
 constexpr uint64_t kMinOverloadDiskBytesPerSecond = 8'000'000;
@@ -34,6 +36,8 @@ constexpr uint64_t kMinOversubscribedDelayMicroseconds = 500;
 constexpr Duration kStarvationTimeout = milliseconds(500);
 constexpr Duration kSlowLogTimeout = milliseconds(500);
 constexpr Duration kSlowDiskTimeout = seconds(2);
+constexpr Duration kSlowReadTimeout = milliseconds(2500);
+constexpr Duration kSlowLinkTimeout = milliseconds(2500);
 constexpr Duration kStorageFaultTimeout = seconds(3);
 // Both leaves of a pair apply the same writes, so too many writes stall both, but not in step.
 constexpr Duration kPartnerStorageFaultLifetime = seconds(10);
@@ -56,6 +60,10 @@ bool IsDelayedByOversubscription(const NodeHealth& health, const NodeHealth& bas
          2 * health.runnable_delay_microseconds() > health.scheduling_delay_microseconds();
 }
 
+bool IsCpuOverloaded(const NodeHealth& health, const NodeHealth& baseline) {
+  return health.cpu_percent() >= std::max(kMinOverloadCpuPercent, baseline.cpu_percent());
+}
+
 bool IsStarved(const Node& node, const NodeHealth& health, const NodeHealth& baseline) {
   if (IsDelayedByOversubscription(health, baseline)) return false;
   // On an oversubscribed host, a node with more work, such as the master, waits that much longer.
@@ -67,16 +75,27 @@ bool IsStarved(const Node& node, const NodeHealth& health, const NodeHealth& bas
                    node.role() == Node::LEAF ? kMinLeafDelayMicroseconds
                                              : kMinAggregatorDelayMicroseconds,
                    expected_delay) &&
-         health.cpu_percent() < std::max(kMinOverloadCpuPercent, baseline.cpu_percent());
+         !IsCpuOverloaded(health, baseline);
 }
 
 // `latency` includes a few thread wake-ups, which are not the disk's fault.
-bool IsDiskSlow(uint64_t latency, const NodeHealth& health, const NodeHealth& baseline) {
-  return IsOutlier(latency, kMinSyncMicroseconds,
-                   std::max(baseline.log_sync_microseconds(), baseline.disk_probe_microseconds()) +
-                       health.scheduling_delay_microseconds()) &&
+bool IsDiskOutlier(uint64_t latency, uint64_t baseline_latency, const NodeHealth& health,
+                   const NodeHealth& baseline) {
+  return IsOutlier(latency, kMinDiskLatencyMicroseconds,
+                   baseline_latency + health.scheduling_delay_microseconds()) &&
          health.disk_bytes_per_second() <
              std::max(kMinOverloadDiskBytesPerSecond, baseline.disk_bytes_per_second());
+}
+
+bool IsDiskSlow(uint64_t latency, const NodeHealth& health, const NodeHealth& baseline) {
+  return IsDiskOutlier(
+      latency, std::max(baseline.log_sync_microseconds(), baseline.disk_probe_microseconds()),
+      health, baseline);
+}
+
+bool HasSlowReads(const NodeHealth& health, const NodeHealth& baseline) {
+  return IsDiskOutlier(health.disk_read_microseconds(), baseline.disk_read_microseconds(), health,
+                       baseline);
 }
 
 bool HasStorageFault(const NodeHealth& health) {
@@ -87,6 +106,14 @@ bool IsCatchingUp(const ClusterState& state, const Node& leaf) {
   return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
     const topology::Copy* copy = FindCopy(partition, leaf.id());
     return copy != nullptr && !copy->in_sync();
+  });
+}
+
+// Returns whether `leaf` may be the source or the target of a catch-up.
+bool IsTransferringCopy(const ClusterState& state, const Node& leaf) {
+  return std::ranges::any_of(state.partitions(), [&](const Partition& partition) {
+    return FindCopy(partition, leaf.id()) != nullptr &&
+           !std::ranges::all_of(partition.copies(), &topology::Copy::in_sync);
   });
 }
 
@@ -167,6 +194,8 @@ NodeHealth DegradationDetector::ComputeMedians(const ClusterState& state, Node::
   medians.set_scheduling_delay_microseconds(
       compute_median(&NodeHealth::scheduling_delay_microseconds));
   medians.set_log_sync_microseconds(compute_median(&NodeHealth::log_sync_microseconds));
+  medians.set_disk_read_microseconds(compute_median(&NodeHealth::disk_read_microseconds));
+  medians.set_link_delay_microseconds(compute_median(&NodeHealth::link_delay_microseconds));
   medians.set_cpu_percent(compute_median(&NodeHealth::cpu_percent));
   return medians;
 }
@@ -181,6 +210,10 @@ DegradationDetector::Baseline DegradationDetector::GetBaseline(const Node& node,
       std::max(health.scheduling_delay_microseconds(), medians.scheduling_delay_microseconds()));
   health.set_log_sync_microseconds(
       std::max(health.log_sync_microseconds(), medians.log_sync_microseconds()));
+  health.set_disk_read_microseconds(
+      std::max(health.disk_read_microseconds(), medians.disk_read_microseconds()));
+  health.set_link_delay_microseconds(
+      std::max(health.link_delay_microseconds(), medians.link_delay_microseconds()));
   return {health, &partner};
 }
 
@@ -188,11 +221,26 @@ bool DegradationDetector::HasRecentReport(const NodeRecord& record) const {
   return record.report_time > now_ - kReportLifetime;
 }
 
+// A delay that several nodes have is that of a shared link, such as one between two sites.
+bool DegradationDetector::HasSlowLink(const NodeHealth& health, const NodeHealth& baseline) const {
+  const uint64_t delay = health.link_delay_microseconds();
+  const auto has_similar_delay = [&](const auto& entry) {
+    return HasRecentReport(entry.second) &&
+           2 * entry.second.health.link_delay_microseconds() > delay;
+  };
+  return IsOutlier(delay, kMinLinkDelayMicroseconds,
+                   baseline.link_delay_microseconds() + health.scheduling_delay_microseconds()) &&
+         !IsCpuOverloaded(health, baseline) &&
+         std::ranges::count_if(records_, has_similar_delay) <= 1 + std::ssize(records_) / 50;
+}
+
 std::string DegradationDetector::DiagnoseNode(const ClusterState& state, const Node& node,
                                               const Baseline& baseline) {
   NodeRecord& record = records_[node.id()];
   std::string reason = DiagnoseStore(state, node, baseline);
   if (reason.empty()) reason = DiagnoseDisk(state, node, baseline);
+  if (reason.empty()) reason = DiagnoseReads(state, node, baseline);
+  if (reason.empty()) reason = DiagnoseLink(state, node, baseline);
   if (record.timers.starvation.Update(IsStarved(node, record.health, baseline.health), now_) >=
       kStarvationTimeout) {
     reason = fmt::format(
@@ -227,6 +275,35 @@ std::string DegradationDetector::DiagnoseDisk(const ClusterState& state, const N
                      baseline.health.disk_probe_microseconds() / 1e3);
 }
 
+std::string DegradationDetector::DiagnoseReads(const ClusterState& state, const Node& leaf,
+                                               const Baseline& baseline) {
+  NodeRecord& record = records_[leaf.id()];
+  const bool is_slow = baseline.partner != nullptr && !leaf.is_down() &&
+                       HasSlowReads(record.health, baseline.health) &&
+                       !IsTransferringCopy(state, leaf);
+  if (is_slow) record.needs_disk_probe = baseline.partner->needs_disk_probe = true;
+  if (record.timers.slow_reads.Update(is_slow, now_) < kSlowReadTimeout) return "";
+  return fmt::format("has a slow disk: a read takes {:.1f} ms, against {:.1f} ms elsewhere",
+                     record.health.disk_read_microseconds() / 1e3,
+                     baseline.health.disk_read_microseconds() / 1e3);
+}
+
+std::string DegradationDetector::DiagnoseLink(const ClusterState& state, const Node& leaf,
+                                              const Baseline& baseline) {
+  NodeRecord& record = records_[leaf.id()];
+  // A copy can saturate a healthy link. But a lossy link causes small catch-ups all the time.
+  const bool is_disk_busy =
+      std::max(record.health.disk_bytes_per_second(), baseline.health.disk_bytes_per_second()) >=
+      kMinOverloadDiskBytesPerSecond;
+  const bool is_slow = baseline.partner != nullptr && HasSlowLink(record.health, baseline.health) &&
+                       !(is_disk_busy && IsTransferringCopy(state, leaf));
+  if (record.timers.slow_link.Update(is_slow, now_) < kSlowLinkTimeout) return "";
+  return fmt::format(
+      "has a slow link: its round trips have grown by {:.1f} ms, against {:.1f} ms elsewhere",
+      record.health.link_delay_microseconds() / 1e3,
+      baseline.health.link_delay_microseconds() / 1e3);
+}
+
 // Only a primary refuses writes during a stall.
 std::string DegradationDetector::DiagnoseStore(const ClusterState& state, const Node& leaf,
                                                const Baseline& baseline) {
@@ -259,7 +336,8 @@ std::string DegradationDetector::CheckRecovery(const ClusterState& state, const 
       baseline.partner->needs_disk_probe = true;
     }
     is_healthy = health.disk_probe_microseconds() != 0 &&
-                 !IsDiskSlow(health.disk_probe_microseconds(), health, baseline.health);
+                 !IsDiskSlow(health.disk_probe_microseconds(), health, baseline.health) &&
+                 !HasSlowReads(health, baseline.health) && !HasSlowLink(health, baseline.health);
   }
   const Duration backoff =
       kInitialBackoff * (1 << std::clamp(record.degradation_count - 1, 0, kMaxBackoffExponent));

@@ -12,9 +12,9 @@
 
 namespace twinleaf::master {
 
-// Detects gray failures: nodes that send heartbeats, but whose CPU, disk or row store is far worse
-// than that of their peers, although they do no more work. Performs no I/O and reads no clock.
-// docs/control-plane.md lists the rules.
+// Detects gray failures: nodes that send heartbeats, but whose CPU, disk, link or row store is far
+// worse than that of their peers, although they do no more work. Performs no I/O and reads no
+// clock. docs/control-plane.md lists the rules.
 class DegradationDetector {
  public:
   void RecordHealth(NodeId node_id, BootId boot_id, const topology::NodeHealth& health,
@@ -44,6 +44,8 @@ class DegradationDetector {
     ConditionTimer starvation;
     ConditionTimer slow_log;
     ConditionTimer slow_disk;
+    ConditionTimer slow_reads;
+    ConditionTimer slow_link;
     ConditionTimer storage_fault;
     ConditionTimer recovery;
   };
@@ -70,11 +72,16 @@ class DegradationDetector {
                                       topology::Node::Role role);
   Baseline GetBaseline(const topology::Node& node, const topology::NodeHealth& medians);
   bool HasRecentReport(const NodeRecord& record) const;
+  bool HasSlowLink(const topology::NodeHealth& health, const topology::NodeHealth& baseline) const;
 
   // These return the reason for a change of the node's state, or "".
   std::string DiagnoseNode(const topology::ClusterState& state, const topology::Node& node,
                            const Baseline& baseline);
   std::string DiagnoseDisk(const topology::ClusterState& state, const topology::Node& leaf,
+                           const Baseline& baseline);
+  std::string DiagnoseReads(const topology::ClusterState& state, const topology::Node& leaf,
+                            const Baseline& baseline);
+  std::string DiagnoseLink(const topology::ClusterState& state, const topology::Node& leaf,
                            const Baseline& baseline);
   std::string DiagnoseStore(const topology::ClusterState& state, const topology::Node& leaf,
                             const Baseline& baseline);

@@ -54,6 +54,7 @@ void FailureDetector::RecordHeartbeat(const Node& node, BootId boot_id,
   record.has_sent_heartbeat = true;
   record.has_restarted |= boot_id != node.boot_id();
   record.has_link_failed = false;
+  record.has_link_delay = heartbeat.health().link_delay_microseconds() >= kMinLinkDelayMicroseconds;
   record.stall = milliseconds(heartbeat.stall_milliseconds());
   if (record.stall >= kStallSuspicionTimeout) record.recovery_time = now_ + kStallRecoveryTime;
   for (const ProbeResult& result : heartbeat.probe_results()) {
@@ -218,7 +219,8 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
   const int partner_aggregator_count = CountAggregatorsWithoutLink(state, partner->id());
   if (IsUnreachableFrom(leaf.id(), partner->id()) || IsUnreachableFrom(partner->id(), leaf.id())) {
     const auto rank = [&](const Node& node, int count) {
-      return std::tuple(CountSoleCopies(state, node.id()), -count, node.id());
+      return std::tuple(CountSoleCopies(state, node.id()), -count,
+                        !GetRecord(node.id()).has_link_delay, node.id());
     };
     const bool is_demoted =
         leaf.is_down() || rank(leaf, aggregator_count) < rank(*partner, partner_aggregator_count);

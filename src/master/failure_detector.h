@@ -59,6 +59,7 @@ class FailureDetector {
     // A heartbeat came from a boot that the map did not name at the time.
     bool has_restarted = false;
     bool has_link_failed = false;
+    bool has_link_delay = false;
     Duration stall{};
     // Until then the node counts as recently stalled.
     Duration recovery_time{};

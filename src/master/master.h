@@ -30,7 +30,7 @@ namespace twinleaf::master {
 // version. Used only on the control loop.
 class Master {
  public:
-  using CommitHandler = absl::AnyInvocable<void(topology::ClusterState)>;
+  using CommitHandler = absl::AnyInvocable<void(const topology::ClusterState&)>;
 
   // `leader` has committed `state` in its own term, and is destroyed together with the master.
   // `description` is this node's. `commit_handler` receives each new version.

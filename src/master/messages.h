@@ -14,6 +14,8 @@
 namespace twinleaf::master {
 
 inline constexpr Duration kHeartbeatPeriod = std::chrono::milliseconds(100);
+// A lower NodeHealth::link_delay_microseconds says nothing against a node's link.
+inline constexpr uint64_t kMinLinkDelayMicroseconds = 40'000;
 
 inline void SendMessage(rpc::Transport& transport, NodeId receiver_id,
                         const MasterMessage& message) {

@@ -17,7 +17,6 @@ constexpr Duration kMaxOffset = 5ms;
 }  // namespace
 
 void ClockMonitor::AddSample(WallTime master_time, WallTime arrival_time, Duration round_trip) {
-  if (round_trip < 0ms) return;  // It began in an earlier boot.
   if (samples_.size() == kSampleCount) samples_.pop_front();
   samples_.push_back({arrival_time - round_trip / 2 - master_time, round_trip / 2});
   const Sample& sample = GetBestSample();

@@ -61,7 +61,7 @@ Status CheckDescription(const Node& description) {
 class Agent final : public ControlAgent {
  public:
   Agent(const io::Environment& environment, const Options& options, const NodeIdentity& identity,
-        topology::ClusterState saved)
+        const topology::ClusterState& saved)
       : environment_(environment),
         description_(DescribeNode(options, identity, CreateRandomId(*environment.random))),
         messenger_({.node_id = identity.node_id(),
@@ -70,11 +70,11 @@ class Agent final : public ControlAgent {
                     .listen_address = options.listen_address,
                     .tls_context = options.tls_context}),
         transport_(messenger_.AddShard(kControlShard, environment)),
-        distributor_(environment, transport_, NodeFiles(options.data_directory), identity,
-                     std::move(saved), [this] { HandleMapChange(); }),
+        distributor_(environment, transport_, NodeFiles(options.data_directory), identity, saved,
+                     [this] { HandleMapChange(); }),
         prober_(transport_),
-        health_monitor_(environment, options.read_resource_usage),
         link_(environment, transport_, &distributor_, options.join_addresses),
+        health_monitor_(environment, options.read_resource_usage, &link_.link_monitor()),
         host_(environment, transport_, &distributor_, &link_, &description_),
         collector_(environment, transport_, &distributor_),
         version_poller_(environment, transport_, &distributor_),
@@ -86,7 +86,7 @@ class Agent final : public ControlAgent {
     TL_RETURN_IF_ERROR(CheckDescription(description_));
     TL_RETURN_IF_ERROR(host_.OpenRegister(files.register_path));
     if (description_.role() == Node::LEAF) {
-      TL_RETURN_IF_ERROR(health_monitor_.disk_probe().OpenFile(files.disk_probe_path));
+      TL_RETURN_IF_ERROR(health_monitor_.OpenProbeFile(files.disk_probe_path));
     }
     transport_->SetHandler(rpc::Service::kMaster,
                            [this](const rpc::Message& message) { HandleMasterMessage(message); });
@@ -201,7 +201,7 @@ class Agent final : public ControlAgent {
       host_.HandleHeartbeat(sender, message.heartbeat());
     } else if (message.has_heartbeat_reply()) {
       link_.HandleHeartbeatReply(sender.node_id, message.heartbeat_reply());
-      if (message.heartbeat_reply().needs_disk_probe()) health_monitor_.disk_probe().Start();
+      if (message.heartbeat_reply().needs_disk_probe()) health_monitor_.RequestDiskProbe();
       for (const NodeId node_id : message.heartbeat_reply().probe_node_ids()) {
         // A node without a known address would seem to refuse connections.
         if (distributor_.map()->FindNode(node_id) != nullptr) prober_.Suspect(node_id);
@@ -276,8 +276,8 @@ class Agent final : public ControlAgent {
   rpc::Transport* transport_;
   MapDistributor distributor_;
   Prober prober_;
-  HealthMonitor health_monitor_;
   MasterLink link_;
+  HealthMonitor health_monitor_;
   MasterHost host_;
   StatusCollector collector_;
   VersionPoller version_poller_;
@@ -300,7 +300,7 @@ StatusOr<std::unique_ptr<ControlAgent>> ControlAgent::Open(const io::Environment
   topology::ClusterState saved;
   TL_RETURN_IF_ERROR(consensus::ReadRestorableStateFile(*environment.disk, files.map_path, saved));
   if (saved.cluster_id() != identity.cluster_id()) saved.Clear();
-  auto agent = std::make_unique<Agent>(environment, options, identity, std::move(saved));
+  auto agent = std::make_unique<Agent>(environment, options, identity, saved);
   TL_RETURN_IF_ERROR(agent->Start(files));
   return agent;
 }

@@ -16,6 +16,7 @@ constexpr Duration kMeanSamplePeriod = milliseconds(100);
 // Holds several pauses of a node that is paused repeatedly.
 constexpr Duration kSampleLifetime = seconds(5);
 constexpr Duration kUsageInterval = seconds(2);
+constexpr Duration kProbeRequestLifetime = seconds(1);
 // The log's latency is the mean over this many of the samples that have writes.
 constexpr int kSyncSampleCount = 5;
 
@@ -25,10 +26,13 @@ uint64_t ToMicroseconds(Duration duration) {
 
 }  // namespace
 
-HealthMonitor::HealthMonitor(const io::Environment& environment, io::ResourceUsageReader read_usage)
+HealthMonitor::HealthMonitor(const io::Environment& environment, io::ResourceUsageReader read_usage,
+                             const LinkMonitor* link_monitor)
     : environment_(environment),
       read_usage_(std::move(read_usage)),
+      link_monitor_(link_monitor),
       disk_probe_(environment),
+      read_probe_(environment),
       sample_timer_(environment.loop) {}
 
 // A fixed period would lock to the period of a CPU quota, and never see the throttling.
@@ -38,6 +42,7 @@ void HealthMonitor::StartSampling() {
   const MonotonicTime due_time = environment_.clock->GetMonotonicTime() + delay;
   sample_timer_.Start(delay, [this, due_time] {
     TakeSample(due_time);
+    read_probe_.Start(/*is_series=*/due_time < probe_request_time_ + kProbeRequestLifetime);
     StartSampling();
   });
 }
@@ -53,10 +58,22 @@ void HealthMonitor::AddShardProgress(std::span<const topology::ShardProgress> sh
   }
 }
 
+Status HealthMonitor::OpenProbeFile(const std::string& path) {
+  TL_RETURN_IF_ERROR(read_probe_.OpenFile(path));
+  return disk_probe_.OpenFile(path);
+}
+
+void HealthMonitor::RequestDiskProbe() {
+  probe_request_time_ = environment_.clock->GetMonotonicTime();
+  disk_probe_.Start();
+}
+
 topology::NodeHealth HealthMonitor::GetHealth() const {
   const StatusOr<Duration> disk_latency = disk_probe_.GetLatency();
   topology::NodeHealth health;
   health.set_disk_probe_microseconds(ToMicroseconds(disk_latency.value_or(Duration::zero())));
+  health.set_disk_read_microseconds(ToMicroseconds(read_probe_.GetLatency()));
+  health.set_link_delay_microseconds(ToMicroseconds(link_monitor_->GetDelay()));
   health.set_is_write_stalled(is_write_stalled_);
   if (const Status& error = store_error_.ok() ? disk_latency.status() : store_error_; !error.ok()) {
     health.set_storage_error(std::string(GetMessage(error)));

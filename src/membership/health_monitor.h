@@ -7,6 +7,8 @@
 #include "io/environment.h"
 #include "io/resource_usage.h"
 #include "membership/disk_probe.h"
+#include "membership/link_monitor.h"
+#include "membership/read_probe.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::membership {
@@ -15,7 +17,9 @@ namespace twinleaf::membership {
 // only on the control loop.
 class HealthMonitor {
  public:
-  HealthMonitor(const io::Environment& environment, io::ResourceUsageReader read_usage);
+  // `link_monitor` must outlive it.
+  HealthMonitor(const io::Environment& environment, io::ResourceUsageReader read_usage,
+                const LinkMonitor* link_monitor);
 
   // Call it once the loop runs.
   void StartSampling();
@@ -23,9 +27,12 @@ class HealthMonitor {
   // Call it once per heartbeat period, with what each shard has reported since the last call.
   void AddShardProgress(std::span<const topology::ShardProgress> shards);
 
-  topology::NodeHealth GetHealth() const;
+  // Enables the disk probes, which use the file at `path`. Blocks.
+  Status OpenProbeFile(const std::string& path);
+  // Measures the disk with series of writes and reads, for as long as the calls are repeated.
+  void RequestDiskProbe();
 
-  DiskProbe& disk_probe() { return disk_probe_; }
+  topology::NodeHealth GetHealth() const;
 
  private:
   struct Sample {
@@ -45,7 +52,10 @@ class HealthMonitor {
 
   io::Environment environment_;
   io::ResourceUsageReader read_usage_;
+  const LinkMonitor* link_monitor_;
   DiskProbe disk_probe_;
+  ReadProbe read_probe_;
+  MonotonicTime probe_request_time_ = MonotonicTime::min();
   std::deque<Sample> samples_;  // Newest first.
   Sample next_sample_;
   bool is_write_stalled_ = false;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
-#include <optional>
 #include <utility>
 
 #include "base/errors.h"
@@ -25,13 +24,13 @@ constexpr size_t kMaxHistorySize = size_t{256} << 10;
 }  // namespace
 
 MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transport* transport,
-                               const NodeFiles& files, NodeIdentity identity, ClusterState saved,
-                               Task map_changed)
+                               const NodeFiles& files, NodeIdentity identity,
+                               const ClusterState& saved, Task map_changed)
     : environment_(environment),
       transport_(transport),
       map_changed_(std::move(map_changed)),
       identity_(std::move(identity)),
-      map_(std::make_shared<topology::ClusterMap>(std::move(saved))),
+      map_(std::make_shared<topology::ClusterMap>(saved)),
       fetch_timer_(environment.loop),
       save_timer_(environment.loop),
       identity_writer_(environment, files.identity_path,
@@ -39,14 +38,14 @@ MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transpor
       map_writer_(environment, files.map_path,
                   [this] { return map_->state().SerializeAsString(); }) {}
 
-void MapDistributor::Publish(ClusterState state) {
+void MapDistributor::Publish(const ClusterState& state) {
   if (state.version() <= map_->version() || !RequireSameHistory(state)) return;
   MembershipMessage message;
   const std::string delta = ComputeDelta(map_->state(), state).SerializeAsString();
   message.mutable_map_update()->add_deltas(delta);
   AddToHistory(map_->version(), delta);
   // Adopting first gives the transport the addresses of new nodes.
-  Adopt(std::move(state));
+  Adopt(std::make_shared<topology::ClusterMap>(state));
   for (const topology::Node& node : map_->state().nodes()) {
     if (node.is_down() || node.id() == identity_.node_id()) continue;
     SendMessage(*transport_, node.id(), message);
@@ -84,27 +83,26 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
     HandleSnapshot(std::move(*update.mutable_snapshot()));
     return;
   }
-  std::optional<ClusterState> state;
+  topology::ClusterMapPointer map = map_;
   uint64_t newest_version = 0;
   for (std::string& bytes : *update.mutable_deltas()) {
     topology::MapDelta delta;
     if (!delta.ParseFromString(bytes)) break;
     newest_version = delta.changes().version();
-    if (!state && delta.base_version() == map_->version()) state = map_->state();
-    if (state && delta.base_version() == state->version() &&
-        delta.base_term_id() != GetTermId(*state)) {
+    if (delta.base_version() == map->version() && delta.base_term_id() != GetTermId(map->state())) {
       // The sender has another history, so only its whole map is of use.
       MembershipMessage message;
       message.set_fetch_after_version(0);
       return SendMessage(*transport_, node_id, message);
     }
-    if (state && ApplyDelta(delta, *state).ok()) {
+    if (auto next_map = topology::ClusterMap::CreateFromDelta(map, delta); next_map.ok()) {
+      map = *std::move(next_map);
       AddToHistory(delta.base_version(), std::move(bytes));
     }
   }
-  if (state && state->version() > map_->version()) {
+  if (map != map_) {
     fetch_timer_.Cancel();
-    Adopt(*std::move(state));
+    Adopt(std::move(map));
   }
   FetchVersion(node_id, newest_version);
 }
@@ -122,7 +120,7 @@ void MapDistributor::HandleSnapshot(ClusterState state) {
   } else if (state.cluster_id() == identity_.cluster_id() && RequireSameHistory(state)) {
     history_.clear();
     history_size_ = 0;
-    Adopt(std::move(state));
+    Adopt(std::make_shared<topology::ClusterMap>(state));
   }
 }
 
@@ -148,11 +146,11 @@ void MapDistributor::AddToHistory(uint64_t base_version, std::string delta) {
   }
 }
 
-void MapDistributor::Adopt(ClusterState state) {
-  const bool is_urgent =
-      map_->version() == 0 || (identity_.role() == topology::Node::AGGREGATOR &&
-                               state.catalog().version() != map_->state().catalog().version());
-  map_ = std::make_shared<topology::ClusterMap>(std::move(state));
+void MapDistributor::Adopt(topology::ClusterMapPointer map) {
+  const bool is_urgent = map_->version() == 0 ||
+                         (identity_.role() == topology::Node::AGGREGATOR &&
+                          map->state().catalog().version() != map_->state().catalog().version());
+  map_ = std::move(map);
   if (is_urgent || !save_timer_.is_pending()) {
     save_timer_.Start(is_urgent ? Duration::zero() : kSaveDelay,
                       [this] { map_writer_.Write(nullptr); });

@@ -22,13 +22,13 @@ class MapDistributor {
  public:
   // `saved` is what the map file held. `map_changed` runs after map() has changed.
   MapDistributor(const io::Environment& environment, rpc::Transport* transport,
-                 const NodeFiles& files, NodeIdentity identity, topology::ClusterState saved,
+                 const NodeFiles& files, NodeIdentity identity, const topology::ClusterState& saved,
                  Task map_changed);
 
   const topology::ClusterMapPointer& map() const { return map_; }
 
   // Adopts a version that this node has committed as master, and sends it to all nodes that are up.
-  void Publish(topology::ClusterState state);
+  void Publish(const topology::ClusterState& state);
 
   // Fetches `version` from `node_id`, which has it, if it is newer than map().
   void FetchVersion(NodeId node_id, uint64_t version);
@@ -46,7 +46,7 @@ class MapDistributor {
   // Terminates the node, and returns false, if adopting `state` would lose catalog changes.
   bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);
-  void Adopt(topology::ClusterState state);
+  void Adopt(topology::ClusterMapPointer map);
 
   io::Environment environment_;
   rpc::Transport* transport_;

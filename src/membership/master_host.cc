@@ -155,7 +155,7 @@ void MasterHost::HandleLeadershipChange() {
   }
   master_ = std::make_unique<master::Master>(
       environment_, transport_, leader, std::move(state), *description_,
-      [this](ClusterState committed) { distributor_->Publish(std::move(committed)); });
+      [this](const ClusterState& committed) { distributor_->Publish(committed); });
 }
 
 bool MasterHost::ShouldStandForElection() const {

@@ -65,11 +65,13 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
   silent_tick_count_ = 0;
   has_answered_ = true;
   has_link_failed_ = false;
-  if (reply.heartbeat_send_time_microseconds() != 0) {
-    const MonotonicTime send_time(microseconds(reply.heartbeat_send_time_microseconds()));
-    const WallTime arrival_time = environment_.clock->GetWallTime();
-    clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())), arrival_time,
-                             environment_.clock->GetMonotonicTime() - send_time);
+  const MonotonicTime send_time(microseconds(reply.heartbeat_send_time_microseconds()));
+  const Duration round_trip = environment_.clock->GetMonotonicTime() - send_time;
+  // Otherwise the reply answers no heartbeat of this boot.
+  if (send_time > boot_time_ && round_trip >= Duration::zero()) {
+    clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())),
+                             environment_.clock->GetWallTime(), round_trip);
+    link_monitor_.AddRoundTrip(sender_id, round_trip);
   }
   if (!reply.refusal().empty() && reply.refusal() != last_refusal_) {
     last_refusal_ = reply.refusal();

@@ -12,6 +12,7 @@
 #include "io/environment.h"
 #include "master/messages.pb.h"
 #include "membership/clock_monitor.h"
+#include "membership/link_monitor.h"
 #include "membership/map_distributor.h"
 #include "rpc/transport.h"
 
@@ -48,6 +49,7 @@ class MasterLink {
   bool IsMasterLost() const;
 
   const ClockMonitor& clock_monitor() const { return clock_monitor_; }
+  const LinkMonitor& link_monitor() const { return link_monitor_; }
 
  private:
   struct Request {
@@ -87,7 +89,9 @@ class MasterLink {
   bool has_link_failed_ = false;
   // By node, the heartbeats since its last answer.
   std::map<NodeId, int> unanswered_counts_;
+  const MonotonicTime boot_time_ = environment_.clock->GetMonotonicTime();
   ClockMonitor clock_monitor_;
+  LinkMonitor link_monitor_;
   std::string last_refusal_;
   uint64_t next_request_id_;
   std::map<uint64_t, Request> requests_;

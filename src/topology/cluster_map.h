@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/identifiers.h"
+#include "base/status.h"
 #include "rpc/transport.h"
 #include "topology/cluster_map.pb.h"
 #include "topology/partition_rules.h"
@@ -36,7 +37,12 @@ inline auto MakeLeafLookup(const ClusterState& state) {
 // One committed version of the cluster's metadata. Immutable, so threads share it.
 class ClusterMap {
  public:
-  explicit ClusterMap(ClusterState state) : state_(std::move(state)) {}
+  explicit ClusterMap(const ClusterState& state) { state_ = state; }
+
+  // Returns the version that follows `base`, or an error as ApplyDelta() does. Every node does this
+  // for every version, so the two maps share most of their unchanged partitions.
+  static StatusOr<std::shared_ptr<const ClusterMap>> CreateFromDelta(
+      const std::shared_ptr<const ClusterMap>& base, const MapDelta& delta);
 
   const ClusterState& state() const { return state_; }
   uint64_t version() const { return state_.version(); }
@@ -67,7 +73,10 @@ class ClusterMap {
   }
 
  private:
-  ClusterState state_;
+  // Owns the partitions of `state_` that are not in `arena_`. It has no such owner itself.
+  std::shared_ptr<const ClusterMap> partition_owner_;
+  google::protobuf::Arena arena_;
+  ClusterState& state_ = *google::protobuf::Arena::CreateMessage<ClusterState>(&arena_);
 };
 
 using ClusterMapPointer = std::shared_ptr<const ClusterMap>;

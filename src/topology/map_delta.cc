@@ -1,7 +1,9 @@
 #include "topology/map_delta.h"
 
 #include <algorithm>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "base/errors.h"
 #include "topology/cluster_map.h"
@@ -29,6 +31,16 @@ void CopySmallFields(const ClusterState& source, ClusterState& target) {
   *target.mutable_term_starts() = source.term_starts();
   *target.mutable_repaired_table_ids() = source.repaired_table_ids();
   target.set_needs_validation(source.needs_validation());
+}
+
+// Copies all other fields except the partitions.
+void CopyLargeFields(const ClusterState& source, ClusterState& target) {
+  *target.mutable_nodes() = source.nodes();
+  *target.mutable_home_leaf_ids() = source.home_leaf_ids();
+  *target.mutable_removed_nodes() = source.removed_nodes();
+  *target.mutable_forgotten_node_ids() = source.forgotten_node_ids();
+  *target.mutable_catalog() = source.catalog();
+  *target.mutable_events() = source.events();
 }
 
 void AddCatalogChanges(const CatalogState& base, const CatalogState& target, MapDelta& delta) {
@@ -113,6 +125,40 @@ Status ApplyDelta(const MapDelta& delta, ClusterState& state) {
   state.mutable_events()->DeleteSubrange(0, static_cast<int>(delta.deleted_event_count()));
   state.mutable_events()->MergeFrom(changes.events());
   return OkStatus();
+}
+
+StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer& base,
+                                                        const MapDelta& delta) {
+  // Beyond this part of the partitions, a map copies all and becomes the owner for later ones.
+  constexpr size_t kCopiedPartitionDivisor = 4;
+  const ClusterMapPointer& owner =
+      base->partition_owner_ != nullptr ? base->partition_owner_ : base;
+  std::vector<bool> is_copied(base->partition_count());
+  size_t copied_count = 0;
+  for (PartitionId id = 0; id < is_copied.size(); ++id) {
+    is_copied[id] = &base->GetPartition(id) != &owner->GetPartition(id);
+    if (is_copied[id]) ++copied_count;
+  }
+  for (const MapDelta::ChangedPartition& changed : delta.partitions()) {
+    if (changed.id() < is_copied.size()) is_copied[changed.id()] = true;
+  }
+
+  auto map = std::make_shared<ClusterMap>(ClusterState());
+  if (copied_count <= is_copied.size() / kCopiedPartitionDivisor) map->partition_owner_ = owner;
+  ClusterState& state = map->state_;
+  CopySmallFields(base->state(), state);
+  CopyLargeFields(base->state(), state);
+  state.mutable_partitions()->Reserve(base->state().partitions_size());
+  for (PartitionId id = 0; id < is_copied.size(); ++id) {
+    const Partition& partition = base->GetPartition(id);
+    if (is_copied[id] || map->partition_owner_ == nullptr) {
+      *state.add_partitions() = partition;
+    } else {
+      state.mutable_partitions()->UnsafeArenaAddAllocated(const_cast<Partition*>(&partition));
+    }
+  }
+  TL_RETURN_IF_ERROR(ApplyDelta(delta, state));
+  return map;
 }
 
 }  // namespace twinleaf::topology

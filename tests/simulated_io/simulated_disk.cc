@@ -82,6 +82,8 @@ class SimulatedDisk::SimulatedFile final : public io::File {
   Status Sync() override { return SyncRange(*disk_, *inode_, 0, inode_->current.size); }
   StatusOr<uint64_t> GetSize() override { return inode_->current.size; }
 
+  StatusOr<Duration> MeasureReadLatency() override { return disk_->read_latency_; }
+
   void WriteDurably(uint64_t offset, std::string_view data, io::EventLoop& loop,
                     StatusCallback callback) override {
     TL_CHECK(offset % kBlockSize == 0 && data.size() % kBlockSize == 0, "offset {}, size {}",

@@ -54,6 +54,9 @@ class SimulatedDisk final : public io::Disk {
   // Adds `latency` to each durable write.
   void SetExtraLatency(Duration latency) { extra_latency_ = latency; }
 
+  // Sets the result of File::MeasureReadLatency().
+  void SetReadLatency(Duration latency) { read_latency_ = latency; }
+
   // Simulated row stores report a write stall while this is set.
   void SetCompactionBlocked(bool is_blocked) { is_compaction_blocked_ = is_blocked; }
   bool is_compaction_blocked() const { return is_compaction_blocked_; }
@@ -90,6 +93,7 @@ class SimulatedDisk final : public io::Disk {
   Fault fault_ = Fault::kNone;
   bool is_stalled_ = false;
   Duration extra_latency_{};
+  Duration read_latency_{};
   bool is_compaction_blocked_ = false;
   bool is_ingestion_blocked_ = false;
   Status compaction_error_;

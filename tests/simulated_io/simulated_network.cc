@@ -283,6 +283,7 @@ void Fabric::Transmit(const std::shared_ptr<Pipe>& pipe) {
   }
   pipe->is_scheduled = false;
   if (is_connecting) Establish(pipe);
+  transmitted_sizes_[pipe->source_host] += pipe->in_flight.size();
   pipe->arrived.append(std::exchange(pipe->in_flight, {}));
   pipe->has_close_arrived = pipe->is_closed_by_writer;
   if (pipe->reader != nullptr) pipe->reader->NotifyReadable();

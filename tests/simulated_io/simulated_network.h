@@ -27,6 +27,9 @@ class Fabric {
   // Ends all blocks and isolations.
   void Heal();
 
+  // Returns the bytes from `host` that have arrived.
+  size_t GetTransmittedSize(const std::string& host) { return transmitted_sizes_[host]; }
+
   // Resets the connections between two hosts; data in flight is lost.
   void BreakConnections(const std::string& first_host, const std::string& second_host);
   // The present connections deliver nothing more to `target_host`, as in TCP's backoff after a long
@@ -61,6 +64,7 @@ class Fabric {
   std::set<std::string> isolated_hosts_;
   std::set<std::string> unpowered_hosts_;
   std::vector<std::shared_ptr<Pipe>> held_pipes_;
+  std::map<std::string, size_t> transmitted_sizes_;
   std::map<std::pair<std::string, std::string>, std::vector<std::weak_ptr<Pipe>>> pipes_;
   Duration min_latency_ = std::chrono::microseconds(50);
   Duration max_latency_ = std::chrono::microseconds(500);

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include <functional>
 #include <optional>
@@ -25,6 +24,14 @@ class DegradationTest : public ControlPlaneFixture {
 
   Task Starve(SimulatedNode& node, Duration pause_time, Duration run_time) {
     return PauseRepeatedly(cluster_->simulator(), node, pause_time, run_time);
+  }
+
+  // Lets the traffic of `node` pass only every 150 ms.
+  void SlowDownLink(const SimulatedNode& node, int step = 0) {
+    const bool is_held = are_links_slow_ && step % 2 == 0;
+    cluster_->fabric().SetIsolated(node.name(), is_held);
+    cluster_->client_environment().loop->StartTimer(
+        is_held ? 150ms : 5ms, [this, &node, step] { SlowDownLink(node, step + 1); });
   }
 
   bool IsDegraded(const SimulatedNode& node) const {
@@ -56,6 +63,7 @@ class DegradationTest : public ControlPlaneFixture {
   }
 
   std::optional<AvailabilityProbe> probe_;
+  bool are_links_slow_ = true;
   SimulatedNode* leaf_ = nullptr;
   SimulatedNode* partner_ = nullptr;
 };
@@ -99,18 +107,43 @@ TEST_F(DegradationTest, DemotesAndReadmitsALeafWithASlowDisk) {
   ExpectHealthy();
 }
 
-// An expected failure: journal/bug-slow-links-and-reads.md.
-TEST_F(DegradationTest, DemotesALeafWithASlowLink) {
+TEST_F(DegradationTest, DemotesAndReadmitsALeafWithSlowReads) {
   StartLoadedCluster();
-  for (int i = 0; i < 100; ++i) {
+  leaf_->disk().SetReadLatency(5ms);
+  ExpectDemotion("a read takes");
+  leaf_->disk().SetReadLatency({});
+  ExpectHealthy();
+}
+
+TEST_F(DegradationTest, DemotesAndReadmitsALeafWithASlowLink) {
+  StartLoadedCluster();
+  SlowDownLink(*leaf_);
+  ExpectDemotion("slow link");
+  are_links_slow_ = false;
+  ExpectHealthy();
+}
+
+TEST_F(DegradationTest, DemotesALeafForRepeatedRetransmissionsButNotForOneInterruption) {
+  StartLoadedCluster();
+  const auto interrupt_link = [&](Duration duration, Duration pause) {
     cluster_->fabric().SetIsolated(leaf_->name(), true);
-    cluster_->RunFor(150ms);
+    cluster_->RunFor(duration);
     cluster_->fabric().SetIsolated(leaf_->name(), false);
-    cluster_->RunFor(5ms);
+    cluster_->RunFor(pause);
+  };
+  interrupt_link(450ms, 6s);
+  EXPECT_EQ(CountEvents("leaf_degraded"), 0);
+  for (int i = 0; i < 6; ++i) interrupt_link(200ms, 600ms);
+  EXPECT_TRUE(IsDegraded(*leaf_));
+}
+
+TEST_F(DegradationTest, KeepsLeavesThatShareASlowLink) {
+  StartLoadedCluster();
+  for (SimulatedNode* leaf : cluster_->leaves()) {
+    if (leaf->id() < cluster_->FindPartner(*leaf)->id()) SlowDownLink(*leaf);
   }
-  ASSERT_GE(probe_->GetLongestOutage(), 150ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_->GetMap().FindNode(leaf_->id())->is_down()),
-                          "is_down");
+  cluster_->RunFor(10s);
+  EXPECT_EQ(CountEvents("leaf_degraded"), 0);
 }
 
 TEST_F(DegradationTest, DemotesAndReadmitsALeafThatRefusesWrites) {
@@ -124,6 +157,7 @@ TEST_F(DegradationTest, DemotesAndReadmitsALeafThatRefusesWrites) {
 TEST_F(DegradationTest, KeepsAPairWhoseLeavesHaveTheSameFault) {
   const std::function<void(SimulatedNode&)> faults[] = {
       [](SimulatedNode& leaf) { leaf.disk().SetExtraLatency(20ms); },
+      [](SimulatedNode& leaf) { leaf.disk().SetReadLatency(20ms); },
       [](SimulatedNode& leaf) { leaf.disk().SetCompactionBlocked(true); },
       [this](SimulatedNode& leaf) { Starve(leaf, 200ms, 50ms); }};
   for (const auto& inject : faults) {

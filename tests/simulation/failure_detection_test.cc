@@ -62,6 +62,22 @@ TEST_F(FailureDetectionTest, OutageIsShortIfTheMasterFreezesDuringThePromotion) 
   }
 }
 
+TEST_F(FailureDetectionTest, FailoverDoesNotSendTheWholeMapToTheVoters) {
+  StartCluster({.aggregator_count = 5});
+  std::string entry(256 << 10, '\0');
+  for (char& byte : entry) byte = static_cast<char>(cluster_->simulator().random()());
+  topology::MapChange change;
+  change.mutable_catalog()->set_expected_version(GetState().catalog().version());
+  (*change.mutable_catalog()->mutable_puts())["large"] = entry;
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
+  ExpectHealthy();
+  const std::string master = cluster_->GetMaster().name();
+  const size_t initial_size = cluster_->fabric().GetTransmittedSize(master);
+  cluster_->GetLeaf(0).Kill();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("failover_completed") == 1; }));
+  EXPECT_LT(cluster_->fabric().GetTransmittedSize(master) - initial_size, entry.size());
+}
+
 TEST_F(FailureDetectionTest, PairOfAFailedLeafRefusesAtOnceWithoutAMaster) {
   for (const auto fail : {&SimulatedNode::Kill, &SimulatedNode::LosePower}) {
     StartCluster({.aggregator_count = 5});

@@ -34,9 +34,9 @@ Status SyncParentDirectory(const std::string& path) {
 }
 
 // The file may have been renamed since it was opened.
-FileDescriptor ReopenForDirectWrites(const FileDescriptor& file) {
+FileDescriptor ReopenForDirectIo(const FileDescriptor& file, int flags) {
   const std::string link = fmt::format("/proc/self/fd/{}", file.get());
-  return FileDescriptor(open(link.c_str(), O_WRONLY | O_DIRECT | O_DSYNC | O_CLOEXEC));
+  return FileDescriptor(open(link.c_str(), flags | O_DIRECT | O_CLOEXEC));
 }
 
 class LinuxFile final : public File {
@@ -81,9 +81,20 @@ class LinuxFile final : public File {
     return attributes.st_size;
   }
 
+  StatusOr<Duration> MeasureReadLatency() override {
+    const FileDescriptor file = ReopenForDirectIo(descriptor_, O_RDONLY);
+    alignas(kBlockSize) std::array<char, kBlockSize> block{};
+    const auto start_time = std::chrono::steady_clock::now();
+    if (!file.is_valid() || pread(file.get(), block.data(), block.size(), 0) < 0) {
+      return MakeFileError("read", path_);
+    }
+    return std::chrono::steady_clock::now() - start_time;
+  }
+
   void WriteDurably(uint64_t offset, std::string_view data, EventLoop& loop,
                     StatusCallback callback) override {
-    if (!direct_descriptor_.is_valid()) direct_descriptor_ = ReopenForDirectWrites(descriptor_);
+    if (!direct_descriptor_.is_valid())
+      direct_descriptor_ = ReopenForDirectIo(descriptor_, O_WRONLY | O_DSYNC);
     if (!direct_descriptor_.is_valid()) {
       loop.Defer([status = MakeFileError("use direct I/O on", path_),
                   callback = std::move(callback)]() mutable { callback(status); });
@@ -105,7 +116,7 @@ Status LinuxDisk::CheckDirectWrites(const std::string& directory) {
   const std::string path = directory + "/direct-write-check";
   const FileDescriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file.is_valid() || unlink(path.c_str()) != 0) return MakeFileError("create", path);
-  const FileDescriptor direct_file = ReopenForDirectWrites(file);
+  const FileDescriptor direct_file = ReopenForDirectIo(file, O_WRONLY | O_DSYNC);
   alignas(kBlockSize) const std::array<char, kBlockSize> block{};
   if (!direct_file.is_valid() || pwrite(direct_file.get(), block.data(), block.size(), 0) < 0) {
     return MakeFileError("use direct I/O in", directory);

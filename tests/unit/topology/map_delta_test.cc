@@ -71,6 +71,24 @@ TEST(MapDeltaTest, ReproducesEveryLaterVersion) {
   }
 }
 
+TEST(MapDeltaTest, VersionsShareTheirUnchangedPartitions) {
+  std::mt19937_64 random(1);
+  ClusterState source = CreateState();
+  ClusterMapPointer map = std::make_shared<ClusterMap>(source);
+  int shared_count = 0;
+  for (int round = 0; round < 300; ++round) {
+    const ClusterState base_state = source;
+    EditRandomly(source, random);
+    source.mutable_partitions(1 + round % (kPartitionCount - 1))->set_epoch(random());
+    const ClusterMapPointer base = map;
+    map = ClusterMap::CreateFromDelta(base, ComputeDelta(base_state, source)).value();
+    ASSERT_TRUE(MessageDifferencer::Equals(map->state(), source));
+    ASSERT_TRUE(MessageDifferencer::Equals(base->state(), base_state));
+    if (&map->GetPartition(0) == &base->GetPartition(0)) ++shared_count;
+  }
+  EXPECT_GT(shared_count, 250);
+}
+
 TEST(MapDeltaTest, RefusesDeltaThatDoesNotFit) {
   ClusterState state = CreateState();
   ClusterState target = state;
