@@ -17,7 +17,6 @@ from tests.faults.injection import (
     NO_MASTER_ERROR,
     STALL_SECONDS,
     Fault,
-    allow_locked_rows,
     drop_incoming,
     drop_outgoing,
     find_voters,
@@ -116,7 +115,7 @@ def fail_leaf_without_master(run: Experiment) -> None:
     expected_count = sum(cluster.get_node(name)["primary_count"] for name in (leaf, partner))
     run.run_sql("SET GLOBAL auto_master_election = OFF")
     with run.record([leaf, partner], [master]):
-        allow_locked_rows(run)
+        run.expected.allows_locked_rows = True
         cluster.kill_nodes([master, leaf])
         time.sleep(1)
         client = run.create_client(run.healthy_aggregators[0])
@@ -226,6 +225,6 @@ def overlap_faults(run: Experiment, seconds: float) -> None:
     names = leaves + aggregators
     with run.record(leaves, aggregators), ThreadPoolExecutor(len(names)) as pool:
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
+        run.expected.allows_locked_rows = True
         list(pool.map(fail_repeatedly, names, [random.Random(run.random.random()) for _ in names]))
         run.restart_outage_clock()

@@ -38,6 +38,8 @@ class Expectation:
     affected_keys: Collection[int] = ()
     affected_aggregators: Collection[str] = ()
     allows_unknown_outcomes: bool = False
+    # See find_locked_keys. This needs a pair that is out of service, and a failed aggregator.
+    allows_locked_rows: bool = False
     # With a global index, an insert needs a partition that the client does not know. A table that
     # is newer than a REPEATABLE READ snapshot gives error 1412.
     has_schema_changes: bool = False
@@ -49,8 +51,23 @@ def is_deadlock(operation: Operation) -> bool:
     return operation.error_code == RETRYABLE_ERROR and "deadlock" in operation.error_message.lower()
 
 
+def find_locked_keys(operations: Sequence[Operation], expected: Expectation) -> set[int]:
+    """Returns the keys of the commits that lost both their aggregator and a partition."""
+    return {
+        key
+        for operation in operations
+        if operation.outcome == Outcome.UNKNOWN
+        and operation.aggregator in expected.affected_aggregators
+        and any(key in expected.affected_keys for key in operation.keys)
+        for key in operation.keys
+    }
+
+
 def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iterator[Violation]:
     """Every error is one that the fault explains."""
+    affected_keys = set(expected.affected_keys)
+    if expected.allows_locked_rows:
+        affected_keys |= find_locked_keys(operations, expected)
     for operation in operations:
         may_deadlock = operation.kind in DEADLOCK_KINDS
         if not operation.error_code or (may_deadlock and is_deadlock(operation)):
@@ -63,7 +80,7 @@ def check_errors(operations: Sequence[Operation], expected: Expectation) -> Iter
             if not (
                 is_aggregator_affected
                 or (needs_any_partition and expected.affected_keys)
-                or any(key in expected.affected_keys for key in operation.keys)
+                or affected_keys.intersection(operation.keys)
             ):
                 yield Violation("error on another partition", str(operation), is_safety=False)
         elif operation.error_code == OUTCOME_UNKNOWN_ERROR:

@@ -67,12 +67,12 @@ def change_keys(run: Experiment, seconds: float, has_faults: bool, is_primary: b
             f"ALTER TABLE {payments} DROP PRIMARY KEY, ADD PRIMARY KEY (account, id)",
             f"ALTER TABLE {accounts} MODIFY id INT",
         ]
+    # A converted shard key puts each row into another partition.
+    keys = run.find_keys(pair) | run.find_keys(pair, "DECIMAL" if is_primary else None)
     with run.record(pair, [master] if has_faults else []), ThreadPoolExecutor() as pool:
         run.expected.has_schema_changes = True
         if has_faults:
-            if is_primary:
-                # A converted shard key puts each row into another partition.
-                run.expected.affected_keys = run.find_keys(run.cluster.leaves)
+            run.expected.affected_keys = keys
             end = pool.submit(inject_random_faults, run, list(pair), master, seconds)
         else:
             run.expected.affected_keys = ()
@@ -132,18 +132,20 @@ def check_indexes(run: Experiment, payment_index: str, balance_index: str) -> No
 
 def rebalance(run: Experiment, fault_seconds: float) -> None:
     """Moves all partitions off a pair and back, for at least `fault_seconds` of faults."""
-    cluster, pair, master = run.cluster, run.choose_pair(), run.cluster.wait_for_master()
+    pair, master = run.choose_pair(), run.cluster.wait_for_master()
     names = ", ".join(f"'{leaf}'" for leaf in pair)
     with run.record(pair, [master] if fault_seconds else []), ThreadPoolExecutor() as pool:
-        # The partitions that return to the pair need not be those that left it.
-        run.expected.affected_keys = run.find_keys(cluster.leaves) if fault_seconds else ()
+        keys = run.find_keys(pair)
         faults = pool.submit(inject_random_faults, run, list(pair), master, fault_seconds)
         round_count = 0
         while not round_count or not faults.done():
             round_count += 1
             for sql in (f"REMOVE LEAF {names}", f"ADD LEAF {names}", "REBALANCE PARTITIONS"):
                 retry_sql(run, sql)
+                # The partitions that return to the pair need not be those that left it.
+                keys |= run.find_keys(pair)
         faults.result()
+        run.expected.affected_keys = keys if fault_seconds else ()
     run.result.figures["rebalance_count"] = 2 * round_count
 
 

@@ -11,7 +11,6 @@ from tests.faults.experiment import Experiment
 from tests.faults.fault_cluster import FaultCluster
 from tests.faults.injection import (
     STALL_SECONDS,
-    allow_locked_rows,
     erase,
     freeze,
     hold_fault,
@@ -130,7 +129,6 @@ def restart_one_leaf_of_pair(run: Experiment, is_solo: bool) -> None:
     )
     with run.record(leaves, aggregators):
         run.expected.allows_unknown_outcomes = True
-        allow_locked_rows(run)
         if is_solo:
             cluster.kill_nodes([partner])
             hold_fault(run, STALL_SECONDS)

@@ -40,12 +40,15 @@ class Result:
     violations: list[Violation] = field(default_factory=list)
 
 
-def map_keys_to_partitions(cluster: FaultCluster, key_count: int) -> list[int]:
-    """Returns the partition of each key. It is the same in every table with an integer key."""
+def map_keys_to_partitions(
+    cluster: FaultCluster, key_count: int, key_type: str = "INT"
+) -> list[int]:
+    """Returns the partition of each key. It is the same in every table with such a key."""
     with cluster.connect() as connection:
-        query(connection, "CREATE DATABASE routing")
-        query(connection, "CREATE TABLE routing.accounts (id INT PRIMARY KEY)")
-        sql = "EXPLAIN SELECT id FROM routing.accounts WHERE id = %s"
+        table = f"routing.by_{key_type.lower()}"
+        query(connection, "CREATE DATABASE IF NOT EXISTS routing")
+        query(connection, f"CREATE TABLE IF NOT EXISTS {table} (id {key_type} PRIMARY KEY)")
+        sql = f"EXPLAIN SELECT id FROM {table} WHERE id = %s"
         plans = (str(query(connection, sql, key)) for key in range(key_count))
         return [int(re.findall(r"partitions=(\d+)", plan)[0]) for plan in plans]
 
@@ -106,11 +109,14 @@ class Experiment:
         children = [name for name in self.cluster.aggregators if name != master]
         return self.random.sample(children, min(count, len(children) - 1))
 
-    def find_keys(self, leaves: Collection[str]) -> set[int]:
-        """Returns the keys whose primary is one of `leaves`."""
+    def find_keys(self, leaves: Collection[str], key_type: str | None = None) -> set[int]:
+        """Returns the keys whose primary is one of `leaves`, after a conversion to `key_type`."""
+        partitions = self._key_partitions
+        if key_type:
+            partitions = map_keys_to_partitions(self.cluster, len(partitions), key_type)
         sql = "SELECT partition_id, primary_leaf FROM information_schema.cluster_partitions"
         primaries = {row[0]: row[1] for row in self.run_sql(sql)}
-        return {key for key, p in enumerate(self._key_partitions) if primaries[p] in leaves}
+        return {key for key, p in enumerate(partitions) if primaries[p] in leaves}
 
     def run_sql(self, sql: str) -> list[tuple]:
         return self.cluster.run_sql(self.healthy_aggregators[0], sql)

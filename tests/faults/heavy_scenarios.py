@@ -52,8 +52,7 @@ def update_many_rows(run: Experiment, seconds: float) -> None:
         for tenant in tenants:
             sizes = [1_500_000] + [2500] * (WIDE_ROW_COUNT - 1)
             rows = [f"({tenant}, {index}, 0, SPACE({size}))" for index, size in enumerate(sizes)]
-            for start in range(0, len(rows), 500):
-                run.run_sql(f"INSERT INTO {table} VALUES {','.join(rows[start : start + 500])}")
+            run.run_sql(f"INSERT INTO {table} VALUES {','.join(rows)}")
         faults = pool.submit(inject_random_faults, run, list(pair), master, seconds)
         update_counts = dict.fromkeys(tenants, 0)
         while not faults.done():

@@ -84,13 +84,6 @@ def repeat_steps(steps: Sequence[Callable[[], object]], pause_seconds: float) ->
         list(results)
 
 
-def allow_locked_rows(run: Experiment) -> None:
-    """A transfer keeps its rows on healthy pairs locked if both a pair and its aggregator fail."""
-    affected_keys = set(run.expected.affected_keys)
-    groups = [group for group in run.plan.groups if affected_keys.intersection(group)]
-    run.expected.affected_keys = affected_keys.union(*groups)
-
-
 def find_voters(cluster: FaultCluster) -> list[str]:
     return [node["name"] for node in cluster.get_status()["nodes"] if node["is_voter"]]
 

@@ -56,8 +56,10 @@ def stall_with_stale_routing(run: Experiment) -> None:
     """The leaf wakes where it reaches only aggregators that never heard of the promotion."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
     # With a majority of the voters on the leaf's side, there would be no promotion.
-    candidates, voters = run.choose_children(3), find_voters(cluster)
-    stale = candidates[:1] + [name for name in candidates[1:] if name not in voters]
+    stale, voters = list[str](), set(find_voters(cluster))
+    for name in run.choose_children(len(cluster.aggregators)):
+        if len(stale) < 3 and 2 * len(voters & {leaf, name, *stale}) < len(voters):
+            stale.append(name)
     old_primary_keys = run.find_keys([leaf])
     with run.record([leaf, partner], stale), ThreadPoolExecutor(64) as pool:
         keys = [key for key in run.plan.monitored if key in old_primary_keys]

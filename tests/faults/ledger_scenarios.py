@@ -13,7 +13,7 @@ from functools import partial
 from tests.faults import ledger_checks
 from tests.faults.experiment import Experiment
 from tests.faults.history import Operation
-from tests.faults.injection import allow_locked_rows, inject_random_faults, kill, repeat_steps
+from tests.faults.injection import inject_random_faults, kill, repeat_steps
 from tests.faults.ledger_client import NO_ITEM, POSTING_SIZE, TABLES, LedgerClient, format_entry
 
 Step = Callable[[LedgerClient, random.Random], None]
@@ -60,7 +60,7 @@ class Ledger:
             inject_random_faults(run, list(self._pair), self._master, seconds)
             if is_pair_lost:
                 run.expected.allows_unknown_outcomes = True
-                allow_locked_rows(run)
+                run.expected.allows_locked_rows = True
                 restart = kill(run.cluster, [*self._pair, self._master])
                 run.restart_outage_clock()
                 restart()

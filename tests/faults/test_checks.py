@@ -157,6 +157,16 @@ def test_only_errors_that_the_fault_explains_are_accepted(operation, expected, c
     assert get_names(check_errors([operation], expected)) == checks
 
 
+@pytest.mark.parametrize(
+    ("outcome", "checks"), [(Outcome.UNKNOWN, []), (Outcome.OK, ["error on another partition"])]
+)
+def test_only_a_commit_in_doubt_explains_a_locked_row(outcome, checks):
+    transfer = make_write(A, 0, 1, keys=(0, 1), outcome=outcome)
+    refusal = replace(make_error(1213), aggregator="aggregator-1")
+    expected = Expectation({1}, ["aggregator-0"], allows_locked_rows=True)
+    assert get_names(check_errors([transfer, refusal], expected)) == checks
+
+
 def test_answer_from_a_demoted_primary_is_detected():
     expected = Expectation(fenced_intervals=[(0.5, 3, ["aggregator-0"])])
     accepted = [REFUSED, make_write(B, 1, 4), make_write(C, 0, 1), make_read({0: ""}, 1, 2)]
