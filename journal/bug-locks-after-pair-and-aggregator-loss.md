@@ -4,11 +4,16 @@
 
 **Symptom.** The transaction's rows on healthy pairs stay locked until the lost pair returns.
 
-**Cause.** A transaction is committed once all participants have prepared. The survivors cannot tell a lost pair that
-had prepared, so that the client may have its acknowledgement, from one that had aborted.
+**Cause.** A transaction is committed once all participants have prepared.
 
-**What is unavoidable.** With that commit point, either guess can break atomicity or durability, so they must wait.
-Another commit point would avoid it: a decision stored on a majority of the voters before the acknowledgement. That adds
-a round and a sync to every commit of several partitions, and blocks in turn without that majority. Not attempted.
+**Why the survivors cannot decide.** Let A survive, and B and the aggregator fail. In one run, both vote, and the client gets
+OK just before the failures. In another, B refuses, and the client gets error 1213. A and every other surviving node have
+received the same messages in both. So an abort loses an acknowledged write in the first, and a commit applies a refused
+one in the second. A timeout changes nothing about that.
+
+**What would avoid it.** A surviving node must learn the decision before the client does. Storing it on a majority of the
+voters adds a round and a sync to every commit of several partitions, and stops all of them without that majority, which
+breaks promise 6. Storing it on every participant adds the same round, and only moves the doubt: A cannot tell a lost
+B from one that is cut off, has the decision, and has shown it to readers. B would have to hide it for a third round. Neither was attempted.
 
 **Test.** `test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator` is expected to fail.

@@ -15,8 +15,9 @@ from a split in which the other side has a master.
 | `AUTO_INCREMENT` | Generated the same value, which no key would detect |
 
 **What is avoidable.** With a majority, an election ends all three within seconds, unless `auto_master_election` is off.
-Then the voters could drop a copy or store a counter without a master, but that is a second writer of the map, with its
-own rules for old disks. Not attempted.
+A node that dropped a copy or stored a counter then would have to exclude a promotion or a higher counter by an
+aggregator that the operator has just made master. That takes the promises of a majority and a value committed in its own term,
+which is the election that the operator has turned off.
 
 **Tests.** `test_partner_serves_its_own_partitions_without_a_master`,
 `test_unknown_table_is_reported_without_most_voters` and `test_explicit_value_without_unique_key_needs_no_master` are

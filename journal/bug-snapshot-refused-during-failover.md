@@ -1,4 +1,4 @@
-# Open: a snapshot fails on a healthy partition while another leaf is down
+# A snapshot failed on a healthy partition while another leaf was down
 
 **Found by:** the fault checker, in `promotion-master-freeze-600ms`.
 
@@ -6,11 +6,22 @@
 0.57 s: "the transaction's snapshot is not available".
 
 **Cause:** A snapshot that lacks a leaf also lacks its clock. If a row was prepared at the pin and then
-commits above the snapshot's timestamp, its leaf cannot tell whether that commit was acknowledged before the
-snapshot began, with a timestamp of the missing leaf. A statement starts again, but a transaction gets the
-error. A scripted test shows this; that the recorded failure had the same cause is inferred.
+committed above the snapshot's timestamp, its leaf could not tell whether that commit was acknowledged before the
+snapshot began, with a timestamp of the missing leaf. A statement starts again, but a transaction got the
+error. Scripted tests show this; that the recorded failure had the same cause is inferred.
 
-**Fix:** None has been attempted. On paper, the anchor could report whether all participants are in the
-snapshot, in which case the commit is certainly later.
+**Fix:** Both rounds name the missing partitions. The first is repeated if more turn out to be missing.
 
-**Test:** `PartialSnapshotTest.FailedLeafCausesNoErrorOnOtherPartitions` is expected to fail.
+| The prepared transaction | Why a commit above the timestamp is later than the snapshot |
+|---|---|
+| Has no missing participant | The snapshot has the clocks of all earlier votes. Every participant now gets the list, up to 64 |
+| Has one | The pin asks the coordinator for its clock, which covers its earlier decisions. The anchor cannot have decided unless it has counted the vote here |
+
+Waiting for all outcomes at the pin was rejected on paper: every snapshot would wait for the failover.
+
+**Limit:** The error remains if the transaction's aggregator is silent too, and the commit is above the timestamp.
+Then only failed nodes know whether it was acknowledged, and a guess could hide an acknowledged write.
+
+**Cost:** One more round for a snapshot that meets a failure. A silent coordinator delays snapshots once, by 150 ms.
+
+**Tests:** `PartialSnapshotTest` and `MissingClockTest`.

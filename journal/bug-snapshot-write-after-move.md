@@ -1,13 +1,16 @@
-# A snapshot cannot read a partition that it writes after a move (open)
+# A snapshot could not read a partition that it wrote after a move
 
 **Found by** the independent model-run check of client histories.
 
-**Symptom.** A REPEATABLE READ transaction takes its snapshot, a partition moves, and the transaction writes there. Its
-next plain read of that partition gets error 1213.
+**Symptom.** A REPEATABLE READ transaction took its snapshot, a partition moved, and the transaction wrote there. Its
+next plain read of that partition got error 1213.
 
 **Cause.** The snapshot is on the old primary, and the buffered writes are on the new one. A read needs both.
 
-**Open.** The read would have to carry the writes to the old primary, or a move would have to wait for every snapshot.
-Not attempted.
+**Fix.** Before such a read, the coordinator copies the new writes to the old primary, in the order of their undo log. A
+rollback of copied writes starts the copy again. A move cannot wait for snapshots instead: each of them pins every
+partition, so they overlap all the time.
 
-**Test.** `test_snapshot_reads_its_own_write_after_a_move` is expected to fail.
+**Cost.** Up to three more round trips for such a read, two for each further 256 KiB, and the copy's memory.
+
+**Tests.** `SnapshotTest.TransactionReadsWhatItWritesAfterAMove` and `test_snapshot_reads_its_own_write_after_a_move`.
