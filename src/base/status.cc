@@ -2,6 +2,7 @@
 
 #include <absl/strings/cord.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <system_error>
 
@@ -11,6 +12,8 @@ namespace twinleaf {
 namespace {
 
 constexpr char kErrorCodePayload[] = "code";
+// A message can quote a client's input. Sessions keep it, and nodes send it to each other.
+constexpr size_t kMaxMessageSize = 8192;
 
 void WriteErrorCode(ErrorCode code, ByteWriter& writer) {
   writer.WriteFixed(code.number);
@@ -25,7 +28,10 @@ ErrorCode ReadErrorCode(ByteReader& reader) {
 }  // namespace
 
 Status MakeErrorFromText(ErrorCode code, std::string_view message) {
-  Status status(absl::StatusCode::kUnknown, {message.data(), message.size()});
+  size_t size = std::min(message.size(), kMaxMessageSize);
+  // Does not split a UTF-8 character.
+  while (size > 0 && size < message.size() && (message[size] & 0xc0) == 0x80) --size;
+  Status status(absl::StatusCode::kUnknown, {message.data(), size});
   std::string payload;
   ByteWriter writer(&payload);
   WriteErrorCode(code, writer);

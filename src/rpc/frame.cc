@@ -1,10 +1,10 @@
 #include "rpc/frame.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include <cstring>
 
-#include "base/check.h"
 #include "base/errors.h"
 
 namespace twinleaf::rpc {
@@ -37,19 +37,25 @@ StatusOr<ShardIndex> ParsePreamble(std::string_view preamble) {
   return reader.ReadFixed<ShardIndex>();
 }
 
-void AppendFrame(uint8_t type, Transport::PayloadEncoder encode, std::string* output) {
+bool AppendFrame(uint8_t type, Transport::PayloadEncoder encode, std::string* output) {
   const size_t start = output->size();
   output->append(kFrameHeaderSize, '\0');
   ByteWriter writer(output);
   encode(writer);
   const std::string_view payload = std::string_view(*output).substr(start + kFrameHeaderSize);
-  TL_CHECK(payload.size() <= kMaxPayloadSize, "payload of {} bytes", payload.size());
+  if (payload.size() > kMaxPayloadSize) [[unlikely]] {
+    spdlog::error("cannot send a frame of type {} with {} bytes, the limit is {}", type,
+                  payload.size(), kMaxPayloadSize);
+    output->resize(start);
+    return false;
+  }
   const auto size = static_cast<uint32_t>(payload.size());
   const uint32_t checksum = ComputeChecksum(type, payload);
   char* header = output->data() + start;
   std::memcpy(header, &size, sizeof(size));
   header[sizeof(size)] = static_cast<char>(type);
   std::memcpy(header + sizeof(size) + sizeof(type), &checksum, sizeof(checksum));
+  return true;
 }
 
 StatusOr<std::optional<Frame>> ParseFrame(std::string_view input, size_t max_payload_size) {

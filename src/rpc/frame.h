@@ -40,7 +40,8 @@ struct Frame {
   std::string_view payload;
 };
 
-void AppendFrame(uint8_t type, Transport::PayloadEncoder encode, std::string* output);
+// Returns false and appends nothing if the payload exceeds kMaxPayloadSize.
+bool AppendFrame(uint8_t type, Transport::PayloadEncoder encode, std::string* output);
 
 // Returns the first frame of `input`, or nothing if it is incomplete.
 StatusOr<std::optional<Frame>> ParseFrame(std::string_view input, size_t max_payload_size);

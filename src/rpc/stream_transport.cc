@@ -135,8 +135,10 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
     if (!link.is_failed) {
       if (service == Service::kRequest) link.connections.front()->AnnouncePollInterval();
       io::Stream& stream = *link.connections.front()->stream;
-      AppendFrame(type, encode, &stream.GetOutputBuffer());
-      if (stream.GetPendingOutputSize() > kMaxPendingOutputSize) CloseLink(receiver);
+      if (!AppendFrame(type, encode, &stream.GetOutputBuffer()) ||
+          stream.GetPendingOutputSize() > kMaxPendingOutputSize) {
+        CloseLink(receiver);
+      }
       return;
     }
   }

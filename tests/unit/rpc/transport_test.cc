@@ -147,5 +147,20 @@ TEST(TransportTest, MessagesStayOrderedThroughRandomFailures) {
   }
 }
 
+TEST(TransportTest, OversizedMessageFailsOnlyItsLink) {
+  Simulator simulator(1);
+  TestNode first(simulator, 1);
+  TestNode second(simulator, 2);
+  first.transport->Send({2, kControlShard}, Service::kRequest, [](ByteWriter& writer) {
+    writer.output()->append(kMaxPayloadSize + 1, 'x');
+  });
+  simulator.RunFor(seconds(1));
+  first.Send(2, "a");
+  simulator.RunFor(seconds(1));
+  EXPECT_THAT(first.events, ElementsAre(kFailure));
+  std::erase(second.events, kFailure);
+  EXPECT_THAT(second.events, ElementsAre("a"));
+}
+
 }  // namespace
 }  // namespace twinleaf::rpc
