@@ -33,6 +33,18 @@ StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, Client
   return is_correct;
 }
 
+// A cut-off aggregator cannot know whether `account` still exists, and has no rows to give. It
+// admits only operators, who need it to diagnose the failure.
+Status CheckClusterContact(const Account* account, SqlThread& thread) {
+  if ((account != nullptr && CheckPrivileges(*account, privilege::kSuper).ok()) ||
+      thread.ReachesCluster()) {
+    return OkStatus();
+  }
+  return MakeError(errors::kRetryable,
+                   "This aggregator cannot confirm the account, because it reaches no master, no "
+                   "majority of the voters and no leaf; connect to another one");
+}
+
 }  // namespace
 
 Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, SqlThread& thread,
@@ -46,8 +58,9 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
     channel.Send(mysql::WriteAuthenticationSwitch, nonce);
     TL_RETURN_IF_ERROR(channel.ReadMessage(&scramble));
   }
-  MetadataPointer metadata;
-  const Account* account = nullptr;
+  MetadataPointer metadata = thread.GetMetadata();
+  const Account* account = metadata->accounts.FindForLogin(request.user, identity->client_host);
+  TL_RETURN_IF_ERROR(CheckClusterContact(account, thread));
   mysql::ScrambleResult result{};
   // The account may just have been created or changed through another aggregator.
   do {

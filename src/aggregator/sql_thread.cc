@@ -53,6 +53,30 @@ StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
   return MakeError(errors::kNoMaster, "No master has confirmed catalog version {}", known_version);
 }
 
+bool SqlThread::ReachesCluster() {
+  // A poll waits for silent nodes, so the logins of this period share its result.
+  constexpr Duration kContactLifetime = std::chrono::seconds(5);
+  if (control().HasMaster() || cluster_contact_time_ > GetTime() - kContactLifetime) return true;
+  const auto majority_version =
+      io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
+  if (majority_version == 0 && !FetchMapFromLeaves()) return false;
+  cluster_contact_time_ = GetTime();
+  return true;
+}
+
+bool SqlThread::FetchMapFromLeaves() {
+  // An answer with a newer version starts the fetch.
+  const topology::ClusterStatus status = QueryClusterStatus();
+  const MonotonicTime deadline = GetTime() + std::chrono::seconds(2);
+  for (const auto& [node_id, version] : status.map_versions) {
+    while (control().GetMap()->version() < version) {
+      if (GetTime() > deadline) return false;
+      io::SleepFiber(std::chrono::milliseconds(10));
+    }
+  }
+  return !status.loads.empty();
+}
+
 Status SqlThread::SubmitChange(topology::MapChange change) {
   // The master has a lower limit, but only for a change that a message can carry to it.
   if (const size_t size = change.ByteSizeLong(); size > rpc::kMaxPayloadSize / 2) {

@@ -67,6 +67,10 @@ class SqlThread {
   // an error if it is not and no master has confirmed that.
   StatusOr<bool> SynchronizeMetadata(uint64_t known_version);
 
+  // Without a master, fetches the newest map of the nodes that answer. Returns false if those
+  // include neither a majority of the voters nor a leaf.
+  bool ReachesCluster();
+
   Status SubmitChange(topology::MapChange change);
 
   // Commits what `edit` does to the newest metadata. Calls it again after a concurrent change.
@@ -77,6 +81,8 @@ class SqlThread {
 
  private:
   void DecodeMetadata();
+  // Asks all nodes. Returns whether a leaf has answered, and the newest of their maps has arrived.
+  bool FetchMapFromLeaves();
   void WaitForAggregators(uint64_t catalog_version);
 
   ServerState* server_;
@@ -84,6 +90,7 @@ class SqlThread {
   ServerStatistics* statistics_;
   uint64_t catalog_version_ = 0;
   MetadataPointer metadata_;
+  MonotonicTime cluster_contact_time_ = MonotonicTime::min();  // See ReachesCluster().
   StatementCache statements_{server_->threads.size()};
   io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;

@@ -1,3 +1,6 @@
+#include <array>
+#include <map>
+
 #include "tests/unit/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -100,6 +103,125 @@ TEST_F(AccountTest, RequireNoneEndsTheNeedForTls) {
 TEST_F(AccountTest, KeepsAnAdministratorWhoCanLogInWithoutACertificate) {
   EXPECT_THAT(Query("ALTER USER root REQUIRE SSL"), IsError(1396));
   EXPECT_EQ(Connect(0)->LogIn("root", "password"), "OK");
+}
+
+TEST_F(AccountTest, LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper) {
+  ASSERT_EQ(Query("CREATE USER clerk IDENTIFIED BY 'password', former IDENTIFIED BY 'password'"),
+            "OK");
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  const auto set_cut_off = [&](bool is_blocked) {
+    const std::string host = cluster.GetAggregator(1).name();
+    for (simulation::SimulatedNode& node : cluster.nodes()) {
+      if (node.name() == host) continue;
+      simulator_.fabric().SetBlocked(host, node.name(), is_blocked);
+      simulator_.fabric().SetBlocked(node.name(), host, is_blocked);
+    }
+    simulator_.RunFor(std::chrono::seconds(10));
+  };
+  ASSERT_EQ(Query("SET GLOBAL auto_master_election = OFF"), "OK");
+  set_cut_off(true);
+  ASSERT_EQ(Query("DROP USER former"), "OK");
+  EXPECT_THAT(Connect(1)->LogIn("former", "password"), IsError(1213));
+  EXPECT_EQ(Connect(1)->LogIn("root", "password"), "OK");
+
+  cluster.GetMaster().Kill();
+  set_cut_off(false);
+  EXPECT_THAT(Connect(1)->LogIn("former", "password"), IsError(1045));
+  EXPECT_EQ(Connect(1)->LogIn("clerk", "password"), "OK");
+}
+
+TEST_F(AccountTest, NoStatementRevealsWhetherAnInvisibleObjectExists) {
+  for (const char* text :
+       {"CREATE USER clerk IDENTIFIED BY 'password'", "GRANT ALL ON shop.* TO clerk"}) {
+    ASSERT_EQ(Query(text), "OK");
+  }
+  const auto clerk = ConnectAs(0, "clerk");
+  clerk->SetLocalFile("1\n");
+  std::map<std::string, std::string> answers;
+  for (const char* text :
+       {"SELECT missing FROM vault.cards",
+        "SELECT * FROM vault.numbers",
+        "SELECT * FROM vault.cards INTO @a",
+        "SELECT id FROM vault.cards LIMIT 0",
+        "SELECT id FROM vault.cards FOR UPDATE",
+        "EXPLAIN SELECT id FROM vault.cards",
+        "EXPLAIN ANALYZE SELECT id FROM vault.cards",
+        "INSERT INTO vault.cards VALUES (1)",
+        "REPLACE INTO vault.cards VALUES (1, 2)",
+        "INSERT INTO items SELECT id FROM vault.cards",
+        "UPDATE vault.cards SET missing = 1",
+        "UPDATE items, vault.cards SET name = number",
+        "DELETE FROM vault.cards WHERE missing",
+        "LOAD DATA LOCAL INFILE 'f' INTO TABLE vault.cards",
+        "LOAD DATA LOCAL INFILE 'f' INTO TABLE items (id) SET name = (SELECT number FROM "
+        "vault.cards)",
+        "DO (SELECT id FROM vault.cards)",
+        "SET @a = (SELECT id FROM vault.cards)",
+        "PREPARE p FROM 'SELECT * FROM vault.cards'",
+        "USE vault",
+        "DESCRIBE vault.cards",
+        "SHOW TABLES FROM vault",
+        "SHOW TABLE STATUS FROM vault",
+        "SHOW COLUMNS FROM vault.numbers",
+        "SHOW INDEX FROM vault.cards",
+        "SHOW CREATE TABLE vault.cards",
+        "SHOW CREATE VIEW vault.numbers",
+        "SHOW CREATE DATABASE vault",
+        "SHOW TABLES WHERE (SELECT id FROM vault.cards)",
+        "SHOW GRANTS FOR keeper",
+        "LOCK TABLES vault.cards READ",
+        "ANALYZE TABLE vault.cards",
+        "CREATE DATABASE vault",
+        "ALTER DATABASE vault COLLATE utf8mb4_bin",
+        "DROP DATABASE vault",
+        "CREATE TABLE vault.cards (id INT)",
+        "CREATE TABLE copy LIKE vault.cards",
+        "CREATE TABLE copy SELECT * FROM vault.cards",
+        "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES vault.cards (id))",
+        "ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES vault.cards (id)",
+        "ALTER TABLE vault.cards DROP missing",
+        "ALTER TABLE items RENAME vault.cards",
+        "CREATE INDEX i ON vault.cards (number)",
+        "DROP INDEX i ON vault.cards",
+        "RENAME TABLE vault.cards TO copy",
+        "TRUNCATE vault.cards",
+        "DROP TABLE IF EXISTS vault.cards",
+        "CREATE VIEW v AS SELECT * FROM vault.numbers",
+        "ALTER VIEW vault.numbers AS SELECT 1",
+        "DROP VIEW vault.numbers",
+        "CANCEL SCHEMA JOB 1",
+        "BACKUP DATABASE vault TO 'b'",
+        "RESTORE DATABASE vault FROM 'b'",
+        "CREATE USER keeper",
+        "DROP USER keeper",
+        "ALTER USER keeper IDENTIFIED BY 'a'",
+        "SET PASSWORD FOR keeper = 'a'",
+        "GRANT SELECT ON vault.cards TO clerk",
+        "GRANT SELECT ON shop.* TO keeper",
+        "REVOKE ALL, GRANT OPTION FROM keeper",
+        "SET GLOBAL wait_timeout = 1",
+        "REBALANCE PARTITIONS",
+        "EXPLAIN REBALANCE PARTITIONS",
+        "CHECK REPLICAS",
+        "DETACH LEAF 'leaf-0'"}) {
+    answers[text] = clerk->Query(text);
+    EXPECT_THAT(answers[text], ::testing::AnyOf(IsError(1044), IsError(1142), IsError(1227),
+                                                IsError(1049), IsError(1146)))
+        << text;
+  }
+  for (const char* text :
+       {"CREATE DATABASE vault", "CREATE TABLE vault.cards (id INT PRIMARY KEY, number INT)",
+        "CREATE VIEW vault.numbers AS SELECT number FROM vault.cards", "CREATE USER keeper"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK"));
+  }
+  // Each thread's cache gets the plans of an account that can see the tables.
+  const std::array readers = {ConnectAs(0, "root"), ConnectAs(0, "root")};
+  for (const auto& [text, expected] : answers) {
+    for (const auto& reader : readers) {
+      if (text.starts_with("SELECT") || text.starts_with("PREPARE")) reader->Query(text);
+    }
+    EXPECT_EQ(clerk->Query(text), expected) << text;
+  }
 }
 
 }  // namespace
