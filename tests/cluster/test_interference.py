@@ -82,7 +82,6 @@ def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
     expect_promise(tables == [("items",)], f"the tables are {tables}")
 
 
-@known_bug("journal/bug-unread-fan-out-memory.md", is_deterministic=False)
 def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=24, threads=3, memory_limit="128MiB")
     with cluster.connect() as connection:
@@ -96,4 +95,4 @@ def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster):
         for client in [stack.enter_context(cluster.connect()) for _ in range(600)]:
             client._execute_command(COMMAND.COM_QUERY, "SELECT * FROM heavy.t")
         time.sleep(3)
-    expect_promise(max(peaks.values()) <= 1, f"fractions of the limit: {peaks}")
+    assert max(peaks.values()) <= 1, f"fractions of the limit: {peaks}"

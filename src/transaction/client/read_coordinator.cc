@@ -23,6 +23,7 @@ constexpr size_t kMaxChunkWindow = 16;
 constexpr size_t kWideWindowDivisor = 8;
 // A row is received, decoded and encoded for the client. The last two account for themselves.
 constexpr size_t kRowCopyCount = 3;
+constexpr size_t kMaxUncountedOutputSize = size_t{256} << 10;
 constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
@@ -69,6 +70,24 @@ bool IsLarge(const Invocation& invocation) {
   return IsLargeCall(invocation.program, argument_size);
 }
 
+// Accounts for the replies so far: the windows of the streams that go on, and the outputs of the
+// others unless they are short.
+Status ReserveStreams(const List<Request>& requests, uint32_t chunk_window,
+                      StreamReservation& memory) {
+  size_t stream_count = 0;
+  size_t output_size = 0;
+  for (const Request& request : requests) {
+    if (request.is_in_flight()) {
+      stream_count += request.has_reply ? 1 : 0;
+    } else {
+      for (const std::string& chunk : request.outputs) output_size += chunk.size();
+    }
+  }
+  if (stream_count == 0 && output_size <= kMaxUncountedOutputSize) return OkStatus();
+  // The window, and the chunk that is being read.
+  return memory.Resize(output_size + stream_count * chunk_window * kChunkUnit * 3 / 2);
+}
+
 class ReadResult final : public access::CallResult {
  public:
   explicit ReadResult(SessionState* session)
@@ -91,16 +110,7 @@ class ReadResult final : public access::CallResult {
     return request.current_chunk;
   }
 
-  // Accounts for the windows of the streams that have not ended with their first reply.
-  Status ReserveWindows() {
-    const size_t stream_count = std::ranges::count_if(batch_.requests(), &Request::is_in_flight);
-    // The window, and the chunk that is being read.
-    return stream_count == 0
-               ? OkStatus()
-               : stream_memory_.Resize(stream_count * ChooseChunkWindow(GetStreamCount()) *
-                                       kChunkUnit * 3 / 2);
-  }
-
+  StreamReservation& stream_memory() { return stream_memory_; }
   RequestBatch& batch() { return batch_; }
 
  private:
@@ -251,7 +261,7 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
 // Waits for the first reply of every stream, so that errors that call for a repetition precede all
 // chunks. Returns kNotServing, and sets `*refused`, if the call must be routed again.
 Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& batch,
-                                  PartitionId* refused) {
+                                  StreamReservation& memory, PartitionId* refused) {
   for (uint32_t i = 0; i < invocation.targets.size(); ++i) {
     *refused = invocation.targets[i].partition;
     Link* link = FindLink(*refused);
@@ -286,9 +296,24 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
     state_.SendCall(invocation, message, request);
   }
-  const Request* failed = batch.Wait(
-      true, [](const Request& request) { return !request.has_reply; },
-      [](const Request& request) { return !request.status.ok() || NeedsRerouting(request); });
+  // Each reply counts when it arrives, or a burst of fan-outs would fill the memory while each one
+  // waits for its slowest leaf.
+  const auto has_failed = [](const Request& request) {
+    return !request.status.ok() || NeedsRerouting(request);
+  };
+  const Request* failed = nullptr;
+  for (;; state_.waiter.event.Wait()) {
+    if (const auto found = std::ranges::find_if(batch.requests(), has_failed);
+        found != batch.requests().end()) {
+      failed = &*found;
+      break;
+    }
+    TL_RETURN_IF_ERROR(state_.waiter.interruption);
+    message.chunk_window =
+        std::min(message.chunk_window, ChooseChunkWindow(batch.requests().size()));
+    TL_RETURN_IF_ERROR(ReserveStreams(batch.requests(), message.chunk_window, memory));
+    if (std::ranges::all_of(batch.requests(), &Request::has_reply)) break;
+  }
   if (failed == nullptr) {
     if (is_scan) {
       invocation.program.has_long_output =
@@ -310,12 +335,12 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
     const Invocation& invocation) {
   auto result = std::make_unique<ReadResult>(&state_);
-  TL_RETURN_IF_ERROR(SendSnapshotReads(invocation, result->batch()));
-  TL_RETURN_IF_ERROR(result->ReserveWindows());
+  TL_RETURN_IF_ERROR(SendSnapshotReads(invocation, result->batch(), result->stream_memory()));
   return result;
 }
 
-Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestBatch& batch) {
+Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestBatch& batch,
+                                          StreamReservation& memory) {
   // The state that an earlier call has read cannot be replaced.
   const bool has_earlier_read = snapshot_ != nullptr || read_timestamp_ != 0;
   if (read_timestamp_ != 0 && !CanReadAtTimestamp(invocation)) {
@@ -346,7 +371,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
       TL_RETURN_IF_ERROR(CopyMovedWrites(state_, *snapshot_, invocation.targets));
     }
     PartitionId refused = 0;
-    Status status = SendReads(invocation, batch, &refused);
+    Status status = SendReads(invocation, batch, memory, &refused);
     if (status.ok()) return status;
     batch.Clear();
     const bool is_refused = HasErrorCode(status, kNotServing);

@@ -44,9 +44,11 @@ class ReadCoordinator {
   bool NeedsSnapshot(std::span<const access::Target> targets) const;
   bool CanReadAtTimestamp(const Invocation& invocation) const;
   Status AcquireSnapshot(std::span<const access::Target> targets);
-  Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch);
+  Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch,
+                           StreamReservation& memory);
   Link* FindLink(PartitionId partition) const;
-  Status SendReads(const Invocation& invocation, RequestBatch& batch, PartitionId* refused);
+  Status SendReads(const Invocation& invocation, RequestBatch& batch, StreamReservation& memory,
+                   PartitionId* refused);
 
   Router* router_;
   SessionState& state_;
