@@ -4,7 +4,9 @@
 #include <absl/time/time.h>
 #include <re2/re2.h>
 
+#include <cerrno>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <mutex>
 
@@ -13,6 +15,8 @@
 
 namespace twinleaf {
 namespace {
+
+constexpr char kZoneDirectory[] = "/usr/share/zoneinfo";
 
 absl::CivilSecond ToCivil(const DateTime& value) {
   return absl::CivilSecond(value.year, value.month, value.day, value.hour, value.minute,
@@ -31,8 +35,8 @@ DateTime FromCivil(absl::CivilSecond civil, int microsecond) {
 
 // Returns the relative path of the file of the zone `lower_name`, as the time zone database spells
 // it.
-std::optional<std::filesystem::path> FindZoneFile(const std::string& lower_name) {
-  const std::filesystem::path root = "/usr/share/zoneinfo";
+StatusOr<std::optional<std::filesystem::path>> FindZoneFile(const std::string& lower_name) {
+  const std::filesystem::path root = kZoneDirectory;
   std::filesystem::path path;
   std::error_code error;
   // The caller holds the mutex of the zones. An unknown name in each row must not list directories.
@@ -50,15 +54,35 @@ std::optional<std::filesystem::path> FindZoneFile(const std::string& lower_name)
     const auto found = names.find(component);
     if (found == names.end()) {
       if (error) directories.erase(directory);
-      return std::nullopt;
+      if (!error || error.value() == ENOENT || error.value() == ENOTDIR) return std::nullopt;
+      return MakeSystemError(error.value(), "cannot list the time zones");
     }
     path /= found->second;
   }
   return std::filesystem::is_regular_file(root / path, error) ? std::optional(path) : std::nullopt;
 }
 
-// `name` is in lower case.
-std::optional<absl::TimeZone> LoadRules(const std::string& name) {
+// Abseil caches a failure under the name that it got. So it gets only files that could just be
+// read, and after a failure another spelling of their paths.
+StatusOr<std::optional<absl::TimeZone>> LoadZoneFile(const std::filesystem::path& path) {
+  static size_t separator_count = 1;  // The caller holds the mutex of the zones.
+  const std::string name = kZoneDirectory + std::string(separator_count, '/') + path.string();
+  std::string magic(4, '\0');
+  if (!std::ifstream(name).read(magic.data(), std::ssize(magic))) {
+    return MakeSystemError(errno, "cannot read " + name);
+  }
+  if (magic != "TZif") return std::nullopt;
+  absl::TimeZone rules;
+  errno = 0;
+  if (absl::LoadTimeZone(name, &rules)) return rules;
+  // Abseil also refuses the zones with leap seconds.
+  if (errno != EMFILE && errno != ENFILE && errno != ENOMEM && errno != EIO) return std::nullopt;
+  ++separator_count;
+  return MakeSystemError(errno, "cannot read " + name);
+}
+
+// `name` is in lower case. Returns nothing if there is no such zone.
+StatusOr<std::optional<absl::TimeZone>> LoadRules(const std::string& name) {
   static const RE2 offset_pattern(R"(([+-])(\d{1,2}):([0-5]?\d))");
   static const RE2 name_pattern(R"([a-z][\w+-]{0,30}(/[\w+-]{1,30}){0,2})");
   char sign = 0;
@@ -69,12 +93,11 @@ std::optional<absl::TimeZone> LoadRules(const std::string& name) {
     if (minutes > (sign == '-' ? 14 * 60 - 1 : 14 * 60)) return std::nullopt;
     return absl::FixedTimeZone(minutes * (sign == '-' ? -60 : 60));
   }
-  // Abseil treats a name as a path and caches failures, so it gets only names of existing files.
   // The link "localtime" would differ between nodes.
   if (!RE2::FullMatch(name, name_pattern) || name == "localtime") return std::nullopt;
-  const std::optional<std::filesystem::path> path = FindZoneFile(name);
-  absl::TimeZone rules;
-  return path && absl::LoadTimeZone(path->string(), &rules) ? std::optional(rules) : std::nullopt;
+  TL_ASSIGN_OR_RETURN(const std::optional<std::filesystem::path> path, FindZoneFile(name));
+  if (!path) return std::nullopt;
+  return LoadZoneFile(*path);
 }
 
 }  // namespace
@@ -94,7 +117,7 @@ StatusOr<TimeZone> TimeZone::Find(std::string_view name) {
   const std::scoped_lock lock(mutex);
   auto entry = zones.find(lower_name);
   if (entry == zones.end()) {
-    const std::optional<absl::TimeZone> rules = LoadRules(lower_name);
+    TL_ASSIGN_OR_RETURN(const std::optional<absl::TimeZone> rules, LoadRules(lower_name));
     if (!rules) {
       return MakeError(errors::kUnknownTimeZone, "Unknown or incorrect time zone: '{:.64}'", name);
     }
