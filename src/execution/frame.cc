@@ -89,7 +89,8 @@ Status Frame::ReportWork(uint64_t work) { return CheckInterrupt(work / kWorkPerR
 Status Frame::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
   if (program_ != nullptr) return program_->RunLongStep(memory_size, step);
   if (statement_->long_work != nullptr) {
-    return statement_->long_work->RunStep("A step of the statement", memory_size, step);
+    return statement_->long_work->RunInterruptibleStep("A step of the statement", memory_size, step,
+                                                       [this] { return CheckInterrupt(0); });
   }
   step();
   return OkStatus();

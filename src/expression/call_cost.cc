@@ -16,6 +16,7 @@ constexpr size_t kMemoryPerByte = 2;
 constexpr size_t kRegexMemoryPerByte = 6;
 constexpr size_t kRegexMemoryPerSet = 8192;
 constexpr size_t kJsonMemoryPerByte = 16;
+constexpr size_t kJsonMemoryPerContainer = 80;
 constexpr uint64_t kJsonWorkPerByte = 6;
 constexpr size_t kMinCheckedResultSize = size_t{32} << 10;
 constexpr size_t kMaxShortResultSize = size_t{256} << 10;
@@ -33,6 +34,18 @@ uint64_t GetRepeatedSize(RowView arguments) {
   return size > kMaxStringSize ? 0 : size;
 }
 
+// Arrays and objects of a few bytes take more memory than kJsonMemoryPerByte allows for.
+size_t EstimateJsonMemory(size_t text_size, RowView arguments) {
+  const size_t usual_size = text_size * kJsonMemoryPerByte;
+  size_t container_count = 0;
+  for (const Value& argument : arguments) {
+    if (GetTextSize(argument) < kMaxShortResultSize) continue;
+    container_count += std::ranges::count_if(argument.GetString(),
+                                             [](char byte) { return byte == '[' || byte == '{'; });
+  }
+  return std::max(usual_size, usual_size / 2 + container_count * kJsonMemoryPerContainer);
+}
+
 }  // namespace
 
 CostModel GetCostModel(std::string_view function_name) {
@@ -40,7 +53,9 @@ CostModel GetCostModel(std::string_view function_name) {
     return std::ranges::find(names, function_name) != names.end();
   };
   if (function_name.starts_with("regexp_")) return CostModel::kRegex;
-  if (is_one_of({"json_contains", "json_overlaps"})) return CostModel::kJsonSearch;
+  if (is_one_of(
+          {"json_contains", "json_contains_path", "json_extract", "json_overlaps", "json_search"}))
+    return CostModel::kJsonSearch;
   if (function_name.starts_with("json_") || function_name == "member_of") return CostModel::kJson;
   if (is_one_of({"repeat", "space", "lpad", "rpad"})) return CostModel::kRepetition;
   if (is_one_of({"like", "locate", "instr", "replace", "substring_index", "find_in_set"})) {
@@ -61,7 +76,7 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
     if (arguments.size() > 2) cost.work += GetTextSize(arguments[0]) * GetTextSize(arguments[2]);
   }
   if (model == CostModel::kJson || model == CostModel::kJsonSearch) {
-    cost = {size * kJsonWorkPerByte, size * kJsonMemoryPerByte};
+    cost = {size * kJsonWorkPerByte, EstimateJsonMemory(size, arguments)};
   }
   if (model == CostModel::kSearch || model == CostModel::kJsonSearch) {
     cost.work += GetTextSize(arguments[0]) * (size - GetTextSize(arguments[0])) / kBytesPerWorkUnit;

@@ -29,7 +29,12 @@ void EvaluationContext::RunStep(StepCost cost, absl::FunctionRef<void()> step) {
     return CountWork(cost.work);
   }
   EvaluationHost* const own_host = std::exchange(host, nullptr);
-  Fail(own_host->RunLongStep(cost.memory_size, step));
+  const Status earlier_error = error;
+  if (Status status = own_host->RunLongStep(cost.memory_size, step); !status.ok()) {
+    // The error of an interrupted step is meaningless.
+    error = earlier_error;
+    Fail(std::move(status));
+  }
   host = own_host;
   CheckInterrupt();
 }

@@ -35,7 +35,7 @@ class EvaluationHost {
   // Follows `work` units of StepCost. May suspend the fiber. Returns an error if the run must end.
   virtual Status ReportWork(uint64_t work) = 0;
   // Runs `step`, which needs `memory_size` bytes, on another thread if this one has other work. On
-  // an error it has not run.
+  // an error it has not run to its end.
   virtual Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) = 0;
   // Returns the state of `owner`, which starts as null. The reference lives as long as the run.
   virtual std::shared_ptr<void>& GetRunState(const void* owner) = 0;

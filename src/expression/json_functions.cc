@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "base/interruption.h"
 #include "expression/function.h"
 #include "expression/json_builder.h"
 #include "expression/json_path.h"
@@ -22,6 +23,7 @@ JsonDocument GetDocument(const Invocation& call, size_t index) {
 }
 
 StatusOr<JsonPath> ParseSinglePath(const Invocation& call, size_t index) {
+  if (IsStepInterrupted()) return MakeErrorFromText(errors::kInterrupted, "");
   TL_ASSIGN_OR_RETURN(JsonPath path, JsonPath::Parse(call.GetString(index)));
   if (!path.HasWildcard()) return path;
   return MakeError(
@@ -165,8 +167,7 @@ StatusOr<Value> GetKeys(const Invocation& call) {
   return MakeJsonValue(keys);
 }
 
-// Nested arrays and objects are compared pairwise. Nothing can interrupt that, so its steps are
-// bounded.
+// Nested arrays and objects are compared pairwise, so the steps are bounded.
 class ContainmentTest {
  public:
   explicit ContainmentTest(size_t operand_size)
@@ -175,6 +176,7 @@ class ContainmentTest {
   // The result is meaningless if HasExceededLimit().
   bool Contains(const JsonDocument& target, const JsonDocument& candidate) {
     ++step_count_;
+    if (poller_.IsInterrupted()) max_step_count_ = 0;
     if (HasExceededLimit()) return false;
     if (target.is_array()) return ContainsElements(target, candidate);
     if (!target.is_object())
@@ -220,6 +222,7 @@ class ContainmentTest {
 
   size_t max_step_count_;
   size_t step_count_ = 0;
+  InterruptionPoller poller_;
 };
 
 StatusOr<Value> TestContainment(const Invocation& call) {
@@ -255,6 +258,7 @@ StatusOr<Value> TestPaths(const Invocation& call) {
 // Collects the paths of the strings that match a LIKE pattern.
 struct StringSearch {
   Status Visit(const JsonDocument& node, bool is_in_scope) {
+    if (poller.IsInterrupted()) return MakeErrorFromText(errors::kInterrupted, "");
     is_in_scope |= scopes.contains(&node);
     if (node.is_string() && is_in_scope) {
       const std::optional<bool> matches =
@@ -284,6 +288,7 @@ struct StringSearch {
   size_t match_count = 0;
   std::string first_path;
   JsonBuilder paths;
+  InterruptionPoller poller;
 };
 
 StatusOr<Value> SearchStrings(const Invocation& call) {

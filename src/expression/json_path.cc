@@ -6,6 +6,7 @@
 #include <cctype>
 #include <charconv>
 
+#include "base/interruption.h"
 #include "types/errors.h"
 #include "types/utf8.h"
 
@@ -30,6 +31,7 @@ class PathParser {
   bool Parse(std::vector<Step>* steps) {
     if (!Consume("$")) return false;
     while (!(rest_ = TrimWhitespace(rest_)).empty()) {
+      if (steps->size() == 2 * kMaxJsonDepth) return false;
       Step& step = steps->emplace_back();
       if (Consume("**")) {
         step.kind = Step::Kind::kDescendants;
@@ -136,7 +138,7 @@ class MatchSet {
 StatusOr<JsonPath> JsonPath::Parse(std::string_view text) {
   JsonPath path;
   PathParser parser(text);
-  if (parser.Parse(&path.steps) && path.steps.size() <= 2 * kMaxJsonDepth) return path;
+  if (parser.Parse(&path.steps)) return path;
   return MakeError(errors::kInvalidJsonPath,
                    "Invalid JSON path expression. The error is around character position {}.",
                    text.size() - parser.remaining_size());
@@ -156,6 +158,8 @@ std::vector<JsonDocument*> JsonPath::Find(JsonDocument& root) const {
   bool follows_descendants = false;
   for (const Step& step : steps) {
     MatchSet matches;
+    // Callers rely on the prefixes of a matching path without wildcards to match too.
+    if (step.kind > Step::Kind::kElement && IsStepInterrupted()) return {};
     for (JsonDocument* node : nodes) matches.ApplyStep(step, *node, !follows_descendants);
     nodes = matches.TakeNodes();
     follows_descendants = step.kind == Step::Kind::kDescendants;

@@ -6,6 +6,7 @@
 #include <limits>
 #include <memory>
 
+#include "base/interruption.h"
 #include "expression/call_cost.h"
 #include "expression/function.h"
 #include "types/errors.h"
@@ -17,9 +18,10 @@ namespace {
 // MySQL's defaults of regexp_time_limit, in units of 10,000 matching steps, and regexp_stack_limit.
 constexpr int32_t kTimeLimit = 32;
 constexpr int32_t kStackLimitBytes = 8'000'000;
-// Nothing can interrupt a compilation or a replacement, so these bound their time.
+// These bound the time of a compilation and of a replacement.
 constexpr size_t kMaxCharacterSetCount = 10'000;
 constexpr size_t kMaxReplacementSteps = 4 * kMaxStringSize;
+constexpr size_t kMaxCachedPatternSize = size_t{256} << 10;
 
 icu::UnicodeString DecodeUtf8(std::string_view text) {
   return icu::UnicodeString::fromUTF8(
@@ -118,7 +120,7 @@ class Search {
         return call.Fail(std::move(status));
       matcher_->appendReplacement(result, replacement, error_);
       if (static_cast<size_t>(result.length()) > kMaxStringSize) return call.ReportTooLarge();
-    } while (occurrence_ <= 0 && FindNext());
+    } while (occurrence_ <= 0 && !IsStepInterrupted() && FindNext());
     return FromUnicode(matcher_->appendTail(result));
   }
 
@@ -127,7 +129,7 @@ class Search {
     std::string source;
     bool is_binary = false;
     uint32_t flags = 0;
-    std::unique_ptr<icu::RegexPattern> pattern;
+    std::shared_ptr<icu::RegexPattern> pattern;
   };
 
   size_t GetMaxGroupLength() {
@@ -154,7 +156,6 @@ class Search {
     TL_ASSIGN_OR_RETURN(const uint32_t flags, ParseFlags(call, flags_index));
     const std::string_view source = call.GetString(1);
     if (source.empty()) return MakeRegexError(U_ILLEGAL_ARGUMENT_ERROR);
-    // No fiber is suspended during a search, so a thread can share its recent patterns.
     thread_local std::array<CompiledPattern, 16> cache;
     CompiledPattern& entry = cache[std::hash<std::string_view>()(source) % cache.size()];
     if (entry.pattern == nullptr || entry.source != source || entry.is_binary != is_binary_ ||
@@ -166,10 +167,18 @@ class Search {
                    icu::RegexPattern::compile(ToUnicode(source), flags, error_))};
       if (U_FAILURE(error_)) return MakeRegexError(error_);
     }
-    matcher_.reset(entry.pattern->matcher(text_, error_));
+    pattern_ = entry.pattern;
+    // The cache is outside the memory budget.
+    if (source.size() > kMaxCachedPatternSize) {
+      entry.pattern = nullptr;
+      std::string().swap(entry.source);
+    }
+    matcher_.reset(pattern_->matcher(text_, error_));
     if (U_FAILURE(error_)) return MakeRegexError(error_);
     matcher_->setTimeLimit(kTimeLimit, error_);
     matcher_->setStackLimit(kStackLimitBytes, error_);
+    matcher_->setMatchCallback([](const void*, int32_t) -> UBool { return !IsStepInterrupted(); },
+                               nullptr, error_);
     return OkStatus();
   }
 
@@ -179,6 +188,7 @@ class Search {
   int64_t occurrence_;
   int64_t hidden_length_ = 0;  // The characters that were removed from the start of `text_`.
   UErrorCode error_ = U_ZERO_ERROR;
+  std::shared_ptr<icu::RegexPattern> pattern_;  // Another fiber can replace its cache entry.
   std::unique_ptr<icu::RegexMatcher> matcher_;
   Status status_;
 };

@@ -4,6 +4,7 @@
 #include <bit>
 #include <ranges>
 
+#include "base/interruption.h"
 #include "expression/function.h"
 #include "types/comparison.h"
 #include "types/errors.h"
@@ -132,14 +133,21 @@ Value TakeSubstringByIndex(const Invocation& call) {
   const std::string_view delimiter = call.GetString(1);
   const int64_t count = call.GetInt(2);
   if (count == 0 || delimiter.empty()) return Value::String("");
-  std::vector<size_t> offsets;
-  for (size_t offset = 0; (offset = FindBytes(text, delimiter, offset)) != kNotFound;
-       offset += delimiter.size())
-    offsets.push_back(offset);
-  const auto match_count = static_cast<int64_t>(offsets.size());
-  if (count > match_count || count < -match_count) return call.arguments[0];
-  return Value::String(count > 0 ? text.substr(0, offsets[count - 1])
-                                 : text.substr(offsets[match_count + count] + delimiter.size()));
+  size_t match_end = 0;
+  // Moves `match_end` past the first `max_count` matches, and returns how many there are.
+  const auto skip_matches = [&](int64_t max_count) {
+    int64_t match_count = 0;
+    for (match_end = 0; match_count < max_count; ++match_count) {
+      const size_t offset = FindBytes(text, delimiter, match_end);
+      if (offset == kNotFound) break;
+      match_end = offset + delimiter.size();
+    }
+    return match_count;
+  };
+  const int64_t number = count > 0 ? count : skip_matches(INT64_MAX) + count + 1;
+  if (number < 1 || skip_matches(number) < number) return call.arguments[0];
+  return Value::String(count > 0 ? text.substr(0, match_end - delimiter.size())
+                                 : text.substr(match_end));
 }
 
 // Returns the 1-based position of `needle` from position `start` on, or 0.
@@ -276,7 +284,7 @@ Value FindField(const Invocation& call) {
   const bool are_strings = std::ranges::all_of(call.node.arguments(), [](const auto& argument) {
     return argument->type().IsString() || argument->type().id == TypeId::kNull;
   });
-  for (size_t i = 0; i < values.size(); ++i) {
+  for (size_t i = 0; i < values.size() && !IsStepInterrupted(); ++i) {
     if (!are_strings && !values[i].is_null())
       ApplyConversion(call.GetType(i), Conversion::kComparableDecimal, call.context, &values[i]);
     if (i > 0 && !values[0].is_null() &&
@@ -295,6 +303,7 @@ Value FindInSet(const Invocation& call) {
   const size_t space_count = count_trailing_spaces(call.GetString(0));
   int64_t position = 0;
   for (const auto member : std::views::split(call.GetString(1), ',')) {
+    if (IsStepInterrupted()) break;
     ++position;
     const std::string_view text(member.begin(), member.end());
     if (count_trailing_spaces(text) == space_count &&

@@ -1,6 +1,9 @@
 #include "io/long_work.h"
 
+#include <atomic>
 #include <chrono>
+
+#include "base/interruption.h"
 
 namespace twinleaf::io {
 namespace {
@@ -9,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kSliceDuration = 500us;
 constexpr size_t kSlicesPerIteration = 2;
+constexpr Duration kInterruptCheckPeriod = 20ms;
 
 constexpr Duration kMemoryPollPeriod = 5ms;
 constexpr int kProgressCheckPollCount = 1s / kMemoryPollPeriod;
@@ -39,6 +43,31 @@ Status LongWorkScheduler::RunStep(std::string_view subject, size_t memory_size,
   return OkStatus();
 }
 
+Status LongWorkScheduler::RunInterruptibleStep(std::string_view subject, size_t memory_size,
+                                               absl::FunctionRef<void()> step,
+                                               absl::FunctionRef<Status()> check_interrupt) const {
+  MemoryReservation memory;
+  TL_RETURN_IF_ERROR(WaitForMemory(subject, memory_size, memory, check_interrupt));
+  std::atomic<bool> is_interrupted = false;
+  std::optional<bool> is_complete;
+  FiberEvent event;
+  environment_.compute_workers->Submit([&] {
+    const bool result = RunInterruptibly(step, [&] { return is_interrupted.load(); });
+    environment_.loop->Post([&, result] {
+      is_complete = result;
+      event.Notify();
+    });
+  });
+  Timer timer(environment_.loop);
+  timer.StartPeriodic(kInterruptCheckPeriod, [&] { event.Notify(); });
+  Status interruption;
+  for (event.Wait(); !is_complete.has_value(); event.Wait()) {
+    if (interruption.ok()) interruption = check_interrupt();
+    is_interrupted = !interruption.ok();
+  }
+  return *is_complete ? OkStatus() : interruption;
+}
+
 MonotonicTime TimeSlice::YieldIfExpired(LongWorkScheduler& scheduler) {
   const MonotonicTime now = scheduler.GetTime();
   if (!start_time_) start_time_ = now;
@@ -48,6 +77,11 @@ MonotonicTime TimeSlice::YieldIfExpired(LongWorkScheduler& scheduler) {
 }
 
 Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation) {
+  return WaitForMemory(subject, size, reservation, [] { return OkStatus(); });
+}
+
+Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation,
+                     absl::FunctionRef<Status()> check_interrupt) {
   uint64_t released_size = GetReleasedMemory();
   for (int poll_count = 1; !reservation.TryResize(size); ++poll_count) {
     if (size > GetMemoryBudget() || poll_count == kMaxPollCount)
@@ -59,6 +93,7 @@ Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& r
       }
     }
     SleepFiber(kMemoryPollPeriod);
+    TL_RETURN_IF_ERROR(check_interrupt());
   }
   return OkStatus();
 }

@@ -32,6 +32,12 @@ class LongWorkScheduler {
   Status RunStep(std::string_view subject, size_t memory_size,
                  absl::FunctionRef<void()> step) const;
 
+  // Like RunStep(), but calls `check_interrupt` periodically, and ends `step` early with its error.
+  // See base/interruption.h.
+  Status RunInterruptibleStep(std::string_view subject, size_t memory_size,
+                              absl::FunctionRef<void()> step,
+                              absl::FunctionRef<Status()> check_interrupt) const;
+
   // Destroys `object` on a compute worker, because freeing many allocations takes long.
   template <typename Object>
   void DestroyInBackground(Object object) const {
@@ -61,6 +67,9 @@ class TimeSlice {
 // errors::kOutOfMemory, which names `subject`, at once if `size` exceeds the whole budget, and
 // otherwise once the other holders have stopped releasing memory.
 Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation);
+// The same, but an error of `check_interrupt` ends the wait.
+Status WaitForMemory(std::string_view subject, size_t size, MemoryReservation& reservation,
+                     absl::FunctionRef<Status()> check_interrupt);
 
 }  // namespace twinleaf::io
 

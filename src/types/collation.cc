@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/interruption.h"
 #include "types/character_map.h"
 #include "types/errors.h"
 #include "types/utf8.h"
@@ -104,8 +105,10 @@ const UnicodeVersion& GetUnicodeVersion(Weighting weighting) {
   return versions[weighting >= kUca900 ? 2 : weighting == kUca520 ? 1 : 0];
 }
 
-void AppendWeights(std::string_view text, const WeightTable& table, std::string* output) {
-  for (size_t offset = 0; offset < text.size();) {
+// This function and the next may stop once `*output` has more than `max_size` bytes.
+void AppendWeights(std::string_view text, const WeightTable& table, std::string* output,
+                   size_t max_size = SIZE_MAX) {
+  for (size_t offset = 0; offset < text.size() && output->size() <= max_size;) {
     char run[128];
     size_t size = 0;
     for (const char byte : text.substr(offset, sizeof(run))) {
@@ -122,7 +125,8 @@ void AppendWeights(std::string_view text, const WeightTable& table, std::string*
 
 // PAD SPACE compares a string as if infinitely many spaces followed it. So each space carries a
 // marker that says how the rest of the string compares with spaces, and the end is one more space.
-void AppendPaddedWeights(std::string_view text, const WeightTable& table, std::string* output) {
+void AppendPaddedWeights(std::string_view text, const WeightTable& table, std::string* output,
+                         size_t max_size = SIZE_MAX) {
   enum Marker : char { kRestIsLower = 2, kRestIsSpaces = 3, kRestIsHigher = 4 };
   const std::string_view space = table.space_weight();
   size_t pending_spaces = 0;
@@ -135,6 +139,7 @@ void AppendPaddedWeights(std::string_view text, const WeightTable& table, std::s
         output->append(space).push_back(weight < space ? kRestIsLower : kRestIsHigher);
       }
       output->append(weight);
+      if (output->size() > max_size) return;
     }
   }
   output->append(space).push_back(kRestIsSpaces);
@@ -155,9 +160,12 @@ int CompareLevel(std::string_view left, std::string_view right, const WeightTabl
   std::string left_key;
   std::string right_key;
   const auto append_weights = pads_with_spaces ? AppendPaddedWeights : AppendWeights;
-  append_weights(left.substr(offset), table, &left_key);
-  append_weights(right.substr(offset), table, &right_key);
-  return left_key.compare(right_key);
+  // The time must not depend on the longer text, which may be compared with many short ones.
+  const bool is_swapped = left.size() > right.size();
+  if (is_swapped) std::swap(left, right);
+  append_weights(left.substr(offset), table, &left_key, SIZE_MAX);
+  append_weights(right.substr(offset), table, &right_key, left_key.size());
+  return is_swapped ? right_key.compare(left_key) : left_key.compare(right_key);
 }
 
 int CompareWeights(std::string_view left, std::string_view right, Weighting weighting,
@@ -320,7 +328,8 @@ size_t FindSubstring(std::string_view text, std::string_view needle, Collation c
     return is_utf8 ? prefix.offset() : prefix.character_count();
   };
   const size_t text_size = is_utf8 ? text.size() : CountCharacters(text);
-  for (; get_size(begin) + get_size(searched) <= text_size; begin.Advance()) {
+  for (InterruptionPoller poller; get_size(begin) + get_size(searched) <= text_size;
+       begin.Advance()) {
     const size_t window_end = get_size(begin) + get_size(searched);
     while (end.offset() < text.size() &&
            (is_utf8 ? end.GetNextOffset() : end.character_count() + 1) <= window_end) {
@@ -333,7 +342,7 @@ size_t FindSubstring(std::string_view text, std::string_view needle, Collation c
                        weighting, /*pads_with_spaces=*/false) == 0) {
       return begin.offset();
     }
-    if (begin.offset() == text.size()) break;
+    if (begin.offset() == text.size() || poller.IsInterrupted()) break;
   }
   return std::string_view::npos;
 }
@@ -361,8 +370,9 @@ std::optional<bool> TryMatchLike(std::string_view text, std::string_view pattern
   size_t retry_pattern_offset = std::string_view::npos;
   size_t retry_text_offset = 0;
   size_t remaining_steps = kLikeBaseSteps + kLikeStepsPerByte * (text.size() + pattern.size());
+  InterruptionPoller poller;
   while (pattern_offset < pattern.size() || text_offset < text.size()) {
-    if (--remaining_steps == 0) return std::nullopt;
+    if (--remaining_steps == 0 || poller.IsInterrupted()) return std::nullopt;
     if (pattern_offset < pattern.size()) {
       const char symbol = pattern[pattern_offset];
       if (symbol == '%' && escape != "%") {
@@ -406,7 +416,8 @@ std::string ConvertCase(std::string_view text, LetterCase letter_case, Collation
   const bool is_upper = letter_case == LetterCase::kUpper;
   const CharacterMap& map = is_upper ? version.upper_case : version.lower_case;
   std::string result;
-  for (size_t offset = 0; offset < text.size();) {
+  InterruptionPoller poller;
+  for (size_t offset = 0; offset < text.size() && !poller.IsInterrupted();) {
     char32_t character = DecodeCharacter(text, &offset);
     if (character < 0x80) {
       character = is_upper ? absl::ascii_toupper(character) : absl::ascii_tolower(character);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/interruption.h"
 #include "types/conversion.h"
 #include "types/errors.h"
 #include "types/format.h"
@@ -41,12 +42,14 @@ JsonSqlType DetectSqlType(std::string_view text) {
   return text.find(':') == std::string_view::npos ? JsonSqlType::kDate : JsonSqlType::kTime;
 }
 
+Status MakeDepthError() {
+  return MakeError(errors::kJsonTooDeep, "The JSON document exceeds the maximum depth of {}.",
+                   kMaxJsonDepth);
+}
+
 Status CheckDepth(const JsonDocument& document, int remaining_depth = kMaxJsonDepth) {
   if (!document.is_structured()) return OkStatus();
-  if (remaining_depth == 0) {
-    return MakeError(errors::kJsonTooDeep, "The JSON document exceeds the maximum depth of {}.",
-                     kMaxJsonDepth);
-  }
+  if (remaining_depth == 0) return MakeDepthError();
   for (const JsonDocument& child : document)
     TL_RETURN_IF_ERROR(CheckDepth(child, remaining_depth - 1));
   return OkStatus();
@@ -69,6 +72,25 @@ class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
         is_normalized_(is_normalized),
         remaining_(is_normalized && text.find(kSqlTypeMarker) != std::string_view::npos ? text
                                                                                         : "") {}
+
+  bool is_too_deep() const { return depth_ > kMaxJsonDepth; }
+
+  bool start_array(size_t size) {
+    return ++depth_ <= kMaxJsonDepth && json_sax_dom_parser::start_array(size);
+  }
+  bool start_object(size_t size) {
+    return ++depth_ <= kMaxJsonDepth && json_sax_dom_parser::start_object(size);
+  }
+
+  bool end_array() {
+    --depth_;
+    return json_sax_dom_parser::end_array();
+  }
+
+  bool end_object() {
+    --depth_;
+    return json_sax_dom_parser::end_object();
+  }
 
   bool number_integer(int64_t number) {
     if (SkipScalar() == 0) return json_sax_dom_parser::number_integer(number);
@@ -123,21 +145,21 @@ class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
   }
 
   bool is_normalized_;
+  int depth_ = 0;
   // The text after the last reported scalar, or empty if the document has no marker. The base
   // parser does not report whitespace.
   std::string_view remaining_;
 };
 
 StatusOr<JsonDocument> ParseText(std::string_view text, bool is_normalized) {
-  // The parser and the destructor are iterative, so the depth is checked afterwards.
   JsonDocument document;
   TextParser parser(text, is_normalized, document);
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";  // The parser would skip it.
   if (text.starts_with(kByteOrderMark) || !JsonDocument::sax_parse(text, &parser) ||
       text.find('\0') != std::string_view::npos) {
+    if (parser.is_too_deep()) return MakeDepthError();
     return MakeError(errors::kInvalidJsonArgument, "Invalid JSON text: '{:.64}'", text);
   }
-  TL_RETURN_IF_ERROR(CheckDepth(document));
   return document;
 }
 

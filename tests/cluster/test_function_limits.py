@@ -1,17 +1,25 @@
 """Functions whose result or work can be far larger than their arguments."""
 
+import contextlib
 import json
 from pathlib import Path
 
 import pymysql
+import pytest
+from pymysql.constants import COMMAND
 
-from tests.cluster.harness import query
+from tests.cluster.harness import query, wait_until
 
 MEMORY_LIMIT = 512 << 20
 OUT_OF_MEMORY = 1041
 RESULT_TOO_LARGE = 1301
 TOO_MANY_STEPS = 3699
 PATTERN_TOO_LARGE = 3700
+# It runs for many minutes. The value of `n` is 1.
+LONG_CALL = (
+    """JSON_SEARCH(CONCAT('[', REPEAT('"a",', 200000), n, ']'), 'one',"""
+    " CONCAT(REPEAT('%', 1000000), 'b'))"
+)
 DOCUMENT = json.dumps({"k" * 60000: ["a"] * 10000})
 
 
@@ -71,3 +79,70 @@ def test_containment_has_a_step_limit(connection):
 def test_pattern_has_a_limit_of_character_sets(connection):
     assert run_for_error(connection, "SELECT 'a' REGEXP REPEAT('[ab]', 1000)") == 0
     assert run_for_error(connection, "SELECT 'a' REGEXP REPEAT('[ab]', 10001)") == PATTERN_TOO_LARGE
+
+
+def test_working_memory_of_functions_stays_within_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    with cluster.connect() as connection:
+        for call, expected in [
+            ("JSON_VALID(REPEAT('[', 3000000))", 0),
+            ("JSON_VALID(REPEAT('[', 15000000))", OUT_OF_MEMORY),
+            ("JSON_EXTRACT('1', CONCAT('$', REPEAT('.a', 8000000)))", 3143),
+            ("SUBSTRING_INDEX(REPEAT(',', 60000000), ',', 2)", ","),
+        ]:
+            assert run_for_error(connection, f"SELECT {call}") == expected
+            assert get_peak_memory(cluster, "aggregator-0") < MEMORY_LIMIT, call
+
+
+@pytest.mark.parametrize(
+    "call", [LONG_CALL, "FIND_IN_SET(REPEAT(CHAR(n USING utf8mb4), 1000000), REPEAT('a,', 999999))"]
+)
+def test_timeout_ends_a_running_call(connection, call):
+    sql = f"SELECT /*+ MAX_EXECUTION_TIME(500) */ {call} FROM (SELECT 1 AS n UNION SELECT 2) AS t"
+    assert run_for_error(connection, sql) == 3024
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT {} FROM (SELECT 1 AS n UNION SELECT 2) AS t",
+        "SELECT id FROM shop.t WHERE {} IS NULL",
+    ],
+    ids=["aggregator", "scan"],
+)
+def test_running_calls_block_nobody_and_can_be_killed(start_cluster, template):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
+    with cluster.connect() as connection, contextlib.ExitStack() as stack:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)")
+        query(connection, "INSERT INTO shop.t VALUES (1, 1)")
+        start_ticks = count_cpu_ticks(cluster)
+        # One more than there are compute threads.
+        clients = [stack.enter_context(cluster.connect()) for _ in range(9)]
+        for client in clients:
+            client._execute_command(COMMAND.COM_QUERY, template.format(LONG_CALL))
+        wait_until(lambda: count_cpu_ticks(cluster) > start_ticks + 150, "the calls to run")
+        assert query(connection, template.format("JSON_KEYS(CONCAT(n, SPACE(100000)))"))
+        for client in clients:
+            query(connection, f"KILL QUERY {client.thread_id()}")
+            with pytest.raises(pymysql.MySQLError, match="1317"):
+                client._read_query_result()
+        wait_until(lambda: not has_running_thread(cluster, ("compute", "scan")), "the calls to end")
+
+
+def read_thread_states(cluster):
+    """Yields the name of each thread, and the later fields of its file in /proc."""
+    for name in ("aggregator-0", "leaf-0", "leaf-1"):
+        for path in Path(f"/proc/{cluster.get_pid(name)}/task").glob("*/stat"):
+            with contextlib.suppress(OSError):
+                thread_name, _, fields = path.read_text().partition("(")[2].rpartition(")")
+                yield thread_name, fields.split()
+
+
+def count_cpu_ticks(cluster):
+    return sum(int(fields[11]) for _, fields in read_thread_states(cluster))
+
+
+def has_running_thread(cluster, prefixes):
+    threads = read_thread_states(cluster)
+    return any(name.startswith(prefixes) and fields[0] == "R" for name, fields in threads)

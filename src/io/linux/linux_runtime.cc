@@ -18,6 +18,7 @@ namespace {
 
 constexpr size_t kMaxWorkerCount = 16;
 constexpr size_t kMaxComputeWorkerCount = 8;
+constexpr size_t kMaxLongComputeTaskCount = 120;
 constexpr size_t kMaxThreadNameSize = 15;
 constexpr int kBackgroundNiceness = 10;
 
@@ -43,7 +44,8 @@ struct LinuxRuntime::LoopThread {
 
 LinuxRuntime::LinuxRuntime(NetworkOptions options)
     : workers_(kMaxWorkerCount),
-      compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness),
+      compute_workers_(kMaxComputeWorkerCount, "compute", kBackgroundNiceness,
+                       kMaxLongComputeTaskCount),
       backup_workers_(kMaxWorkerCount, "backup"),
       resolver_(this, std::move(options.look_up)),
       peer_timeout_(options.peer_timeout) {}

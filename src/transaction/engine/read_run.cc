@@ -1,8 +1,11 @@
 #include "transaction/engine/read_run.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <utility>
 
 #include "base/errors.h"
+#include "base/interruption.h"
 #include "io/long_work.h"
 #include "transaction/engine/shard_state.h"
 #include "transaction/timed_wait.h"
@@ -18,6 +21,10 @@ constexpr size_t kStreamOverhead = 96 << 10;
 // themselves.
 constexpr size_t kValueCopyCount = 3;
 constexpr size_t kMaxShortStepMemory = 1 << 20;
+// A step that yields keeps its memory from the other scans, so only a long one does.
+constexpr Duration kFirstStepSlice = std::chrono::milliseconds(100);
+constexpr Duration kLaterStepSlice = std::chrono::milliseconds(1);
+constexpr Duration kStepMemoryPollPeriod = std::chrono::milliseconds(5);
 // Of a row of output.
 constexpr size_t kOutputStepCount = 2;
 
@@ -138,14 +145,29 @@ Status StreamingRun::SendOutputInParts() {
 }
 
 Status StreamingRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
-  // A wait would let the other scans of the loop load their large values too.
+  // A wait would let the other scans of the loop load their large values too. So it waits only for
+  // steps that have yielded.
+  thread_local size_t running_step_count = 0;
   MemoryReservation memory;
-  if (!memory.TryResize(memory_size, memory_size <= kMaxShortStepMemory ? MemoryPriority::kShort
-                                                                        : MemoryPriority::kLong)) {
-    return MakeMemoryError("A step of the statement", memory_size);
+  while (!memory.TryResize(memory_size, memory_size <= kMaxShortStepMemory
+                                            ? MemoryPriority::kShort
+                                            : MemoryPriority::kLong)) {
+    if (running_step_count == 0 || memory_size > GetMemoryBudget())
+      return MakeMemoryError("A step of the statement", memory_size);
+    io::SleepFiber(kStepMemoryPollPeriod);
+    TL_RETURN_IF_ERROR(CheckCancellation());
   }
-  step();
-  return OkStatus();
+  ++running_step_count;
+  const absl::Cleanup end_step = [] { --running_step_count; };
+  MonotonicTime yield_time = clock_.GetMonotonicTime() + kFirstStepSlice;
+  const bool is_complete = RunInterruptibly(step, [&] {
+    if (clock_.GetMonotonicTime() >= yield_time) {
+      io::YieldFiber();
+      yield_time = clock_.GetMonotonicTime() + kLaterStepSlice;
+    }
+    return signals_->is_cancelled.load();
+  });
+  return is_complete ? OkStatus() : MakeCancelledError();
 }
 
 bool StreamingRun::TryReserveValue(size_t size) {
