@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 #include <httplib.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 
 #include <algorithm>
 #include <atomic>
@@ -26,7 +28,7 @@ constexpr Duration kLoopTimeout = std::chrono::seconds(3);
 // However many pages are open, the other nodes are asked no more often than this.
 constexpr Duration kStatusLifetime = std::chrono::milliseconds(500);
 constexpr size_t kMaxRequestSize = size_t{16} << 10;
-constexpr Duration kRequestTimeout = std::chrono::seconds(2);
+constexpr Duration kRequestTimeout = std::chrono::seconds(1);
 constexpr int kMethodNotAllowed = 405;
 constexpr int kServiceUnavailable = 503;
 
@@ -58,14 +60,26 @@ class BoundedThreadPool final : public httplib::ThreadPool {
   size_t task_count_ = 0;
 };
 
-// Fails once a request has exceeded kMaxRequestSize or kRequestTimeout.
+// Returns the time since the handshake of `socket`, on which nothing has been sent.
+Duration GetConnectionAge(socket_t socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return std::chrono::milliseconds(info.tcpi_last_data_sent);
+}
+
+// Fails once a request has exceeded kMaxRequestSize or kRequestTimeout. The timeout includes the
+// wait for a thread, so the delays that slow clients cause for a health check do not add up.
 class BoundedStream final : public httplib::Stream {
  public:
   explicit BoundedStream(httplib::Stream* stream) : stream_(stream) {}
 
   ssize_t read(char* buffer, size_t size) override {
-    if (remaining_size_ == 0 || std::chrono::steady_clock::now() > deadline_) return -1;
-    const ssize_t read_size = stream_->read(buffer, std::min(size, remaining_size_));
+    const int64_t timeout_ms =
+        (deadline_ - std::chrono::steady_clock::now()) / std::chrono::milliseconds(1);
+    pollfd input{.fd = socket(), .events = POLLIN};
+    if (remaining_size_ == 0 || poll(&input, 1, std::max<int>(timeout_ms, 0)) <= 0) return -1;
+    const ssize_t read_size = recv(socket(), buffer, std::min(size, remaining_size_), MSG_DONTWAIT);
     remaining_size_ -= std::max<ssize_t>(read_size, 0);
     return read_size;
   }
@@ -84,7 +98,7 @@ class BoundedStream final : public httplib::Stream {
   httplib::Stream* stream_;
   size_t remaining_size_ = kMaxRequestSize;
   std::chrono::steady_clock::time_point deadline_ =
-      std::chrono::steady_clock::now() + kRequestTimeout;
+      std::chrono::steady_clock::now() + kRequestTimeout - GetConnectionAge(stream_->socket());
 };
 
 // Serves one small request on each connection. The library bounds neither the headers, nor a body
