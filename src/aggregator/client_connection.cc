@@ -88,6 +88,13 @@ void ClientConnection::Interrupt() {
   if (session_) session_->Interrupt();
 }
 
+Status ClientConnection::CheckCommandInterrupt() const {
+  if (!is_command_interrupted_) [[likely]] {
+    return OkStatus();
+  }
+  return MakeError(errors::kInterrupted, "Query execution was interrupted");
+}
+
 std::string_view ClientConnection::GetUser() const {
   return session_ ? session_->identity().user : std::string_view();
 }
@@ -106,7 +113,8 @@ void ClientConnection::Describe(Process* process) const {
 }
 
 void ClientConnection::HandleExchange() {
-  fibers_->Start([this] { RunExchange(); });
+  is_command_interrupted_ = false;
+  fibers_->StartOrQueue([this] { RunExchange(); });
 }
 
 void ClientConnection::HandleDisconnect() {
@@ -126,7 +134,6 @@ bool ClientConnection::CloseIfDrained() {
 }
 
 void ClientConnection::RunExchange() {
-  is_command_interrupted_ = false;
   if (session_) [[likely]] {
     if (!CloseIfDrained()) RunCommand(channel_.message());
   } else {
@@ -312,9 +319,7 @@ void ClientConnection::RunStatements(std::string_view text) {
     ResultWriter result = CreateResultWriter(/*is_binary=*/false);
     std::string storage;
     const Status status = RunStatement(result, text, [&] {
-      if (is_command_interrupted_) [[unlikely]] {
-        return MakeError(errors::kInterrupted, "Query execution was interrupted");
-      }
+      TL_RETURN_IF_ERROR(CheckCommandInterrupt());
       session_->set_has_converted_text(false);
       const SessionSettings& settings = session_->settings();
       if (!settings.is_client_latin1) [[likely]] {
@@ -397,6 +402,7 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
                                                       &statement->parameters, &parameters_);
     statements_.ClearLongData(*statement);
     TL_RETURN_IF_ERROR(status);
+    TL_RETURN_IF_ERROR(CheckCommandInterrupt());
     const bool has_converted_parameters =
         session_->settings().is_client_latin1 &&
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);

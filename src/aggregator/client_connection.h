@@ -54,6 +54,8 @@ class ClientConnection final : private ClientChannel::Handler {
   // Closes the connection and returns true if a shutdown need not wait for it any longer.
   bool CloseIfDrained();
   void RunExchange();
+  // Fails after a KILL that no statement has seen, because the command was queued or between two.
+  Status CheckCommandInterrupt() const;
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);

@@ -18,6 +18,7 @@
 #include "base/text_file.h"
 #include "cli/memory_configuration.h"
 #include "cli/status_service.h"
+#include "io/fiber.h"
 #include "io/linux/epoll_loop.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/huge_pages.h"
@@ -55,6 +56,13 @@ uint32_t ChooseScanParallelism(uint32_t shard_count, size_t memory_limit) {
   const size_t loop_count =
       std::min(io::GetAvailableCoreCount(), memory_limit / kMemoryPerScanLoop);
   return std::clamp<size_t>(loop_count / shard_count, 1, kMaxScanParallelism);
+}
+
+// Leaves some mappings for the allocator, the threads and the fibers that cannot be refused.
+size_t ChooseFiberLimit() {
+  constexpr size_t kReservedMappingCount = 5530;
+  const size_t mapping_count = io::GetMappingLimit();
+  return (mapping_count - std::min(kReservedMappingCount, mapping_count / 2)) / 2;
 }
 
 // Returns the file's text without surrounding white space, or "" if `path` is empty.
@@ -200,6 +208,7 @@ class Process {
     io::MapProgramWithHugePages();
     prctl(PR_SET_THP_DISABLE, options_.memory_limit < kMinHugePageMemoryLimit ? 1 : 0, 0, 0, 0);
     ConfigureAllocator(options_.memory_limit);
+    io::SetFiberLimit(ChooseFiberLimit());
     const bool has_shards =
         std::filesystem::exists(node::GetShardDirectory(control.data_directory, 0));
     if (control.shard_count == 0 && !has_shards) {

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include <atomic>
 #include <boost/context/detail/fcontext.hpp>
 #include <cstdint>
 #include <utility>
@@ -29,6 +30,7 @@ constexpr size_t kStackSize = FiberGroup::kStackSize;
 #endif
 constexpr size_t kGuardSize = size_t{64} << 10;
 constexpr size_t kMaxIdleFiberCount = 1024;
+constexpr size_t kMaxIdleFiberCountNearLimit = 4;
 
 // Thrown at a cancelled fiber's suspension point to run the destructors on its stack.
 struct FiberCancellation {};
@@ -75,6 +77,13 @@ class SanitizerAnnotations {
 
 thread_local Fiber* current_fiber = nullptr;
 thread_local std::vector<std::shared_ptr<Fiber>> idle_fibers;
+std::atomic<size_t> stack_count = 0;
+std::atomic<size_t> stack_limit = SIZE_MAX;
+
+// Idle stacks count towards the limit, and other threads cannot use them.
+size_t GetMaxIdleFiberCount() {
+  return stack_count < stack_limit / 4 * 3 ? kMaxIdleFiberCount : kMaxIdleFiberCountNearLimit;
+}
 
 }  // namespace
 
@@ -87,6 +96,7 @@ class Fiber {
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK | MAP_NORESERVE, -1, 0);
     TL_CHECK(mapping != MAP_FAILED && mprotect(mapping, kGuardSize, PROT_NONE) == 0,
              "cannot map a fiber stack; vm.max_map_count may be too low");
+    ++stack_count;
     stack_ = static_cast<char*>(mapping) + kGuardSize;
     // Different offsets keep the top frames of different fibers in different cache sets.
     static thread_local size_t created_count = 0;
@@ -98,6 +108,7 @@ class Fiber {
   ~Fiber() {
     annotations_.ReleaseStack(stack_);
     munmap(stack_ - kGuardSize, kGuardSize + kStackSize);
+    --stack_count;
   }
 
   static Fiber& GetCurrent() {
@@ -178,7 +189,7 @@ class Fiber {
     if (task_) return;
     LeaveGroup();
     std::shared_ptr<Fiber> self = std::move(self_);
-    if (!is_cancelled_ && idle_fibers.size() < kMaxIdleFiberCount) {
+    if (!is_cancelled_ && idle_fibers.size() < GetMaxIdleFiberCount()) {
       idle_fibers.push_back(std::move(self));
     }
   }
@@ -195,6 +206,9 @@ class Fiber {
     (previous_ != nullptr ? previous_->next_ : group_->first_) = next_;
     if (next_ != nullptr) next_->previous_ = previous_;
     --group_->size_;
+    if (!group_->queued_tasks_.empty() && !group_->queue_timer_.is_pending()) [[unlikely]] {
+      group_->queue_timer_.Start(Duration::zero(), [group = group_] { group->StartQueuedTasks(); });
+    }
   }
 
   friend class FiberGroup;
@@ -221,6 +235,30 @@ FiberGroup::~FiberGroup() {
 }
 
 void FiberGroup::Start(Task task) { Fiber::Start(this, std::move(task)); }
+
+void FiberGroup::StartOrQueue(Task task) {
+  if (queued_tasks_.empty() && HasCapacity()) [[likely]] {
+    return Start(std::move(task));
+  }
+  queued_tasks_.push_back(std::move(task));
+}
+
+// An empty group has no fiber whose end would start a queued task.
+bool FiberGroup::HasCapacity() const { return size_ == 0 || CanStartFibers(1); }
+
+void FiberGroup::StartQueuedTasks() {
+  while (!queued_tasks_.empty() && HasCapacity()) {
+    Task task = std::move(queued_tasks_.front());
+    queued_tasks_.pop_front();
+    Start(std::move(task));
+  }
+}
+
+void SetFiberLimit(size_t count) { stack_limit = count; }
+
+bool CanStartFibers(size_t count) {
+  return count <= idle_fibers.size() || stack_count + (count - idle_fibers.size()) <= stack_limit;
+}
 
 void FiberEvent::Wait() {
   if (std::exchange(is_notified_, false)) return;

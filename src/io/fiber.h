@@ -2,6 +2,7 @@
 #define TWINLEAF_IO_FIBER_H_
 
 #include <cstddef>
+#include <list>
 #include <memory>
 
 #include "base/task.h"
@@ -29,15 +30,29 @@ class FiberGroup {
   // Runs `task` on a new fiber at once, and returns when it has finished or first waits.
   void Start(Task task);
 
+  // Like Start(), but while the process is at its fiber limit, `task` waits in a FIFO queue for
+  // the end of another fiber of this group.
+  void StartOrQueue(Task task);
+
   size_t size() const { return size_; }
 
  private:
   friend class Fiber;
 
+  bool HasCapacity() const;
+  void StartQueuedTasks();
+
   EventLoop* loop_;
   Fiber* first_ = nullptr;
   size_t size_ = 0;
+  std::list<Task> queued_tasks_;
+  Timer queue_timer_{loop_};
 };
+
+// Limits the stacks of the process, each of which takes two memory mappings. FiberGroup::Start()
+// ignores the limit, so whoever starts fibers for clients calls CanStartFibers() first.
+void SetFiberLimit(size_t count);
+bool CanStartFibers(size_t count);
 
 // Lets one fiber wait for a notification from its own thread. A notification that arrives first
 // is kept for the next Wait(); several notifications count as one.

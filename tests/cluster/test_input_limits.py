@@ -11,6 +11,7 @@ import pytest
 
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
+from tests.faults.kernel_features import deny_kernel_feature
 from tests.known_bugs import expect_promise, known_bug
 
 
@@ -157,3 +158,24 @@ def test_large_http_request_keeps_to_the_limit(start_cluster, start, part):
         for data in [start, *[part] * 200]:
             stream.sendall(data)
     assert max(peaks.values()) <= 1, peaks
+
+
+def test_connections_beyond_the_epoll_limit_are_closed(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    cluster.relaunch_node("aggregator-0", prepare=lambda: deny_kernel_feature("many epoll watches"))
+    with cluster.connect() as connection, contextlib.ExitStack() as stack:
+        with pytest.raises(pymysql.OperationalError):
+            for _ in range(150):
+                stack.enter_context(cluster.connect())
+        assert query(connection, "SELECT 1") == [(1,)]
+
+
+def test_slow_http_clients_do_not_queue_up_before_a_health_check(cluster):
+    address = (HOST, cluster.get_node("leaf-0")["http_port"])
+    with contextlib.ExitStack() as stack:
+        # At one second each, four threads would need 100 s.
+        for _ in range(400):
+            stack.enter_context(socket.create_connection(address)).sendall(b"GET /")
+        check = stack.enter_context(socket.create_connection(address, timeout=30))
+        check.sendall(b"GET /health/live HTTP/1.1\r\n\r\n")
+        assert check.recv(100).startswith(b"HTTP/1.1 200")

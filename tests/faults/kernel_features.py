@@ -19,6 +19,7 @@ def deny_kernel_feature(feature: str) -> None:
     error_number, *rule = {
         "io_uring": (errno.EPERM, "io_uring_setup"),
         "epoll_pwait2": (errno.ENOSYS, "epoll_pwait2"),
+        "many epoll watches": (errno.ENOSPC, "epoll_ctl", seccomp.Arg(2, seccomp.GE, 150)),
         "direct I/O": (errno.EINVAL, "openat", direct_flag),
     }[feature]
     system_call_filter = seccomp.SyscallFilter(seccomp.ALLOW)

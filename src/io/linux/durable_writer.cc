@@ -44,9 +44,7 @@ struct PendingWrite {
 
 class IoUringWriter final : public DurableWriter {
  public:
-  IoUringWriter(const io_uring& ring, EpollLoop* loop) : ring_(ring) {
-    loop->Watch(ring_.ring_fd, nullptr);
-  }
+  explicit IoUringWriter(const io_uring& ring) : ring_(ring) {}
 
   ~IoUringWriter() override {
     while (in_flight_count_ > 0) {
@@ -118,9 +116,11 @@ class ThreadWriter final : public DurableWriter {
 std::unique_ptr<DurableWriter> DurableWriter::Create(EpollLoop* loop) {
   io_uring ring{};
   const int result = io_uring_queue_init(kRingSize, &ring, 0);
-  if (result == 0) return std::make_unique<IoUringWriter>(ring, loop);
-  spdlog::info("{}; a thread performs durable writes instead",
-               GetMessage(MakeSystemError(-result, "io_uring is unavailable")));
+  const Status status = result == 0 ? loop->TryWatch(ring.ring_fd, nullptr)
+                                    : MakeSystemError(-result, "io_uring is unavailable");
+  if (status.ok()) return std::make_unique<IoUringWriter>(ring);
+  if (result == 0) io_uring_queue_exit(&ring);
+  spdlog::info("{}; a thread performs durable writes instead", GetMessage(status));
   return std::make_unique<ThreadWriter>(loop);
 }
 

@@ -86,11 +86,18 @@ void EpollLoop::DropTasks() {
 }
 
 void EpollLoop::Watch(int descriptor, Watcher* watcher) {
+  const Status status = TryWatch(descriptor, watcher);
+  TL_CHECK(status.ok(), "{}", GetMessage(status));
+}
+
+Status EpollLoop::TryWatch(int descriptor, Watcher* watcher) {
   watchers_.resize(std::max<size_t>(watchers_.size(), descriptor + 1));
   watchers_[descriptor] = watcher;
   epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.fd = descriptor}};
   if (watcher != nullptr) event.events |= EPOLLOUT | EPOLLRDHUP;
-  TL_CHECK(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0, "errno is {}", errno);
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0) return OkStatus();
+  watchers_[descriptor] = nullptr;
+  return MakeSystemError(errno, "cannot add a descriptor to the epoll set");
 }
 
 void EpollLoop::Unwatch(int descriptor) {

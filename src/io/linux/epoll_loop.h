@@ -53,6 +53,8 @@ class EpollLoop final : public PhasedLoop {
 
   // Reports each time that `descriptor` becomes readable or writable.
   void Watch(int descriptor, Watcher* watcher);
+  // Like Watch(), for connections, whose number can exceed fs.epoll.max_user_watches.
+  Status TryWatch(int descriptor, Watcher* watcher);
   void Unwatch(int descriptor);
 
   DurableWriter& GetDurableWriter();

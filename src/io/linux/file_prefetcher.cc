@@ -17,9 +17,9 @@ constexpr unsigned kRingSize = 1024;
 
 class IoUringPrefetcher final : public FilePrefetcher, private EpollLoop::Watcher {
  public:
-  IoUringPrefetcher(const io_uring& ring, EpollLoop* loop) : ring_(ring), loop_(*loop) {
-    loop_.Watch(ring_.ring_fd, this);
-  }
+  IoUringPrefetcher(const io_uring& ring, EpollLoop* loop) : ring_(ring), loop_(*loop) {}
+
+  Status WatchRing() { return loop_.TryWatch(ring_.ring_fd, this); }
 
   ~IoUringPrefetcher() override {
     loop_.Unwatch(ring_.ring_fd);
@@ -67,7 +67,9 @@ std::unique_ptr<FilePrefetcher> FilePrefetcher::Create(EventLoop* loop) {
   auto* epoll_loop = dynamic_cast<EpollLoop*>(loop);
   io_uring ring{};
   if (epoll_loop == nullptr || io_uring_queue_init(kRingSize, &ring, 0) != 0) return nullptr;
-  return std::make_unique<IoUringPrefetcher>(ring, epoll_loop);
+  auto prefetcher = std::make_unique<IoUringPrefetcher>(ring, epoll_loop);
+  if (!prefetcher->WatchRing().ok()) return nullptr;
+  return prefetcher;
 }
 
 }  // namespace twinleaf::io

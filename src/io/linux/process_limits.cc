@@ -63,6 +63,12 @@ ResourceUsage ReadResourceUsage() {
 
 size_t GetDescriptorLimit() { return sysconf(_SC_OPEN_MAX); }
 
+size_t GetMappingLimit() {
+  size_t count = 65530;
+  std::ifstream("/proc/sys/vm/max_map_count") >> count;
+  return count;
+}
+
 // The kernel assigns the lowest free descriptor, so all lower ones are in use.
 Status CheckSocketDescriptor(int descriptor) {
   const size_t limit = GetDescriptorLimit();

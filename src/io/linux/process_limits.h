@@ -18,6 +18,9 @@ ResourceUsage ReadResourceUsage();
 // Returns how many file descriptors the process may have open.
 size_t GetDescriptorLimit();
 
+// Returns vm.max_map_count, or its default if it cannot be read.
+size_t GetMappingLimit();
+
 // Fails if a socket must not keep `descriptor`. The highest descriptors are reserved for files,
 // because a node that cannot open a file terminates.
 Status CheckSocketDescriptor(int descriptor);

@@ -16,9 +16,7 @@ constexpr Duration kAttemptDelay = std::chrono::milliseconds(100);
 
 struct TcpConnector::Attempt final : EpollLoop::Watcher {
   Attempt(TcpConnector* owner, FileDescriptor socket)
-      : connector(owner), descriptor(std::move(socket)) {
-    connector->loop_->Watch(descriptor.get(), this);
-  }
+      : connector(owner), descriptor(std::move(socket)) {}
   ~Attempt() override { ReleaseDescriptor(); }
 
   FileDescriptor ReleaseDescriptor() {
@@ -68,8 +66,10 @@ Status TcpConnector::StartAttempt(const SocketAddress& address) {
   if (connect(descriptor.get(), address.data(), address.size) != 0 && errno != EINPROGRESS) {
     return MakeSystemError(errno, "cannot connect");
   }
-  attempts_.emplace_back(this, std::move(descriptor));
-  return OkStatus();
+  Attempt& attempt = attempts_.emplace_back(this, std::move(descriptor));
+  Status status = loop_->TryWatch(attempt.descriptor.get(), &attempt);
+  if (!status.ok()) attempts_.pop_back();
+  return status;
 }
 
 void TcpConnector::HandleAttemptEvent(Attempt& attempt) {

@@ -125,7 +125,10 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
 
   void Adopt(FileDescriptor descriptor) {
     descriptor_ = std::move(descriptor);
-    network_->loop_->Watch(descriptor_.get(), this);
+    const Status status = network_->loop_->TryWatch(descriptor_.get(), this);
+    if (status.ok()) return;
+    spdlog::warn("closing a connection: {}", GetMessage(status));
+    network_->loop_->Post(BindWeakly<TcpStream, &TcpStream::ReportWatchFailure>());
   }
 
   void StartConnecting(const std::string& address) {
@@ -182,6 +185,10 @@ class TcpNetwork::TcpStream final : public BufferedStream, private EpollLoop::Wa
       may_have_input_ = true;
       ReceiveInput();
     }
+  }
+
+  void ReportWatchFailure() {
+    DeliverClose(MakeError(errors::kNetwork, "the connection is not in the epoll set"));
   }
 
   bool HasWithheldInput() const override { return may_have_input_; }

@@ -416,7 +416,8 @@ void CommitParticipant::AbortBranch(const BranchPointer& branch) {
 // whose outcomes are deleted. Snapshots that are pinned here would then miss its rows.
 void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
   if (!branch->is_prepared()) return AbortBranch(branch);
-  if (branch->state() != State::kPrepared) return;
+  // A branch that stays prepared is resolved again.
+  if (branch->state() != State::kPrepared || !io::CanStartFibers(1)) return;
   branch->SetState(State::kAbortPending);
   fibers_.Start([this, branch] {
     Partition& partition = *branch->partition;

@@ -169,7 +169,10 @@ void Engine::Handle(Peer& peer, const Call& message) {
   if (message.program_slot == 0) program.reset();
 }
 
-void Engine::Handle(Peer& peer, const CallPart& message) { assembler_.HandlePart(peer, message); }
+void Engine::Handle(Peer& peer, const CallPart& message) {
+  if (message.offset != 0 || AdmitFibers(peer, message.request_id))
+    assembler_.HandlePart(peer, message);
+}
 
 void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program) {
   CountRequest(peer);
@@ -178,8 +181,9 @@ void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPoint
     shard_.SendStatus(peer, message.request_id, program->code.status());
   } else if (program->kind == access::Program::Kind::kWrite ||
              message.HasFlag(Call::kSettlesLocks)) {
+    if (!AdmitFibers(peer, message.request_id, message.targets.size())) return;
     writes_.HandleCall(peer, message, program);
-  } else {
+  } else if (AdmitFibers(peer, message.request_id)) {
     reads_.HandleCall(peer, message, program);
   }
 }
@@ -200,7 +204,7 @@ void Engine::Handle(Peer& peer, const PinSnapshot& message) {
       !PassFencingBarrier(peer, message.request_id, message.partitions[0].id)) {
     return;
   }
-  reads_.HandlePinSnapshot(peer, message);
+  if (AdmitFibers(peer, message.request_id)) reads_.HandlePinSnapshot(peer, message);
 }
 
 void Engine::Handle(Peer& peer, const SealSnapshot& message) {
@@ -223,7 +227,7 @@ void Engine::Handle(Peer& peer, const Rollback& message) {
 
 void Engine::Handle(Peer& peer, const Prepare& message) {
   CountRequest(peer);
-  participant_.HandlePrepare(peer, message);
+  if (AdmitFibers(peer, message.request_id)) participant_.HandlePrepare(peer, message);
 }
 
 void Engine::Handle(Peer& peer, const Resolve& message) {
@@ -233,6 +237,10 @@ void Engine::Handle(Peer& peer, const Resolve& message) {
 void Engine::Handle(Peer& peer, const Forget& message) { participant_.HandleForget(peer, message); }
 
 void Engine::Handle(Peer& peer, const Fence& message) {
+  // The coordinator repeats a fence after this refusal.
+  if (!io::CanStartFibers(1) && !message.partitions.empty()) {
+    return shard_.RefuseRequest(peer, message.request_id, message.partitions[0].id);
+  }
   barrier_fibers_.Start([&] { FencePartitions(shard_, peer, message); });
 }
 
@@ -249,6 +257,17 @@ bool Engine::PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId par
   const uint64_t token = peer.GetFencingToken(request_id);
   if (token == 0 || fencing_barrier_.Admits(token)) return true;
   shard_.RefuseRequest(peer, request_id, partition);
+  return false;
+}
+
+bool Engine::AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count) const {
+  if (io::CanStartFibers(fiber_count)) [[likely]] {
+    return true;
+  }
+  shard_.SendStatus(
+      peer, request_id,
+      MakeError(errors::kRetryable,
+                "a leaf is overloaded: vm.max_map_count allows no more waiting requests"));
   return false;
 }
 

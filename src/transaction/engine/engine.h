@@ -67,6 +67,8 @@ class Engine final : public replication::PrimaryObserver {
   void StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program);
   // Adds a request to the measurement of this loop iteration.
   void CountRequest(Peer& peer);
+  // Refuses the request and returns false if `fiber_count` more would exceed the fiber limit.
+  bool AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count = 1) const;
 
   Peer& FindOrCreatePeer(const rpc::Message& message);
   void DropPeer(rpc::Endpoint endpoint);

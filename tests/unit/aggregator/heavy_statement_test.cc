@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
+#include <array>
+#include <set>
 #include <string>
 
 #include "absl/functional/function_ref.h"
 #include "base/node_memory.h"
+#include "tests/simulated_io/fiber_exhaustion.h"
 #include "tests/unit/aggregator/server_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -103,6 +106,17 @@ TEST_F(HeavyStatementTest, ShortStatementsRunWhileLongOnesWaitForMemory) {
   EXPECT_EQ(Query("SELECT name FROM items WHERE id = 1"), "a");
   others.ForceResize(0);
   EXPECT_EQ(waiting->ReadAnswer(), "0");
+}
+
+TEST_F(HeavyStatementTest, CommandsWaitAtTheFiberLimit) {
+  // Each of the two threads gets two of these connections.
+  const std::array clients = {ConnectAs(1, "root"), ConnectAs(1, "root"), ConnectAs(1, "root"),
+                              ConnectAs(1, "root")};
+  const simulated_io::FiberExhaustion exhaustion;
+  for (const auto& client : clients) client->SendQuery("SELECT UNIX_TIMESTAMP() + SLEEP(10)");
+  std::multiset<int64_t> start_times;
+  for (const auto& client : clients) start_times.insert(std::stoll(client->ReadAnswer()));
+  EXPECT_GE(*start_times.rbegin() - *start_times.begin(), 9);
 }
 
 }  // namespace

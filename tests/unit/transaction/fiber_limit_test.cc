@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "tests/simulated_io/fiber_exhaustion.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 namespace twinleaf::transaction {
@@ -22,6 +23,21 @@ TEST(FiberLimitTest, AppliesToTransactionsThatHoldLocks) {
   const auto excess = waiters[5].Start({Put(0, "row", "2")});
   EXPECT_EQ(Describe(waiters[5].Wait(excess, std::chrono::milliseconds(100))), "error 1213");
   EXPECT_EQ(Describe(holder.Commit()), "ok");
+}
+
+TEST(FiberLimitTest, CommitAtTheLimitOfTheProcessIsRolledBack) {
+  ScriptedCluster cluster(1);
+  ScriptedClient client(&cluster, 0);
+  client.Begin();
+  ASSERT_EQ(Describe(client.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
+  const auto commit = client.StartCommit();
+  {
+    const simulated_io::FiberExhaustion exhaustion;
+    EXPECT_EQ(Describe(client.Wait(commit)), "error 1213");
+  }
+  EXPECT_EQ(Describe(client.Run({Get(0, "a"), Get(1, "b")})),
+            Describe(client.Run({Get(0, "absent"), Get(1, "absent")})));
+  EXPECT_EQ(Describe(client.Run({Put(0, "a", "2"), Put(1, "b", "2")})), "");
 }
 
 }  // namespace
