@@ -21,6 +21,7 @@ merge that takes none of its changes. Its fixes were found from its changelog, j
 | `SKIP LOCKED` beyond its limit | d67ad5e |
 | An update held its rows three times; blocked log output | 3f6da1d, 7df98ba |
 | A request limit that sustained itself; errors in planned moves | fce856a |
+| Detection of slow links and reads; deltas for the voters, and shared partitions in the map | 1f2fc6e |
 
 ## Not applicable
 
@@ -35,15 +36,14 @@ None of these loses data or gives a wrong answer.
 
 | Fix | State |
 |---|---|
-| Shared runs for the readers of a hot row | [Open](bug-hot-row-readers.md) |
+| Shared runs for the readers of a hot row | [Fixed in another way](bug-hot-row-readers.md) |
 | Admission and growing windows for fan-outs | [Open](bug-unread-fan-out-memory.md) |
-| Detection of slow links and reads | [Open](bug-slow-links-and-reads.md) |
-| Urgent elections and map deltas; large copies on workers; a rate limit for rollbacks, which did not help when tried | [Open](bug-stalls-on-240-nodes.md) |
+| Urgent elections and one pre-vote at a time; large copies on workers; a rate limit for rollbacks, which did not help when tried | [Open](bug-stalls-on-240-nodes.md) |
 | A scan waits instead of being refused for 0.5 s after shedding | It had no test there |
 | A `SKIP LOCKED` candidate that fails its recheck is released; sharers of a counter do not deadlock in a schema change | Both are exceptions in the manual |
 
 ## Its three failures on 240 nodes
 
 In `pair-freeze` and `leaf-old-disk-forced`, one REPEATABLE READ read of a healthy partition got error 1213. That also
-happens without lazy snapshots, and is [open](bug-snapshot-refused-during-failover.md). Two errors of `bulk-load` on other partitions have no diagnosis.
+happens without lazy snapshots, and has since been [fixed](bug-snapshot-refused-during-failover.md). Two errors of `bulk-load` on other partitions have no diagnosis.
 None of the three has run on 240 nodes since.
