@@ -9,8 +9,8 @@
 **Cause.** MySQL's answer depends on the function that reads each operand. The test compared those workloads only with
 Twinleaf itself.
 
-**Fix.** Common mixes get MySQL's answer. Rules over families of types (`operand_checks.cc`) give error 1235 for the
-others, except in stored views and table definitions. Refusing every mix was rejected, because applications write
+**Fix.** Most mixes get MySQL's answer. A few get error 1235 (`operand_checks.cc`), except in stored views and table
+definitions. [Wider refusals](bug-refused-operand-mixes.md) were undone. Refusing every mix was rejected, because applications write
 `COALESCE(day, '')`. MySQL's loss of an hour in a copied `TIMESTAMP` is not imitated. Rare differences remain.
 
 The first version made a table with `CHECK (day <> '0000-00-00')` unwritable after an upgrade, and refused `ALTER TABLE`

@@ -36,9 +36,7 @@ template <Operator Operation, typename Number>
 class ArithmeticNode final : public Expression {
  public:
   explicit ArithmeticNode(Definition definition)
-      : Expression(std::move(definition)),
-        left_(MakeOperand(arguments()[0], kConversion)),
-        right_(MakeOperand(arguments()[1], kConversion)) {}
+      : Expression(std::move(definition)), left_(ConvertArgument(0)), right_(ConvertArgument(1)) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Value& left_value = left_->Compute(row, context, scratch);
@@ -68,6 +66,13 @@ class ArithmeticNode final : public Expression {
   static constexpr bool kIsDouble = std::is_same_v<Number, double>;
   static constexpr Conversion kConversion =
       kIsDouble ? Conversion::kDouble : Conversion::kComparableDecimal;
+
+  ExpressionPtr ConvertArgument(size_t index) const {
+    const ExpressionPtr& argument = arguments()[index];
+    const bool is_integer_date =
+        type().IsInteger() && argument->type().HasDate() && argument->type().scale == 0;
+    return MakeOperand(argument, is_integer_date ? Conversion::kNumber : kConversion);
+  }
 
   static Number Load(const Value& value) {
     if constexpr (kIsInteger) {

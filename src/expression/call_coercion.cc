@@ -78,9 +78,7 @@ Status CheckTemporalNumbers(const ExpressionPtr& column, Operands others) {
   const ExpressionPtr sample = MakeConstant(Value::Null(), column->type().WithNullable(true));
   for (ExpressionPtr& other : others) {
     if (IsNumber(other) && IsConstant(other)) {
-      TL_ASSIGN_OR_RETURN(other,
-                          MakeCall("temporal_number",
-                                   {other, sample, MakeConstant(Value::Bool(others.size() > 1))}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall("temporal_number", {other, sample}));
     }
   }
   return OkStatus();
@@ -89,9 +87,10 @@ Status CheckTemporalNumbers(const ExpressionPtr& column, Operands others) {
 // If `column` is a BIGINT column, makes each DOUBLE of `others` exact.
 Status ConvertDoubles(const ExpressionPtr& column, Operands others) {
   if (!IsColumn(column) || column->type().id != TypeId::kBigInt) return OkStatus();
+  const ExpressionPtr is_signed = MakeConstant(Value::Bool(!column->type().is_unsigned));
   for (ExpressionPtr& other : others) {
     if (IsDouble(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("exact_operand", {other}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall("exact_operand", {other, is_signed}));
     }
   }
   return OkStatus();
@@ -128,7 +127,9 @@ void RoundTimeConstant(const ExpressionPtr& column, ExpressionPtr& other) {
   const bool is_rounded = DependsOnlyOnLiterals(other) &&
                           other->type().scale > column->type().scale &&
                           (IsTime(other) ? is_computed : IsNumber(other) || HasDate(other));
-  if (is_rounded || HasDate(other)) {
+  const bool is_date_parameter =
+      HasPreparedParameter(other) && (is_computed || other->type().id == TypeId::kDate);
+  if (is_rounded || (HasDate(other) && !is_date_parameter)) {
     other = MakeCast(other, DataType::Temporal(TypeId::kTime, is_rounded ? column->type().scale
                                                                          : kMaxFractionalDigits));
   }
@@ -139,8 +140,7 @@ void RoundTimeConstant(const ExpressionPtr& column, ExpressionPtr& other) {
 bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
   if (!IsTime(time) || !IsText(other)) return false;
   return !IsColumn(time) || !IsConstant(other) ||
-         (!IsUnparsedParameter(other) &&
-          std::ranges::any_of(other->arguments(), HasPreparedParameter));
+         std::ranges::any_of(other->arguments(), HasPreparedParameter);
 }
 
 // Returns whether the number of a text can differ from the one that it spells, as for a date or an
@@ -149,22 +149,16 @@ bool HasOwnNumber(const ExpressionPtr& operand) {
   return IsText(operand) && MakeSpecialOperand(operand, Conversion::kDouble) != nullptr;
 }
 
-// If `column` is a TIME, makes each text of `others` check that it is a time.
-Status CheckTimeTexts(const ExpressionPtr& column, Operands others) {
-  for (ExpressionPtr& other : others) {
-    const ExpressionPtr value = RemoveParameterCast(other);
-    if (IsTime(column) && IsText(value)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("time_item", {value}));
-    }
-  }
-  return OkStatus();
-}
-
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
-  if (IsTextChoice(operand) && HasDate(other) && !IsConstant(operand) && !IsConstant(other) &&
-      name != "nullif") {
+  if ((IsTextChoice(operand) || IsTextTimeSum(operand)) && HasDate(other) && !IsConstant(operand) &&
+      !IsConstant(other) && name != "nullif") {
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
+  }
+  if (HasDate(other) && name != "nullif" &&
+      (IsText(operand) ? IsConstant(operand) && HasPreparedParameter(operand)
+                       : IsTime(operand) && IsPreparedParameter(operand))) {
+    TL_ASSIGN_OR_RETURN(operand, MakeCall("datetime_operand", {operand}));
   }
   // The cast converts the chosen operand, which can have another type than the result.
   if (IsTemporal(operand) && IsNumber(other) && name != "nullif" &&
@@ -227,8 +221,7 @@ Status CoerceBetween(Operands operands) {
       if (IsTime(operand)) CastToText(operand);
     }
   }
-  TL_RETURN_IF_ERROR(RoundTimeTexts(value, bounds));
-  return CheckTimeTexts(value, bounds);
+  return RoundTimeTexts(value, bounds);
 }
 
 // CASE, and IN with an item that is no constant integer, compare the 64 bits of integers without
@@ -242,24 +235,53 @@ void MatchSignedness(const ExpressionPtr& value, ExpressionPtr& item) {
   }
 }
 
-// IN and CASE compute `value` once, so it cannot be both a text and its own number.
-Status CoerceOwnNumber(ExpressionPtr& value, std::span<const ExpressionPtr> items) {
-  const auto is_not_text = [](const ExpressionPtr& item) {
-    return IsTemporal(item) || item->type().HasMembers();
-  };
-  if (std::ranges::none_of(items, IsNumber) || !HasOwnNumber(value)) return OkStatus();
-  if (std::ranges::none_of(items, IsText)) {
+void CoerceOwnNumber(ExpressionPtr& value, std::span<const ExpressionPtr> items) {
+  if (std::ranges::any_of(items, IsNumber) && std::ranges::none_of(items, IsText) &&
+      HasOwnNumber(value)) {
     CastToDouble(value);
-  } else if (!IsChoice(value) || std::ranges::any_of(value->arguments(), is_not_text)) {
-    return MakeUnsupportedError(
-        "comparison of a computed date or ENUM with both numbers and texts; apply CAST()");
   }
-  return OkStatus();
 }
 
-// Each item has its own comparison type, except that a date makes all texts dates.
+// IN and CASE compute their first argument once, so it cannot be both a text and its own number.
+// Returns a call that compares it separately with each item if it must be both, and otherwise null.
+StatusOr<ExpressionPtr> SplitMixedList(std::string_view name, const ExpressionList& arguments) {
+  // Bounds the growth of nested lists.
+  constexpr size_t kMaxCopiedNodeCount = 10'000;
+  const bool is_case = name == "simple_case";
+  if (!is_case && name != "in") return nullptr;
+  const ExpressionPtr& value = arguments[0];
+  ExpressionList items;
+  const size_t step = is_case ? 2 : 1;
+  for (size_t i = 1; i + step <= arguments.size(); i += step) items.push_back(arguments[i]);
+  if (std::ranges::none_of(items, IsNumber) || std::ranges::none_of(items, IsText) ||
+      value->HasAny(kVolatile | kUsesSubqueries) ||
+      value->node_count() * items.size() > kMaxCopiedNodeCount || !HasOwnNumber(value))
+    return nullptr;
+  if (IsChoice(value) && std::ranges::none_of(value->arguments(), [](const ExpressionPtr& item) {
+        return IsTemporal(item) || item->type().HasMembers();
+      }))
+    return nullptr;
+  ExpressionList terms(arguments.begin() + 1, arguments.end());
+  for (size_t i = 0; i < items.size(); ++i) {
+    ExpressionList compared = {value, items[i]};
+    if (is_case) compared.push_back(MakeConstant(Value::Int(1)));
+    TL_ASSIGN_OR_RETURN(terms[i * step], MakeCoercedCall(name, std::move(compared)));
+  }
+  return MakeCoercedCall(is_case ? "case" : "or", std::move(terms));
+}
+
+// Each item has its own comparison type, except that a date makes all texts dates, and JSON can
+// make all items JSON.
 Status CoerceIn(ExpressionPtr& value, Operands items) {
-  TL_RETURN_IF_ERROR(CoerceOwnNumber(value, items));
+  const bool has_one_comparison_type = IsDouble(value) || value->type().id == TypeId::kBit ||
+                                       std::ranges::none_of(items, [](const ExpressionPtr& item) {
+                                         return IsNumber(item) || RemoveParameterCast(item) != item;
+                                       });
+  if (!IsJson(value) && std::ranges::any_of(items, IsJson) && has_one_comparison_type) {
+    TL_ASSIGN_OR_RETURN(value, MakeCall("json_operand", {value}));
+    return OkStatus();
+  }
+  CoerceOwnNumber(value, items);
   if (std::ranges::all_of(items, IsConstant)) TL_RETURN_IF_ERROR(ConvertDoubles(value, items));
   if (std::ranges::none_of(items, HasDate)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, items));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, items));
@@ -274,12 +296,19 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
     if (IsPlainText(value)) CoerceNumberForText(item);
     if (IsText(value) && IsTime(item)) CastToText(item);
   }
+  if (std::ranges::any_of(items, HasDate) &&
+      std::ranges::all_of(items, [](const ExpressionPtr& item) {
+        return IsConstant(item) && (!IsNumber(item) || IsDouble(item));
+      }))
+    return ExpandYears(value, items);
   if (!std::ranges::all_of(items, IsText)) return OkStatus();
   if (std::ranges::all_of(items, IsPlainText)) CoerceNumberForText(value);
   if (IsTime(value) && (!IsColumn(value) || !std::ranges::all_of(items, IsConstant)))
     CastToText(value);
   TL_RETURN_IF_ERROR(RoundTimeTexts(value, items));
-  TL_RETURN_IF_ERROR(CheckTimeTexts(value, items));
+  for (ExpressionPtr& item : IsTime(value) ? items : Operands()) {
+    TL_ASSIGN_OR_RETURN(item, MakeCall("time_item", {item}));
+  }
   return std::ranges::all_of(items, IsConstant) ? ExpandYears(value, items) : OkStatus();
 }
 
@@ -288,13 +317,12 @@ Status CoerceCase(Operands arguments) {
   ExpressionPtr& value = arguments[0];
   ExpressionList items;
   for (size_t i = 1; i + 1 < arguments.size(); i += 2) items.push_back(arguments[i]);
-  TL_RETURN_IF_ERROR(CoerceOwnNumber(value, items));
+  CoerceOwnNumber(value, items);
   bool has_number = false;
   bool has_other_type = false;
   for (size_t i = 1; i + 1 < arguments.size(); i += 2) {
     ExpressionPtr& item = arguments[i];
     MatchSignedness(value, item);
-    TL_RETURN_IF_ERROR(CheckTimeTexts(value, {&item, 1}));
     if (IsText(value) && HasDate(item)) {
       item = MakeCast(item, DataType::Varchar(kLongTextLength, value->type().collation));
     }
@@ -329,10 +357,12 @@ void CoerceParameters(std::string_view name, Operands arguments) {
     if (has_year && value != argument && IsOneOf(name, {"+", "-", "*", "%", "div"})) {
       argument = MakeCast(value, DataType::BigInt(/*is_unsigned=*/true));
     }
-    // Text that stays text beside a BIT column is a signed number.
+    if (has_year && value != argument && name == "/" && &argument == &arguments.back()) {
+      argument = MakeCast(value, DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale));
+    }
     if ((IsRelationName(name) || name == "between") && std::ranges::any_of(arguments, IsColumn) &&
-        argument->type().IsInteger() && IsText(value)) {
-      argument = MakeCast(value, DataType::BigInt());
+        argument->type().is_unsigned && value != argument && IsText(value)) {
+      argument = MakeCall("bit_operand", {value, value}).value_or(argument);
     }
   }
   if (IsOneOf(name, {"bin", "conv", "oct"}) && IsText(RemoveParameterCast(arguments[0]))) {
@@ -347,7 +377,11 @@ void CoerceParameters(std::string_view name, Operands arguments) {
   if (arguments.empty() || !IsOneOf(name, {"nullif", "unix_timestamp"})) return;
   ExpressionPtr& first = arguments.front();
   const ExpressionPtr value = RemoveParameterCast(first);
-  if (IsTemporal(first) && (IsText(value) || (HasDate(value) && name == "nullif"))) first = value;
+  if (has_year && IsText(value)) first = value;
+  if (IsTemporal(first) && (!IsTemporal(value) || (HasDate(value) && name == "nullif"))) {
+    first = value;
+    if (IsNumber(first) && name == "nullif") CastToText(first);
+  }
   // NULLIF returns its parameter with the collation that it derived.
   const ExpressionPtr& peer = arguments.back();
   if (first->kind() == ExpressionKind::kParameter && !DependsOnlyOnLiterals(first) &&
@@ -356,6 +390,17 @@ void CoerceParameters(std::string_view name, Operands arguments) {
           GetCollationInfo(peer->type().collation).character_set) {
     first = MakeCast(first, DataType::Varchar(kLongTextLength, peer->type().collation));
   }
+}
+
+bool KeepsDayAsTime(const ExpressionPtr& date) {
+  if (IsChoice(date)) {
+    return std::ranges::any_of(date->arguments(), [](const ExpressionPtr& argument) {
+      return HasDate(argument) && KeepsDayAsTime(argument);
+    });
+  }
+  return date->kind() == ExpressionKind::kSubquery ||
+         (date->arguments().empty() && !IsConstant(date) && !date->HasAny(kVolatile)) ||
+         IsPreparedParameter(date) || IsTemporalSum(date) || date->IsCall("str_to_date");
 }
 
 // For the functions that read an argument as a date by its type alone.
@@ -368,11 +413,7 @@ Status CoerceDateArguments(std::string_view name, Operands arguments) {
   // For DAY_HOUR and its relatives, most functions give only their time of day.
   if (name == "extract" && first->constant().GetString().starts_with("day_")) {
     ExpressionPtr& date = arguments[1];
-    const bool is_reference =
-        date->kind() == ExpressionKind::kSubquery ||
-        (date->arguments().empty() && !IsConstant(date) && !date->HasAny(kVolatile)) ||
-        IsPreparedParameter(date);
-    if (HasDate(date) && !is_reference && !IsTemporalSum(date) && !date->IsCall("str_to_date"))
+    if (HasDate(date) && !KeepsDayAsTime(date))
       date = MakeCast(date, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
   }
   return OkStatus();
@@ -398,10 +439,13 @@ Status CoerceHashedText(ExpressionPtr& text) {
 void UnifyBinaryCollations(Operands arguments) {
   const DerivedCollation derived = DeriveCollation(arguments, "");
   if (derived.conflict.ok()) return;
+  // The others have narrower character sets, and take no part in the conflict.
+  const CharacterSet character_set = GetCollationInfo(derived.collation).character_set;
   ExpressionPtr first;
   for (ExpressionPtr& argument : arguments) {
+    const CollationInfo& info = GetCollationInfo(argument->type().collation);
     if (!IsText(argument) || argument->coercibility() != derived.coercibility ||
-        GetCollationInfo(argument->type().collation).weighting != Weighting::kBytes)
+        info.weighting != Weighting::kBytes || info.character_set != character_set)
       continue;
     if (first == nullptr) first = argument;
     if (argument->type().collation != first->type().collation)
@@ -490,6 +534,11 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   } else {
     TL_RETURN_IF_ERROR(CheckOperandTypes(name, arguments));
   }
+  TL_ASSIGN_OR_RETURN(ExpressionPtr call, SplitMixedList(name, arguments));
+  if (call != nullptr) return call;
+  const ExpressionPtr text_sample = CountsBlobBytes(name, arguments)
+                                        ? MakeConstant(Value::String(""), arguments[0]->type())
+                                        : nullptr;
   TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
   CoerceParameters(name, arguments);
   if (name == "neg" && IsPreparedParameter(RemoveParameterCast(arguments[0])) &&
@@ -509,7 +558,8 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   if (IsFixedScaleComparison(name, arguments)) {
     return MakeFixedScaleComparison(name, std::move(arguments));
   }
-  TL_ASSIGN_OR_RETURN(ExpressionPtr call, MakeCall(name, std::move(arguments)));
+  TL_ASSIGN_OR_RETURN(call, MakeCall(name, std::move(arguments)));
+  if (text_sample != nullptr) return MakeCall("blob_text", {std::move(call), text_sample});
   if (name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear)) CastToText(call);
   if (is_time_sum && !IsTime(call)) {
     return MakeCall("parameter_time_sum",

@@ -1,5 +1,6 @@
 #include "expression/comparand.h"
 
+#include "expression/function.h"
 #include "types/comparison.h"
 #include "types/format.h"
 
@@ -14,7 +15,7 @@ Conversion GetConversion(const Expression& operand, const DataType& comparison,
                          std::string_view operation) {
   if (comparison.id == TypeId::kJson) return Conversion::kToJson;
   if (comparison.id == TypeId::kDateTime) {
-    const bool is_lenient = operation == "between" || operation == "in" || operation == "case";
+    const bool is_lenient = IsOneOf(operation, {"between", "in", "case", "nullif"});
     return operand.type().IsString() && IsRowInvariant(operand) && !is_lenient
                ? Conversion::kDateLiteral
                : Conversion::kComparableDateTime;
@@ -33,8 +34,9 @@ bool IsTemporalNumber(const Expression& column, const Expression& number) {
 StatusOr<DataType> InferComparisonType(const Expression& left, const Expression& right,
                                        std::string_view operation,
                                        std::optional<Collation> common_collation) {
-  if (IsTemporalNumber(left, right)) return GetComparisonType(left.type(), DataType::Text());
-  if (IsTemporalNumber(right, left)) return GetComparisonType(right.type(), DataType::Text());
+  if (operation != "case" && (IsTemporalNumber(left, right) || IsTemporalNumber(right, left))) {
+    return GetComparisonType((left.type().IsTemporal() ? left : right).type(), DataType::Text());
+  }
   DataType type = GetComparisonType(left.type(), right.type());
   if (type.IsString()) {
     const DerivedCollation derived =

@@ -72,10 +72,9 @@ class BetweenNode final : public ComparingNode {
     const Value& value = left().Compute(row, context, scratch);
     if (value.is_null()) return value;
     const int lower = comparands()[0].Compare(value, row, context);
-    // The upper bound of a TIME can be a check that decides how both bounds compare.
-    if (lower == -1 && value.kind() != ValueKind::kTime) return SetResult(true, false, scratch);
+    if (lower == -1) return SetResult(true, false, scratch);
     const int upper = comparands()[1].Compare(value, row, context);
-    if (lower == -1 || upper == 1) return SetResult(true, false, scratch);
+    if (upper == 1) return SetResult(true, false, scratch);
     return SetResult(lower != Comparand::kUnknown && upper != Comparand::kUnknown, true, scratch);
   }
 };
@@ -190,39 +189,46 @@ Value CheckTimeItem(const Invocation& call) {
   const std::optional<ParsedTime> time = ConvertToTime(call.arguments[0], call.context);
   if (time && !time->has_trailing_text && std::abs(time->value) <= kMaxTime)
     return call.arguments[0];
-  return call.Fail(MakeUnsupportedError("BETWEEN, IN or CASE of a TIME and text that is no time"));
+  return call.Fail(MakeUnsupportedError("a TIME column IN a list with text that is no time"));
 }
 
-// Returns whether `number` is a date but for a day after the end of its month, as 20230231 is.
-bool HasExcessDay(double number, const EvaluationContext& context) {
-  if (number < 0) return false;
-  const auto digits = static_cast<int64_t>(number);
-  const int64_t day_unit = digits < 100'000'000 ? 1 : 1'000'000;
-  const int64_t day = digits / day_unit % 100;
-  return day > 28 && day <= 31 &&
-         ConvertToDateTime(Value::Int(digits - (day - 28) * day_unit), context).has_value();
+// If `number` is a date but for a day after the end of its month, as 20230231 is, returns the last
+// instant of that month.
+std::optional<DateTime> FindMonthEnd(double number, const EvaluationContext& context) {
+  if (number < 1e7 || number >= 1e14) return std::nullopt;
+  const int64_t digits = static_cast<int64_t>(number) / (number < 1e8 ? 1 : 1'000'000);
+  if (digits % 100 > 31) return std::nullopt;
+  for (int64_t day = digits; day % 100 >= 28; --day) {
+    if (const auto date = ConvertToDateTime(Value::Int(day), context)) {
+      if (day == digits) break;
+      return DateTime{date->value.year, date->value.month, date->value.day, 23, 59, 59, 999'999};
+    }
+  }
+  return std::nullopt;
 }
 
-// temporal_number(number, sample, is_list) returns `number` for a comparison with a column that has
-// the type of `sample`. MySQL compares numbers if `number` is no date or time. Reading it as the
-// zero date gives the same order only if it is below the number of every date from the year 1000,
-// and if no other number of a list is converted.
+// temporal_number(number, sample) converts `number` for a comparison with a column that has the
+// type of `sample`. MySQL compares numbers if `number` is no date or time. The result is then the
+// number of a date that gives the same order, if there is one.
 Value CheckTemporalNumber(const Invocation& call) {
   const Value& number = call.arguments[0];
   if (number.is_null()) return number;
+  const auto make_number = [](const Value& value) {
+    return Value::FromDecimal(ConvertToDecimal(value));
+  };
   const TypeId id = call.GetType(1).id;
-  bool is_comparable = false;
   if (id == TypeId::kTime) {
     const std::optional<ParsedTime> time = ConvertToTime(number, call.context);
-    is_comparable = time && std::abs(time->value) <= kMaxTime;
-  } else {
-    const std::optional<ParsedDateTime> date = ConvertToDateTime(number, call.context);
-    is_comparable = date ? id != TypeId::kDate || date->value.GetTimeOfDay() == 0
-                         : call.GetInt(2) == 0 &&
-                               ConvertToDouble(number) < (id == TypeId::kDate ? 1e7 : 1e13) &&
-                               !HasExcessDay(ConvertToDouble(number), call.context);
+    if (time && std::abs(time->value) <= kMaxTime) return make_number(Value::Time(time->value));
+  } else if (const auto date = ConvertToDateTime(number, call.context)) {
+    if (id == TypeId::kDate) return make_number(Value::FromDate(date->value));
+    return make_number(date->value.year < 1000 ? number : Value::FromDateTime(date->value));
+  } else if (const auto end = FindMonthEnd(ConvertToDouble(number), call.context);
+             end && id != TypeId::kTimestamp) {
+    return make_number(Value::FromDateTime(*end));
+  } else if (ConvertToDouble(number) < (id == TypeId::kDate ? 1e7 : 1e13)) {
+    return make_number(number);
   }
-  if (is_comparable) return number;
   return call.Fail(MakeUnsupportedError(fmt::format(
       "comparison of a date or time column with the number {}, which is no date or time",
       FormatLiteral(number))));
@@ -255,8 +261,11 @@ Value ConvertDecimalOperand(const Invocation& call) {
 }
 
 // MySQL converts a DOUBLE to the type of a BIGINT column, so that it equals at most one integer.
+// In exact_operand(number, is_signed), 2^63 stands for the highest signed one.
 Value ConvertExactOperand(const Invocation& call) {
   const Value& number = call.arguments[0];
+  if (number.GetDouble() == 0x1p63 && call.GetInt(1) != 0)
+    return Value::FromDecimal(Decimal(INT64_MAX, 0));
   return Value::FromDecimal(std::abs(number.GetDouble()) < 0x1p53
                                 ? ConvertToDecimal(number)
                                 : Decimal(ConvertToInteger(number), 0));
@@ -392,12 +401,14 @@ constexpr Function kFunctions[] = {
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
     {"decimal_operand", "N", InferWidestDecimal, ConvertDecimalOperand},
-    {"exact_operand", "f", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
+    {"exact_operand", "fi", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
     {"date_text", "d", InferVarchar<26>, FormatDateOperand},
     {"utf8_operand", "s", InferFirstType, CheckUtf8Operand, Function::kNeverNull},
     {"convertible_text", "xv", InferFirstType, CheckConvertibleText, Function::kNeverNull},
+    {"json_operand", "q", [](const TypeInput&) { return DataType::Json(); },
+     [](const Invocation& call) { return call.arguments[0]; }, Function::kNeverNull},
     {"time_item", "v", InferFirstType, CheckTimeItem},
-    {"temporal_number", "vvi", InferFirstType, CheckTemporalNumber, Function::kAcceptsNull},
+    {"temporal_number", "vv", InferWidestDecimal, CheckTemporalNumber, Function::kAcceptsNull},
     {"time_operand", "xi", [](const TypeInput&) { return DataType::Text(); }, RoundTimeText},
     {"like", "ss|x", InferBoolean, Like, Function::kNeverNull},
     {"strcmp", "ss", InferInteger, CompareTexts, Function::kNeverNull},

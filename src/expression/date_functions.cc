@@ -183,11 +183,7 @@ Value MakeTime(const Invocation& call) {
 }
 
 Value ConvertSecondsToTime(const Invocation& call) {
-  const int64_t microseconds = ConvertSecondsToMicroseconds(call.arguments[0]);
-  if (microseconds < 0 && RoundTime(microseconds, call.node.type().scale) == 0) {
-    return call.Fail(MakeUnsupportedError("a negative TIME that is rounded to zero"));
-  }
-  return MakeClampedTime(call, microseconds);
+  return MakeClampedTime(call, ConvertSecondsToMicroseconds(call.arguments[0]));
 }
 
 // A period is YYMM or YYYYMM. Returns the months since the year 0.

@@ -21,6 +21,10 @@ class ConversionNode final : public Expression {
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const Expression& operand = *arguments()[0];
     const Value& value = operand.Compute(row, context, scratch);
+    if (conversion_ == Conversion::kJson &&
+        (!operand.type().IsString() || operand.type().HasMembers())) {
+      return context.Fail(MakeJsonTypeError(operand.type()));  // Also for NULL.
+    }
     const bool is_local_date =
         value.kind() == ValueKind::kDate || value.kind() == ValueKind::kDateTime;
     if (value.is_null() || (conversion_ == Conversion::kDateTime && is_local_date &&
@@ -297,6 +301,11 @@ DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
   DerivedCollation derived;
   for (const ExpressionPtr& operand : operands) {
     derived = CombineCollations(derived, GetDerivedCollation(*operand), operation);
+  }
+  if (!derived.conflict.ok() && operands.size() > 2) {
+    derived.conflict = MakeErrorFromText(
+        operands.size() == 3 ? errors::kIllegalCollationTriple : errors::kIllegalCollationList,
+        GetMessage(derived.conflict));
   }
   if (derived.collation != Collation::kBinary) {
     derived.coercibility = std::min(derived.coercibility, Coercibility::kNumeric);

@@ -94,6 +94,9 @@ std::optional<int64_t> GetConstantInteger(const Expression& expression);
 // DECIMAL parameter or variable without padding, or a BIT from COALESCE in decimal digits.
 bool PrintsOwnDigits(const Expression& value);
 
+// Returns whether `value` chooses between JSON and a text parameter, whose text need not be JSON.
+bool ChoosesUnparsedJson(const Expression& value);
+
 // A value of another type than the derived one, such as text that is no number, decides no type but
 // is itself unchanged. If `operand` casts such a value, returns the value, and else `operand`.
 ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand);

@@ -32,10 +32,6 @@ inline bool HasPreparedParameter(const ExpressionPtr& operand) {
   return IsPreparedParameter(operand) ||
          std::ranges::any_of(operand->arguments(), HasPreparedParameter);
 }
-// A text parameter in place of a number, date or time, if the derived types do not apply.
-inline bool IsUnparsedParameter(const ExpressionPtr& operand) {
-  return operand->IsCall("ascii_text");
-}
 
 inline bool IsNull(const ExpressionPtr& operand) { return operand->type().id == TypeId::kNull; }
 inline bool IsNumber(const ExpressionPtr& operand) { return operand->type().IsNumeric(); }

@@ -29,7 +29,7 @@ Status CheckMistypedArgument(std::string_view name, const DataType& actual,
     return MakeUnsupportedError("a parameter with a date in place of a TIME; apply TIME()");
   }
   const bool needs_fraction =
-      IsOneOf(name, {"/", "div"}) && derived.HasDate() && !actual.IsInteger();
+      IsOneOf(name, {"/", "div"}) && derived.id == TypeId::kDate && !actual.IsInteger();
   if (!actual.IsTemporal() && (is_extreme || needs_fraction)) {
     return MakeUnsupportedError(fmt::format(
         "'{}' of a {} and a parameter of another type; apply CAST()", name, GetTypeName(derived)));
@@ -76,6 +76,13 @@ Value ConvertBitInput(const Invocation& call) {
   return number < 0 ? Value::String("") : call.arguments[0];
 }
 
+// Text that stays text beside a BIT or an unsigned column is signed only if it spells a number.
+Value ConvertBitOperand(const Invocation& call) {
+  const Value& bits = call.arguments[1];
+  return Value::FromDecimal(
+      Decimal(IsNegativeNumber(call.GetString(0)) ? bits.GetInt() : bits.GetInt128(), 0));
+}
+
 // MySQL stores midnight for these numbers, or wraps them around.
 Value CheckTimeInput(const Invocation& call) {
   const Value& value = call.arguments[0];
@@ -97,57 +104,26 @@ Value CheckYearInput(const Invocation& call) {
   return call.arguments[0];
 }
 
-// In WHERE, MySQL compares with a day such as February 31, but elsewhere it gives NULL.
-Value CheckComparedDate(const Invocation& call) {
-  const Value& value = call.arguments[0];
+// compared_date(parameter, 'relation') is the right operand of `column relation parameter`. For a
+// day after the end of its month, such as February 31, it is a valid date with the same outcome.
+Value ConvertComparedDate(const Invocation& call) {
+  Value date = call.arguments[0];
   static const RE2 month_end_pattern(
-      R"('?\d{4}([-/]\d\d?[-/]|0[2469]|11)(29|30|31)(\d{6})?(\D.*)?)");
-  if (ConvertToDateTime(value, call.context) ||
-      !RE2::FullMatch(FormatLiteral(value), month_end_pattern))
-    return value;
-  return call.Fail(MakeUnsupportedError(fmt::format(
-      "comparison of a date with the parameter {:.64}, which is no date", FormatLiteral(value))));
-}
-
-// MySQL reads its bytes as latin1.
-Value CheckAsciiText(const Invocation& call) {
-  if (IsAscii(call.GetString(0))) return call.arguments[0];
-  return call.Fail(
-      MakeUnsupportedError("a non-ASCII parameter in place of a number, date or time"));
-}
-
-// Whether MySQL drops a fraction depends on the other operands.
-Value CheckIntegerText(const Invocation& call) {
-  const Value& text = call.arguments[0];
-  if (ConvertToDouble(text) == std::trunc(ConvertToDouble(text))) return text;
-  return call.Fail(MakeUnsupportedError("a text parameter with a fraction in place of a BIT"));
-}
-
-// MySQL reads these texts as unsigned numbers, and all others as signed ones.
-Value CheckSignedText(const Invocation& call) {
-  const double number = ConvertToDouble(call.arguments[0]);
-  if (number < 0 ? IsNegativeNumber(call.GetString(0)) : number < 0x1p63) return call.arguments[0];
-  return call.Fail(MakeUnsupportedError(
-      fmt::format("the text parameter '{:.64}' in place of a BIT", call.GetString(0))));
-}
-
-// MySQL drops the sign.
-Value CheckNonnegativeTime(const Invocation& call) {
-  if (call.arguments[0].GetInt() >= 0) return call.arguments[0];
-  return call.Fail(MakeUnsupportedError("a negative TIME parameter in place of a number"));
-}
-
-// MySQL gives the result the type YEAR, of which it sends 16 bits.
-Value CheckYearResult(const Invocation& call) {
-  if (call.arguments[0].GetUint() <= UINT16_MAX) return call.arguments[0];
-  return call.Fail(MakeUnsupportedError("a parameter outside 0 to 65535 in place of a YEAR"));
-}
-
-Value CheckAsciiBlob(const Invocation& call) {
-  if (IsAscii(call.GetString(0))) return call.arguments[0];
-  return call.Fail(
-      MakeUnsupportedError("a BLOB parameter with bytes above 127 in this text function; apply "
-                           "CAST(? AS CHAR) or CAST(? AS BINARY)"));
+      R"('?(\d{4})[-/]?(0?[2469]|11)[-/]?(?:29|30|31)(?:\d{6})?(?:\D.*)?)");
+  DateTime next_month{.day = 1};
+  if (ConvertToDateTime(date, call.context) ||
+      !RE2::FullMatch(FormatLiteral(date), month_end_pattern, &next_month.year,
+                      &next_month.month)) {
+    Status status = CastValue(call.GetType(0), call.node.type(), call.context, &date);
+    return status.ok() ? date : call.Fail(std::move(status));
+  }
+  const std::string_view relation = call.GetString(1);
+  if (relation == "=") return Value::Null();
+  ++next_month.month;
+  if (IsOneOf(relation, {"<", ">="})) return Value::FromDateTime(next_month);
+  if (relation == "<>") return Value::FromDateTime({.microsecond = 1});
+  return Value::FromDateTime(
+      DateTime::FromEpochMicroseconds(next_month.ToEpochMicroseconds() - 1).value_or(DateTime()));
 }
 
 Value GetArgument(const Invocation& call) { return call.arguments[0]; }
@@ -172,43 +148,18 @@ constexpr Function kFunctions[] = {
     {"complete_date", "z", InferFirstType, CheckCompleteDate},
     {"unsigned_input", "x", InferFirstType, ConvertUnsignedInput},
     {"bit_input", "x", InferFirstType, ConvertBitInput},
+    {"bit_operand", "xu", [](const TypeInput&) { return DataType::Numeric(20, 0); },
+     ConvertBitOperand},
     {"time_input", "v", InferFirstType, CheckTimeInput},
     {"year_input", "x", InferFirstType, CheckYearInput},
-    {"compared_date", "v", InferFirstType, CheckComparedDate},
-    {"ascii_text", "s", InferFirstType, CheckAsciiText},
-    {"integer_text", "x", InferFirstType, CheckIntegerText},
-    {"signed_text", "x", InferFirstType, CheckSignedText},
-    {"nonnegative_time", "v", InferFirstType, CheckNonnegativeTime},
-    {"year_result", "v", InferFirstType, CheckYearResult},
+    {"compared_date", "vx",
+     [](const TypeInput&) { return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits); },
+     ConvertComparedDate},
     {"blob_parameter", "s", InferFirstType, GetArgument},
-    {"ascii_blob", "s", InferFirstType, CheckAsciiBlob},
+    // blob_text(bytes, sample) declares `bytes` as text of the collation of `sample`.
+    {"blob_text", "xc", InferFirstString, GetArgument},
     {"null_peer", "v", NullPeerNode::Bind},
 };
-
-// Applies the function `name` to the parameter that `cast` converts to its derived type.
-Status InsertCheckBelowCast(std::string_view name, ExpressionPtr& cast) {
-  TL_ASSIGN_OR_RETURN(const ExpressionPtr checked, MakeCall(name, {RemoveParameterCast(cast)}));
-  TL_ASSIGN_OR_RETURN(cast, MakeCall("parameter_cast", {MakeCast(checked, cast->type())}));
-  return OkStatus();
-}
-
-// Checks the integer parameters whose type was derived from a YEAR.
-Status CheckYearArguments(std::string_view name, std::span<ExpressionPtr> arguments) {
-  const auto is_peer = [&](size_t index) {
-    return IsResultArgument(name, index, arguments.size());
-  };
-  bool has_year = false;
-  for (size_t i = 0; i < arguments.size(); ++i) {
-    has_year |= arguments[i]->type().id == TypeId::kYear && is_peer(i);
-  }
-  for (size_t i = 0; i < arguments.size() && has_year; ++i) {
-    if (IsPreparedParameter(RemoveParameterCast(arguments[i])) &&
-        arguments[i]->type().IsInteger() && is_peer(i)) {
-      TL_ASSIGN_OR_RETURN(arguments[i], MakeCall("year_result", {arguments[i]}));
-    }
-  }
-  return OkStatus();
-}
 
 // Returns whether the text `operand` can have the bytes of a BLOB parameter as its value.
 bool CanReturnBlob(const ExpressionPtr& operand) {
@@ -217,8 +168,17 @@ bool CanReturnBlob(const ExpressionPtr& operand) {
       operand->IsCall("concat")) {
     return false;
   }
-  return operand->IsCall("blob_parameter") ||
+  return operand->IsCall("blob_parameter") || operand->IsCall("blob_text") ||
          std::ranges::any_of(operand->arguments(), CanReturnBlob);
+}
+
+// Returns whether `name` reads its argument `index` as a JSON document or value.
+bool IsJsonArgument(std::string_view name, size_t index, size_t argument_count) {
+  if (!name.starts_with("json_")) return false;
+  const Function* const function = FindFunction(name);
+  if (function == nullptr) return index + 1 == argument_count;  // An aggregate.
+  const char letter = Signature(function->signature).GetLetter(index);
+  return letter == 'j' || letter == 'q';
 }
 
 // Replaces each BLOB parameter in a text context by what `name` reads: text or bytes.
@@ -230,33 +190,21 @@ Status ResolveBlobArguments(std::string_view name, std::span<ExpressionPtr> argu
   });
   const bool is_comparison = IsRelationName(name) || IsOneOf(name, {"between", "in", "like"});
   const bool reads_bytes =
-      name.starts_with("json_") || (is_comparison && has_latin1_peer) ||
+      (is_comparison && has_latin1_peer) || CountsBlobBytes(name, arguments) ||
       (IsOneOf(name, {"instr", "locate", "replace"}) && std::ranges::any_of(arguments, IsBinary)) ||
       IsOneOf(name,
               {"length", "char_length", "bit_length", "ascii", "ord", "hex", "to_base64", "md5",
                "sha1", "sha2", "crc32", "aes_encrypt", "aes_decrypt", "bin_to_uuid", "inet6_ntoa"});
-  const bool reads_text =
-      !has_latin1_peer &&
-      (is_comparison || IsOneOf(name, {"concat", "concat_ws", "coalesce", "ifnull", "if", "case",
-                                       "simple_case", "nullif", "charset", "collation", "lower",
-                                       "upper", "trim", "ltrim", "rtrim"}));
-  for (ExpressionPtr& argument : arguments) {
+  for (size_t i = 0; i < arguments.size(); ++i) {
+    ExpressionPtr& argument = arguments[i];
     if (!CanReturnBlob(argument)) continue;
-    const bool is_parameter = argument->IsCall("blob_parameter");
-    const size_t index = &argument - arguments.data();
-    const bool is_json_text =
-        name.starts_with("json_") && FindFunction(name) != nullptr &&
-        std::string_view("jq").find(Signature(FindFunction(name)->signature).GetLetter(index)) ==
-            std::string_view::npos;
-    if (is_json_text || (name.starts_with("json_") && !is_parameter)) {
-      return MakeUnsupportedError("a BLOB parameter in this JSON function; apply CAST(? AS CHAR)");
-    }
-    if (is_parameter && (reads_bytes || is_comparison)) {
+    const bool is_binary = reads_bytes || IsJsonArgument(name, i, arguments.size());
+    if (argument->IsCall("blob_parameter") && (is_binary || is_comparison)) {
       DataType type = argument->type();
-      if (reads_bytes) type.collation = Collation::kBinary;
+      if (is_binary) type.collation = Collation::kBinary;
       argument = MakeParameter(argument->arguments()[0]->index(), std::move(type));
-    } else if (!reads_text) {
-      TL_ASSIGN_OR_RETURN(argument, MakeCall("ascii_blob", {argument}));
+    } else if (is_binary) {
+      argument = MakeCast(argument, DataType::Varchar(kLongTextLength, Collation::kBinary));
     }
   }
   return OkStatus();
@@ -266,58 +214,54 @@ Status ResolveBlobArguments(std::string_view name, std::span<ExpressionPtr> argu
 
 Status CheckParameterArguments(std::string_view name, std::span<ExpressionPtr> arguments) {
   TL_RETURN_IF_ERROR(ResolveBlobArguments(name, arguments));
-  TL_RETURN_IF_ERROR(CheckYearArguments(name, arguments));
-  if (name == "nullif" && arguments.size() == 2 && arguments[1]->type().id == TypeId::kYear &&
-      IsPreparedParameter(RemoveParameterCast(arguments[0]))) {
-    return MakeUnsupportedError("NULLIF() of a parameter and a YEAR; apply CAST()");
-  }
-  const bool compares_bits = (IsRelationName(name) || name == "between") &&
-                             std::ranges::any_of(arguments, [](const ExpressionPtr& item) {
-                               return IsColumn(item) && item->type().id == TypeId::kBit;
-                             });
   for (size_t i = 0; i < arguments.size(); ++i) {
     ExpressionPtr& argument = arguments[i];
-    if (name == "/" && IsPreparedParameter(argument) && argument->type().id == TypeId::kYear) {
-      return MakeUnsupportedError("a quotient of a parameter and a YEAR; apply CAST()");
-    }
     const ExpressionPtr value = RemoveParameterCast(argument);
-    if (IsOneOf(name, {"between", "in"}) && arguments[0]->type().id == TypeId::kBit &&
-        value != argument && IsText(value)) {
-      TL_RETURN_IF_ERROR(InsertCheckBelowCast("integer_text", argument));
-    }
-    if (compares_bits && value != argument && IsText(value)) {
-      TL_RETURN_IF_ERROR(InsertCheckBelowCast("signed_text", argument));
-    }
-    const bool can_return_date_parameter =
-        HasDate(value) && std::ranges::any_of(value->arguments(), IsPreparedParameter) &&
-        (IsChoice(value) || value->kind() == ExpressionKind::kCast ||
-         IsOneOf(value->GetFunctionName(), {"coalesce", "ifnull"}));
-    if (can_return_date_parameter && NeedsCompleteDate(name, i, arguments.size())) {
-      TL_ASSIGN_OR_RETURN(argument, MakeCall("complete_date", {argument}));
-    }
     if (!IsPreparedParameter(value) || !argument->type().IsTemporal()) continue;
     if (IsOneOf(name, {"&", "|", "^"})) {
       return MakeUnsupportedError("a bit operation on a date or time with a parameter");
     }
+    if (IsTime(value) && IsOneOf(name, {"date_add", "date_sub"}) && i == 0 &&
+        (HasDate(argument) || IsDateUnit(arguments[2]->constant().GetString()))) {
+      // The TIME gets the zero date, to which no interval can be added.
+      argument =
+          MakeConstant(Value::Null(), DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
+      continue;
+    }
     if (value != argument) {
-      if (value->type().id == TypeId::kTime && IsOneOf(name, {"date_add", "date_sub"}) &&
-          argument->type().id == TypeId::kDateTime) {
-        // The TIME gets the zero date, to which no interval can be added.
-        argument = MakeConstant(Value::Null(), argument->type().WithNullable(true));
-        continue;
-      }
       TL_RETURN_IF_ERROR(CheckCastOperand(value, argument->type()));
       TL_RETURN_IF_ERROR(CheckMistypedArgument(name, value->type(), argument->type()));
-      if (HasDate(argument) && !IsTemporal(value) &&
-          (IsRelationName(name) || IsOneOf(name, {"between", "in"}))) {
-        TL_RETURN_IF_ERROR(InsertCheckBelowCast("compared_date", argument));
-      }
+    }
+    if (IsOneOf(name, {"between", "in"}))
+      TL_RETURN_IF_ERROR(CheckCastOperand(value, arguments[i == 0 ? 1 : 0]->type()));
+    if (name == "extract" && IsDateUnit(arguments[0]->constant().GetString())) {
+      TL_RETURN_IF_ERROR(CheckCastOperand(value, DataType::Temporal(TypeId::kDate)));
     }
     if (value->type().HasDate() && NeedsCompleteDate(name, i, arguments.size())) {
       TL_ASSIGN_OR_RETURN(argument, MakeCall("complete_date", {argument}));
     }
   }
   return OkStatus();
+}
+
+bool CountsBlobBytes(std::string_view name, std::span<const ExpressionPtr> arguments) {
+  return IsOneOf(name, {"left", "right", "substring", "reverse", "lpad", "rpad", "insert"}) &&
+         CanReturnBlob(arguments[0]);
+}
+
+StatusOr<ExpressionPtr> ConvertDateParameter(const ExpressionPtr& condition) {
+  std::string relation(condition->GetFunctionName());
+  if (!IsRelationName(relation)) return condition;
+  ExpressionList operands = condition->arguments();
+  const size_t index = IsColumn(operands[0]) ? 1 : 0;
+  const ExpressionPtr value = RemoveParameterCast(operands[index]);
+  if (!IsColumn(operands[1 - index]) || !std::ranges::all_of(operands, HasDate) ||
+      IsTemporal(value))
+    return condition;
+  if (index == 0 && !IsOneOf(relation, {"=", "<>"})) relation[0] = relation[0] == '<' ? '>' : '<';
+  TL_ASSIGN_OR_RETURN(operands[index],
+                      MakeCall("compared_date", {value, MakeConstant(Value::String(relation))}));
+  return MakeCall(condition->GetFunctionName(), std::move(operands));
 }
 
 std::span<const Function> GetParameterFunctions() { return kFunctions; }

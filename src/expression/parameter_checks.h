@@ -15,6 +15,13 @@ namespace twinleaf::expression {
 // outcome depends on a value, it replaces the argument by a call that checks each execution.
 Status CheckParameterArguments(std::string_view name, std::span<ExpressionPtr> arguments);
 
+// Returns whether `name` counts positions in the bytes of a BLOB parameter, although it gives text.
+bool CountsBlobBytes(std::string_view name, std::span<const ExpressionPtr> arguments);
+
+// For a term of WHERE or ON. Only there does a date column compare with a parameter such as
+// '2024-02-31'.
+StatusOr<ExpressionPtr> ConvertDateParameter(const ExpressionPtr& condition);
+
 }  // namespace twinleaf::expression
 
 #endif  // TWINLEAF_EXPRESSION_PARAMETER_CHECKS_H_

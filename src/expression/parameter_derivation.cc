@@ -128,15 +128,6 @@ std::string_view GetTextFunctionName(const ParameterType& derived) {
   return type.id == TypeId::kBigInt && type.is_unsigned ? "unsigned_input" : "";
 }
 
-// Returns the function that refuses the values of `type` that MySQL reinterprets, or "".
-std::string_view GetRangeCheckName(const DataType& type, const ParameterType& derived) {
-  if (derived.usage == Usage::kInput) {
-    return type.IsInteger() && type.is_unsigned && derived.type.id == TypeId::kTime ? "time_input"
-                                                                                    : "";
-  }
-  return type.id == TypeId::kTime && derived.type.IsNumeric() ? "nonnegative_time" : "";
-}
-
 bool IsArithmetic(std::string_view name) {
   return IsOneOf(name, {"+", "-", "*", "/", "%", "neg", "abs", "floor", "ceiling"});
 }
@@ -255,7 +246,10 @@ Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionLi
   if (base == arguments.end() && IsArithmetic(name)) return OkStatus();
   const DataType context =
       base != arguments.end() ? (*base)->type() : GetLetterType(name == "div" ? 'i' : 'b').type;
-  const Usage usage = context.id == TypeId::kJson ? Usage::kInput : Usage::kOperand;
+  // A bit operation rounds a DECIMAL by its own rule.
+  const bool keeps_value =
+      context.id == TypeId::kJson || (context.IsFloatingPoint() && IsOneOf(name, {"&", "|", "^"}));
+  const Usage usage = keeps_value ? Usage::kInput : Usage::kOperand;
   for (ExpressionPtr& argument : arguments) {
     TL_RETURN_IF_ERROR(DeriveFromType(context, argument, usage));
   }
@@ -291,21 +285,14 @@ StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
   }
   if (fits && target.id == TypeId::kYear && value.kind() == ValueKind::kUint) type = target;
   ExpressionPtr parameter = MakeParameter(index, type);
-  if (!fits && derived.usage == Usage::kOperand && type.IsString() &&
-      (target.IsNumeric() || target.IsTemporal())) {
-    return MakeCall("ascii_text", {std::move(parameter)});
-  }
   const bool is_year_input = derived.usage == Usage::kInput && target.id == TypeId::kYear;
   if ((fits || is_year_input) && type.IsString()) {
-    if (derived.parsing == Parsing::kIntegerPrefix) {
-      return MakeUnsupportedError(
-          "a text parameter outside 64 bits in MIN() or MAX() of IF or CASE");
-    }
     const std::string_view name = GetTextFunctionName(derived);
     if (!name.empty()) return MakeCall(name, {std::move(parameter)});
   }
-  if (const std::string_view name = GetRangeCheckName(type, derived); !name.empty()) {
-    return MakeCall(name, {std::move(parameter)});
+  if (derived.usage == Usage::kInput && value.kind() == ValueKind::kUint &&
+      target.id == TypeId::kTime) {
+    return MakeCall("time_input", {std::move(parameter)});
   }
   if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;

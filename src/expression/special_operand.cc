@@ -43,13 +43,6 @@ class TransformNode final : public Expression {
   Transform transform_;
 };
 
-ExpressionPtr MakeRefusal(const ExpressionPtr& operand, std::string_view feature) {
-  return std::make_shared<TransformNode>(
-      operand, [error = MakeUnsupportedError(feature)](EvaluationContext& context, Value* value) {
-        *value = context.Fail(error);
-      });
-}
-
 ExpressionPtr MakeDoubleText(const ExpressionPtr& operand) {
   const size_t width =
       operand->kind() == ExpressionKind::kColumn ? kDoubleColumnWidth : kComputedDoubleWidth;
@@ -116,15 +109,47 @@ ExpressionPtr ConvertElements(const ExpressionList& arguments, Conversion conver
 // Converts the `value` of a parameter directly, not through its derived `type`.
 ExpressionPtr ConvertUncastParameter(const ExpressionPtr& value, const DataType& type,
                                      Conversion conversion) {
-  if (conversion == kText && IsText(value) && type.id != TypeId::kJson) {
-    return MakeCall("ascii_text", {value}).value_or(nullptr);
-  }
   if (conversion != kNumber && conversion != kComparableDecimal)
     return MakeOperand(value, conversion);
   if (!type.IsTemporal()) return nullptr;
   const bool is_exact = !IsDouble(value);
   return is_exact && type.scale > 0 ? MakeOperand(value, conversion)
                                     : MakeCast(value, GetArithmeticType(type));
+}
+
+ExpressionPtr ConvertCall(std::string_view name, ExpressionList arguments, Conversion conversion) {
+  const StatusOr<ExpressionPtr> call = MakeCall(name, std::move(arguments));
+  return call.ok() ? MakeOperand(*call, conversion) : nullptr;
+}
+
+// As a number, GREATEST or LEAST of mixed types compares dates if one is a date, and else numbers.
+ExpressionPtr ConvertTemporalExtreme(const Expression& call, Conversion conversion) {
+  DataType date_type;
+  for (const ExpressionPtr& argument : call.arguments()) {
+    if (HasDate(argument)) date_type = MergeTypes(date_type, argument->type());
+  }
+  ExpressionList numbers = call.arguments();
+  for (ExpressionPtr& number : numbers) {
+    if (date_type.HasDate()) number = MakeCall("datetime_operand", {number}).value_or(number);
+    if (date_type.id == TypeId::kDate) number = MakeCast(number, date_type);
+    number = MakeCast(number, DataType::Double());
+  }
+  return ConvertCall(call.GetFunctionName(), std::move(numbers), conversion);
+}
+
+// A TIME parameter gets the zero date, where any other TIME gets the current one.
+ExpressionPtr ConvertTimeParameterToDate(const ExpressionPtr& parameter, Conversion conversion) {
+  return std::make_shared<TransformNode>(
+      parameter, [conversion](EvaluationContext& context, Value* value) {
+        if (conversion == kDateTime) {
+          *value = context.Fail(MakeUnsupportedError("a TIME parameter in place of a date"));
+          return;
+        }
+        DateTime date = *DateTime::FromEpochMicroseconds(
+            std::min(std::abs(value->GetInt()), kMicrosecondsPerDay - 1));
+        date.year = date.month = date.day = 0;
+        *value = Value::FromDateTime(date);
+      });
 }
 
 ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
@@ -145,12 +170,21 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
     });
   }
   if ((name == "greatest" || name == "least") && operand->type().IsString() &&
-      std::ranges::any_of(arguments, [](const auto& item) { return item->type().IsTemporal(); })) {
-    return MakeRefusal(operand, "GREATEST or LEAST of a date or time and another type as a number");
+      std::ranges::any_of(arguments, IsTemporal) && std::ranges::any_of(arguments, IsNumber)) {
+    return ConvertTemporalExtreme(*operand, conversion);
   }
   if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&
-      (HasArgumentOfType(*operand, TypeId::kDate) || HasArgumentOfType(*operand, TypeId::kTime))) {
-    return MakeRefusal(operand, "COALESCE of a DATE or TIME and a DATETIME as a number");
+      HasArgumentOfType(*operand, TypeId::kDate) && conversion != kInteger && conversion != kBits &&
+      (conversion != kNumber || operand->type().scale > 0)) {
+    // Unless it is read as an integer, a DATE keeps its eight digits.
+    ExpressionList numbers;
+    for (const ExpressionPtr& argument : arguments) {
+      const ExpressionPtr value = RemoveParameterCast(argument);
+      numbers.push_back(
+          MakeCast(value->type().id == TypeId::kDate ? value : MakeCast(argument, operand->type()),
+                   GetArithmeticType(operand->type())));
+    }
+    return ConvertCall(name, std::move(numbers), conversion);
   }
   return nullptr;
 }
@@ -198,9 +232,12 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
         operand->arguments()[0]->kind() == ExpressionKind::kCast) {
       return MakeOperand(operand->arguments()[0]->arguments()[0], kText);
     }
-    if (operand->IsCall("nullif") && IsText(RemoveParameterCast(operand->arguments()[0])) &&
-        type.IsNumeric()) {
-      return MakeRefusal(operand, "the text of NULLIF() of a parameter that is no number");
+    if (ChoosesUnparsedJson(*operand)) {
+      ExpressionList arguments = operand->arguments();
+      for (ExpressionPtr& argument : arguments) {
+        if (IsJson(argument)) argument = RemoveParameterCast(argument);
+      }
+      return ConvertCall(operand->GetFunctionName(), std::move(arguments), kText);
     }
     if (ExpressionPtr text = RetypeVariable(*operand, DataType::Text())) return text;
     // These print all digits of a FLOAT.
@@ -230,6 +267,8 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   const bool is_to_temporal = conversion == kDateTime || conversion == kDateFields ||
                               conversion == kCastDate || conversion == kTime ||
                               conversion == kComparableDateTime;
+  if (is_to_temporal && conversion != kTime && IsTime(operand) && IsPreparedParameter(operand))
+    return ConvertTimeParameterToDate(operand, conversion);
   // MakeCoercedCall() makes NULLIF of a date or time a text, but it keeps its value.
   if (operand->kind() == ExpressionKind::kCast && type.IsString() && is_to_number &&
       operand->arguments()[0]->IsCall("nullif") && operand->arguments()[0]->type().IsTemporal()) {
@@ -240,11 +279,19 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
   }
   if (operand->kind() != ExpressionKind::kCall || (!is_to_number && !is_to_temporal))
     return nullptr;
-  if (type.IsString() || (type.IsTemporal() && (is_to_number || conversion == kTime))) {
+  if (type.IsString() || (type.IsTemporal() && (is_to_number || conversion == kTime)) ||
+      (type.IsNumeric() && is_to_temporal && HasArgumentOfType(*operand, TypeId::kVarchar))) {
     if (ExpressionPtr branches = ConvertBranches(*operand, conversion)) return branches;
   }
   if (type.IsString() && IsTemporalSum(operand)) return ConvertTemporalText(operand, conversion);
   return is_to_number ? MakeNumericOperand(operand, conversion) : nullptr;
+}
+
+bool ChoosesUnparsedJson(const Expression& value) {
+  return value.type().id == TypeId::kJson && ReturnsArgument(value) &&
+         std::ranges::any_of(value.arguments(), [](const ExpressionPtr& argument) {
+           return IsJson(argument) && IsText(RemoveParameterCast(argument));
+         });
 }
 
 bool PrintsOwnDigits(const Expression& value) {

@@ -7,6 +7,7 @@
 #include "expression/float_comparison.h"
 #include "expression/function.h"
 #include "expression/operand_checks.h"
+#include "expression/parameter_checks.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/quotient_digits.h"
@@ -245,6 +246,7 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
   if (!condition->IsCall("is_null") || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
+    TL_ASSIGN_OR_RETURN(condition, expression::ConvertDateParameter(condition));
     return expression::ConvertFloatConstants(expression::MakeCondition(condition));
   }
   // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
@@ -643,12 +645,7 @@ Expression Binder::AttachVolatileFields(BoundQueryPointer fields, Expression val
 
 Expression Binder::AddSubquery(BoundSubquery subquery, const DataType& type) {
   SlotSet arguments = GetSlots(subquery.value);
-  for (Output& output : subquery.query->outputs) {
-    arguments.erase(output.slot);
-    // The reader of the subquery cannot choose between the text and the bytes of the parameter.
-    if (output.value->IsCall("blob_parameter"))
-      output.value = *MakeCall("ascii_blob", {output.value});
-  }
+  for (const Output& output : subquery.query->outputs) arguments.erase(output.slot);
   const Coercibility coercibility =
       type.IsString() ? subquery.value->coercibility() : Coercibility::kImplicit;
   AddAll(subquery.outer_slots, &arguments);

@@ -184,6 +184,10 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
                      MakeConstant(Value::String(node.text)));
   }
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
+  for (size_t i = 0; node.name == "nullif" && arguments.size() == 2 && i < 2 && !IsStored(); ++i) {
+    TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(
+        arguments[i], arguments[1 - i], /*is_list_item=*/false, &result_.statement.literal_checks));
+  }
   FoldNullVariables(node.name, arguments);
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));

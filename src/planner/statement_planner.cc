@@ -34,7 +34,8 @@ void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
     const bool is_choice =
         value->type().id == TypeId::kDecimal &&
         (value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case"));
-    if (!(is_choice || expression::PrintsOwnDigits(*value)) ||
+    if (!(is_choice || expression::PrintsOwnDigits(*value) ||
+          expression::ChoosesUnparsedJson(*value)) ||
         (is_volatile(value) && reuses_volatile_value) ||
         (!query.group_keys.empty() && !ReadsAny(value, GetComputedSlots(query)))) {
       continue;

@@ -278,6 +278,7 @@ std::optional<ParsedDateTime> ConvertToDateTime(const Value& value,
       return parsed && !parsed->has_trailing_text ? parsed : std::nullopt;
     }
     case ValueKind::kDouble:
+      if (value.GetDouble() < 0) return std::nullopt;
       // The shortest text of such a large number has fewer fractional digits than its value.
       return ConvertNumberToDateTime(
           ConvertToDecimal(Value::String(fmt::format("{:.6f}", value.GetDouble()))));

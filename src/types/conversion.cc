@@ -129,13 +129,6 @@ Status CastToTime(const DataType& source, const DataType& target, ConversionCont
   const Status problem = !parsed || parsed->has_trailing_text || overflows
                              ? MakeTruncationError("time", FormatValue(*value, source))
                              : OkStatus();
-  const bool has_minus_sign = value->kind() == ValueKind::kString
-                                  ? TrimWhitespace(value->GetString()).starts_with('-')
-                                  : source.IsNumeric() && ConvertToDouble(*value) < 0;
-  if (parsed && (parsed->value < 0 || has_minus_sign) &&
-      RoundTime(parsed->value, target.scale) == 0) {
-    return MakeUnsupportedError("a negative TIME that is rounded to zero");
-  }
   if (value->kind() == ValueKind::kUint && value->GetInt() < 0) {
     return MakeUnsupportedError("an integer of 2^63 or more as a TIME");
   }

@@ -15,6 +15,7 @@ inline constexpr ErrorCode kGroupConcatTruncated{1260, "HY000"};
 inline constexpr ErrorCode kOutOfRange{1264, "22003"};
 inline constexpr ErrorCode kDataTruncated{1265, "01000"};
 inline constexpr ErrorCode kIllegalCollationMix{1267, "HY000"};
+inline constexpr ErrorCode kIllegalCollationTriple{1270, "HY000"};
 inline constexpr ErrorCode kIllegalCollationList{1271, "HY000"};
 inline constexpr ErrorCode kUnknownCollation{1273, "HY000"};
 inline constexpr ErrorCode kDuplicateMember{1291, "HY000"};
@@ -48,11 +49,13 @@ inline constexpr ErrorCode kInvalidJsonType{3146, "22032"};
 inline constexpr ErrorCode kJsonPathWildcard{3149, "42000"};
 inline constexpr ErrorCode kJsonRootPath{3153, "42000"};
 inline constexpr ErrorCode kJsonOneOrAll{3154, "42000"};
+inline constexpr ErrorCode kInvalidJsonCast{3156, "22018"};
 inline constexpr ErrorCode kJsonTooDeep{3157, "22032"};
 inline constexpr ErrorCode kJsonNullKey{3158, "22032"};
 inline constexpr ErrorCode kJsonPathNotCell{3165, "42000"};
 inline constexpr ErrorCode kMatchTimeout{3699, "HY000"};
 inline constexpr ErrorCode kImpossibleConversion{3854, "HY000"};
+inline constexpr ErrorCode kImpossibleParameterConversion{3988, "HY000"};
 inline constexpr ErrorCode kRegexCharacterSetMismatch{3995, "HY000"};
 
 }  // namespace twinleaf::errors

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <limits>
 
 #include "types/coercion.h"
 
@@ -27,8 +28,7 @@ bool FitsType(ValueKind kind, const DataType& type) {
     case TypeId::kDouble:
       return IsNumber(kind);
     case TypeId::kDate:
-      // A TIME keeps the derived type, so that CheckParameterArguments() refuses it.
-      return IsNumber(kind) || kind == ValueKind::kTime;
+      return IsNumber(kind);
     case TypeId::kTime:
       return kind != ValueKind::kDate;
     default:
@@ -54,7 +54,8 @@ void ParseNumber(const DataType& type, Value* value) {
     }
   }
   const double number = ParseDoublePrefix(text, &syntax);
-  if (syntax == NumberSyntax::kComplete) value->SetDouble(number);
+  if (syntax == NumberSyntax::kComplete || std::abs(number) == std::numeric_limits<double>::max())
+    value->SetDouble(number);
 }
 
 // Such text fits, and stays text if another value does not fit.
@@ -67,11 +68,12 @@ bool ReadsIntegerPrefix(const ParameterType& derived, const Value& value) {
   return number >= 0 && syntax != NumberSyntax::kNone;
 }
 
-// Leaves text outside 64 bits unchanged.
+// Leaves text outside 64 bits unchanged. Beside a YEAR, some functions also read the fraction.
 void TruncateText(const DataType& type, Value* value) {
   NumberSyntax syntax{};
   const Int128 number = ParseIntegerPrefix(value->GetString(), &syntax);
   if (number < INT64_MIN || number > INT64_MAX) return;
+  if (type.id == TypeId::kYear && syntax != NumberSyntax::kComplete) return;
   value->SetScalar(GetValueKind(type), static_cast<int64_t>(number));
 }
 

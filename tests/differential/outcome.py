@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 import pymysql
-from pymysql.constants import ER, FIELD_TYPE, FLAG
+from pymysql.constants import FIELD_TYPE, FLAG
 
 from tests.cluster.harness import HOST
 from tests.differential.binary_protocol import Parameter, PreparedStatement, Result, Row
@@ -50,8 +50,8 @@ class Statement:
     is_setup: bool = False
     # Set for "SELECT id, expression FROM t". No plan changes the digits of its numbers.
     is_projection: bool = False
-    # Set for "SELECT id FROM t WHERE condition".
-    is_filter: bool = False
+    # Set for "SELECT id FROM t WHERE condition" if MySQL's optimizer can round its constant.
+    has_folded_condition: bool = False
     # Set if the statement is prepared.
     parameters: Sequence[Parameter] | None = None
 
@@ -115,17 +115,6 @@ def execute(
     return outcome
 
 
-def get_error_class(error: int) -> int:
-    """MySQL 8 and 9 disagree on the error for a malformed number. The one for a mix of collations
-    depends on the number of operands."""
-    synonyms = {
-        ER.WARN_DATA_TRUNCATED: ER.TRUNCATED_WRONG_VALUE_FOR_FIELD,
-        ER.CANT_AGGREGATE_3COLLATIONS: ER.CANT_AGGREGATE_2COLLATIONS,
-        ER.CANT_AGGREGATE_NCOLLATIONS: ER.CANT_AGGREGATE_2COLLATIONS,
-    }
-    return synonyms.get(error, error)
-
-
 def normalize_cell(
     cell: bytes | None, type_class: str, statement: Statement
 ) -> tuple[float, bytes]:
@@ -133,6 +122,8 @@ def normalize_cell(
         return (-math.inf, b"")
     if type_class == "double":
         return (float(cell), b"")
+    if type_class == "time" and not cell.strip(b"-0:."):
+        return (0, cell.removeprefix(b"-"))  # MySQL has a negative zero, which equals zero.
     if type_class.startswith("decimal") and b"." in cell and not statement.is_projection:
         # MySQL pads the result of CASE to its declared scale only in a temporary table.
         return (0, cell.rstrip(b"0").rstrip(b"."))
@@ -152,7 +143,7 @@ def find_difference(statement: Statement, expected: Outcome, actual: Outcome) ->
     """Returns a description of the first difference, or None."""
     if statement.is_setup and expected.error:
         return f"the setup failed on the reference server: {expected.message}"
-    if get_error_class(expected.error) != get_error_class(actual.error):
+    if expected.error != actual.error:
         return (
             f"expected error {expected.error} {expected.message!r}, "
             f"got {actual.error} {actual.message!r}"

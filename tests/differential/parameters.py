@@ -67,7 +67,9 @@ def exceeds_year(sql: str, literal: re.Match[str]) -> bool:
     return "/* YEAR" in sql and number is not None and not 0 <= int(number[0]) < 2**16
 
 
-def extract_parameters(statement: Statement, generator: random.Random) -> Statement:
+def extract_parameters(
+    statement: Statement, generator: random.Random, is_mistyped: bool = False
+) -> Statement:
     if statement.is_setup or not statement.sql.startswith(DATA_STATEMENT_PREFIXES):
         return statement
     if re.search(r" IN \(.*/\* TIME\b", statement.sql):
@@ -81,6 +83,8 @@ def extract_parameters(statement: Statement, generator: random.Random) -> Statem
             return match[0]
         if depends_on_preparation(statement.sql, match) or exceeds_year(statement.sql, match):
             return match[0]
+        if is_mistyped and match[0].startswith("TIME'-"):
+            return match[0]  # As a number, such a parameter loses its sign in MySQL.
         if match[0] == "NULL":
             parameters.append(Parameter("NULL"))
             return "?"

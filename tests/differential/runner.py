@@ -26,13 +26,7 @@ from tests.differential.workloads import MISTYPED_WORKLOADS, WORKLOADS
 
 TIME_ZONES = ["+00:00", "-03:30", *DAYLIGHT_SAVING_ZONES[:2]]
 EXTENSION_PATTERN = re.compile(f"{re.escape(EXTENSION_START)}(.*?){re.escape(EXTENSION_END)}")
-# MySQL's errors for an invalid date, an overflow and invalid JSON. It can skip the faulty operand.
-OPERAND_ERRORS = (1525, 1690, 3064, 3141, 3146, 3153)
-
-
-def is_refusal(statement: Statement, outcome: Outcome) -> bool:
-    is_query = statement.sql.startswith("SELECT")
-    return outcome.error == ER.NOT_SUPPORTED_YET or (is_query and outcome.error in OPERAND_ERRORS)
+TEMPORAL_LITERAL_PATTERN = re.compile(r"(DATE|TIME|TIMESTAMP)'")
 
 
 def execute_for_each_row(
@@ -60,11 +54,11 @@ def run_workload(
     mysql_port: int,
     twinleaf_ports: Sequence[int],
     is_prepared: bool = False,
-    refusal_counts: collections.Counter[int] | None = None,
+    refusal_counts: collections.Counter[str] | None = None,
 ) -> Iterator[str]:
     """Yields a report of each difference, and keeps the database if there is one.
 
-    With `refusal_counts`, a refusal is no difference, and is counted there by its error.
+    With `refusal_counts`, error 1235 is no difference, and is counted there by its message.
     """
     database = f"differential_{name}_{seed}{'_prepared' if is_prepared else ''}"
     collation = COLLATIONS[seed % len(COLLATIONS)]
@@ -82,25 +76,31 @@ def run_workload(
         statements = WORKLOADS[name](random.Random(seed))
         if is_prepared:
             generator = random.Random(f"parameters {seed}")
-            statements = (extract_parameters(statement, generator) for statement in statements)
+            statements = (
+                extract_parameters(statement, generator, name in MISTYPED_WORKLOADS)
+                for statement in statements
+            )
         for statement in statements:
             parameters = statement.parameters
             sql = EXTENSION_PATTERN.sub(r"\1", statement.sql)
             outcomes = [execute(server, sql, parameters) for server in servers]
-            if refusal_counts is not None and all(is_refusal(statement, item) for item in outcomes):
-                refusal_counts[outcomes[0].error] += 1
+            if refusal_counts is not None and all(
+                item.error == ER.NOT_SUPPORTED_YET for item in outcomes
+            ):
+                refusal_counts[outcomes[0].message] += 1
                 continue
             reference = execute(mysql, EXTENSION_PATTERN.sub("", statement.sql), parameters)
             for port, actual in zip(twinleaf_ports, outcomes, strict=True):
                 expected = reference
                 if (
                     statement.is_projection
+                    and TEMPORAL_LITERAL_PATTERN.search(sql)
                     and len(actual.rows) == len(expected.rows) > 0
                     and find_difference(statement, expected, actual)
                 ):
                     expected = execute_for_each_row(mysql, statement, actual.rows)
                 if (
-                    statement.is_filter
+                    statement.has_folded_condition
                     and not expected.error
                     and find_difference(statement, expected, actual)
                 ):
@@ -124,7 +124,7 @@ def main() -> int:
     options = parser.parse_args()
     difference_count = 0
     for name in options.workloads:
-        refusal_counts = collections.Counter[int]() if name in MISTYPED_WORKLOADS else None
+        refusal_counts = collections.Counter[str]() if name in MISTYPED_WORKLOADS else None
         for seed in range(options.first_seed, options.first_seed + options.seeds):
             for report in run_workload(
                 name,
@@ -136,8 +136,8 @@ def main() -> int:
             ):
                 print(report, flush=True)
                 difference_count += 1
-        for error, count in sorted((refusal_counts or {}).items()):
-            print(f"{name}: {count} statements refused with error {error}")
+        for message, count in sorted((refusal_counts or {}).items()):
+            print(f"{name}: {count} statements refused: {message}")
     print(f"{difference_count} differences")
     return min(difference_count, 1)
 

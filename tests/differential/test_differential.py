@@ -9,6 +9,13 @@ from tests.differential.runner import run_workload
 from tests.differential.workloads import MISTYPED_WORKLOADS
 
 SEEDS = range(5)
+# The statements of these seeds that have an unsupported mix of types, as text and when prepared.
+MAX_REFUSAL_COUNTS = {
+    "coercions": (24, 25),
+    "temporal_texts": (0, 0),
+    "assignments": (0, 1),
+    "keys": (18, 16),
+}
 
 
 @pytest.fixture(scope="module")
@@ -44,8 +51,7 @@ def test_mistyped_operands_get_the_answer_of_mysql_or_a_refusal(
         )
     ]
     assert not reports, "\n".join(reports)
-    # A seed has about 300 statements.
-    assert refusal_counts.total() < 45 * len(SEEDS), refusal_counts
+    assert refusal_counts.total() <= MAX_REFUSAL_COUNTS[workload][is_prepared], refusal_counts
 
 
 @pytest.mark.parametrize("workload", ["access_paths", "prefixes"])

@@ -53,8 +53,6 @@ def test_first_value_or_error_equals_that_of_mysql(sql, expected, connection):
 @pytest.mark.parametrize(
     ("sql", "text", "expected"),
     [
-        ("SELECT IFNULL(JSON_EXTRACT('1', '$.a'), ?)", "abc", b"abc"),
-        ("SELECT COUNT(*) FROM t WHERE id = ?", "1e1000", b"0"),
         ("SELECT BIT_OR(?) FROM t", str(2**64 - 1), b"18446744073709551615"),
     ],
 )

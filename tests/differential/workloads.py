@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterator
 from tests.differential.access_paths import generate_access_paths, generate_prefix_searches
 from tests.differential.expressions import (
     CHOICES,
+    DATE_KINDS,
     EXTENDED_TEMPLATES,
     NUMBER_KINDS,
     ExpressionGenerator,
@@ -74,6 +75,16 @@ def generate_assignments(generator: random.Random) -> Iterator[Statement]:
         yield Statement(f"SELECT {column.name} FROM t WHERE id = {row_id} /* {insert} */")
 
 
+def is_partly_converted(column_type: ColumnType, items: list[str]) -> bool:
+    """Returns whether MySQL may convert only some `items` of a list to the date or time type.
+
+    It then compares the column with the packed integers that represent those.
+    """
+    if column_type.kind == "time":
+        return any(item not in column_type.values for item in items)
+    return column_type.kind in DATE_KINDS and any("'" not in item for item in items)
+
+
 def generate_key_lookups(generator: random.Random) -> Iterator[Statement]:
     """Compares key columns of every type with operands of any kind. The reference has no keys."""
     indexable_types = [column_type for column_type in ALL_TYPES if column_type.is_indexable]
@@ -91,12 +102,13 @@ def generate_key_lookups(generator: random.Random) -> Iterator[Statement]:
                 generator.choice(generator.choice([literals, column_type.values])) for _ in range(2)
             )
             relation = generator.choice(CHOICES["relation"])
-            condition = generator.choice(
-                [f"{relation} {first}", f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"]
-            )
+            conditions = [f"{relation} {first}"]
+            if not is_partly_converted(column_type, [first, second]):
+                conditions += [f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"]
+            condition = generator.choice(conditions)
             yield Statement(
                 f"SELECT id FROM {table.name} WHERE c {condition} /* {column_type.definition} */",
-                is_filter=True,
+                has_folded_condition=column_type.definition in ("BIGINT", "DECIMAL(5,0) UNSIGNED"),
             )
     for left, right in itertools.product(tables, repeat=2):
         types = [table.columns[0].type.definition for table in (left, right)]
