@@ -4,6 +4,7 @@
 
 #include "aggregator/login.h"
 #include "aggregator/statements/dispatch.h"
+#include "aggregator/statements/generated_tables.h"
 #include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
 #include "mysql/password.h"
@@ -29,6 +30,8 @@ constexpr size_t kMaxInlineFreedSize = size_t{4} << 20;
 constexpr size_t kMaxListedStatementSize = 4096;
 // The second of the two options of COM_SET_OPTION.
 constexpr uint16_t kMultiStatementsOff = 1;
+// Node's mysql2 sends this in COM_CHANGE_USER once it has tracked a change to latin1.
+constexpr uint16_t kFirstLatin1CollationId = 5;
 
 std::string GetHost(const std::string& address) {
   const std::string host = address.substr(0, address.rfind(':'));
@@ -178,6 +181,13 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
   Status status = request.status();
   if (status.ok()) status = Authenticate(*request, nonce_, *thread_, channel_, &identity);
   if (status.ok()) {
+    identity.is_dump_program = request->program_name == "mysqldump";
+    // COM_CHANGE_USER can omit the collation.
+    if (request->collation_id != 0) collation_id_ = request->collation_id;
+    if (collation_id_ == kFirstLatin1CollationId && session_ &&
+        session_->settings().is_client_latin1) {
+      collation_id_ = GetMysqlId(Collation::kLatin1SwedishCi);
+    }
     StartSession(identity);
     status = ConfigureSession(*request);
   }
@@ -195,8 +205,6 @@ void ClientConnection::StartSession(const Identity& identity) {
 }
 
 Status ClientConnection::ConfigureSession(const mysql::LoginRequest& request) {
-  // COM_CHANGE_USER can omit the collation.
-  if (request.collation_id != 0) collation_id_ = request.collation_id;
   if (collation_id_ != 0) {
     const std::optional<Collation> collation = FindCollationById(collation_id_);
     if (!collation) {
@@ -212,7 +220,12 @@ Status ClientConnection::ConfigureSession(const mysql::LoginRequest& request) {
 }
 
 Status ClientConnection::UseDatabase(std::string_view name) {
-  return session_->RunCommand([&] { return session_->UseDatabase(DecodeName(name)); });
+  return session_->RunCommand([&]() -> Status {
+    if (session_->identity().is_dump_program) {
+      TL_RETURN_IF_ERROR(GeneratedTableReader(&*session_).ConfirmCatalog());
+    }
+    return session_->UseDatabase(DecodeName(name));
+  });
 }
 
 void ClientConnection::RunCommand(std::string_view message) {

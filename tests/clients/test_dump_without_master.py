@@ -3,7 +3,6 @@
 import subprocess
 
 from tests.cluster.harness import HOST, query
-from tests.known_bugs import expect_promise, known_bug
 
 
 def dump_after_failures(start_cluster, leaf_names):
@@ -22,7 +21,6 @@ def test_leaves_confirm_the_list_of_tables(start_cluster):
     assert dump.returncode == 0 and b"(1234)" in dump.stdout, dump.stderr
 
 
-@known_bug("mysqldump ignores the error of SHOW TABLES")
 def test_dump_through_a_cut_off_aggregator_fails(start_cluster):
     dump = dump_after_failures(start_cluster, ["leaf-0", "leaf-1"])
-    expect_promise(dump.returncode != 0, "the dump succeeded without its table")
+    assert dump.returncode != 0 and b"1213" in dump.stderr, dump.stderr

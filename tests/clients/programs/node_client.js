@@ -40,6 +40,7 @@ async function main([port, user, password, database]) {
   assert.deepEqual(results.slice(1), [[{ a: 1 }], [{ n: 1 }]]);
 
   await connection.ping();
+  await connection.query("SET NAMES latin1");
   await connection.changeUser({ user, password, database });
   assert.deepEqual((await connection.query("SELECT @a AS a"))[0], [{ a: null }]);
   await connection.reset();
