@@ -106,10 +106,13 @@ Status Session::SettlePartitions(const access::Program& program,
 }
 
 transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
+  // Transactions that share a row must not miss each other's later updates.
+  const bool keeps_unchanged_rows =
+      isolation_ != access::Isolation::kReadCommitted ||
+      (state_.transaction != nullptr && !state_.transaction->increment_partitions.empty());
   transaction::Call call{
-      .flags = static_cast<uint16_t>(
-          flags | deadlock_flag_ |
-          (isolation_ == access::Isolation::kReadCommitted ? 0 : Call::kKeepsUnchangedRows)),
+      .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
+                                     (keeps_unchanged_rows ? Call::kKeepsUnchangedRows : 0)),
       .transaction = transaction,
       .clock = router_->clock().latest(),
       .call_number = last_call_number_,

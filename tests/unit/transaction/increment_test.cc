@@ -102,6 +102,19 @@ TEST(FailedDecrementTest, KeepsLockAboveReadCommitted) {
   }
 }
 
+// The shared row would have serialized the two transactions.
+TEST_F(IncrementTest, FailedDecrementKeepsLockAfterASharedIncrement) {
+  ASSERT_EQ(Describe(reader_.Run({Put(1, "offers", "0")})), "");
+  ASSERT_TRUE(IncrementsAtOnce(first_, 1));
+  ASSERT_TRUE(IncrementsAtOnce(second_, 1));
+  EXPECT_EQ(Describe(first_.Run({Increment(1, "offers", -1)})), "error 3819");
+  const auto waiting = second_.Start({Increment(1, "offers", 1)});
+  cluster_.simulator().RunFor(20ms);
+  EXPECT_FALSE(waiting->has_value());
+  EXPECT_EQ(Describe(first_.Commit()), "ok");
+  EXPECT_EQ(Describe(second_.Wait(waiting)), "");
+}
+
 TEST_F(IncrementTest, WaitsIfResultDependsOnAnotherTransaction) {
   ASSERT_TRUE(IncrementsAtOnce(first_, -6));
   auto waiting = StartIncrement(second_, -6);
