@@ -4,7 +4,9 @@
 
 #include "base/errors.h"
 #include "mysql/packet.h"
+#include "types/conversion.h"
 #include "types/data_type.h"
+#include "types/format.h"
 #include "types/latin1.h"
 
 namespace twinleaf::mysql {
@@ -55,6 +57,12 @@ Status DecodeDateTime(std::string_view bytes, bool is_date, Value* value) {
   }
   time.microsecond = static_cast<int>(fraction);
   *value = is_date ? Value::FromDate(time) : Value::FromDateTime(time);
+  if (is_date || fields.empty()) return OkStatus();
+  // Only text can carry a UTC offset to the conversion that knows the session's time zone.
+  const int offset_minutes = static_cast<int16_t>(fields.ReadFixed<uint16_t>());
+  value->SetString(fmt::format("{}{}{:02}:{:02}", FormatValue(*value, GetLiteralType(*value), {}),
+                               offset_minutes < 0 ? '-' : '+', std::abs(offset_minutes) / 60,
+                               std::abs(offset_minutes) % 60));
   return OkStatus();
 }
 

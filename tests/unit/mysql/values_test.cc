@@ -82,5 +82,13 @@ TEST(ParametersTest, RandomInputGivesAnErrorOrTheDeclaredCount) {
   }
 }
 
+TEST(DateTimeParameterTest, KeepsItsUtcOffset) {
+  ParameterState state{.count = 1};
+  Row values;
+  const std::string parameter = "\0\1\x0c\0\x0d\xe8\7\2\1\1\0\0\5\0\0\0\xb6\xfe"s;
+  ASSERT_TRUE(ReadParameters(kExecuteHeader + parameter, 0, &state, &values).ok());
+  EXPECT_EQ(values[0], Value::String("2024-02-01 01:00:00.000005-05:30"));
+}
+
 }  // namespace
 }  // namespace twinleaf::mysql
