@@ -87,8 +87,11 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   }
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   // AddFoundRowCount() evaluates the query again, which would repeat @n := @n + 1 or GET_LOCK().
-  const bool has_side_effects = state_.assigns_variables || state_.changes_user_locks;
-  if (counts_found_rows && has_side_effects && bound->limit) {
+  // With OF, it would also count the snapshot's rows instead of the locked ones.
+  const bool is_evaluated_once = state_.assigns_variables || state_.changes_user_locks ||
+                                 (!query.locking.tables.empty() &&
+                                  query.locking.wait != sql::LockingClause::Wait::kSkipLocked);
+  if (counts_found_rows && is_evaluated_once && bound->limit) {
     bound->limit->reads_all_rows = true;
     bound->limit.swap(bound->counting_limit);
   }
@@ -100,7 +103,7 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     result_.columns.push_back(output.column);
   }
   SlotSet required(body.outputs.begin(), body.outputs.end());
-  if (counts_found_rows && !has_side_effects) {
+  if (counts_found_rows && !is_evaluated_once) {
     TL_RETURN_IF_ERROR(AddFoundRowCount(query, body));
     required.insert(*body.found_row_count);
   }

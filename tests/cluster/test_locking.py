@@ -525,6 +525,15 @@ def test_locking_clause_names_a_view_or_derived_table(sessions, source):
     assert [get_error_number(other, probe.format(key)) for key in (1, 2)] == [LOCK_NOT_AVAILABLE, 0]
 
 
+def test_locking_read_counts_the_latest_rows(sessions):
+    reader, writer, *_ = sessions
+    create_jobs(writer, 3)
+    query(reader, "START TRANSACTION WITH CONSISTENT SNAPSHOT")
+    query(writer, "DELETE FROM job WHERE id = 2")
+    query(reader, "SELECT SQL_CALC_FOUND_ROWS id FROM job ORDER BY id LIMIT 1 FOR UPDATE OF job")
+    assert query(reader, "SELECT FOUND_ROWS()") == [(2,)]
+
+
 @known_bug("A locking join takes shared locks on several copies of a reference row")
 def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(sessions, executor):
     reader, updater, *_ = sessions
