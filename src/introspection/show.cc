@@ -159,10 +159,27 @@ StatusOr<sql::QueryPointer> BuildConstantQuery(
   return sql::ParseQuery(fmt::format("SELECT {}", fmt::join(items, ", ")));
 }
 
+// Returns the query of `view` without the name of its own database, so that a dump can be loaded
+// into another one. The name stays if it may tell a table from a common table or from another's.
+StatusOr<std::string> OmitOwnDatabase(const catalog::View& view) {
+  TL_ASSIGN_OR_RETURN(const sql::QueryPointer query, sql::ParseQuery(view.query));
+  bool names_other_database = false;
+  const auto omit_name = [&](const std::string& name) {
+    names_other_database |= name != view.database;
+    return std::string();
+  };
+  const std::string text = sql::FormatQuery(*query, {.rename_database = omit_name});
+  const bool has_common_table = text.find("with `") != std::string::npos ||
+                                text.find("with recursive `") != std::string::npos;
+  return names_other_database || has_common_table ? view.query : text;
+}
+
 StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                              const catalog::Catalog& catalog,
                                              const catalog::Database& database,
-                                             const std::string& name, SessionSource& session) {
+                                             const std::string& name,
+                                             std::string_view current_database,
+                                             SessionSource& session) {
   const auto apply_dialect = [&session](const std::string& text) {
     return session.GetDialect().ansi_quotes ? sql::ConvertToAnsiQuotes(text) : text;
   };
@@ -183,6 +200,9 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
                                                    .find_virtual_table = FindVirtualTable},
                                                   /*qualifies_tables=*/true));
       shown.query = sql::FormatQuery(*query);
+    }
+    if (current_database == shown.database) {
+      TL_ASSIGN_OR_RETURN(shown.query, OmitOwnDatabase(shown));
     }
     return BuildConstantQuery({{"View", name},
                                {"Create View", apply_dialect(FormatCreateView(shown))},
@@ -228,7 +248,8 @@ StatusOr<sql::QueryPointer> BuildShowQuery(const sql::ShowStatement& show,
                      object.name);
   }
   if (show.kind >= Kind::kCreateDatabase && show.kind <= Kind::kCreateView) {
-    return BuildCreateQuery(show, source.catalog(), *found, object.name, source.session());
+    return BuildCreateQuery(show, source.catalog(), *found, object.name, database,
+                            source.session());
   }
   source.RestrictTo(object);
   return BuildFilteredQuery(show, GetProjection(show, object.database));

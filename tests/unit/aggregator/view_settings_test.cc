@@ -48,5 +48,17 @@ TEST_F(ViewSettingsTest, ItsDefinitionNamesTheDatabaseOfItsTables) {
               testing::ContainsRegex("from `shop`.`items`.*from `c`"));
 }
 
+TEST_F(ViewSettingsTest, ItsDefinitionOmitsTheCurrentDatabaseIfThatKeepsItsMeaning) {
+  ASSERT_EQ(Query("CREATE VIEW v AS SELECT shop.items.id FROM shop.items"), "OK");
+  EXPECT_THAT(Query("SHOW CREATE VIEW v"), testing::Not(testing::HasSubstr("shop")));
+  for (const char* keyword : {"", "RECURSIVE"}) {
+    ASSERT_EQ(Query(fmt::format(
+                  "ALTER VIEW v AS WITH {} items AS (SELECT 1 AS id) SELECT id FROM shop.items",
+                  keyword)),
+              "OK");
+    EXPECT_THAT(Query("SHOW CREATE VIEW v"), testing::HasSubstr("`shop`.`items`"));
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
