@@ -59,6 +59,25 @@ void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Nam
   }
 }
 
+bool ReadsVariable(const sql::Expression& node, std::string_view name) {
+  return (node.kind == sql::Expression::Kind::kUserVariable &&
+          catalog::AreNamesEqual(node.name, name)) ||
+         std::ranges::any_of(node.arguments, [&](const sql::ExpressionPointer& argument) {
+           return argument != nullptr && ReadsVariable(*argument, name);
+         });
+}
+
+// Any other column keeps the bytes of a variable that has the type of UTF-8 text.
+bool IsAssignedToLatin1(std::string_view variable_name, const sql::LoadDataStatement& load,
+                        const catalog::Table& table) {
+  return std::ranges::any_of(load.assignments, [&](const sql::Assignment& assignment) {
+    const std::optional<uint32_t> position = table.FindColumn(assignment.column->name);
+    if (!position || !ReadsVariable(*assignment.value, variable_name)) return false;
+    const DataType& type = table.columns[*position].type;
+    return type.IsString() && GetCollationInfo(type.collation).character_set_name == "latin1";
+  });
+}
+
 // Returns `value` as `column` stores it, or null if that is nested too deeply.
 Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
   using expression::MakeConstant;
@@ -300,7 +319,9 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
       continue;
     Collation& collation = file->columns[i].type.collation;
     if (load.character_set == "latin1") collation = Collation::kLatin1SwedishCi;
-    if (load.character_set == "binary") collation = Collation::kBinary;
+    if (load.character_set == "binary" && IsAssignedToLatin1(load.fields[i]->name, load, table)) {
+      collation = Collation::kBinary;
+    }
   }
   BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
   ExpressionList values(table.columns.size());

@@ -33,6 +33,7 @@ TEST_F(LoadDataTest, ConvertsNeitherBinaryColumnsNorBinaryFiles) {
       LoadValue("TEXT CHARSET latin1", "CHARACTER SET binary (@a) SET value = @a", "\xc3\xa9\n"),
       "C3A9");
   EXPECT_EQ(LoadValue("TEXT", "CHARACTER SET binary (@a) SET value = @a", "\xc3\xa9\n"), "C3A9");
+  EXPECT_EQ(LoadValue("JSON", "CHARACTER SET binary (@a) SET value = @a", "[1]\n", "value"), "[1]");
 }
 
 TEST_F(LoadDataTest, FindsAByteOrderMarkInALatin1File) {
