@@ -1,8 +1,11 @@
 """Scans, loads and restores of rows above the sizes of a chunk and of a staged commit."""
 
 import random
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from tests.cluster.harness import query
+from tests.known_bugs import expect_promise, known_bug
 
 MEBIBYTE = 1 << 20
 CREATE_TABLE = "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)"
@@ -44,3 +47,23 @@ def test_restore_keeps_a_large_row(database, connection):
     query(connection, f"BACKUP DATABASE {database} TO '{database}'")
     query(connection, f"RESTORE DATABASE {database}_copy FROM '{database}'")
     assert query(connection, SUMMARY.format(f"{database}_copy")) == [(1, size)]
+
+
+@known_bug("journal/bug-job-holds-large-row.md", is_deterministic=False)
+def test_job_holds_a_large_row_no_longer_than_a_batch(start_cluster):
+    def measure_lock_seconds():
+        start_time = time.monotonic()
+        query(client, "SELECT id FROM t WHERE id = 1 FOR UPDATE")
+        return time.monotonic() - start_time
+
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
+    with cluster.connect() as client, cluster.connect() as changer, ThreadPoolExecutor() as pool:
+        for sql in ("CREATE DATABASE d", "USE d", CREATE_TABLE):
+            query(client, sql)
+        query(client, f"INSERT INTO t VALUES (1, REPEAT('x', {20 * MEBIBYTE}))")
+        durations = [measure_lock_seconds()]
+        change = pool.submit(query, changer, "ALTER TABLE d.t MODIFY body LONGTEXT")
+        while not change.done():
+            durations.append(measure_lock_seconds())
+        change.result()
+    expect_promise(max(durations) < durations[0] + 0.3, f"a client waited {max(durations)} s")
