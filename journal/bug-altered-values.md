@@ -10,7 +10,8 @@ had six digits.
 The default was stored as it is displayed.
 
 **Fix.** `ConvertStoredValue` goes through text or an integer where MySQL does, and the job stores the statement's rules
-for zero dates. A zero in a column that becomes AUTO_INCREMENT gets error 1235: MySQL numbers such rows in its scan
-order, which also decides whether the statement fails.
+for zero dates. A zero in a column that becomes AUTO_INCREMENT [gets a number](bug-auto-increment-over-zero.md).
 
-**Test.** The last five cases of `ConversionTest`.
+`CONVERT TO CHARACTER SET` also did not widen TEXT, and a number could not become JSON. Both gave errors.
+
+**Tests.** `ConversionTest` and `RowNumberingTest`.

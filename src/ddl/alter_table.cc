@@ -49,6 +49,23 @@ Status MakeNothingToDropError(std::string_view name) {
   return MakeError(kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
 }
 
+Status MakeUnnumberedRowError() {
+  return MakeError(errors::kRetryable,
+                   "The new AUTO_INCREMENT column contains NULL or 0, so the statement continues "
+                   "with a job that numbers those rows");
+}
+
+// Returns the length of the TEXT type that holds as many characters of `collation` as `type` does.
+uint32_t GetConvertedTextLength(const DataType& type, Collation collation) {
+  const uint64_t size = uint64_t{type.length} /
+                        GetCollationInfo(type.collation).max_bytes_per_character *
+                        GetCollationInfo(collation).max_bytes_per_character;
+  for (const uint32_t length : {type.length, kTextLength, kMediumTextLength}) {
+    if (size <= length) return length;
+  }
+  return kLongTextLength;
+}
+
 bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
                  const Index& right_index) {
   return std::ranges::equal(left_index.columns, right_index.columns,
@@ -64,8 +81,9 @@ bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
 class Alteration {
  public:
   Alteration(const sql::AlterTable& statement, const catalog::TablePointer& old_table,
-             ChangeBuilder& builder)
+             bool numbers_rows, ChangeBuilder& builder)
       : statement_(statement),
+        numbers_rows_(numbers_rows),
         builder_(builder),
         transition_{old_table, *old_table},
         old_(*old_table),
@@ -149,14 +167,23 @@ class Alteration {
         GetTypeName(column.type), FormatValue(GetZeroValue(column.type), column.type), column.name);
   }
 
-  // MySQL generates ids for these rows of a `column` that becomes AUTO_INCREMENT, in an order that
-  // decides which ids collide.
-  void RefuseUnnumberedRows(const Column& column) {
-    if (!builder_.session().generates_id_for_zero) return;
-    transition_.conditions.push_back(
-        {fmt::format("{} is not 0 ", column.name), sql::QuoteIdentifier(column.name) + " <> 0",
-         MakeUnsupportedError("adding AUTO_INCREMENT to a column that contains 0; update those "
-                              "rows first, or keep them with NO_AUTO_VALUE_ON_ZERO")});
+  bool IsInForeignKey(uint32_t old_position) const {
+    const auto is_child_column = [&](const ForeignKey& key) {
+      return std::ranges::count(key.columns, old_position) != 0;
+    };
+    const auto is_parent_column = [&](const catalog::ForeignKeyReference& reference) {
+      return std::ranges::any_of(
+          reference.foreign_key->parent_columns,
+          [&](const std::string& name) { return old_.FindColumn(name) == old_position; });
+    };
+    return std::ranges::any_of(old_.foreign_keys, is_child_column) ||
+           std::ranges::any_of(builder_.catalog().GetReferencingKeys(old_), is_parent_column);
+  }
+
+  // Returns whether NULL and 0 must be replaced in `column`. That would break a foreign key.
+  bool NeedsNumbering(const Column& column, uint32_t old_position) const {
+    return column.sequence_id != 0 && old_.columns[old_position].sequence_id == 0 &&
+           builder_.session().generates_id_for_zero && !IsInForeignKey(old_position);
   }
 
   Status ApplyOptions() {
@@ -169,6 +196,9 @@ class Alteration {
     TL_ASSIGN_OR_RETURN(const Collation collation, FindCollation(table_.collation));
     for (Column& column : table_.columns) {
       if (!column.type.IsString() || column.type.IsBinaryString()) continue;
+      if (column.type.id == TypeId::kText) {
+        column.type.length = GetConvertedTextLength(column.type, collation);
+      }
       column.type.collation = collation;
       TL_RETURN_IF_ERROR(ValidateColumnType(column.type, column.name));
     }
@@ -408,17 +438,29 @@ class Alteration {
         continue;
       }
       const Column& old_column = old_.columns[*old_position];
-      if (column.sequence_id != 0 && old_column.sequence_id == 0) RefuseUnnumberedRows(old_column);
+      const bool needs_numbering = NeedsNumbering(column, *old_position);
+      const bool is_numbered = needs_numbering && numbers_rows_;
+      if (needs_numbering && !is_numbered) {
+        transition_.conditions.push_back(
+            {std::string(catalog::kTransitionCheckName),
+             fmt::format("coalesce({} <> 0, false)", sql::QuoteIdentifier(old_column.name)),
+             MakeUnnumberedRowError()});
+      }
       // A writer with the old definition could not compute the key of a new member.
       const bool has_new_key_members =
           column.type.HasMembers() && IsIndexed(position) &&
           column.type.WithNullable(true) != old_column.type.WithNullable(true);
-      if (has_new_key_members || !CanChangeInPlace(old_column.name, old_column.type, column.type,
-                                                   transition_.conditions)) {
+      if (has_new_key_members || is_numbered ||
+          !CanChangeInPlace(old_column.name, old_column.type, column.type,
+                            transition_.conditions)) {
         column.id = table_.next_column_id++;
         column.initial_value.clear();
         transition_.converted_columns[column.id] = old_column.id;
       }
+      if (!is_numbered) continue;
+      // MySQL numbers each row above those that precede it in the primary key.
+      transition_.numbering = {column.id, builder_.AllocateId(),
+                               old_.GetPrimaryIndex().columns[0].position != *old_position};
     }
     std::vector<uint32_t> key_positions = old_.shard_key;
     for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {
@@ -461,6 +503,7 @@ class Alteration {
   }
 
   const sql::AlterTable& statement_;
+  const bool numbers_rows_;
   ChangeBuilder& builder_;
   TableTransition transition_;
   const Table& old_;
@@ -474,9 +517,7 @@ class Alteration {
   bool drops_key_column_ = false;
 };
 
-}  // namespace
-
-Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
+Status PlanAlteration(const sql::AlterTable& statement, bool numbers_rows, ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                       builder.LockExistingTable(statement.table));
   const sql::TableName name{table->database, table->name};
@@ -487,7 +528,7 @@ Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
     TL_RETURN_IF_ERROR(builder.GetDatabase(new_name.database).status());
     if (new_name != name && builder.IsNameTaken(new_name)) return MakeTableExistsError(new_name);
   }
-  TL_RETURN_IF_ERROR(Alteration(statement, table, builder).Plan());
+  TL_RETURN_IF_ERROR(Alteration(statement, table, numbers_rows, builder).Plan());
   // DISABLE KEYS and the like change nothing, and must not wait for open transactions.
   const auto& steps = builder.job().steps();
   if (steps.size() == 1 && steps[0].tables_size() == 1 &&
@@ -497,6 +538,26 @@ Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
     QualifyViewsOf(*table, builder, *builder.job().mutable_steps(0));
   }
   return OkStatus();
+}
+
+}  // namespace
+
+Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
+  return PlanAlteration(statement, /*numbers_rows=*/false, builder);
+}
+
+bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome) {
+  // A conversion meets NULL before the job tests its conditions.
+  if (HasErrorCode(outcome, errors::kNullNotAllowed)) {
+    return std::ranges::any_of(statement.actions, [](const sql::AlterAction& action) {
+      return action.kind == Kind::kChangeColumn && action.column.is_auto_increment;
+    });
+  }
+  return outcome == MakeUnnumberedRowError();
+}
+
+Status PlanChangeWithNumbering(const sql::AlterTable& statement, ChangeBuilder& builder) {
+  return PlanAlteration(statement, /*numbers_rows=*/true, builder);
 }
 
 }  // namespace twinleaf::ddl

@@ -102,22 +102,23 @@ class Batch {
       ++row_number;
       for (const auto& [position, value] : assignments) {
         const catalog::Column& column = table_->columns[position];
-        if (column.sequence_id == 0) {
-          TL_RETURN_IF_ERROR(value->Evaluate(row, evaluation_, &row[position]));
-        } else if (row[position].is_null()) {
-          TL_ASSIGN_OR_RETURN(
-              const uint64_t number,
-              resources_.sequences->Generate(*resources_.data_client, {*table_, position}, 1));
-          row[position] = Value::Uint(number);
-        } else {
-          continue;
+        const AssignmentTarget target{GetDeclaredName(column), row_number};
+        Value& stored = row[position];
+        if (value->kind() == expression::ExpressionKind::kColumn) {
+          TL_RETURN_IF_ERROR(execution::ConvertIntoColumn(row[value->index()], value->type(),
+                                                          column, target, evaluation_, &stored));
+        } else if (column.sequence_id == 0) {
+          TL_RETURN_IF_ERROR(value->Evaluate(row, evaluation_, &stored));
+          TL_RETURN_IF_ERROR(
+              AssignToColumn(value->type(), column.type, target, evaluation_, &stored));
         }
-        const DataType& type = column.sequence_id == 0 ? value->type() : sequence_type;
-        const auto assign = value->kind() == expression::ExpressionKind::kColumn
-                                ? execution::ConvertStoredValue
-                                : AssignToColumn;
-        TL_RETURN_IF_ERROR(assign(type, column.type, {GetDeclaredName(column), row_number},
-                                  evaluation_, &row[position]));
+        if (column.sequence_id == 0 || !stored.is_null()) continue;
+        TL_ASSIGN_OR_RETURN(
+            const uint64_t number,
+            resources_.sequences->Generate(*resources_.data_client, {*table_, position}, 1));
+        stored = Value::Uint(number);
+        TL_RETURN_IF_ERROR(
+            AssignToColumn(sequence_type, column.type, target, evaluation_, &stored));
       }
       return OkStatus();
     };

@@ -100,6 +100,11 @@ Status RowUpgrader::RepeatRewrite(BoundRewrite& rewrite, NumberGenerator generat
     if (!assign(type, column.type, {column.name}, rewrite.evaluation, &row[position]).ok()) {
       row[position] = column.type.nullable ? Value::Null() : GetZeroValue(column.type);
     }
+    if (converts && column.sequence_id != 0 && ConvertToInteger(row[position]) == 0) {
+      TL_ASSIGN_OR_RETURN(row[position], generate_number(column));
+      TL_RETURN_IF_ERROR(AssignToColumn(DataType::BigInt(/*is_unsigned=*/true), column.type,
+                                        {column.name}, rewrite.evaluation, &row[position]));
+    }
   }
   rewrite.codec.EncodeValue(row, value);
   return OkStatus();

@@ -42,6 +42,9 @@ struct CommandRunner {
 
   StatusOr<StatementResult> operator()(const sql::AlterTable& command) const {
     StatusOr<StatementResult> result = RunJob(command, client);
+    if (HasUnnumberedRows(command, result.status())) {
+      result = RunJob(command, client, PlanChangeWithNumbering);
+    }
     if (!result.ok() || !command.new_name.has_value()) return result;
     const auto qualify = [this](const sql::TableName& name) {
       return sql::TableName{name.database.empty() ? session.database : name.database, name.name};

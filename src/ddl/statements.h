@@ -35,6 +35,11 @@ Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder);
 // alter_table.cc
 // Only checks that `statement.new_name` is free: renaming is a job of its own.
 Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder);
+// That job only reads a column that becomes AUTO_INCREMENT. Returns whether its `outcome` means
+// that the column has NULL or 0.
+bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome);
+// Like PlanChange(), but rewrites the column and generates values for those rows.
+Status PlanChangeWithNumbering(const sql::AlterTable& statement, ChangeBuilder& builder);
 
 // Earlier releases stored views without QualifyView(). Applies it in `step` to those of `table`.
 void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step);

@@ -171,11 +171,18 @@ class TransitionPlanner {
   Status Plan() {
     if (!transition_.failure_unless_empty.ok())
       AddEmptinessCheck(transition_.failure_unless_empty, job_);
+    AddNumberingStartStep();
     TL_RETURN_IF_ERROR(AddPreparationStep());
     TL_RETURN_IF_ERROR(AddValidationStep());
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
     AddPublicationSteps();
+    if (transition_.numbering) {
+      for (auto* steps : {job_.mutable_steps(), job_.mutable_rollback_steps()}) {
+        steps->rbegin()->mutable_tables(0)->add_obsolete_storage_ids(
+            transition_.numbering->sequence_id);
+      }
+    }
     return OkStatus();
   }
 
@@ -194,6 +201,10 @@ class TransitionPlanner {
       GetColumn(merged, new_id).generation_expression =
           sql::QuoteIdentifier(GetColumn(merged, old_id).name);
     }
+    if (const std::optional<RowNumbering>& numbering = transition_.numbering) {
+      GetColumn(merged, numbering->column_id).sequence_id = numbering->sequence_id;
+      merged.auto_increment_start = new_.auto_increment_start;
+    }
     for (const catalog::ColumnId id : transition_.computed_columns) {
       const Column& column = new_.columns[*new_.FindColumnById(id)];
       Column& hidden = GetColumn(merged, id);
@@ -211,6 +222,20 @@ class TransitionPlanner {
         hidden.generation_mode = GenerationMode::kInsertion;
     }
     return merged;
+  }
+
+  bool IsNumbered(catalog::ColumnId id) const {
+    return transition_.numbering && transition_.numbering->column_id == id;
+  }
+
+  void AddNumberingStartStep() {
+    const std::optional<RowNumbering>& numbering = transition_.numbering;
+    if (!numbering || !numbering->starts_above_stored_values) return;
+    Step& step = *job_.add_steps();
+    step.set_is_reversible(true);
+    RowTask& task = AddTask(RowTask::ADVANCE_SEQUENCE, "", step);
+    task.set_storage_id(numbering->sequence_id);
+    task.add_column_ids(transition_.converted_columns.at(numbering->column_id));
   }
 
   Status AddPreparationStep() {
@@ -232,7 +257,8 @@ class TransitionPlanner {
     for (const auto& [new_id, old_id] : transition_.converted_columns) task.add_column_ids(new_id);
     for (const catalog::ColumnId id : transition_.computed_columns) task.add_column_ids(id);
     task.set_computes_shard_key(std::ranges::any_of(new_.shard_key, [this](uint32_t position) {
-      return transition_.computed_columns.contains(new_.columns[position].id);
+      const catalog::ColumnId id = new_.columns[position].id;
+      return transition_.computed_columns.contains(id) || IsNumbered(id);
     }));
     return OkStatus();
   }
@@ -248,9 +274,9 @@ class TransitionPlanner {
           {check.name, std::move(expression),
            MakeError(execution::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
     }
-    for (const catalog::ColumnId id : transition_.computed_columns) {
-      const Column& column = GetColumn(merged, id);
-      if (column.sequence_id == 0) continue;
+    for (const Column& column : merged.columns) {
+      const bool is_new = transition_.computed_columns.contains(column.id) || IsNumbered(column.id);
+      if (!is_new || column.sequence_id == 0) continue;
       conditions.push_back(
           {fmt::format("{}has a value ", column.name),
            fmt::format("coalesce({}, 0) <> 0", sql::QuoteIdentifier(column.name)),

@@ -2,6 +2,7 @@
 #define TWINLEAF_DDL_TRANSITION_H_
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -22,6 +23,14 @@ struct RowCondition {
   Status failure;
 };
 
+// Replaces NULL and 0 in a converted column that becomes AUTO_INCREMENT.
+struct RowNumbering {
+  catalog::ColumnId column_id = 0;
+  // It ends with the job, so no aggregator keeps a block from below the column's other values.
+  catalog::StorageId sequence_id = 0;
+  bool starts_above_stored_values = false;
+};
+
 // Columns and indexes with the same id in both definitions keep their stored data.
 struct TableTransition {
   catalog::TablePointer old_table;
@@ -30,6 +39,7 @@ struct TableTransition {
   std::map<catalog::ColumnId, catalog::ColumnId> converted_columns;
   // The new columns whose defaults or sequence values are computed for each row.
   std::set<catalog::ColumnId> computed_columns;
+  std::optional<RowNumbering> numbering;
   std::vector<RowCondition> conditions;
   // If it is an error, the job fails with it before any change unless the table is empty.
   Status failure_unless_empty;

@@ -18,7 +18,8 @@ DataType GetIntermediateType(const DataType& old_type, const DataType& new_type)
       (new_type.id == TypeId::kYear && (old_type.IsNumeric() || old_type.IsTemporal()))) {
     return DataType::BigInt(old_type.is_unsigned).WithNullable(true);
   }
-  const bool converts_text = (new_type.HasMembers() && old_type.IsNumeric()) ||
+  const bool converts_text = (new_type.id == TypeId::kJson && old_type.IsNumeric()) ||
+                             (new_type.HasMembers() && old_type.IsNumeric()) ||
                              (new_type.IsString() && old_type.IsFloatingPoint());
   return converts_text ? DataType::Text().WithNullable(true) : old_type;
 }
@@ -77,9 +78,10 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
     }
     if (mode == GenerationMode::kInsertion && !is_insertion) continue;
     if (assignment.value->kind() == expression::ExpressionKind::kColumn) {
-      TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &value));
-      TL_RETURN_IF_ERROR(ConvertStoredValue(assignment.value->type(), column.type,
-                                            {column.name, row_number}, context, &value));
+      Value source;
+      TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &source));
+      TL_RETURN_IF_ERROR(ConvertIntoColumn(std::move(source), assignment.value->type(), column,
+                                           {column.name, row_number}, context, &value));
       continue;
     }
     TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(
@@ -101,6 +103,15 @@ Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
   }
   return ConvertThrough(old_type, GetIntermediateType(old_type, new_type), new_type, target,
                         context, value);
+}
+
+Status ConvertIntoColumn(Value source, const DataType& source_type, const catalog::Column& column,
+                         const AssignmentTarget& target, ConversionContext& context, Value* value) {
+  const bool has_sequence = column.sequence_id != 0;
+  if (has_sequence && source.is_null()) return OkStatus();
+  TL_RETURN_IF_ERROR(ConvertStoredValue(source_type, column.type, target, context, &source));
+  if (!has_sequence || ConvertToInteger(source) != 0) *value = std::move(source);
+  return OkStatus();
 }
 
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,

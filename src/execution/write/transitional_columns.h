@@ -22,6 +22,11 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                           const AssignmentTarget& target, ConversionContext& context, Value* value);
 
+// Converts `source`, of `source_type`, into `*value` of the hidden `column`. If that has a
+// sequence, NULL and 0 leave `*value` as it is: a generated number, or NULL until the row gets one.
+Status ConvertIntoColumn(Value source, const DataType& source_type, const catalog::Column& column,
+                         const AssignmentTarget& target, ConversionContext& context, Value* value);
+
 // Every changed row passes through this function. It computes `target.generated_columns` for the
 // row in `slots`, and tests the last CountChangeConditions() of `target.checks`. The job can still
 // be rolled back, so a violation always fails the statement: with errors::kRetryable if

@@ -162,10 +162,20 @@ TEST_F(ConversionTest, KeepsAllDigitsOfAFloatDefault) {
   EXPECT_THAT(Execute("SELECT DISTINCT CAST(c AS SIGNED) FROM t"), ElementsAre("1234567"));
 }
 
-TEST_F(ConversionTest, LeavesNoZeroInAColumnThatBecomesAutoIncrement) {
-  CreateTable("INT", "1");
-  EXPECT_TRUE(HasErrorCode(database_.Run("ALTER TABLE t MODIFY id INT AUTO_INCREMENT").status(),
-                           errors::kUnsupported));
+TEST_F(ConversionTest, ANewCharacterSetKeepsTheCapacityOfText) {
+  CreateTable("TINYTEXT CHARSET latin1", "REPEAT('é', 200)");
+  Execute("ALTER TABLE t CONVERT TO CHARACTER SET utf8mb4");
+  EXPECT_THAT(Execute("SELECT LENGTH(a) FROM t"), ElementsAre("400"));
+}
+
+TEST_F(ConversionTest, ConvertsNumbersToJson) {
+  for (const auto& [type, value] :
+       {std::pair("INT", "1"), {"DECIMAL(4,2)", "1.5"}, {"DOUBLE", "1.5"}, {"YEAR", "2020"}}) {
+    CreateTable(type, value);
+    AlterTable("MODIFY a JSON",
+               [&](const catalog::Catalog&) { Execute("UPDATE t SET b = b + 1"); });
+    EXPECT_THAT(Execute("SELECT a FROM t"), ElementsAre(value));
+  }
 }
 
 TEST_F(ConversionTest, NumbersRowsFromTheAutoIncrementOption) {
