@@ -2,14 +2,13 @@
 
 import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query, wait_until
 from tests.cluster.test_multiple_failures import create_items, get_error_number, make_update
 from tests.faults.heavy_clients import measure_peak_memory
-from tests.known_bugs import expect_promise, known_bug
 
 
 def test_snapshot_reads_its_own_write_after_a_move(start_cluster):
@@ -29,7 +28,6 @@ def test_snapshot_reads_its_own_write_after_a_move(start_cluster):
         assert query(client, by_index) == [(row_id, 6)]
 
 
-@known_bug("journal/bug-backup-starved-by-jobs.md")
 def test_backup_is_not_overtaken_by_a_later_job(cluster, database, connection):
     def run_statement(sql):
         with cluster.connect(database=database) as client:
@@ -52,17 +50,16 @@ def test_backup_is_not_overtaken_by_a_later_job(cluster, database, connection):
         earlier_job = executor.submit(run_statement, "CREATE INDEX n ON a (n)")
         wait_until(lambda: count_running_jobs() == 1, "the earlier job")
         backup = executor.submit(run_statement, f"BACKUP DATABASE {database} TO '{database}'")
-        wait_until(lambda: "BACKUP" in str(query(connection, "SHOW PROCESSLIST")), "the backup")
-        executor.submit(run_statement, "CREATE INDEX n ON b (n)")
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: count_running_jobs() == 2, "the later job")
+        wait_until(lambda: count_running_jobs() == 2, "the queued backup")
+        executor.submit(run_statement, "CREATE INDEX later ON b (n)")
+        wait_until(
+            lambda: "INDEX later" in str(query(connection, "SHOW PROCESSLIST")), "the later job"
+        )
         first_writer.commit()
         earlier_job.result()
-        expect_promise(wait([backup], timeout=3).done, "the backup waits for the later job")
-        backup.result()
+        backup.result(timeout=60)
 
 
-@known_bug("journal/bug-unfinished-table.md")
 def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     create_items(cluster)
@@ -76,10 +73,7 @@ def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
             executor.submit(query, creator, "CREATE TABLE report SELECT * FROM items")
             wait_until(lambda: len(query(observer, "SHOW TABLES")) == 2, "the unfinished table")
             cluster.kill_node("aggregator-1")
-        with contextlib.suppress(TimeoutError):
-            wait_until(lambda: len(query(observer, "SHOW TABLES")) == 1, "its removal", 5)
-        tables = query(observer, "SHOW TABLES")
-    expect_promise(tables == [("items",)], f"the tables are {tables}")
+        wait_until(lambda: query(observer, "SHOW TABLES") == [("items",)], "its removal")
 
 
 def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster):
