@@ -22,6 +22,8 @@ constexpr int kClientCount = 6;
 // many conflicts.
 constexpr Duration kBurstPeriod = 300ms;
 constexpr Duration kMaxAdministrationInterval = 3s;
+// For how long a commit waits for its outcome, on a clock that is 1% fast.
+constexpr Duration kCommitTimeout = 19800ms;
 constexpr int kServerShutdown = 1053;
 constexpr int kUserLocksLost = 1152;
 // An idle shard keeps a reservation of up to 2 MiB, and its cached programs.
@@ -101,10 +103,36 @@ class SqlWorkload final : public simulation::Workload {
     clients_.Start([this, operation] {
       while (!is_stopped_) {
         SleepUpTo(kBurstPeriod);
-        ReportError(IgnoreErrors(RunSession(operation),
-                                 {errors::kNetwork.number, kServerShutdown, kUserLocksLost}));
+        Status status = RunSession(operation);
+        if (UsesUserLocks(operation)) status = IgnoreErrors(status, {kUserLocksLost});
+        ReportError(IgnoreErrors(status, {errors::kNetwork.number, kServerShutdown}));
       }
     });
+  }
+
+  bool UsesUserLocks(Operation operation) const {
+    return operation == &SqlWorkload::RunTransaction && options_.application_name == "locking";
+  }
+
+  // Returns OK if the faults or the other clients explain `status` as the result of `operation`.
+  Status IgnoreExpectedError(Operation operation, Status status, Duration duration) const {
+    // A job is interrupted if the master takes the statement's aggregator for dead.
+    const bool runs_jobs = operation == &SqlWorkload::ChangeSchema ||
+                           operation == &SqlWorkload::BackUpAndRestore ||
+                           options_.application_name == "loads";
+    if (runs_jobs || options_.kills_statements) {
+      status = IgnoreErrors(status, {errors::kInterrupted.number});
+    }
+    if (runs_jobs || UsesUserLocks(operation)) {
+      status = IgnoreErrors(status, {errors::kNoMaster.number});
+    }
+    if (runs_jobs || options_.changes_schema) {
+      status = IgnoreErrors(status, {kTableDefinitionChanged});
+    }
+    if (runs_jobs || duration >= kCommitTimeout) {
+      status = IgnoreErrors(status, {errors::kOutcomeUnknown.number});
+    }
+    return IgnoreErrors(status, {errors::kRetryable.number});
   }
 
   // Ends now and then, so that the clients return to aggregators that have restarted.
@@ -115,13 +143,10 @@ class SqlWorkload final : public simulation::Workload {
     connection_ids_.push_back(id.GetFirstValue());
     const absl::Cleanup remove_id = [&] { std::erase(connection_ids_, id.GetFirstValue()); };
     while (!is_stopped_ && DrawNumber(50) != 0) {
+      const Duration start_time = cluster_.now();
       const Status status = (this->*operation)(session);
       if (status.ok()) continue;
-      // A job is interrupted if the master takes the statement's aggregator for dead.
-      TL_RETURN_IF_ERROR(IgnoreErrors(
-          status,
-          {errors::kRetryable.number, errors::kOutcomeUnknown.number, errors::kNoMaster.number,
-           errors::kInterrupted.number, kTableDefinitionChanged}));
+      TL_RETURN_IF_ERROR(IgnoreExpectedError(operation, status, cluster_.now() - start_time));
       if (!session.Execute("ROLLBACK").ok() || !session.Execute("DO RELEASE_ALL_LOCKS()").ok())
         break;
     }
