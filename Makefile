@@ -2,6 +2,8 @@
 JOBS ?= $(shell nproc)
 # Each test worker runs clusters of its own, on 1,000 ports of its own.
 TEST_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 6 : $(JOBS) >= 16 ? 2 : 1 )))
+# The fault scenarios judge timeouts, so no other tests run beside them.
+FAULT_WORKERS ?= $(shell echo $$(( $(JOBS) >= 32 ? 4 : $(JOBS) >= 16 ? 2 : 1 )))
 CLUSTER_DIRECTORY ?= build/cluster
 BASE_PORT ?= 3306
 
@@ -27,7 +29,9 @@ test: configure
 	command -v npm || echo npm | scripts/install-packages /dev/stdin
 	cmake --build build/release -j $(JOBS)
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
-	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS) --dist loadfile
+	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS) --dist loadfile \
+	  --ignore tests/faults/test_faults.py
+	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(FAULT_WORKERS) tests/faults/test_faults.py
 
 sanitize: configure
 	scripts/run-sanitizers $(JOBS)

@@ -1,7 +1,6 @@
-"""A short run of the fault checker on a small cluster.
+"""Runs of the fault checker on small clusters, with every scenario that has ever failed.
 
-It asserts safety and the promised 10 s. Errors on other partitions and false promotions are left to
-the full run, because a machine that is busy with other tests can cause them.
+Each violation counts, so `make test` runs these while no other tests load the machine.
 """
 
 import json
@@ -13,38 +12,16 @@ import pytest
 
 from tests.cluster.harness import REPOSITORY_DIRECTORY
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import expect_promise, known_bug
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces needs root")
 
 
-@pytest.mark.parametrize(
-    "scenarios",
-    [
-        [
-            "leaf-old-disk",
-            "promotion-master-kill-10ms",
-            "aggregator-freeze",
-            "everything-kill",
-            "leaf-starved",
-        ],
-        ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"],
-        pytest.param(
-            [
-                "stall-with-stale-routing",
-                "leaf-cut-from-aggregators",
-                "power-solo-leaf",
-                "dns-timeout",
-            ],
-            marks=needs_root,
-        ),
-        pytest.param(["disk-full", "disk-no-compaction-space"], marks=needs_root),
-    ],
-    ids=["processes", "old-disks", "links-and-disks", "full-disks"],
-)
-def test_history_keeps_the_promises(scenarios, tmp_path):
-    results_path = tmp_path / "results.json"
-    layout = ["--aggregators=5", "--leaves=4", f"--base-port={FIRST_PORT + 100}"]
-    load = ["--rate=0", "--client-processes=2"]
+def run_scenarios(scenarios, output_directory):
+    """Returns the names of the violated checks, and the checker's output."""
+    results_path = output_directory / "results.json"
+    layout = ["--aggregators=6", "--leaves=6", f"--base-port={FIRST_PORT + 100}"]
+    load = ["--rate=1000", "--client-processes=2"]
     process = subprocess.run(
         [
             sys.executable,
@@ -63,6 +40,54 @@ def test_history_keeps_the_promises(scenarios, tmp_path):
     output = process.stdout + process.stderr
     assert results_path.exists(), output
     results = json.loads(results_path.read_text())
-    violations = [violation for result in results for violation in result["violations"]]
-    assert not [violation for violation in violations if violation["is_safety"]], output
-    assert [result["scenario"] for result in results if result["operation_count"]] == scenarios
+    completed = [result["scenario"] for result in results if result["operation_count"]]
+    assert completed == scenarios, output
+    return {violation["check"] for result in results for violation in result["violations"]}, output
+
+
+@pytest.mark.parametrize(
+    "scenarios",
+    [
+        pytest.param(["disk-full", "disk-no-compaction-space"], id="full-disks", marks=needs_root),
+        pytest.param(
+            [
+                "leaf-old-disk",
+                "promotion-master-kill-10ms",
+                "aggregator-freeze",
+                "everything-kill",
+                "leaf-starved",
+            ],
+            id="processes",
+        ),
+        pytest.param(
+            ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"], id="old-disks"
+        ),
+        pytest.param(
+            [
+                "stall-with-stale-routing",
+                "leaf-cut-from-aggregators",
+                "power-solo-leaf",
+                "dns-timeout",
+            ],
+            id="links-and-disks",
+            marks=needs_root,
+        ),
+        pytest.param(
+            ["promotion-master-freeze-600ms", "ten-leaves-kill", "pair-freeze", "rebalance"],
+            id="other-partitions",
+        ),
+        pytest.param(["large-transactions-with-faults", "bulk-load"], id="large-statements"),
+        pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
+    ],
+)
+def test_history_keeps_the_promises(scenarios, tmp_path):
+    checks, output = run_scenarios(scenarios, tmp_path)
+    assert not checks, output
+
+
+@known_bug("journal/bug-stalls-on-240-nodes.md", is_deterministic=False)
+@pytest.mark.parametrize("scenario", ["heavy-idle-transactions", "heavy-unread-results"])
+def test_heavy_client_disturbs_no_others(scenario, tmp_path):
+    checks, output = run_scenarios([scenario], tmp_path)
+    assert checks <= {"gap"}, output
+    expect_promise(not checks, output)
