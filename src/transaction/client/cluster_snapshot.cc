@@ -45,6 +45,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
     }
     request.link->channel.Send(message);
     links_.push_back(request.link);
+    generations_.push_back(request.link->generation);
   }
   batch.Wait(
       true, [](const Request& request) { return !request.has_reply && IsUsable(request.link); },
@@ -94,6 +95,12 @@ Status ClusterSnapshot::WaitForSeals(StatementWaiter* waiter) {
   absl::erase_if(links_by_partition_,
                  [&](const auto& entry) { return !sealed_links.contains(entry.second); });
   return waiter->interruption;
+}
+
+bool ClusterSnapshot::CanRead(PartitionId partition) const {
+  const auto link = std::ranges::find(links_, FindLink(partition));
+  return link != links_.end() && IsUsable(*link) && !(*link)->is_down_in_map &&
+         (*link)->generation == generations_[link - links_.begin()];
 }
 
 Link* ClusterSnapshot::FindLink(PartitionId partition) const {

@@ -38,6 +38,9 @@ class ClusterSnapshot {
   // Returns the link on which `partition` is pinned, or null.
   Link* FindLink(PartitionId partition) const;
 
+  // Returns whether `partition` is pinned, and nothing suggests that its leaf has failed since.
+  bool CanRead(PartitionId partition) const;
+
   // Notes that every shard has been sent a read with Call::kReleasesSnapshot, and has answered.
   void MarkReleased() { links_.clear(); }
 
@@ -56,6 +59,7 @@ class ClusterSnapshot {
   List<PartitionId> missing_partitions_;
   bool has_unannounced_gap_ = false;
   std::vector<Link*> links_;
+  std::vector<uint64_t> generations_;  // Of `links_`, at the pin.
   absl::flat_hash_map<PartitionId, Link*> links_by_partition_;
 };
 

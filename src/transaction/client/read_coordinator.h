@@ -35,9 +35,9 @@ class ReadCoordinator {
   // Notes the reply to a write call.
   void AddWriteConflicts(const Request& request);
 
-  // Returns false if the snapshot lacks `partition`.
+  // Returns false if the snapshot lacks or has lost `partition`.
   bool CanRead(PartitionId partition) const {
-    return snapshot_ == nullptr || snapshot_->FindLink(partition) != nullptr;
+    return snapshot_ == nullptr || snapshot_->CanRead(partition);
   }
 
  private:

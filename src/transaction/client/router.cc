@@ -31,6 +31,8 @@ constexpr Duration kMoveRetryTimeout = 5s;
 constexpr Duration kMaxRefusalGap = 1s;
 constexpr Duration kMaxFailoverDuration = 10s;
 
+// Below the retention of outcomes, so the clock of such a reply is above all that have expired.
+constexpr Duration kMaxReplyAge = 30s;
 constexpr Duration kAdmissionDelay = 3ms;
 constexpr Duration kScanSheddingDuration = 500ms;
 
@@ -153,6 +155,10 @@ bool Router::IsAvailable(PartitionId partition) const {
   return route.link != nullptr && !route.link->is_suspected && !route.link->is_down_in_map &&
          !route.is_refused &&
          route.failure_time < environment_.clock->GetMonotonicTime() - kMaxFailoverDuration;
+}
+
+bool Router::IsConfirmed(const Link& link) const {
+  return link.has_answered && link.reply_time > clock_.GetMonotonicTime() - kMaxReplyAge;
 }
 
 void Router::NoteStalledLeaf(NodeId leaf_id) {
@@ -282,6 +288,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   if (clock_.LeadsWallClockBy(kMaxUnannouncedLead)) [[unlikely]] {
     AnnounceClock();
   }
+  link.reply_time = clock_.GetMonotonicTime();
   link.request_limit = reply.request_limit;
   link.scan_parallelism = reply.scan_parallelism;
   Request* request = FindRequest(link, reply.request_id);

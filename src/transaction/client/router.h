@@ -37,6 +37,7 @@ struct Link {
   bool needs_ping = false;
   bool is_down_in_map = false;
   MonotonicTime suspicion_time;
+  MonotonicTime reply_time = MonotonicTime::min();  // Of the latest Reply.
   MonotonicTime stall_time = MonotonicTime::min();  // See Router::NoteStalledLeaf().
   // When a statement other than a scan was last shed, and how many the shard has not been told of.
   MonotonicTime shedding_time = MonotonicTime::min();
@@ -112,6 +113,10 @@ class Router {
 
   // Returns whether nothing suggests that `partition` would refuse a statement.
   bool IsAvailable(PartitionId partition) const;
+
+  // Returns whether a write that commits at once may be sent on `link` without a ping before it.
+  // Its outcome could stay unknown if the shard has long been dead, or if its clock has jumped.
+  bool IsConfirmed(const Link& link) const;
 
   // Notes that a leaf has failed a read because it cannot reach its replica or its disk. Without a
   // master, no map says so.

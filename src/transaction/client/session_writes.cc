@@ -207,7 +207,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
   for (const access::Target& target : invocation.targets) {
     Link* link = router_->FindLink(target.partition);
     argument_size += target.arguments.size();
-    if (!IsUsable(link) || !link->has_answered || argument_size > kMaxArgumentSize) {
+    if (!IsUsable(link) || !router_->IsConfirmed(*link) || argument_size > kMaxArgumentSize) {
       return std::nullopt;
     }
     batch.AddTarget(link, participants.size());
@@ -251,8 +251,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
   const PartitionId partition = invocation.targets[0].partition;
   for (RetryState retry;;) {
     Link* link = router_->FindLink(partition);
-    // A write to a leaf that has long been dead would have an unknown outcome.
-    if (IsUsable(link) && (link->has_answered || ConfirmLink(link))) {
+    if (IsUsable(link) && (router_->IsConfirmed(*link) || ConfirmLink(link))) {
       // Each attempt is a transaction of its own, so a late copy of an earlier one is refused.
       const Timestamp transaction = router_->clock().CreateTimestamp();
       RequestBatch batch(router_, &state_.waiter);

@@ -433,6 +433,21 @@ TEST_F(FailureTest, EachMoveOfAPartitionHasItsOwnRetryTimeout) {
   EXPECT_EQ(Describe(first.Wait(write)), "a=1");
 }
 
+TEST_F(FailureTest, IdleAggregatorKnowsItsOutcomeAfterAnotherClockWasAhead) {
+  ASSERT_EQ(Describe(second.Run({Get(0, "a")})), "");
+  cluster.GetHost(kFirstAggregator).ShiftWallClock(1h);
+  ASSERT_EQ(Describe(first.Run({Put(0, "other", "1")})), "");
+  cluster.Kill(kFirstAggregator);
+  cluster.simulator().RunFor(200s);
+  ASSERT_EQ(cluster.CountMetadata(MetadataKind::kExpiry), 1);
+  cluster.SetLogPaused(0, true);
+  const auto write = second.Start({Add(0, "a", 1)});
+  cluster.simulator().RunFor(20ms);
+  cluster.Kill(kLeaves[0]);
+  cluster.FailOver(0, 1, PendingRecords::kLost);
+  EXPECT_EQ(Describe(second.Wait(write)), "a=1");
+}
+
 class LongLockWaitTest : public FailureTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(LongLockWaitTest, WriteKnowsItsOutcomeAfterAFailover) {

@@ -346,6 +346,17 @@ TEST_F(MissingClockTest, AcknowledgedCommitOfASilentCoordinatorIsNotHidden) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "error 1213");
 }
 
+TEST_F(SnapshotTest, ChosenPartitionHasSurvivedSinceThePin) {
+  reader.Begin(access::Isolation::kRepeatableRead);
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a")})), "");
+  cluster.Kill(kLeaves[2]);
+  for (const PartitionId id : {2, 5}) cluster.FailOver(id, 0, PendingRecords::kKept);
+  cluster.simulator().RunFor(11s);
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_EQ(Describe(reader.Run({Get(reader.session().ChooseAvailablePartition(), "a")})), "");
+  }
+}
+
 TEST_F(SnapshotTest, TransactionReadsWhatItWritesAfterAMove) {
   const std::string large_value(kMessagePartSize, 'x');
   ASSERT_EQ(Describe(writer.Run({Put(0, "ka", "1"), Put(0, "kb", "1"), Put(3, "kz", "1")})), "");
