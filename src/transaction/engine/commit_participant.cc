@@ -535,11 +535,9 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           ProvePrimacy(*partition, request.transaction);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
-        reply.is_outcome_needed =
-            request.transaction.start_timestamp <= partition->epoch_timestamp() &&
-            HasStaleCopy(shard_->control->GetMap()->GetPartition(target.id));
-        acknowledgements_.push_back(
-            {sender, peer == nullptr ? 0 : peer->id, partition, partition->last_lsn(), reply});
+        acknowledgements_.push_back({sender, peer == nullptr ? 0 : peer->id, partition,
+                                     partition->last_lsn(), reply,
+                                     request.transaction.start_timestamp});
         continue;
       }
       if (partition->CanAnswer(0)) reply = AnswerQuery(*partition, request);
@@ -609,12 +607,17 @@ void CommitParticipant::SendAcknowledgements() {
     if (!entry.partition->CanAnswer(entry.lsn)) {
       return entry.partition->is_stopped() || !entry.partition->CanAnswer(0);
     }
+    // The replica can have been dropped while the decision's record waited for it.
+    ResolveReply reply = entry.reply;
+    reply.is_outcome_needed =
+        reply.state == TransactionState::kCommitted &&
+        entry.start_timestamp <= entry.partition->epoch_timestamp() &&
+        HasStaleCopy(shard_->control->GetMap()->GetPartition(entry.partition->id()));
     if (entry.peer_id == 0) {
-      ReportToLeaf(entry.receiver, entry.reply);
+      ReportToLeaf(entry.receiver, reply);
     } else if (Peer* peer = shard_->FindPeer(entry.peer_id)) {
       // The other participants will delete their outcomes, so the coordinator must be able to veto
       // an old disk that has only the prepare record.
-      ResolveReply reply = entry.reply;
       reply.partition = entry.partition->DescribePosition();
       peer->channel.Defer(reply);
     }

@@ -68,6 +68,7 @@ class CommitParticipant {
     std::shared_ptr<Partition> partition;
     Lsn lsn = 0;
     ResolveReply reply;
+    Timestamp start_timestamp = 0;  // Of a decided transaction.
   };
 
   std::shared_ptr<WriteSet> CreateWriteSet(const Branch& branch, WriteSet::State state,
