@@ -227,7 +227,8 @@ class Agent final : public ControlAgent {
       message.set_probe_reply(true);
       SendMessage(*transport_, sender_id, message);
     } else if (message.has_probe_reply()) {
-      prober_.HandleProbeReply(sender_id);
+      prober_.HandleProbeReply(sender_id,
+                               distributor_.map()->HasBoot(sender_id, received.sender_boot_id));
     } else if (message.has_status_query_id()) {
       AnswerStatusQuery(sender_id, message.status_query_id());
     } else if (message.has_status_reply()) {

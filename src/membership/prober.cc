@@ -32,12 +32,12 @@ void Prober::HandleTick() {
   }
 }
 
-void Prober::HandleProbeReply(NodeId node_id) {
+void Prober::HandleProbeReply(NodeId node_id, bool is_boot_in_map) {
   const auto entry = targets_.find(node_id);
   if (entry == targets_.end()) return;
   entry->second = {.remaining_tick_count = entry->second.remaining_tick_count,
                    .is_probe_answered = true,
-                   .has_answered = true};
+                   .has_answered = is_boot_in_map};
 }
 
 bool Prober::HandleLinkFailure(NodeId node_id) {

@@ -21,7 +21,8 @@ class Prober {
 
   // Call it once per heartbeat period.
   void HandleTick();
-  void HandleProbeReply(NodeId node_id);
+  // `is_boot_in_map` is false if the node has restarted, and no master has registered that yet.
+  void HandleProbeReply(NodeId node_id, bool is_boot_in_map);
 
   // Returns whether the failure is the one that shows that a suspect refuses connections.
   bool HandleLinkFailure(NodeId node_id);
@@ -35,7 +36,7 @@ class Prober {
     int silent_tick_count = 0;
     int link_failure_count = 0;
     bool is_probe_answered = false;
-    bool has_answered = false;  // Any probe.
+    bool has_answered = false;  // Any probe, with the boot that the map names.
   };
 
   void SendProbe(NodeId node_id);

@@ -726,7 +726,8 @@ TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
 
 // The commit record is lazy, so the replica dies with only the prepare record.
 TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
-  for (const bool is_anchor_forced : {true, false}) {
+  for (const int variant : {0, 1, 2, 3}) {
+    const bool is_anchor_forced = variant % 2 == 0;
     StartPair({.aggregator_count = 5});
     const PartitionId other_id = FindPartitionOfOtherPair();
     SimulatedNode& primary = cluster_->GetPrimary(is_anchor_forced ? 0 : other_id);
@@ -738,7 +739,8 @@ TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
           .status();
     };
     ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(0), write_both), OkStatus());
-    replica.Kill();
+    // After a power loss, the decision reaches the primary long before the replica is dropped.
+    variant < 2 ? replica.Kill() : replica.LosePower();
     cluster_->RunFor(200s);  // Longer than two sweeps of the outcomes.
     primary.Kill();
     cluster_->StartNode(replica);
@@ -749,6 +751,21 @@ TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
       EXPECT_EQ(RunStep({Step::Kind::kGet, id, "key"}).value_or("error"), "value");
     }
   }
+}
+
+TEST_F(RestartTest, MasterDropsNoReplicaForARestartedPrimaryThatItDoesNotHear) {
+  StartPair();
+  cluster_->RunFor(1s);
+  const Image image = leaf_->disk().CaptureImage();
+  for (int i = 0; i < 3; ++i) WriteEveryPartition();
+  cluster_->RunFor(1s);
+  cluster_->fabric().SetBlocked(leaf_->name(), cluster_->GetMaster().name(), true);
+  partner_->LosePower();
+  RestartWithDisk(*leaf_, image);
+  cluster_->RunFor(2s);
+  cluster_->StartNode(*partner_);
+  cluster_->fabric().Heal();
+  ExpectServiceWithin(10s);
 }
 
 TEST_F(RestartTest, ForceDoesNotCommitAWriteThatWasRefused) {
