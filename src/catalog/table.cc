@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "catalog/catalog.pb.h"
 #include "catalog/entry_format.h"
+#include "types/data_type.pb.h"
 
 namespace twinleaf::catalog {
 namespace {
@@ -49,6 +50,11 @@ StatusOr<Column> DecodeColumn(const stored::Column& input) {
                 .initial_value = input.initial_value(),
                 .comment = input.comment()};
   if (!type_reader.ok()) {
+    // The error names the remedy for a type of an earlier release.
+    DataTypeProto type;
+    if (type.ParseFromString(std::string(ByteReader(input.type()).ReadString()))) {
+      TL_RETURN_IF_ERROR(ConvertFromProto(type).status());
+    }
     return MakeError(errors::kCorruption, "Column '{}' has a malformed type", column.name);
   }
   if (input.has_default_expression()) column.default_expression = input.default_expression();

@@ -30,8 +30,10 @@ Status WriteStateFile(io::Disk& disk, const std::string& path,
   return io::WriteCheckedFile(disk, path, kFormatVersion, message.SerializeAsString());
 }
 
-Status UpgradeStateFile(io::Disk& disk, const std::string& path) {
+Status UpgradeStateFile(io::Disk& disk, const std::string& path,
+                        absl::FunctionRef<Status()> check) {
   if (io::ReadCheckedFile(disk, path, kFormatVersion).ok()) return OkStatus();
+  TL_RETURN_IF_ERROR(check());
   TL_ASSIGN_OR_RETURN(const std::string contents, ReadContents(disk, path));
   return io::WriteCheckedFile(disk, path, kFormatVersion, contents);
 }

@@ -1,6 +1,7 @@
 #include "membership/node_files.h"
 
 #include "base/errors.h"
+#include "catalog/catalog.h"
 #include "consensus/replicated_register.h"
 #include "consensus/state_file.h"
 
@@ -29,6 +30,18 @@ Status CheckHasNoShards(io::Disk& disk, const std::string& data_directory) {
                      NodeFiles(data_directory).identity_path, data_directory, name);
   }
   return OkStatus();
+}
+
+// Only the former release can convert a catalog that this one refuses, so it must still open the
+// directory.
+Status CheckCatalogIsReadable(io::Disk& disk, const NodeFiles& files) {
+  topology::ClusterState state;
+  TL_RETURN_IF_ERROR(consensus::ReadRestorableStateFile(disk, files.map_path, state));
+  const Status status = catalog::Catalog::Decode(state.catalog()).status();
+  if (status.ok()) return OkStatus();
+  return MakeError(GetErrorCode(status),
+                   "{}. If that was done while this node was stopped, delete {}",
+                   GetMessage(status), files.map_path);
 }
 
 }  // namespace
@@ -105,7 +118,8 @@ StatusOr<NodeIdentity> LoadOrCreateIdentity(io::Disk& disk, std::mt19937_64& ran
                      options.data_directory, identity.shard_count(), options.shard_count);
   }
   // Every release reads the identity first, so its version stands for the whole directory.
-  TL_RETURN_IF_ERROR(consensus::UpgradeStateFile(disk, files.identity_path));
+  TL_RETURN_IF_ERROR(consensus::UpgradeStateFile(
+      disk, files.identity_path, [&] { return CheckCatalogIsReadable(disk, files); }));
   return identity;
 }
 
