@@ -16,29 +16,6 @@ namespace twinleaf::replication {
 using topology::Copy;
 using topology::Partition;
 
-namespace {
-
-// Returns whether `leaf_id` has no pair, or its partner was last stopped with SIGTERM before the
-// first term of a later release than 0.2.0. That is how a healthy cluster stops for an upgrade.
-bool HasPartnerStoppedInOrder(const topology::ClusterState& state, NodeId leaf_id) {
-  const topology::Node* partner = FindNode(state, FindNode(state, leaf_id)->partner_id());
-  if (partner == nullptr) {
-    return std::ranges::count(state.nodes(), topology::Node::LEAF, &topology::Node::role) == 1;
-  }
-  // The events of a large upgrade displace the earlier ones, which must not stop the cluster.
-  bool has_stopped = true;
-  for (const topology::ClusterEvent& event : state.events()) {
-    if (!state.term_starts().empty() && event.map_version() >= state.term_starts(0).first_version())
-      break;
-    if (event.node_name() == partner->name() && event.kind() != "failover_completed") {
-      has_stopped = event.kind() == "node_stopped";
-    }
-  }
-  return has_stopped;
-}
-
-}  // namespace
-
 RestartVerifier::RestartVerifier(ShardContext* context, PartitionLog* log)
     : context_(context), log_(log), start_time_(context->GetTime()) {
   context_->witnesses->ForgetPartition(log_->id());
@@ -49,8 +26,15 @@ RestartVerifier::RestartVerifier(ShardContext* context, PartitionLog* log)
 bool RestartVerifier::IsReferenceCopy(const Copy& copy) const {
   const Partition& partition = GetPartition();
   if (copy.in_sync()) return copy.node_id() != context_->local.node_id;
-  return log_->last().epoch < partition.drop_epoch() &&
-         copy.drop_epoch() == partition.drop_epoch() && !context_->HasOtherInSyncCopy(partition);
+  if (context_->HasOtherInSyncCopy(partition)) return false;
+  const Epoch epoch = log_->last().epoch;
+  // Release 0.2.0 did not record which epoch began with the drop, so any that the log lacks may
+  // have.
+  if (PredatesWitnesses(partition)) {
+    return copy.boot_id() != 0 && epoch < partition.epoch() &&
+           epoch >= std::max(partition.loss_epoch(), partition.forced_epoch());
+  }
+  return epoch < partition.drop_epoch() && copy.drop_epoch() == partition.drop_epoch();
 }
 
 void RestartVerifier::CompareLogs(NodeId node_id, const wire::ProbeReply& reply) {
@@ -127,14 +111,17 @@ RestartVerifier::Verdict RestartVerifier::WeighEvidence(
     const std::optional<WitnessState>& witnessed, MonotonicTime grant_expiry) {
   const Partition& partition = GetPartition();
   const bool is_only_copy = !context_->HasOtherInSyncCopy(partition);
-  // A primary of a later release has witnesses or a dropped replica before it serves alone.
-  if (is_only_copy && partition.witness_version() == 0 && partition.drop_epoch() == 0 &&
-      partition.is_primary_started() &&
-      !HasPartnerStoppedInOrder(context_->control->GetMap()->state(), context_->local.node_id)) {
-    return RefuseService(Partition::UNWITNESSED_COPY);
+  if (is_only_copy && PredatesWitnesses(partition) && partition.is_primary_started()) {
+    const Partition::Refusal refusal = CheckUnwitnessedDisk(
+        context_->control->GetMap()->state(), context_->local, context_->disk_at_boot);
+    if (refusal != Partition::NO_REFUSAL) return RefuseService(refusal);
   }
   if (is_only_copy && !witnessed) return AwaitEvidence(Partition::NO_WITNESS_QUORUM);
-  if (is_only_copy && log_->last().epoch >= partition.drop_epoch()) return Verdict::kComplete;
+  const auto is_reference = [this](const Copy& copy) { return IsReferenceCopy(copy); };
+  if (is_only_copy && log_->last().epoch >= partition.drop_epoch() &&
+      std::ranges::none_of(partition.copies(), is_reference)) {
+    return Verdict::kComplete;
+  }
 
   std::vector<rpc::Endpoint> silent_copies;
   bool is_reference_silent = false;

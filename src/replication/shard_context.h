@@ -15,6 +15,7 @@
 #include "replication/peer.h"
 #include "replication/replicated_log.h"
 #include "replication/snapshot_pacer.h"
+#include "replication/upgrade_evidence.h"
 #include "replication/witness_client.h"
 #include "storage/log_writer.h"
 #include "topology/control_client.h"
@@ -85,6 +86,7 @@ struct ShardContext {
   std::string archive_directory;
   // The result of ControlClient::QueryEpochs(), once there is one.
   std::vector<Epoch> epochs_at_boot;
+  DiskContents disk_at_boot;
 
   // Makes the shard advance all copies in a later task, and submit their requests to the master.
   Task schedule_advance;

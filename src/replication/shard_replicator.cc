@@ -62,6 +62,11 @@ Status ShardReplicator::Open(const std::string& directory) {
   TL_ASSIGN_OR_RETURN(log_writer_, storage::LogWriter::Open(context_.environment, directory,
                                                             context_.boot_id, log_options, replay));
   context_.log_writer = log_writer_.get();
+  const topology::ClusterState& saved_state = context_.control->GetMap()->state();
+  context_.disk_at_boot = {saved_state.version(), !saved_state.term_starts().empty()};
+  for (const auto& [id, copy] : copies_) {
+    context_.disk_at_boot.last_epochs[id] = copy.state.log.last().epoch;
+  }
   context_.archive_directory = std::filesystem::path(directory).replace_filename("diverged");
 
   log_writer_->SetHandlers([this] { HandleLogWriteStarted(); }, [this] { HandleLogSynced(); });

@@ -199,7 +199,7 @@ def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
         assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
 
 
-@known_bug("the only copy of 0.2.0 is believed if its partner had stopped with SIGTERM")
+@known_bug("no file of 0.2.0 shows writes that followed the last change of the map")
 def test_old_disk_from_before_witnesses_existed_loses_no_row():
     with (
         open_archive(ARCHIVE_DIRECTORY / "old-disk/0.2.0.tar.xz") as (cluster, _),
@@ -209,8 +209,8 @@ def test_old_disk_from_before_witnesses_existed_loses_no_row():
     expect_promise(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
 
 
-def confirm_refused_disk():
-    """Returns whether the leaf refused service, and the operator has now confirmed its disk."""
+def confirm_refused_disk(cause):
+    """Returns whether the leaf refused service for `cause`, and its disk is now confirmed."""
     with (
         contextlib.suppress(pymysql.OperationalError),
         pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
@@ -218,7 +218,7 @@ def confirm_refused_disk():
         list_events = "SELECT detail FROM information_schema.cluster_events"
         refused_ids = {
             int(partition_id)
-            for (detail,) in query(connection, list_events + " WHERE detail LIKE '%0.2.0%'")
+            for (detail,) in query(connection, list_events + f" WHERE detail LIKE '%{cause}%'")
             for partition_id in re.findall(r"\d+", detail.partition(":")[0])
         }
         if refused_ids == set(range(4)):
@@ -227,16 +227,24 @@ def confirm_refused_disk():
     return False
 
 
-def test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed():
+def count_payments_after_refusal(archive_name, cause):
     with ThreadPoolExecutor() as executor:
-        confirmation = executor.submit(wait_until, confirm_refused_disk, "the leaf's refusal")
+        confirmation = executor.submit(wait_until, lambda: confirm_refused_disk(cause), "a refusal")
         with (
-            open_archive(ARCHIVE_DIRECTORY / "killed-partner/0.2.0.tar.xz") as (cluster, _),
+            open_archive(ARCHIVE_DIRECTORY / archive_name / "0.2.0.tar.xz") as (cluster, _),
             cluster.connect() as connection,
         ):
             assert confirmation.result()
-            assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
             assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+            return query(connection, "SELECT COUNT(*) FROM shop.payments")[0][0]
+
+
+def test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed():
+    assert count_payments_after_refusal("killed-partner", "0.2.0") == PAYMENT_COUNT
+
+
+def test_unwitnessed_disk_from_before_a_failover_serves_only_with_force():
+    assert count_payments_after_refusal("disk-before-failover", "disk is old") == 0
 
 
 def archive_cluster(directory, archive_path):
@@ -275,7 +283,14 @@ def write_archive(version):
         archive_cluster(directory, ARCHIVE_DIRECTORY / f"{version}.tar.xz")
 
 
-def write_single_copy_archive(version, name, signal_number, restores_old_disk=False):
+def write_single_copy_archive(version, name, signal_number, image_time=None):
+    """With an `image_time`, leaf-0 gets its disk from "before" or "after" the failover."""
+
+    def save_image():
+        cluster.signal_node("leaf-0", signal.SIGSTOP)
+        shutil.copytree(directory / "leaf-0", directory / "image")
+        cluster.signal_node("leaf-0", signal.SIGCONT)
+
     with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
         directory = Path(directory_name)
         with (
@@ -284,18 +299,18 @@ def write_single_copy_archive(version, name, signal_number, restores_old_disk=Fa
         ):
             query(connection, "CREATE DATABASE shop")
             query(connection, "CREATE TABLE shop.payments (id INT PRIMARY KEY)")
+            if image_time == "before":
+                save_image()
             cluster.kill_node("leaf-1", signal_number)
             wait_until(
                 lambda: cluster.get_status()["single_copy_partition_count"] == 4, "the failover"
             )
             query(connection, "TRUNCATE shop.payments")
-            if restores_old_disk:
-                cluster.signal_node("leaf-0", signal.SIGSTOP)
-                shutil.copytree(directory / "leaf-0", directory / "image")
-                cluster.signal_node("leaf-0", signal.SIGCONT)
+            if image_time == "after":
+                save_image()
             for number in range(PAYMENT_COUNT):
                 query(connection, "INSERT INTO shop.payments VALUES (%s)", [number])
-        if restores_old_disk:
+        if image_time:
             shutil.rmtree(directory / "leaf-0")
             (directory / "image").rename(directory / "leaf-0")
         archive_cluster(directory, ARCHIVE_DIRECTORY / f"{name}/{version}.tar.xz")
@@ -305,4 +320,5 @@ if __name__ == "__main__":
     write_archive(sys.argv[1])
     write_single_copy_archive(sys.argv[1], "single-copy", signal.SIGTERM)
     write_single_copy_archive(sys.argv[1], "killed-partner", signal.SIGKILL)
-    write_single_copy_archive(sys.argv[1], "old-disk", signal.SIGTERM, restores_old_disk=True)
+    write_single_copy_archive(sys.argv[1], "old-disk", signal.SIGTERM, "after")
+    write_single_copy_archive(sys.argv[1], "disk-before-failover", signal.SIGTERM, "before")
