@@ -171,11 +171,39 @@ class TableRepair {
     TL_RETURN_IF_ERROR(scan.Finish(entries.status()));
     RepairTransaction transaction(client_, table_);
     Status status = visit(*entries, transaction);
-    // Another master may have ended the repair, after which clients change the entries.
+    // Another master may have ended the repair, after which clients change the entries. So the
+    // voters confirm this one while the locks are held.
+    if (status.ok() && transaction.has_writes()) {
+      status = transaction.SendWrites();
+      if (status.ok()) status = store_.Synchronize().status();
+    }
     status.Update(check_cancellation_());
     TL_RETURN_IF_ERROR(transaction.Finish(std::move(status)));
     range.begin = entries->empty() ? range.end : entries->back().key + '\0';
     return OkStatus();
+  }
+
+  // Returns the column that now generates the values of `numbered`, if there still is one.
+  std::optional<uint32_t> FindSequenceColumn(const catalog::Column& numbered) const {
+    std::optional<uint32_t> position = table_.FindColumnById(numbered.id);
+    // A later conversion may have replaced the column.
+    if (!position) position = table_.FindAutoIncrementColumn();
+    if (!position) return std::nullopt;
+    const catalog::Column& column = table_.columns[*position];
+    return column.sequence_id != 0 && column.id >= numbered.id ? position : std::nullopt;
+  }
+
+  Status AddRewrite(const RowTask& task, const catalog::TablePointer& definition) {
+    Rewrite rewrite;
+    for (const catalog::ColumnId id : task.column_ids()) {
+      const catalog::Column& column = definition->columns[*definition->FindColumnById(id)];
+      // Without its sequence, the column can have a NULL that a client has stored.
+      if (column.sequence_id != 0 && !FindSequenceColumn(column)) continue;
+      rewrite.mutable_task()->add_column_ids(id);
+    }
+    // One without new columns would only erase dropped ones, which an earlier key can still have.
+    if (rewrite.task().column_ids().empty()) return OkStatus();
+    return upgrader_.AddRewrite(rewrite, definition, environment_);
   }
 
   Status LoadRewrites(const JobMap& jobs) {
@@ -190,7 +218,7 @@ class TableRepair {
       if (job.table_id() != table_.id || !job.has_rewrite() || IsReversible(job)) continue;
       TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                           catalog::DecodeTable(job.rewrite().definition()));
-      TL_RETURN_IF_ERROR(upgrader_.AddRewrite(job.rewrite(), definition, environment_));
+      TL_RETURN_IF_ERROR(AddRewrite(job.rewrite().task(), definition));
       if (FindNewPrimaryIndex(*definition) == nullptr) continue;
       continue_key_changes(*definition);
       key_changes_.push_back({&job.rewrite(), definition,
@@ -263,10 +291,8 @@ class TableRepair {
   StatusOr<Row> UpgradeRow(const StoredEntry& entry, const IndexCodec& codec) {
     return upgrader_.UpgradeRow(
         entry.value, codec, [this](const catalog::Column& column) -> StatusOr<Value> {
-          std::optional<uint32_t> position = table_.FindColumnById(column.id);
-          // A later conversion has replaced the column.
-          if (!position) position = table_.FindAutoIncrementColumn();
-          if (!position || table_.columns[*position].sequence_id == 0) return Value::Null();
+          const std::optional<uint32_t> position = FindSequenceColumn(column);
+          if (!position) return Value::Null();
           execution::ValueRange& numbers = claimed_numbers_[column.id];
           if (numbers.begin == numbers.end) {
             TL_ASSIGN_OR_RETURN(numbers, execution::SequenceAllocators(client_, {table_, *position})
@@ -374,12 +400,14 @@ class TableRepair {
     return VisitEntries(all_partitions_, former_codec.index().id, copy_rows);
   }
 
-  // Inserts `rows`, the new entries of `former_rows`, or displaces those whose key another row has.
+  // Replaces `former_rows` by their new entries `rows`, or displaces them if a key is taken.
   Status InsertFormerRows(const IndexCodec& former_codec, const Entries& former_rows,
                           const Entries& rows, RepairTransaction& transaction) {
     TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(rows));
     std::map<std::pair<PartitionId, std::string>, std::optional<std::string>> values_by_key;
     for (size_t i = 0; i < rows.size(); ++i) {
+      // A repeated repair could generate another key for the row.
+      transaction.DeleteEntry(former_rows[i]);
       std::optional<std::string>& value =
           values_by_key.try_emplace({rows[i].partition, rows[i].key}, values[i]).first->second;
       if (!value) {

@@ -143,13 +143,15 @@ void RepairTransaction::DeleteEntry(const StoredEntry& entry) {
   AppendOperation(Operation::kDelete, entry.key, "", &writes_[entry.partition]);
 }
 
+Status RepairTransaction::SendWrites() {
+  const PartitionArguments writes = std::exchange(writes_, {});
+  return channel_
+      .Call(MakeProgram(access::Program::Kind::kWrite), "", MakeTargets(writes), /*is_last=*/false)
+      .status();
+}
+
 Status RepairTransaction::Finish(Status status) {
-  if (status.ok() && !writes_.empty()) {
-    status = channel_
-                 .Call(MakeProgram(access::Program::Kind::kWrite), "", MakeTargets(writes_),
-                       /*is_last=*/false)
-                 .status();
-  }
+  if (status.ok() && has_writes()) status = SendWrites();
   return channel_.Finish(std::move(status));
 }
 

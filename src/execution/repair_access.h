@@ -37,9 +37,12 @@ class RepairTransaction {
   StatusOr<std::vector<std::optional<std::string>>> ReadValues(
       std::span<const StoredEntry> entries);
 
-  // These take effect in Finish().
+  // SendWrites() or Finish() sends these, and locks their keys.
   void PutEntry(const StoredEntry& entry);
   void DeleteEntry(const StoredEntry& entry);
+
+  bool has_writes() const { return !writes_.empty(); }
+  Status SendWrites();
 
   // Commits if `status` is OK, and otherwise rolls back.
   Status Finish(Status status);

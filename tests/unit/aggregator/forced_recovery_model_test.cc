@@ -71,15 +71,19 @@ class ForcedRecoveryModelTest : public ForcedRecoveryTest, public testing::WithP
 
   std::string MakeSchemaChange() {
     const int kind = Draw(6);
-    if (kind == 0)
-      return fmt::format("ADD extra{} CHAR(36) DEFAULT (UUID())", ++last_unique_value_);
+    if (kind == 0) {
+      generated_column_ = fmt::format("extra{}", ++last_unique_value_);
+      return fmt::format("ADD {} CHAR(36) DEFAULT (UUID())", generated_column_);
+    }
     if (kind < 3) {
       const std::string_view column = kColumns[Draw(kColumns.size())];
       return fmt::format("MODIFY {} {}", column, Draw(2) == 0 ? "DECIMAL(9)" : "INT UNSIGNED");
     }
+    const std::string_view key = !generated_column_.empty() && Draw(2) == 0
+                                     ? generated_column_
+                                     : kKeys[Draw(definition_index_ == 0 ? 3 : kKeys.size())];
     const bool has_key = Query("SHOW CREATE TABLE t").find("PRIMARY") != std::string::npos;
-    return fmt::format("{}ADD PRIMARY KEY ({})", has_key ? "DROP PRIMARY KEY, " : "",
-                       kKeys[Draw(definition_index_ == 0 ? 3 : kKeys.size())]);
+    return fmt::format("{}ADD PRIMARY KEY ({})", has_key ? "DROP PRIMARY KEY, " : "", key);
   }
 
   // With `restarts_other_leaf`, the partitions that hold move records change meanwhile.
@@ -138,10 +142,12 @@ class ForcedRecoveryModelTest : public ForcedRecoveryTest, public testing::WithP
   void ExpectRowsOfModel() {
     const auto table_rows = ReadRows("SELECT tag, a, b, c FROM t");
     const auto rows = ReadRows(SelectWithDisplacedRows("tag, a, b, c"));
+    // One pair has no move records. With a SHARD KEY, a deleted row can return with a reused key.
+    const bool may_displace_rows = leaf_count_ == 2 || definition_index_ == 0;
     for (const auto& [tag, expected] : model_) {
       EXPECT_LE(rows.count(tag), expected.may_exist ? 1 : 0) << "tag " << tag;
       if (expected.must_exist) {
-        EXPECT_TRUE((leaf_count_ == 2 ? rows : table_rows).contains(tag)) << "tag " << tag;
+        EXPECT_TRUE((may_displace_rows ? rows : table_rows).contains(tag)) << "tag " << tag;
       }
     }
     for (const auto& [tag, values] : rows) {
@@ -156,6 +162,7 @@ class ForcedRecoveryModelTest : public ForcedRecoveryTest, public testing::WithP
   int leaf_count_ = 0;
   int last_tag_ = kInitialRowCount;
   int last_unique_value_ = kValueCount;
+  std::string generated_column_;
   std::map<int, ModelRow> model_;
 };
 

@@ -230,6 +230,18 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
   }
 }
 
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastAKeyThatIsConvertedAndThenReplaced) {
+  StartWithLeaves(2);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+  Execute("ALTER TABLE t MODIFY code DECIMAL(9) NOT NULL");
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id)");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(code = id) FROM t"), "100,100");
+}
+
 TEST_F(ForcedRecoveryTest, FormerRowsOfAKeyChangeDoNotReturnOnceTheCopyHasCaughtUp) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
@@ -367,6 +379,21 @@ TEST_F(ForcedRecoveryTest, RowsThatWereUpdatedDuringAKeyChangeRemain) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
 }
 
+TEST_F(ForcedRecoveryTest, NumberingIsNotRepeatedForAColumnThatHasLostItsSequence) {
+  for (const char* table : {"nullable", "dropped"}) {
+    Execute(fmt::format("CREATE TABLE {} (id TINYINT PRIMARY KEY)", table));
+    Execute(fmt::format("ALTER TABLE {} ADD ticket INT AUTO_INCREMENT UNIQUE", table));
+  }
+  Execute("ALTER TABLE nullable MODIFY ticket INT NULL");
+  Execute("ALTER TABLE dropped DROP ticket, MODIFY id TINYINT AUTO_INCREMENT");
+  Execute("INSERT INTO nullable (id) SELECT n FROM numbers");
+  Execute("INSERT INTO dropped SELECT n FROM numbers");
+  StopFirstLeaf();
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(ticket + 0) FROM nullable"), "0");
+  Execute("INSERT INTO dropped VALUES (NULL)");
+}
+
 TEST_F(ForcedRecoveryTest, DefaultThatFailsOnAnOlderValueGivesNull) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, stock INT UNSIGNED)");
   Execute("INSERT INTO t SELECT n, 0 FROM numbers");
@@ -478,6 +505,28 @@ TEST_F(ForcedRecoveryTest, PartitionsStayClosedUntilANewMasterHasEndedTheRepair)
   Execute("UPDATE t SET code = -id");
   cluster_->GetAggregator(0).SetPaused(false);
   ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, DeposedMasterRevertsNoWriteWhenItResumesItsRepair) {
+  for (int step = 0; step < 24; ++step) {
+    SCOPED_TRACE(step);
+    StartWithLeaves(2);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT)");
+    Execute("INSERT INTO t SELECT n, 0 FROM numbers");
+    StopFirstLeaf();
+    Execute("ALTER TABLE t MODIFY amount DECIMAL(9)");
+    LoseSecondLeaf();
+    SimulatedNode& master = cluster_->GetMaster();
+    cluster_->fabric().SetLatency(3ms, 3ms);
+    SubmitForce();
+    cluster_->RunFor(3ms * step);
+    master.SetMapWithheld(true);
+    master.SetPaused(true);
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return Query("UPDATE t SET amount = 1") == "OK 100"; }));
+    master.SetPaused(false);
+    cluster_->RunFor(2s);
+    EXPECT_EQ(Query("SELECT SUM(amount) FROM t"), "100");
+  }
 }
 
 TEST_F(ForcedRecoveryTest, SchemaChangeMayBeAtAnyStepWhenTheLeafIsLost) {
