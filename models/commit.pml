@@ -8,6 +8,9 @@
  * With LOST_PAIR, one participant stops for ever at any moment, and the coordinator stays alive.
  * The others then end unless all their votes were counted, which needs the lost one's prepare.
  *
+ * With STALE_COPY, a participant's replica fails with the prepare record after the client's answer,
+ * and FORCE can take that participant back to it.
+ *
  * A query and its answer are one atomic step on the participant; what the asker has learned can be
  * arbitrarily stale. A decision or a request to withdraw can arrive at any later time. A failover
  * loses the open branch, and loses or keeps the records in flight. models/pair.pml shows that a
@@ -23,6 +26,8 @@
  *   WITHOUT_VOTE_RESET          a coordinator that has asked for withdrawals uses earlier votes
  *   WITHOUT_WITHDRAWAL          with LOST_PAIR: the coordinator only waits
  *   WITHOUT_POLL                with LOST_PAIR: the anchor counts before it has seen all prepared
+ *   WITHOUT_STALE_MARK          with STALE_COPY: outcomes are deleted although the copy needs them
+ *   WITHOUT_LATE_STALE_MARK     with STALE_COPY: they are kept only if it failed before the decision
  */
 
 #define COUNT 3
@@ -39,6 +44,10 @@ mtype vote[COUNT] = REVOCABLE;
 bool has_expiry_mark[COUNT];
 byte failover_count;
 byte lost_participant = COUNT;
+/* COUNT before a copy is stale, and above it afterwards. */
+byte stale_participant = COUNT;
+mtype stale_vote;
+bool is_outcome_needed;
 
 /* The messages that have been sent. */
 bool is_commit_sent;
@@ -91,7 +100,8 @@ bool is_client_told_aborted;
 #ifdef WITHOUT_RETENTION
 #define CAN_DELETE_OUTCOME(p) (p == ANCHOR -> logged_commits == ALL : logged_commits & 1)
 #else
-#define CAN_DELETE_OUTCOME(p) (p == ANCHOR -> logged_commits == ALL : state[ANCHOR] == ABSENT)
+#define CAN_DELETE_OUTCOME(p) \
+  (p == ANCHOR -> logged_commits == ALL && !is_outcome_needed : state[ANCHOR] == ABSENT)
 #endif
 
 inline CheckInvariants() {
@@ -144,6 +154,27 @@ end:
 #else
        /* The coordinator dies. */
        :: !is_coordinator_done -> EndCoordinator()
+#endif
+#ifdef STALE_COPY
+       :: stale_participant == COUNT && is_client_told_committed &&
+          (state[p] == PREPARED || state[p] == COMMITTING) ->
+          stale_participant = p;
+#ifdef WITHOUT_LATE_STALE_MARK
+          is_outcome_needed = state[p] == PREPARED;
+#elif !defined(WITHOUT_STALE_MARK)
+          is_outcome_needed = true;
+#endif
+          stale_vote = (IS_VOTE_IN_FLIGHT(p) -> REVOCABLE : vote[p])
+       :: stale_participant == p ->
+          if
+          :: skip /* The copy catches up. */
+          :: state[p] = PREPARED;
+             vote[p] = stale_vote;
+             logged_commits = logged_commits & ~(1 << p)
+          fi;
+          stale_participant = COUNT + 1;
+          stale_vote = 0;
+          is_outcome_needed = false
 #endif
        :: state[p] == OPEN -> state[p] = PREPARING
        /* The link to the coordinator fails, or the coordinator is silent. */

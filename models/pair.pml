@@ -15,7 +15,7 @@
  *
  * Each of these macros removes one safeguard, and the verifier must then find a violation:
  * NO_LEASE, NO_EPOCH_CHECK, NO_SYNC, NO_IN_SYNC_RULE, NO_RESTART_CHECK, NO_ADMISSION_RULE,
- * NO_ROUTING_CHECK.
+ * NO_ROUTING_CHECK, and NO_REMOVAL_RULE with REMOVES_AGGREGATOR.
  */
 #ifndef MAX_EPOCH
 #define MAX_EPOCH 4
@@ -64,8 +64,11 @@ byte admission_epoch;
 byte admission_primary_boot;
 byte admission_replica_boot;
 
-/* No aggregator routes by a map from before this primary epoch. */
+/* No aggregator of the map routes by one from before this primary epoch. */
 byte routed_epoch = 1;
+/* A removed aggregator may still run, and route by the map of this primary epoch. */
+#define NOT_REMOVED 255
+byte removed_epoch = NOT_REMOVED;
 
 byte acknowledged;
 byte write_count;
@@ -96,11 +99,16 @@ bit has_used_old_disk;
 
 #ifdef NO_ROUTING_CHECK
 #define IS_HOLDER_FENCED true
-#else
+#elif defined(NO_REMOVAL_RULE)
 #define IS_HOLDER_FENCED (routed_epoch >= view[self].primary_epoch)
+#else
+/* A leaf that knows of the removal waits for the lease, and any other asks that aggregator too. */
+#define IS_HOLDER_FENCED \
+  (routed_epoch >= view[self].primary_epoch && removed_epoch >= view[self].primary_epoch)
 #endif
 /* A leaf also takes requests that were routed by a later map than its own. */
-#define GETS_REQUESTS (routed_epoch < map.primary_epoch || map.primary == self)
+#define GETS_REQUESTS \
+  (routed_epoch < map.primary_epoch || removed_epoch < map.primary_epoch || map.primary == self)
 
 #ifdef NO_RESTART_CHECK
 #define AGREES_WITH_AGGREGATORS true
@@ -297,6 +305,9 @@ end:
      primary has resumed. */
   :: d_step { map.epoch < MAX_EPOCH && map.is_replica_in_sync -> promote_replica(1) }
   :: d_step { routed_epoch = map.primary_epoch }
+#ifdef REMOVES_AGGREGATOR
+  :: d_step { removed_epoch == NOT_REMOVED -> removed_epoch = routed_epoch }
+#endif
   :: d_step { map.epoch < MAX_EPOCH -> map.epoch++; map.is_replica_in_sync = 0 }
   :: d_step {
        admission_epoch == map.epoch && admission_primary_boot == map.boot[map.primary] ->

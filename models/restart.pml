@@ -8,6 +8,8 @@
  * One leaf may return with an old disk, which has the map of its time. The
  * aggregator may restart and forget what it has seen, and it may be paused for any time, with an
  * answer waiting in its socket. Leases and admissions are atomic here; pair.pml has their races.
+ * The leaf never returns to its newer disk; continuation.pml has that. FORCE and the upgrade from
+ * release 0.2.0 are left out.
  *
  * TRUST_SILENCE is the rule of release 0.2.0. Each of these macros removes one safeguard of the
  * present rule: NO_VOTERS, NO_WITNESS_WAIT, NO_READ_QUORUM, NO_SYNC_BEFORE_WITNESS, NO_DROP_EPOCH,

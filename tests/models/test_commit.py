@@ -32,3 +32,9 @@ def test_each_safeguard_is_needed(tmp_path: Path, safeguard: str) -> None:
 @pytest.mark.parametrize("mechanism", ["WITHDRAWAL", "POLL"])
 def test_lost_pair_blocks_survivors_without(tmp_path: Path, mechanism: str) -> None:
     assert count_violations("commit.pml", tmp_path, "LOST_PAIR", f"WITHOUT_{mechanism}") > 0
+
+
+def test_force_keeps_a_transaction_that_the_stale_copy_has_prepared(tmp_path: Path) -> None:
+    assert count_violations("commit.pml", tmp_path, "STALE_COPY") == 0
+    for macro in ("WITHOUT_STALE_MARK", "WITHOUT_LATE_STALE_MARK"):
+        assert count_violations("commit.pml", tmp_path, "STALE_COPY", macro) > 0

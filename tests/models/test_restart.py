@@ -31,3 +31,8 @@ def test_restart_rule_is_safe(tmp_path: Path) -> None:
 def test_each_safeguard_is_needed(tmp_path: Path, macro: str) -> None:
     bound = SAME_AGGREGATOR_BOOT if macro == "NO_JOINT_QUORUM" else SAME_WITNESSES
     assert count_violations("restart.pml", tmp_path, bound, macro) > 0
+
+
+def test_two_disks_of_one_leaf_need_the_fork_check(tmp_path: Path) -> None:
+    assert count_violations("continuation.pml", tmp_path) == 0
+    assert count_violations("continuation.pml", tmp_path, "NO_FORK_CHECK") > 0
