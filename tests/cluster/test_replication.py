@@ -48,10 +48,18 @@ def check_replicas(cluster):
     return [row[1] for row in query_with_retries(cluster, "CHECK REPLICAS")]
 
 
+def wait_for_all_voters(cluster):
+    """A leaf that has been down for seconds must vote again before its partner may fail."""
+    wait_until(
+        lambda: all(node.get("is_voter") for node in cluster.get_status()["nodes"]), "voters"
+    )
+
+
 def assert_repaired(cluster, row_count):
     """Checks that the copies become equal, and that leaf-0 alone then holds every row."""
     wait_until(lambda: check_replicas(cluster) == ["equal"] * PARTITION_COUNT, "equal copies")
     cluster.wait_until_redundant()
+    wait_for_all_voters(cluster)
     cluster.kill_node("leaf-1")
     rows = query_with_retries(cluster, "SELECT COUNT(*), SUM(LENGTH(payload)) FROM d.t")
     assert rows == [(row_count, 1000 * row_count)]
@@ -127,13 +135,6 @@ def test_large_backlog_is_replaced_by_a_snapshot(pair, row_count, expects_snapsh
     assert ("sending a snapshot" in (pair.directory / "leaf-1.log").read_text()) == expects_snapshot
 
 
-def wait_for_all_voters(cluster):
-    """A leaf that has been down for seconds must vote again before its partner may fail."""
-    wait_until(
-        lambda: all(node.get("is_voter") for node in cluster.get_status()["nodes"]), "voters"
-    )
-
-
 def find_stored_value(cluster, value):
     """Returns the offset of a part of `value` in each table file of leaf-0 that has it."""
     offsets = {}
@@ -177,7 +178,6 @@ def test_quarantine_keeps_the_files_of_an_earlier_one(pair):
         pair.start_node("leaf-0")
         wait_until(lambda: check_replicas(pair) == ["equal"] * PARTITION_COUNT, "equal copies")
     assert len(list(leaf_directory.glob("shard-0.damaged*/log"))) == 2
-    wait_for_all_voters(pair)
     assert_repaired(pair, 100)
 
 
@@ -193,5 +193,4 @@ def test_leaf_without_its_identity_keeps_its_copies(pair):
     saved_path.rename(path)
     pair.start_node("leaf-0")
     pair.start_node("leaf-1")
-    wait_for_all_voters(pair)
     assert_repaired(pair, 100)
