@@ -23,7 +23,8 @@ constexpr size_t kMaxChunkWindow = 16;
 constexpr size_t kWideWindowDivisor = 8;
 // A row is received, decoded and encoded for the client. The last two account for themselves.
 constexpr size_t kRowCopyCount = 3;
-constexpr size_t kMaxUncountedOutputSize = size_t{256} << 10;
+// Such a result fits in the output buffers of its connection, so it waits for no client.
+constexpr size_t kMaxUncountedOutputSize = size_t{512} << 10;
 constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
@@ -74,18 +75,21 @@ bool IsLarge(const Invocation& invocation) {
 // others unless they are short.
 Status ReserveStreams(const List<Request>& requests, uint32_t chunk_window,
                       StreamReservation& memory) {
+  // The window, and the chunk that is being read. Large rows account for themselves.
+  const size_t stream_size = chunk_window * kChunkUnit * 3 / 2;
   size_t stream_count = 0;
   size_t output_size = 0;
   for (const Request& request : requests) {
     if (request.is_in_flight()) {
       stream_count += request.has_reply ? 1 : 0;
     } else {
-      for (const std::string& chunk : request.outputs) output_size += chunk.size();
+      size_t size = 0;
+      for (const std::string& chunk : request.outputs) size += chunk.size();
+      output_size += std::min(size, stream_size);
     }
   }
   if (stream_count == 0 && output_size <= kMaxUncountedOutputSize) return OkStatus();
-  // The window, and the chunk that is being read.
-  return memory.Resize(output_size + stream_count * chunk_window * kChunkUnit * 3 / 2);
+  return memory.Resize(output_size + stream_count * stream_size);
 }
 
 class ReadResult final : public access::CallResult {
