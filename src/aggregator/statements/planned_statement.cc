@@ -55,6 +55,7 @@ StatusOr<Row> FetchSingleRow(const ExecutablePlan& plan, const Request& request)
 
 Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   if (plan.into_variables.size() != plan.columns.size()) {
+    TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, request.session));
     return MakeError(planner::kColumnCountMismatch,
                      "The used SELECT statements have a different number of columns");
   }
@@ -245,9 +246,13 @@ Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
   constexpr Privileges kByOperation[] = {privilege::kSelect, privilege::kInsert, privilege::kUpdate,
                                          privilege::kDelete};
   for (const planner::TableUse& use : plan.table_uses) {
-    TL_RETURN_IF_ERROR(CheckPrivileges(session.account(),
-                                       kByOperation[static_cast<size_t>(use.operation)],
-                                       use.database, use.name));
+    Status status =
+        CheckPrivileges(session.account(), kByOperation[static_cast<size_t>(use.operation)],
+                        use.database, use.name);
+    if (status.ok()) continue;
+    // The error must not reveal that another account's plan of this text was in the cache.
+    TL_RETURN_IF_ERROR(session.CheckVisible({use.database, use.name}));
+    return status;
   }
   for (const planner::TableUse& use : plan.view_uses) {
     if (const catalog::View* view = session.metadata().catalog->FindView(use.database, use.name)) {
