@@ -273,8 +273,14 @@ Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadli
     }
     const MonotonicTime start_time = clock.GetMonotonicTime();
     const RowTask& task = job.steps(0).tasks(0);
-    const Status status =
-        RunTaskBatch(resources_, *session, *snapshot->catalog, table, task, cursor);
+    const auto check_interrupt = [&]() -> Status {
+      TL_ASSIGN_OR_RETURN(const SnapshotPointer newest, store_.GetSnapshot());
+      const Job* newest_job = newest->FindJob(job.id());
+      if (IsMaster() && newest_job != nullptr && IsSameTask(*newest_job, job)) return OkStatus();
+      return MakeError(errors::kRetryable, "The task of schema job {} has ended", job.id());
+    };
+    const Status status = RunTaskBatch(resources_, *session, *snapshot->catalog, table, task,
+                                       cursor, check_interrupt);
     if (LacksMemory(status) && memory_wait < kPersistentErrorTimeout) {
       io::SleepFiber(kRetryDelay);
       memory_wait += clock.GetMonotonicTime() - start_time;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <map>
 #include <span>
 #include <utility>
 #include <vector>
@@ -14,6 +15,7 @@
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
+#include "io/long_work.h"
 #include "planner/planner.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -36,6 +38,34 @@ struct ValueSink final : execution::ResultSink {
   Value value;
 };
 
+// Keeps the expressions of a job from blocking the master's loop.
+class JobEvaluationHost final : public expression::EvaluationHost {
+ public:
+  JobEvaluationHost(const io::Environment& environment, absl::FunctionRef<Status()> check_interrupt)
+      : long_work_(environment), check_interrupt_(check_interrupt) {}
+
+  Status ReportWork(uint64_t work) override {
+    constexpr uint64_t kWorkPerTurn = 128 << 10;
+    if ((turn_work_ += work) < kWorkPerTurn) return OkStatus();
+    turn_work_ = 0;
+    io::YieldFiber();
+    return check_interrupt_();
+  }
+
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override {
+    return long_work_.RunInterruptibleStep("A step of the schema job", memory_size, step,
+                                           check_interrupt_);
+  }
+
+  std::shared_ptr<void>& GetRunState(const void* owner) override { return states_[owner]; }
+
+ private:
+  io::LongWorkScheduler long_work_;
+  absl::FunctionRef<Status()> check_interrupt_;
+  std::map<const void*, std::shared_ptr<void>> states_;
+  uint64_t turn_work_ = 0;
+};
+
 class Batch {
  public:
   Batch(const Resources& resources, access::DataSession& session,
@@ -50,7 +80,8 @@ class Batch {
         evaluation_(execution::MakeChangeContext(*table, resources.environment.clock->GetWallTime(),
                                                  (*resources.environment.random)())) {}
 
-  Status Run(const catalog::Catalog& catalog) {
+  Status Run(const catalog::Catalog& catalog, expression::EvaluationHost& host) {
+    evaluation_.host = &host;
     switch (task_.kind()) {
       case RowTask::REWRITE_ROWS:
         return RewriteRows();
@@ -236,7 +267,8 @@ Status FenceTable(const TableChange& change, access::DataClient& client) {
 
 Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
-                    const RowTask& task, Cursor& cursor) {
+                    const RowTask& task, Cursor& cursor,
+                    absl::FunctionRef<Status()> check_interrupt) {
   if (task.kind() == RowTask::CHECK_LOADED_KEYS || task.kind() == RowTask::INGEST_RUNS) {
     TL_RETURN_IF_ERROR(RunLoadTask(resources, *table, task, cursor));
     cursor.set_partition(cursor.end_partition());
@@ -246,8 +278,9 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
   const uint32_t shift = std::min(cursor.batch_size_shift(), kMaxBatchSizeShift + kMaxTimeoutShift);
   position.timeout_shift = shift - std::min(shift, kMaxBatchSizeShift);
   const uint32_t max_row_count = std::max(kMaxBatchRowCount >> shift, 1U);
+  JobEvaluationHost host(resources.environment, check_interrupt);
   const Status status =
-      Batch(resources, session, table, task, max_row_count, position).Run(catalog);
+      Batch(resources, session, table, task, max_row_count, position).Run(catalog, host);
   if (HasErrorCode(status, errors::kLockWaitTimeout) ||
       HasErrorCode(status, errors::kStatementTimeout)) {
     cursor.set_batch_size_shift(shift + 2);

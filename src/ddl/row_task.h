@@ -21,7 +21,8 @@ Status FenceTable(const TableChange& change, access::DataClient& client);
 // succeeds. Must be called on a fiber.
 Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
-                    const RowTask& task, Cursor& cursor);
+                    const RowTask& task, Cursor& cursor,
+                    absl::FunctionRef<Status()> check_interrupt);
 
 }  // namespace twinleaf::ddl
 

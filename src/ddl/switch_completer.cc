@@ -55,7 +55,7 @@ Status RestartSequence(const Resources& resources, const catalog::Catalog& catal
   task.set_name(table->columns[*table->FindAutoIncrementColumn()].name);
   Cursor cursor;
   return RunTaskBatch(resources, *resources.data_client->CreateSession(), catalog, table, task,
-                      cursor);
+                      cursor, [] { return OkStatus(); });
 }
 
 Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,

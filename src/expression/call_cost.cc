@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <initializer_list>
+#include <map>
 
+#include "base/errors.h"
 #include "base/node_memory.h"
+#include "expression/expression.h"
 #include "types/conversion.h"
 
 namespace twinleaf::expression {
@@ -34,6 +37,14 @@ uint64_t GetRepeatedSize(RowView arguments) {
   return size > kMaxStringSize ? 0 : size;
 }
 
+// Returns whether `pattern` may have a lookaround, an atomic group or a possessive quantifier.
+bool DiscardsBacktrackingState(std::string_view pattern) {
+  constexpr std::string_view kTokens[] = {"(?=", "(?!", "(?>", "(?<", "*+", "++", "?+", "}+"};
+  return std::ranges::any_of(kTokens, [&](std::string_view token) {
+    return pattern.find(token) != std::string_view::npos;
+  });
+}
+
 // Arrays and objects of a few bytes take more memory than kJsonMemoryPerByte allows for.
 size_t EstimateJsonMemory(size_t text_size, RowView arguments) {
   const size_t usual_size = text_size * kJsonMemoryPerByte;
@@ -45,6 +56,24 @@ size_t EstimateJsonMemory(size_t text_size, RowView arguments) {
   }
   return std::max(usual_size, usual_size / 2 + container_count * kJsonMemoryPerContainer);
 }
+
+// Fails the first long step, and many short ones.
+class ShortEvaluationHost final : public EvaluationHost {
+ public:
+  Status ReportWork(uint64_t work) override {
+    constexpr uint64_t kMaxWork = 1 << 20;
+    return (total_work_ += work) <= kMaxWork ? OkStatus()
+                                             : MakeErrorFromText(errors::kInterrupted, "");
+  }
+  Status RunLongStep(size_t /*memory_size*/, absl::FunctionRef<void()> /*step*/) override {
+    return MakeErrorFromText(errors::kInterrupted, "");
+  }
+  std::shared_ptr<void>& GetRunState(const void* owner) override { return states_[owner]; }
+
+ private:
+  std::map<const void*, std::shared_ptr<void>> states_;
+  uint64_t total_work_ = 0;
+};
 
 }  // namespace
 
@@ -72,6 +101,11 @@ StepCost EstimateCallCost(CostModel model, RowView arguments) {
     const size_t set_count = CountCharacterSets(arguments[1].GetString());
     cost = {kRegexCallWork * (1 + set_count) + size,
             size * kRegexMemoryPerByte + set_count * kRegexMemoryPerSet};
+    // ICU's step limit counts a run such as `.*` once, unless the match backtracks through it.
+    if (DiscardsBacktrackingState(arguments[1].GetString())) {
+      const uint64_t text_size = std::min(GetTextSize(arguments[0]), uint64_t{1} << 16);
+      cost.work += text_size * text_size * GetTextSize(arguments[1]) / 256;
+    }
     // Each character can be a match, and a replacement can repeat the whole text.
     if (arguments.size() > 2) cost.work += GetTextSize(arguments[0]) * GetTextSize(arguments[2]);
   }
@@ -107,6 +141,15 @@ size_t CountCharacterSets(std::string_view pattern) {
     }
   }
   return count;
+}
+
+Value EvaluateShortConstant(const Expression& expression) {
+  if (expression.HasAny(~0U)) return Value::Null();
+  ShortEvaluationHost host;
+  EvaluationContext context;
+  context.host = &host;
+  Value value;
+  return expression.Evaluate({}, context, &value).ok() ? value : Value::Null();
 }
 
 void CheckResultMemory(const Value& result, EvaluationContext& context) {

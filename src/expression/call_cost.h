@@ -48,6 +48,12 @@ Status ReserveResultMemory(size_t result_size, MemoryReservation& memory);
 // to compile.
 size_t CountCharacterSets(std::string_view pattern);
 
+class Expression;
+
+// For the binder, which can run on an event loop. Returns NULL unless `expression` is a constant
+// whose evaluation is short and succeeds.
+Value EvaluateShortConstant(const Expression& expression);
+
 // Records an error in `context` if `result` is large and the node's memory budget is exceeded.
 void CheckResultMemory(const Value& result, EvaluationContext& context);
 

@@ -112,7 +112,10 @@ StatusOr<ExpressionPtr> BindTemporalCast(Definition definition) {
 Value ConvertTimeZone(const Invocation& call) {
   const StatusOr<TimeZone> source = TimeZone::Find(call.GetString(1));
   const StatusOr<TimeZone> target = TimeZone::Find(call.GetString(2));
-  if (!source.ok() || !target.ok()) return Value::Null();
+  for (const Status& status : {source.status(), target.status()}) {
+    if (HasErrorCode(status, errors::kUnknownTimeZone)) return Value::Null();
+    if (!status.ok()) return call.Fail(status);
+  }
   const DateTime utc = source->ConvertToUtc(call.GetDateTime(0));
   const int64_t seconds = utc.ToEpochMicroseconds() / kMicrosecondsPerSecond;
   return Value::FromDateTime(seconds < 1 || seconds > kMaxUnixTime ? call.GetDateTime(0)

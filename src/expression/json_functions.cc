@@ -19,7 +19,9 @@ using Step = JsonPath::Step;
 
 // SQL NULL gives the JSON null.
 JsonDocument GetDocument(const Invocation& call, size_t index) {
-  return call.arguments[index].is_null() ? JsonDocument() : GetJsonDocument(call.arguments[index]);
+  return call.arguments[index].is_null()
+             ? JsonDocument()
+             : GetJsonDocument(call.arguments[index], /*is_interruptible=*/true);
 }
 
 StatusOr<JsonPath> ParseSinglePath(const Invocation& call, size_t index) {

@@ -1,5 +1,6 @@
 #include "expression/operand_checks.h"
 
+#include "expression/call_cost.h"
 #include "expression/operand.h"
 #include "expression/operand_traits.h"
 #include "types/errors.h"
@@ -64,10 +65,8 @@ Status CheckComparison(std::string_view name, Operands operands) {
   }
   for (const ExpressionPtr& operand : operands) {
     if (!any_of(operands, HasDate) || !IsText(operand) || operand->HasAny(~0U)) continue;
-    EvaluationContext context;
-    Value constant;
-    if (operand->Evaluate({}, context, &constant).ok() && !constant.is_null() &&
-        !ParseDateTime(constant.GetString())) {
+    const Value constant = EvaluateShortConstant(*operand);
+    if (!constant.is_null() && !ParseDateTime(constant.GetString())) {
       return MakeDateLiteralError(constant.GetString());
     }
   }

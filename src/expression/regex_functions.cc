@@ -177,6 +177,9 @@ class Search {
     if (U_FAILURE(error_)) return MakeRegexError(error_);
     matcher_->setTimeLimit(kTimeLimit, error_);
     matcher_->setStackLimit(kStackLimitBytes, error_);
+    matcher_->setFindProgressCallback(
+        [](const void*, int64_t index) -> UBool { return index % 16 != 0 || !IsStepInterrupted(); },
+        nullptr, error_);
     matcher_->setMatchCallback([](const void*, int32_t) -> UBool { return !IsStepInterrupted(); },
                                nullptr, error_);
     return OkStatus();

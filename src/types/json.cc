@@ -151,11 +151,28 @@ class TextParser : public nlohmann::detail::json_sax_dom_parser<JsonDocument> {
   std::string_view remaining_;
 };
 
-StatusOr<JsonDocument> ParseText(std::string_view text, bool is_normalized) {
+// An input adapter of the JSON library, which ends early once the running step is interrupted.
+struct InterruptibleInput {
+  using char_type = char;  // NOLINT(readability-identifier-naming)
+
+  int get_character() {  // NOLINT(readability-identifier-naming)
+    if (offset == text.size() || (is_interruptible && poller.IsInterrupted())) return EOF;
+    return static_cast<uint8_t>(text[offset++]);
+  }
+
+  std::string_view text;
+  bool is_interruptible = false;
+  size_t offset = 0;
+  InterruptionPoller poller;
+};
+
+StatusOr<JsonDocument> ParseText(std::string_view text, bool is_normalized, bool is_interruptible) {
   JsonDocument document;
   TextParser parser(text, is_normalized, document);
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";  // The parser would skip it.
-  if (text.starts_with(kByteOrderMark) || !JsonDocument::sax_parse(text, &parser) ||
+  if (text.starts_with(kByteOrderMark) ||
+      !nlohmann::detail::parser<JsonDocument, InterruptibleInput>({text, is_interruptible})
+           .sax_parse(&parser) ||
       text.find('\0') != std::string_view::npos) {
     if (parser.is_too_deep()) return MakeDepthError();
     return MakeError(errors::kInvalidJsonArgument, "Invalid JSON text: '{:.64}'", text);
@@ -190,7 +207,9 @@ void AppendJson(const JsonDocument& document, const std::string& line_start, std
   if (document.is_structured()) {
     const std::string inner_line_start = line_start.empty() ? "" : line_start + "  ";
     output->push_back(document.is_array() ? '[' : '{');
+    InterruptionPoller poller;
     for (auto child = document.begin(); child != document.end(); ++child) {
+      if (MarksSqlTypes && poller.IsInterrupted()) break;
       if (child != document.begin()) output->append(line_start.empty() ? ", " : ",");
       output->append(inner_line_start);
       if (document.is_object()) {
@@ -282,11 +301,11 @@ void AppendJsonText(const Value& value, std::string* output) {
 }
 
 StatusOr<JsonDocument> ParseJson(std::string_view text) {
-  return ParseText(text, /*is_normalized=*/false);
+  return ParseText(text, /*is_normalized=*/false, /*is_interruptible=*/true);
 }
 
-JsonDocument GetJsonDocument(const Value& value) {
-  return ParseText(value.GetString(), /*is_normalized=*/true).value_or(nullptr);
+JsonDocument GetJsonDocument(const Value& value, bool is_interruptible) {
+  return ParseText(value.GetString(), /*is_normalized=*/true, is_interruptible).value_or(nullptr);
 }
 
 StatusOr<Value> MakeJsonValue(const JsonDocument& document) {

@@ -59,8 +59,9 @@ void AppendJsonText(const Value& value, std::string* output);
 // The errors are 3141 (invalid text) and 3157 (depth).
 StatusOr<JsonDocument> ParseJson(std::string_view text);
 
-// Returns the document of a kJson value.
-JsonDocument GetJsonDocument(const Value& value);
+// Returns the document of a kJson value. If `is_interruptible`, it is null after
+// IsStepInterrupted().
+JsonDocument GetJsonDocument(const Value& value, bool is_interruptible = false);
 
 // Fails if `document` is deeper than kMaxJsonDepth or larger than kMaxStringSize.
 StatusOr<Value> MakeJsonValue(const JsonDocument& document);

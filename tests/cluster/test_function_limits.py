@@ -95,7 +95,12 @@ def test_working_memory_of_functions_stays_within_the_limit(start_cluster):
 
 
 @pytest.mark.parametrize(
-    "call", [LONG_CALL, "FIND_IN_SET(REPEAT(CHAR(n USING utf8mb4), 1000000), REPEAT('a,', 999999))"]
+    "call",
+    [
+        LONG_CALL,
+        "REPEAT(n, 250000) REGEXP '(?=[1c]*)1b'",
+        "FIND_IN_SET(REPEAT(CHAR(n USING utf8mb4), 1000000), REPEAT('a,', 999999))",
+    ],
 )
 def test_timeout_ends_a_running_call(connection, call):
     sql = f"SELECT /*+ MAX_EXECUTION_TIME(500) */ {call} FROM (SELECT 1 AS n UNION SELECT 2) AS t"
@@ -107,8 +112,9 @@ def test_timeout_ends_a_running_call(connection, call):
     [
         "SELECT {} FROM (SELECT 1 AS n UNION SELECT 2) AS t",
         "SELECT id FROM shop.t WHERE {} IS NULL",
+        "SELECT id FROM shop.t WHERE {} IS NULL FOR SHARE",
     ],
-    ids=["aggregator", "scan"],
+    ids=["aggregator", "scan", "locking"],
 )
 def test_running_calls_block_nobody_and_can_be_killed(start_cluster, template):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
@@ -146,3 +152,19 @@ def count_cpu_ticks(cluster):
 def has_running_thread(cluster, prefixes):
     threads = read_thread_states(cluster)
     return any(name.startswith(prefixes) and fields[0] == "R" for name, fields in threads)
+
+
+def test_call_in_a_schema_job_blocks_nobody_and_can_be_cancelled(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    with cluster.connect() as connection, cluster.connect() as client:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)")
+        query(connection, "INSERT INTO shop.t VALUES (1, 1)")
+        start_ticks = count_cpu_ticks(cluster)
+        sql = f"ALTER TABLE shop.t ADD CHECK ({LONG_CALL} IS NULL)"
+        client._execute_command(COMMAND.COM_QUERY, sql)
+        wait_until(lambda: count_cpu_ticks(cluster) > start_ticks + 100, "the call to run")
+        job_id = max(row[0] for row in query(connection, "SHOW SCHEMA JOBS"))
+        query(connection, f"CANCEL SCHEMA JOB {job_id}")
+        with pytest.raises(pymysql.MySQLError, match="1317"):
+            client._read_query_result()

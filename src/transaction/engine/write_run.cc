@@ -266,7 +266,8 @@ Status WriteRun::CountComputedRows(size_t row_count) {
 
 Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
   shard_.write_backlog.AddWaiter(&call_, program_);
-  Status status = shard_.long_work.RunStep("A step of the statement", memory_size, step);
+  Status status = shard_.long_work.RunInterruptibleStep(
+      "A step of the statement", memory_size, step, [this] { return branch_->interruption; });
   shard_.write_backlog.RemoveWaiter(&call_, program_);
   return status;
 }
