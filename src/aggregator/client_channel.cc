@@ -99,6 +99,10 @@ void ClientChannel::AppendLargePayload(std::string_view part) {
 }
 
 Status ClientChannel::ReserveInputMemory(size_t received_size) {
+  // An ordinary login is shorter. A client without one gets no uncounted buffer beyond that.
+  if (max_message_size_ == kMaxLoginMessageSize && received_size > kMaxIdleCapacity) {
+    received_size = std::max(2 * received_size, kUncountedInputSize + 1);
+  }
   TL_RETURN_IF_ERROR(memory_.Resize((is_in_exchange_ ? message_.size() : 0) + received_size));
   if (memory_.is_counted()) ++progress_count_;
   return OkStatus();

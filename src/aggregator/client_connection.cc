@@ -54,6 +54,11 @@ ClientConnection::ClientConnection(SqlThread* thread, io::FiberGroup* fibers,
   const uint16_t status_flags = thread->GetMetadata()->global_variables.settings().GetStatusFlags();
   channel_.Send(mysql::WriteGreeting,
                 mysql::Greeting{kServerVersion, id, capabilities_, nonce_, status_flags});
+  thread_->connection_memory().AddConnection();
+}
+
+ClientConnection::~ClientConnection() {
+  thread_->connection_memory().RemoveConnection(has_tls_state_);
 }
 
 void ClientConnection::HandleTick() {
@@ -91,11 +96,14 @@ void ClientConnection::Interrupt() {
   if (session_) session_->Interrupt();
 }
 
-Status ClientConnection::CheckCommandInterrupt() const {
-  if (!is_command_interrupted_) [[likely]] {
-    return OkStatus();
+Status ClientConnection::AdmitStatement() {
+  if (is_command_interrupted_) [[unlikely]] {
+    return MakeError(errors::kInterrupted, "Query execution was interrupted");
   }
-  return MakeError(errors::kInterrupted, "Query execution was interrupted");
+  // The running commands may all wait for such a lock, which a refusal would not release.
+  if (session_->user_locks().HasLocks()) return OkStatus();
+  return thread_->connection_memory().CheckCommands(fibers_->size(),
+                                                    session_->transaction().IsOpen());
 }
 
 std::string_view ClientConnection::GetUser() const {
@@ -162,6 +170,10 @@ StatusOr<mysql::LoginRequest> ClientConnection::ReadHandshakeResponse() {
                       mysql::ParseHandshakeResponse(channel_.message(), capabilities_));
   const bool uses_tls = request.is_tls_request;
   if (uses_tls) {
+    // A burst of connections passes the test of ConnectionSet before any of them has this state.
+    TL_RETURN_IF_ERROR(thread_->connection_memory().CheckCommands(fibers_->size(), false));
+    thread_->connection_memory().AddTlsState();
+    has_tls_state_ = true;
     channel_.StartTls(*thread_->options().tls_context, thread_->environment().loop);
     std::string message;
     TL_RETURN_IF_ERROR(channel_.ReadMessage(&message));
@@ -179,6 +191,7 @@ void ClientConnection::LogIn(const StatusOr<mysql::LoginRequest>& request) {
                     .client_host = GetHost(channel_.GetPeerAddress()),
                     .uses_tls = (capabilities_ & mysql::capability::kTls) != 0};
   Status status = request.status();
+  if (status.ok() && !session_) status = thread_->connection_memory().CheckConnections();
   if (status.ok()) status = Authenticate(*request, nonce_, *thread_, channel_, &identity);
   if (status.ok()) {
     identity.is_dump_program = request->program_name == "mysqldump";
@@ -332,7 +345,7 @@ void ClientConnection::RunStatements(std::string_view text) {
     ResultWriter result = CreateResultWriter(/*is_binary=*/false);
     std::string storage;
     const Status status = RunStatement(result, text, [&] {
-      TL_RETURN_IF_ERROR(CheckCommandInterrupt());
+      TL_RETURN_IF_ERROR(AdmitStatement());
       session_->set_has_converted_text(false);
       const SessionSettings& settings = session_->settings();
       if (!settings.is_client_latin1) [[likely]] {
@@ -372,7 +385,7 @@ Status ClientConnection::EncodeError(const Status& error) const {
 Status ClientConnection::PrepareStatement(std::string_view text) {
   std::string storage;
   text = DecodeText(text, &storage);
-  TL_RETURN_IF_ERROR(statements_.Reserve(text.size(), thread_->options()));
+  TL_RETURN_IF_ERROR(statements_.CheckLimits(text.size(), thread_->options()));
   PreparedStatement statement{.database = std::string(session_->GetDatabase()),
                               .has_converted_text = !storage.empty()};
   TL_ASSIGN_OR_RETURN(
@@ -384,6 +397,7 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
                      UINT16_MAX);
   }
   statement.parameters.count = parameter_count;
+  TL_RETURN_IF_ERROR(statements_.Reserve(statement));
   TL_ASSIGN_OR_RETURN(const PlanPointer plan, DescribePrepared(*statement.prepared, *session_));
   const size_t column_count = plan && plan->into_variables.empty() ? plan->columns.size() : 0;
   channel_.Send(mysql::WritePrepareOk, statements_.Add(std::move(statement)), column_count,
@@ -415,7 +429,7 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
                                                       &statement->parameters, &parameters_);
     statements_.ClearLongData(*statement);
     TL_RETURN_IF_ERROR(status);
-    TL_RETURN_IF_ERROR(CheckCommandInterrupt());
+    TL_RETURN_IF_ERROR(AdmitStatement());
     const bool has_converted_parameters =
         session_->settings().is_client_latin1 &&
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);

@@ -20,6 +20,7 @@ class ClientConnection final : private ClientChannel::Handler {
   // to the loop. `fibers` must be destroyed before a connection that has not closed.
   ClientConnection(SqlThread* thread, io::FiberGroup* fibers, std::unique_ptr<io::Stream> stream,
                    uint32_t id, Task destroy);
+  ~ClientConnection() override;
 
   // Enforces the timeouts. Call it once a second.
   void HandleTick();
@@ -55,7 +56,8 @@ class ClientConnection final : private ClientChannel::Handler {
   bool CloseIfDrained();
   void RunExchange();
   // Fails after a KILL that no statement has seen, because the command was queued or between two.
-  Status CheckCommandInterrupt() const;
+  // Also fails if too many commands run.
+  Status AdmitStatement();
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);
@@ -106,6 +108,7 @@ class ClientConnection final : private ClientChannel::Handler {
   uint32_t seconds_without_progress_ = 0;
   uint32_t seconds_since_connect_ = 0;
   DrainState drain_state_ = DrainState::kNone;
+  bool has_tls_state_ = false;
   bool is_command_interrupted_ = false;
 };
 

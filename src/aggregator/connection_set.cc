@@ -9,7 +9,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTooManyConnections{1040, "08004"};
 // How long interrupted statements may take to end. A commit that is in doubt takes up to 20 s.
 constexpr Duration kInterruptionTimeout = std::chrono::seconds(25);
 
@@ -30,6 +29,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
       fibers_(resources.environment.loop) {
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
+    thread_.connection_memory().UpdateReservation(fibers_.size());
     thread_.user_locks().SettleClaims(thread_.control());
   });
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
@@ -42,15 +42,17 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
 void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limit) {
   std::unique_ptr<io::Stream> stream = thread_.environment().network->Attach(std::move(socket));
   const topology::Node* node = thread_.FindLocalNode();
-  if (exceeds_limit || (node == nullptr && !NeedsOperatorToJoin(thread_.control()))) {
+  Status refusal = thread_.connection_memory().CheckConnections();
+  if (exceeds_limit) {
+    refusal = MakeError(kTooManyConnections, "Too many connections: max_connections is {}",
+                        thread_.options().max_connections);
+  } else if (node == nullptr && !NeedsOperatorToJoin(thread_.control())) {
+    refusal = MakeError(errors::kRetryable, "The aggregator has not joined its cluster");
+  }
+  if (!refusal.ok()) {
     uint8_t sequence = 0;
     mysql::MessageWriter writer(&stream->GetOutputBuffer(), &sequence);
-    mysql::WriteError(
-        exceeds_limit
-            ? MakeError(kTooManyConnections, "Too many connections: max_connections is {}",
-                        thread_.options().max_connections)
-            : MakeError(errors::kRetryable, "The aggregator has not joined its cluster"),
-        writer);
+    mysql::WriteError(refusal, writer);
     thread_.statistics().refused_connection_count.Add();
     --thread_.server().threads[index_].assigned_connection_count;
     return;

@@ -30,9 +30,10 @@ class PreparedStatementTable {
     std::unique_ptr<ResultCursor> cursor;
   };
 
-  // Fails if a statement of `text_size` bytes would exceed a limit. Otherwise its memory is counted
-  // until Add() or CancelReservation().
-  Status Reserve(size_t text_size, const ServerOptions& options);
+  // Fails if a statement of `text_size` bytes would exceed a limit of `options`.
+  Status CheckLimits(size_t text_size, const ServerOptions& options) const;
+  // Counts the memory of `statement`. Add() or CancelReservation() must follow.
+  Status Reserve(const Statement& statement);
   void CancelReservation() { ResizeMemory(0).IgnoreError(); }
 
   // Returns the statement's id.
@@ -55,16 +56,16 @@ class PreparedStatementTable {
   }
 
  private:
-  // Accounts for the texts and long data of all statements, and for `added_size` more bytes.
-  Status ResizeMemory(size_t added_size);
+  // Accounts for the state and long data of all statements, and for `added_size` more bytes.
+  Status ResizeMemory(size_t added_size, size_t added_text_size = 0);
 
   MessageMemory cursor_memory_;
-  // The connections of a pool share their texts, so counting each would refuse ordinary use.
-  MessageMemory statement_memory_{MessageMemory::kMaxShortSize};
+  PreparedMemory statement_memory_;  // The texts are shared, and account for themselves.
   absl::flat_hash_map<uint32_t, Statement> statements_;
   uint32_t next_id_ = 1;
   // The totals of all statements.
   size_t text_size_ = 0;
+  size_t state_size_ = 0;
   size_t long_data_size_ = 0;
 };
 

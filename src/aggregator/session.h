@@ -42,7 +42,8 @@ struct NamedStatements {
 
   std::map<std::string, Entry> entries;
   size_t text_size = 0;
-  MessageMemory memory{MessageMemory::kMaxShortSize};
+  size_t state_size = 0;  // Without the texts, which are shared and account for themselves.
+  PreparedMemory memory;
 };
 
 // The SQL state of one logged-in client. Statements run on a fiber, one at a time, between

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <utility>
 
+#include "aggregator/connection_memory.h"
 #include "aggregator/metadata.h"
 #include "aggregator/peer_service.h"
 #include "aggregator/server_state.h"
@@ -35,6 +36,7 @@ class SqlThread {
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
   UserLockTable& user_locks() { return user_locks_; }
+  ConnectionMemory& connection_memory() { return connection_memory_; }
   PeerService& peers() { return peers_; }
   topology::CopyChecker& copy_checker() { return copy_checker_; }
   MonotonicTime GetTime() const { return environment().clock->GetMonotonicTime(); }
@@ -92,6 +94,7 @@ class SqlThread {
   MetadataPointer metadata_;
   MonotonicTime cluster_contact_time_ = MonotonicTime::min();  // See ReachesCluster().
   StatementCache statements_{server_->threads.size()};
+  ConnectionMemory connection_memory_{server_->threads.size()};
   io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;
   UserLockTable user_locks_;

@@ -43,6 +43,10 @@ StatusOr<sql::Statement> PreparedText::Parse() const {
   return sql::ParseStatement(text(), {.dialect = dialect, .allows_parameters = true});
 }
 
+Status PreparedText::ReserveMemory(size_t connection_size) const {
+  return memory.Resize(key.size() + kPreparedStatementOverhead, connection_size);
+}
+
 StatementCache::StatementCache(size_t thread_count)
     : plans_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 8 / thread_count)) {}
 
@@ -50,14 +54,17 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
                                                                       sql::Dialect dialect,
                                                                       StatementCompiler& compiler) {
   // No normalized key starts with these bytes, so both kinds of key share the plan cache.
-  key_.assign(1, static_cast<char>(dialect.ansi_quotes | dialect.no_backslash_escapes << 1 |
-                                   dialect.pipes_as_concat << 2));
-  key_.append(text);
-  if (const auto found = prepared_texts_.find(key_); found != prepared_texts_.end()) {
-    return found->second;
-  }
-  auto prepared = std::make_shared<PreparedText>();
-  prepared->key = std::move(key_);
+  std::string key(1, static_cast<char>(dialect.ansi_quotes | dialect.no_backslash_escapes << 1 |
+                                       dialect.pipes_as_concat << 2));
+  key.append(text);
+  if (const auto found = texts_->find(key); found != texts_->end()) return found->second.lock();
+  const std::shared_ptr<PreparedText> prepared(
+      new PreparedText, [texts = texts_](const PreparedText* unused) {
+        const auto entry = texts->find(unused->key);
+        if (entry != texts->end() && entry->second.expired()) texts->erase(entry);
+        delete unused;
+      });
+  prepared->key = std::move(key);
   prepared->dialect = dialect;
   TL_ASSIGN_OR_RETURN(const auto statement, compiler.Parse(*prepared));
   prepared->parameter_count = statement->parameter_count;
@@ -65,12 +72,15 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
       []<typename Node>(const Node&) { return kIsDataStatement<Node>; }, statement->node);
   prepared->is_show_statement = std::holds_alternative<sql::ShowStatement>(statement->node);
   prepared->is_account_statement = std::holds_alternative<sql::AccountStatement>(statement->node);
-  if (text.size() > kMaxPreparedTextSize / 8) return prepared;
-  if (prepared_text_size_ + text.size() > kMaxPreparedTextSize) {
-    prepared_texts_.clear();
-    prepared_text_size_ = 0;
+  // Another connection can have added the text while this one waited for the parser.
+  const auto [entry, is_new] = texts_->try_emplace(prepared->key, prepared);
+  if (!is_new || text.size() > kMaxPreparedTextSize / 8) return entry->second.lock();
+  if (recent_text_size_ + text.size() > kMaxPreparedTextSize) {
+    recent_texts_.clear();
+    recent_text_size_ = 0;
   }
-  if (prepared_texts_.emplace(prepared->key, prepared).second) prepared_text_size_ += text.size();
+  recent_texts_.push_back(prepared);
+  recent_text_size_ += text.size() + kPreparedStatementOverhead;
   return prepared;
 }
 

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "aggregator/peer_messages.pb.h"
+#include "aggregator/prepared_memory.h"
 #include "aggregator/result_writer.h"
 #include "execution/statement.h"
 #include "planner/plan_cache.h"
@@ -32,7 +33,8 @@ struct ExecutablePlan {
   // Not empty in the plan that describes a prepared statement with parameters, which never runs.
   std::vector<ParameterType> parameter_types;
   uint64_t max_execution_time_ms = 0;
-  size_t node_count = 0;  // Its planning steps, slots and columns.
+  size_t node_count = 0;      // Its planning steps, slots and columns.
+  size_t allocated_size = 0;  // As the allocator reports it, or zero.
   StatementShape* shape = nullptr;
   bool is_cacheable = false;
   bool is_query = false;
@@ -59,6 +61,8 @@ inline constexpr bool kIsDataStatement =
 struct PreparedText {
   StatusOr<sql::Statement> Parse() const;
   std::string_view text() const { return std::string_view(key).substr(1); }
+  // Counts the text against the budget, unless that has been done. See PreparedMemory::Resize().
+  Status ReserveMemory(size_t connection_size) const;
 
   std::string key;  // One byte for the dialect, then the text.
   sql::Dialect dialect;
@@ -66,10 +70,11 @@ struct PreparedText {
   bool is_data_statement = false;
   bool is_show_statement = false;
   bool is_account_statement = false;  // Its text can hold a password.
+  mutable PreparedMemory memory;      // Charged by the first connection that keeps the text.
 };
 
-// The memory of a prepared statement beside its text.
-inline constexpr size_t kPreparedStatementOverhead = 256;
+// The memory of a prepared statement beside its text, and that of a PreparedText.
+inline constexpr size_t kPreparedStatementOverhead = 384;
 
 class StatementCompiler;
 
@@ -82,6 +87,7 @@ class StatementCache {
   planner::PlanCache<ExecutablePlan>& plans() { return plans_; }
 
   // Checks the syntax of `text`, which may have parameter markers, unless it has done so before.
+  // Equal texts give the same object for as long as it exists.
   StatusOr<std::shared_ptr<const PreparedText>> Prepare(std::string_view text, sql::Dialect dialect,
                                                         StatementCompiler& compiler);
 
@@ -92,10 +98,14 @@ class StatementCache {
   void ListShapes(PeerReply* reply) const;
 
  private:
+  using TextIndex = absl::flat_hash_map<absl::string_view, std::weak_ptr<const PreparedText>>;
+
   planner::PlanCache<ExecutablePlan> plans_;
-  std::string key_;
-  absl::flat_hash_map<absl::string_view, std::shared_ptr<const PreparedText>> prepared_texts_;
-  size_t prepared_text_size_ = 0;
+  // By key. A text removes its entry when it is destroyed, which can be after this object.
+  std::shared_ptr<TextIndex> texts_ = std::make_shared<TextIndex>();
+  // For clients that prepare and close a statement at each use.
+  std::vector<std::shared_ptr<const PreparedText>> recent_texts_;
+  size_t recent_text_size_ = 0;
   absl::node_hash_map<std::pair<std::string, std::string>, StatementShape> shapes_;
 };
 

@@ -6,6 +6,10 @@
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 
+// Null without jemalloc, as in tests and sanitizer builds.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
+
 namespace twinleaf::aggregator {
 namespace {
 
@@ -22,6 +26,26 @@ constexpr size_t kTreeBytesPerTextByte = 1;
 constexpr size_t kBytesPerWorkUnit = 256;
 
 constexpr std::string_view kSubject = "Parsing and planning the statement";
+
+// Returns the bytes that this thread has allocated, less those that it has freed.
+int64_t GetThreadHeapSize() {
+  const auto read_counter = [](const char* name) {
+    int64_t value = 0;
+    size_t size = sizeof(value);
+    if (mallctl != nullptr) mallctl(name, &value, &size, nullptr, 0);
+    return value;
+  };
+  return read_counter("thread.allocated") - read_counter("thread.deallocated");
+}
+
+// The size of a plan also depends on the types, defaults and foreign keys of its tables.
+StatusOr<std::shared_ptr<ExecutablePlan>> BuildMeasuredPlan(const sql::Statement& statement,
+                                                            const planner::PlanContext& context) {
+  const int64_t old_size = GetThreadHeapSize();
+  TL_ASSIGN_OR_RETURN(std::shared_ptr<ExecutablePlan> plan, BuildPlan(statement, context));
+  plan->allocated_size = std::max<int64_t>(GetThreadHeapSize() - old_size, 0);
+  return plan;
+}
 
 }  // namespace
 
@@ -80,20 +104,20 @@ StatusOr<std::shared_ptr<ExecutablePlan>> StatementCompiler::Plan(
     // A short text can expand to a large plan, which shows only in an attempt.
     planner::PlanContext bounded_context = context;
     bounded_context.max_work = kMaxInlineWork;
-    plan = BuildPlan(statement, bounded_context);
+    plan = BuildMeasuredPlan(statement, bounded_context);
     if (!HasErrorCode(plan.status(), errors::kStatementTooLarge)) return plan;
     TL_RETURN_IF_ERROR(io::WaitForMemory(
         kSubject, std::min(context.max_work * kBytesPerWorkUnit, GetMemoryBudget() / 2),
         GetLongStatement().tree_memory));
   }
-  RunStage([&] { plan = BuildPlan(statement, context); });
+  RunStage([&] { plan = BuildMeasuredPlan(statement, context); });
   if (plan.ok()) long_statement_->results.push_back(*plan);
   return plan;
 }
 
 size_t StatementCompiler::EstimatePlanSize(const ExecutablePlan& plan) const {
-  return std::max(plan.node_count * kBytesPerWorkUnit,
-                  long_statement_ == nullptr ? 0 : long_statement_->tree_memory.size() / 2);
+  return std::max({plan.allocated_size, plan.node_count * kBytesPerWorkUnit,
+                   long_statement_ == nullptr ? 0 : long_statement_->tree_memory.size() / 2});
 }
 
 const topology::ClusterMap& StatementCompiler::GetMap() const {

@@ -315,6 +315,13 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
     }
     return MakeWrongValueError(variable, *value);
   }
+  // A session keeps the value outside the memory budget.
+  constexpr size_t kMaxValueSize = 4096;
+  if (is_string && value->GetString().size() > kMaxValueSize) {
+    return MakeError(kWrongVariableValue,
+                     "Variable '{}' can't be set to a value of {} bytes; the limit is {}",
+                     variable.name, value->GetString().size(), kMaxValueSize);
+  }
   if (variable.type == kBoolean && (is_string || is_integer)) {
     const std::string text = is_string ? GetUpperCase(*value) : fmt::to_string(value->GetUint());
     const bool is_on = text == "ON" || text == "TRUE" || text == "1";

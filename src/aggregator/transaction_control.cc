@@ -94,7 +94,7 @@ Status TransactionControl::Commit() { return EndTransaction(/*is_commit=*/true);
 Status TransactionControl::EndTransaction(bool is_commit) {
   ResetNextIsolation();
   ResetNextAccessMode();
-  savepoints_.clear();
+  ClearSavepoints();
   if (!IsOpen() || table_lock_mode_ == TableLockMode::kRead) return OkStatus();
   if (is_commit) return data_->Commit();
   data_->RollbackAndWait();
@@ -134,19 +134,24 @@ Status TransactionControl::ReleaseTableLocks() {
   return mode == TableLockMode::kNone ? OkStatus() : Commit();
 }
 
+void TransactionControl::ClearSavepoints() {
+  std::vector<Savepoint>().swap(savepoints_);
+  savepoint_memory_.Release();
+}
+
 void TransactionControl::Begin() {
   isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
   has_accessed_data_ = false;
   // The transaction of the snapshot has ended with an error.
   if (table_lock_mode_ == TableLockMode::kRead) table_lock_mode_ = TableLockMode::kNone;
-  savepoints_.clear();
+  ClearSavepoints();
   tables_.Clear();
   data_->BeginTransaction(isolation_);
 }
 
 Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionStatement& statement) {
-  if (!IsOpen()) savepoints_.clear();
+  if (!IsOpen()) ClearSavepoints();
   const auto found = std::ranges::find_if(savepoints_, [&](const Savepoint& savepoint) {
     return absl::EqualsIgnoreCase(savepoint.name, statement.savepoint);
   });
@@ -158,6 +163,10 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
     }
     if (!settings_->autocommit && !IsOpen()) Begin();
     if (!IsOpen()) return OkStatus();
+    size_t size = sizeof(Savepoint) + statement.savepoint.size();
+    for (const Savepoint& savepoint : savepoints_)
+      size += sizeof(Savepoint) + savepoint.name.size();
+    TL_RETURN_IF_ERROR(savepoint_memory_.Resize(size));
     savepoints_.push_back({.name = statement.savepoint});
     if (has_accessed_data_) savepoints_.back().id = data_->CreateSavepoint();
     return OkStatus();

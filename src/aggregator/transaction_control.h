@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "access/data_session.h"
+#include "aggregator/message_memory.h"
 #include "aggregator/system_variables.h"
 #include "aggregator/transaction_tables.h"
 #include "base/status.h"
@@ -91,12 +92,14 @@ class TransactionControl {
   enum class TableLockMode : uint8_t { kNone, kRead, kWrite };
 
   void Begin();
+  void ClearSavepoints();
   Status EndTransaction(bool is_commit);
   Status ExecuteSavepointStatement(const sql::TransactionStatement& statement);
 
   std::unique_ptr<access::DataSession> data_;
   const SessionSettings* settings_;
   std::vector<Savepoint> savepoints_;  // Oldest first.
+  MessageMemory savepoint_memory_{/*uncounted_size=*/size_t{16} << 10, MemoryPriority::kShort};
   TransactionTables tables_;
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;

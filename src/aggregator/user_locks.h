@@ -72,6 +72,7 @@ class UserLocks final : public expression::UserLockAccess {
   StatusOr<uint64_t> ReleaseAll() override;
   StatusOr<std::optional<uint32_t>> FindOwner(const std::string& name) override;
 
+  bool HasLocks() const { return !acquisition_counts_.empty(); }
   ddl::HeldUserLocks ListLocks() const;
   // Call it when a statement has ended with errors::kOutcomeUnknown.
   void NoteUnknownOutcome() { needs_master_ = !acquisition_counts_.empty(); }

@@ -5,10 +5,12 @@
 #include <atomic>
 #include <boost/context/detail/fcontext.hpp>
 #include <cstdint>
+#include <cstring>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
+#include "base/node_memory.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/asan_interface.h>
@@ -29,6 +31,10 @@ constexpr size_t kStackSize = FiberGroup::kStackSize * 8;
 constexpr size_t kStackSize = FiberGroup::kStackSize;
 #endif
 constexpr size_t kGuardSize = size_t{64} << 10;
+// Ordinary statements stay below this depth. Their stacks are reused as they are.
+constexpr size_t kMinDeepStackSize = size_t{64} << 10;
+constexpr size_t kPageSize = 4096;
+constexpr size_t kRedZoneSize = 128;
 constexpr size_t kMaxIdleFiberCount = 1024;
 constexpr size_t kMaxIdleFiberCountNearLimit = 4;
 
@@ -186,12 +192,34 @@ class Fiber {
     annotations_.AfterResume();
     is_running_ = false;
     current_fiber = resumer;
+    if (HasUsedDeepStack() || stack_memory_.size() != 0) [[unlikely]] {
+      TrimStack();
+    }
     if (task_) return;
     LeaveGroup();
     std::shared_ptr<Fiber> self = std::move(self_);
     if (!is_cancelled_ && idle_fibers.size() < GetMaxIdleFiberCount()) {
       idle_fibers.push_back(std::move(self));
     }
+  }
+
+  // Tests one page, which every recursion of that depth has written.
+  bool HasUsedDeepStack() const {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    return false;
+#else
+    static constexpr char kZeros[kPageSize] = {};
+    return std::memcmp(stack_ + kStackSize - kMinDeepStackSize, kZeros, kPageSize) != 0;
+#endif
+  }
+
+  // Frees the pages below the frames of the suspended fiber, and counts the others.
+  void TrimStack() {
+    const size_t unused_size =
+        (static_cast<char*>(context_) - stack_ - kRedZoneSize) / getpagesize() * getpagesize();
+    madvise(stack_, unused_size, MADV_DONTNEED);
+    const size_t used_size = kStackSize - unused_size;
+    stack_memory_.ForceResize(task_ ? used_size : 0);
   }
 
   void JoinGroup(FiberGroup* group) {
@@ -217,6 +245,7 @@ class Fiber {
   context::fcontext_t context_;
   context::fcontext_t resumer_context_ = nullptr;
   Task task_;
+  MemoryReservation stack_memory_;
   std::shared_ptr<Fiber> self_;  // Set while the fiber has a task.
   FiberGroup* group_ = nullptr;
   Fiber* previous_ = nullptr;

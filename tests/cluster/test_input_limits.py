@@ -8,11 +8,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
 import pytest
+from pymysql.constants import COMMAND
 
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
 from tests.known_bugs import expect_promise, known_bug
+
+
+def require_descriptors(connection_count):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if descriptor_limit < 2 * connection_count:
+        pytest.skip(f"needs {2 * connection_count} descriptors")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
 
 
 def create_wide_table(connection, column_count):
@@ -48,8 +56,7 @@ def test_plans_of_short_statements_on_a_wide_table_keep_to_the_limit(start_clust
 
 def measure_idle_connections(start_cluster, template):
     """Returns the peaks of memory after 600 connections have run `template` with their index."""
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    require_descriptors(600)
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
     with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
         for index in range(600):
@@ -68,11 +75,28 @@ def test_variables_of_idle_connections_keep_to_the_limit(start_cluster):
     assert max(peaks.values()) <= 1, peaks
 
 
-@known_bug("up to 256 KiB of prepared statements per connection are not counted")
 def test_prepared_statements_of_idle_connections_keep_to_the_limit(start_cluster):
     template = "PREPARE named FROM 'DO {} /* " + "x" * 240_000 + " */'"
     peaks = measure_idle_connections(start_cluster, template)
-    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_equal_prepared_texts_count_once(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        for _ in range(200):
+            connection = stack.enter_context(cluster.connect())
+            query(connection, "PREPARE named FROM 'SELECT /* " + "x" * 800_000 + " */ 7'")
+        assert query(connection, "EXECUTE named") == [(7,)]
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_session_keeps_no_long_setting_or_error_message(connection):
+    with pytest.raises(pymysql.MySQLError, match="1231.*the limit is 4096"):
+        query(connection, "SET optimizer_switch = REPEAT('a', 4097)")
+    with pytest.raises(pymysql.MySQLError):
+        connection.select_db("é" * 100_000)
+    assert len(query(connection, "SHOW ERRORS")[0][2].encode()) <= 8192
 
 
 @known_bug("the buffers of LOAD DATA are not counted", is_deterministic=False)
@@ -179,3 +203,49 @@ def test_slow_http_clients_do_not_queue_up_before_a_health_check(cluster):
         check = stack.enter_context(socket.create_connection(address, timeout=30))
         check.sendall(b"GET /health/live HTTP/1.1\r\n\r\n")
         assert check.recv(100).startswith(b"HTTP/1.1 200")
+
+
+def test_long_pattern_of_show_is_refused(connection):
+    assert query(connection, f"SHOW TABLES LIKE '{'a' * 65535}'") == []
+    with pytest.raises(pymysql.MySQLError, match="1059"):
+        query(connection, f"SHOW TABLES LIKE '{'a' * 65536}'")
+
+
+def test_plans_with_large_definitions_keep_to_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    columns = ", ".join(f"c{index} TEXT DEFAULT ('{'a' * 20_000}')" for index in range(8))
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, f"CREATE TABLE shop.items (id INT PRIMARY KEY, {columns})")
+        for index in range(800):
+            query(connection, f"INSERT /* {index} */ INTO shop.items (id) SELECT 1 WHERE 0")
+    assert max(peaks.values()) <= 1, peaks
+
+
+@pytest.mark.parametrize(("count", "depth"), [(400, 190), (8000, 0)], ids=["deep", "many"])
+def test_waiting_statements_keep_to_the_limit(start_cluster, count, depth):
+    require_descriptors(count)
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        holder, *clients = [stack.enter_context(cluster.connect()) for _ in range(count)]
+        query(holder, "DO GET_LOCK('name', 60)")
+        for index, client in enumerate(clients):
+            sql = f"SELECT {'(' * depth}SLEEP(600){')' * depth} AS c{index if depth else 0}"
+            client._execute_command(COMMAND.COM_QUERY, sql)
+        if depth == 0:
+            with pytest.raises(pymysql.MySQLError, match=r"1213.*--memory-limit"):
+                clients[-1]._read_query_result()
+        assert query(holder, "SELECT RELEASE_LOCK('name')") == [(1,)]
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_incomplete_logins_keep_to_the_limit(start_cluster):
+    require_descriptors(5000)
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        for _ in range(5000):
+            stream = stack.enter_context(socket.create_connection((HOST, cluster.mysql_ports[0])))
+            with contextlib.suppress(ConnectionError):
+                stream.recv(1000)
+                stream.sendall(b"\x00\xff\x00\x01" + bytes(16_000))
+    assert max(peaks.values()) <= 1, peaks

@@ -13,13 +13,23 @@ namespace {
 
 constexpr ErrorCode kUnsupportedInPrepare{1295, "HY000"};
 
+size_t GetStateSize(const std::string& name, const NamedStatements::Entry& entry) {
+  return kPreparedStatementOverhead + name.size() + entry.database.size();
+}
+
+void Deallocate(const std::string& name, NamedStatements& named) {
+  const auto old = named.entries.extract(name);
+  if (!old) return;
+  named.text_size -= old.mapped().prepared->text().size();
+  named.state_size -= GetStateSize(name, old.mapped());
+  named.memory.Resize(named.state_size, named.state_size + named.text_size).IgnoreError();
+}
+
 Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   Session& session = request.session;
   session.set_statement_text("PREPARE");  // The text can hold a password.
   NamedStatements& named = session.named_statements();
-  if (const auto old = named.entries.extract(statement.name)) {
-    named.text_size -= statement.name.size() + old.mapped().prepared->text().size();
-  }
+  Deallocate(statement.name, named);
   TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions(statement.arguments, request));
   if (values[0].kind() != ValueKind::kString) {
     return MakeError(errors::kSyntax, "The text of prepared statement '{}' is not a string",
@@ -39,10 +49,14 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
     }
   }
   TL_RETURN_IF_ERROR(DescribePrepared(*prepared, session).status());
-  TL_RETURN_IF_ERROR(named.memory.Resize(named.text_size + text.size() +
-                                         named.entries.size() * kPreparedStatementOverhead));
-  named.text_size += statement.name.size() + prepared->text().size();
-  named.entries[statement.name] = {std::move(prepared), std::string(session.GetDatabase())};
+  NamedStatements::Entry entry{std::move(prepared), std::string(session.GetDatabase())};
+  const size_t state_size = named.state_size + GetStateSize(statement.name, entry);
+  const size_t total_size = state_size + named.text_size + text.size();
+  TL_RETURN_IF_ERROR(entry.prepared->ReserveMemory(total_size));
+  TL_RETURN_IF_ERROR(named.memory.Resize(state_size, total_size));
+  named.state_size = state_size;
+  named.text_size += text.size();
+  named.entries[statement.name] = std::move(entry);
   return OkStatus();
 }
 
@@ -74,10 +88,7 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   }
   const PreparedText& prepared = *found->second.prepared;
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {
-    named.text_size -= statement.name.size() + prepared.text().size();
-    named.entries.erase(found);
-    named.memory.Resize(named.text_size + named.entries.size() * kPreparedStatementOverhead)
-        .IgnoreError();
+    Deallocate(statement.name, named);
     return OkStatus();
   }
   if (statement.arguments.size() != prepared.parameter_count) {

@@ -98,6 +98,12 @@ ShowStatement ReadShow(TokenStream& tokens) {
   ReadShowObject(tokens, show);
   if (tokens.Accept("LIKE")) {
     show.like = tokens.ReadString();
+    // The pattern becomes part of a column name, and is matched on the event loop.
+    constexpr size_t kMaxPatternSize = 65535;
+    if (show.like->size() > kMaxPatternSize) {
+      tokens.Fail(MakeError(kIdentifierTooLong, "The pattern of SHOW has more than {} bytes",
+                            kMaxPatternSize));
+    }
   } else {
     show.where = ReadWhere(tokens);
   }
