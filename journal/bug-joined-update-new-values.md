@@ -10,6 +10,7 @@ its plan.
 
 **Fix:** The assignments of the other tables read the old row. The planner predicts the first table from the
 conditions, as it has no statistics. A first attempt used the old row for every table, and an independent test
-showed that it changed correct results.
+showed that it changed correct results. Another found that the prediction ignored secondary unique keys and `IN`
+lists behind an equality. Where only the sizes of the tables decide in MySQL, the first table of `FROM` is taken.
 
-**Test:** `tests/sql/answers/write_order.test`.
+**Test:** `tests/sql/answers/write_order.test` and `joined_updates.test`.

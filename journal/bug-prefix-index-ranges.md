@@ -8,9 +8,15 @@ missed `abcd`.
 **Cause.** Bounds were truncated by characters, which does not keep the order of a collation.
 
 **Fix.** Bounds are built from primary weights, and a range also seeks each shorter prefix of them (`prefix_ranges.h`).
-That costs up to 64 seeks and range locks for each bound. An equality adds only the prefixes that expansions can give:
-all shorter ones would make locking reads of different values conflict. So an equality can still miss a value with
-ignorable characters in its prefix, and one through a unique index, whose key routes the search, is unchanged. MySQL's
-lookups miss the same rows.
+That costs up to 64 seeks and range locks for each bound. An equality with a value longer than the prefix seeks the
+prefixes of at least a third of that length, also in a local unique index. That covers two accents for each letter.
+Locking reads of such values conflict if they share that third.
 
-**Test.** `tests/sql/answers/prefix_indexes.test`.
+MySQL 8.4 misses these rows in a `SELECT` with `=`, and its unique prefix indexes accept the same duplicates. But for
+`IN`, `UPDATE` and `DELETE` it scans the table if the value is longer than the prefix, and finds them.
+
+**Open.** Those statements miss a stored text whose prefix is over two thirds ignorable characters, such as zero-width
+spaces. Seeking every shorter prefix would make the locking reads of all long values conflict.
+
+**Test.** `tests/sql/answers/prefix_indexes.test`. `test_update_finds_text_whose_prefix_is_mostly_ignorable` is expected
+to fail.

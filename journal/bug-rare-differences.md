@@ -1,20 +1,26 @@
-# Rare statements differ from MySQL (open)
+# Rare statements differ from MySQL (partly open)
 
-**Found by** the independent model-run test of values and writes.
+**Found by** the independent model-run tests of values, writes and clients, and the differential test.
 
-**Symptom.** After a `UNION`, an ENUM compares with a number as text, and a `FLOAT(M,D)` beside text keeps its zeros.
-`latin1_bin` orders the 27 characters of Windows-1252, such as `€`, by code point. MySQL's errors are missing for the
-JSON string `"12.5"` in an integer column (3156), a functionally dependent column under `ROLLUP` (1055), a `DELETE` that
-searches an integer key for other text and finds no row (1292), and a latin1 column compared with a character that it
-lacks (1267). `UPDATE ... SET id = DEFAULT` of an `AUTO_INCREMENT` column is error 1048, where MySQL stores 0.
+**Symptom.** A `FLOAT(M,D)` kept its zeros in a `UNION` with text. `latin1_bin` ordered `€` by code point. A `SET` lost
+its member `''`. Nested rows, `SET id = DEFAULT`, `MODIFY` from a number to JSON and `IFNULL(json, ?)` got errors. The
+parameter `'1e1000'` equalled 1. `IS NULL` found zero dates below `OR`. MySQL's errors 1055, 1267, 1292 and 3156 were
+missing.
 
-The independent model-run test of clients added these: a `SET` loses its member `''`; nested rows get error 1241; a text
-parameter is invalid JSON beside a JSON value in `IFNULL`, is 1 if it is `'1e1000'` in place of an integer, and
-saturates at 2^63 - 1 in `BIT_OR`.
+**Cause.** Each has its own rule in MySQL.
 
-**Cause.** Each has its own rule in MySQL. The order of `latin1_bin` is part of the stored keys, so a change needs a
-migration.
+**Fix.** Those follow MySQL now. The order of `latin1_bin` is part of stored keys, so existing columns keep it as a
+legacy collation. A `SET` whose text omits the member `''` uses the marked string of
+[the invalid ENUM value](bug-enum-error-value.md), up to 127 bytes.
 
-**Fix.** None yet.
+Two suspected differences depend on MySQL's plan: an `ENUM` after a `UNION` has a number only if the condition moves
+into the operands, and an index rounds a parameter to its column. MySQL accepts a foreign key between different scales,
+but then refuses every child.
 
-**Test.** `tests/differential/test_known_differences.py`, expected to fail.
+**Open.** About 1 in 1,500 random expressions with operands of unrelated types still differs in its value, type or
+error. Most have a parameter, such as `NULLIF(?, 1.5)` with `'abc'`.
+[Refusing such mixes](bug-refused-operand-mixes.md) broke 30 statements for each one that it caught. In a view,
+`JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect.
+
+**Test.** `tests/sql/answers/rare_conversions.test` and `tests/differential/test_parameters.py`.
+`test_known_differences.py` is expected to fail.

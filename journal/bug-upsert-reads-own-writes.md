@@ -1,17 +1,18 @@
-# A subquery of an upsert read the statement's own writes
+# A subquery of an upsert read the wrong version of its table
 
 **Found by:** the search for other instances of [the same bug in UPDATE](bug-update-reads-own-writes.md).
 
 **Symptom:** From row 257 on, a correlated subquery of the target table in `ON DUPLICATE KEY UPDATE` saw the
-changes of earlier rows.
+changes of earlier rows. In MySQL the table itself always has them, and a derived table keeps the rows of its first use.
 
-**Cause:** Each lookup of duplicates sent the pending mutations.
+**Cause:** The subquery saw whatever mutations a lookup of duplicates had sent.
 
-**Fix:** Such a statement keeps its writes on the aggregator until its end, where they count against its
-memory. This is incomplete: a foreign key action needs the earlier writes on the leaves, so a change of a
-referenced key, or `IGNORE` on a referenced table, still sends them. Buffering the subquery's table instead
-would fail for large tables.
+**Fix:** For a subquery of the table itself, each duplicate first sends the earlier writes. For a derived table, the
+statement keeps its writes on the aggregator from the first duplicate on. That is impossible if it also reads the table
+itself, or assigns a unique key of a referenced table, since foreign key actions need the writes on the leaves. Then the
+aggregator keeps the derived table's rows instead. Either counts against the statement's memory.
 
-**Test:** `tests/sql/answers/upsert_sources.test`.
-`test_subquery_of_an_upsert_of_a_referenced_key_reads_the_old_rows` in `tests/cluster/test_constraints.py` is
-expected to fail.
+The first fix held the writes for both kinds of subquery, which stored other values than MySQL, and still sent them for
+foreign keys and `IGNORE`.
+
+**Test:** `upsert_sources.test` and `upsert_subqueries.test` in `tests/sql/answers`.

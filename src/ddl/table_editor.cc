@@ -313,8 +313,11 @@ Status ValidateConstraints(const Table& table) {
 
 bool AreCompatible(const DataType& child, const DataType& parent) {
   if (child.id == TypeId::kChar || child.id == TypeId::kVarchar) {
+    // The two versions of latin1_bin differ only in their order.
+    const bool has_same_equality = IsBinaryCollation(child.collation) &&
+                                   GetMysqlId(child.collation) == GetMysqlId(parent.collation);
     return (parent.id == TypeId::kChar || parent.id == TypeId::kVarchar) &&
-           child.collation == parent.collation;
+           (child.collation == parent.collation || has_same_equality);
   }
   return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
          child.scale == parent.scale && HaveSameKeyEncoding(child, parent);

@@ -16,9 +16,6 @@
 namespace twinleaf::expression {
 namespace {
 
-bool IsPlainText(const ExpressionPtr& operand) {
-  return IsText(operand) && !operand->type().HasMembers() && !operand->type().IsHexLiteral();
-}
 bool HasLatin1(const ExpressionPtr& operand) { return IsLatin1(operand->type().collation); }
 
 void CastToDouble(ExpressionPtr& operand) {
@@ -445,7 +442,7 @@ void UnifyBinaryCollations(Operands arguments) {
   for (ExpressionPtr& argument : arguments) {
     const CollationInfo& info = GetCollationInfo(argument->type().collation);
     if (!IsText(argument) || argument->coercibility() != derived.coercibility ||
-        info.weighting != Weighting::kBytes || info.character_set != character_set)
+        !IsBinaryCollation(info.id) || info.character_set != character_set)
       continue;
     if (first == nullptr) first = argument;
     if (argument->type().collation != first->type().collation)
@@ -496,7 +493,11 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   }
   if (name == "hex" && IsTemporal(arguments[0])) CastToText(arguments[0]);
   if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
+    const DataType first_type = arguments[0]->type();
     for (ExpressionPtr& argument : arguments) {
+      if (IsPreparedParameter(argument) && IsTemporal(argument) &&
+          argument->type().id == first_type.id)
+        argument = MakeCast(argument, first_type);
       if (IsJson(argument) || IsTemporal(argument)) CastToText(argument);
     }
   }
@@ -571,17 +572,6 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
 StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column) {
   if (column.id != TypeId::kTimestamp || !value->IsCall("now")) return value;
   return MakeCall("statement_timestamp", value->arguments());
-}
-
-Status AddDateLiteralCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool is_list_item,
-                           ExpressionList* checks) {
-  if (!HasDate(date) || !IsPlainText(text) || !DependsOnlyOnLiterals(text)) return OkStatus();
-  const ExpressionPtr sample = MakeConstant(Value::FromDate({}));
-  TL_ASSIGN_OR_RETURN(ExpressionPtr check, is_list_item
-                                               ? MakeCall("between", {sample, text, sample})
-                                               : MakeCall("=", {sample, text}));
-  checks->push_back(std::move(check));
-  return OkStatus();
 }
 
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {

@@ -21,12 +21,6 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
 // TIMESTAMP the instant itself, where NOW() gives a local time that the time zone can repeat.
 StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column);
 
-// If `date` has a date and `text` is a literal text, adds an expression to `checks` that reads no
-// row and fails as a comparison of the two would. `is_list_item` selects the rules of BETWEEN and
-// IN.
-Status AddDateLiteralCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool is_list_item,
-                           ExpressionList* checks);
-
 // Returns `operand` as a DATETIME if a function computes it as a TIMESTAMP. MySQL compares and
 // sorts such a result by its local time.
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand);

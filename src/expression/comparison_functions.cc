@@ -286,12 +286,15 @@ Value CheckUtf8Operand(const Invocation& call) {
 }
 
 // convertible_text(text, sample) returns `text` if the character set of `sample` can hold it.
+// The error depends on a third argument: the number of operands, or 0 for a parameter.
 Value CheckConvertibleText(const Invocation& call) {
   const std::string_view text = call.GetString(0);
   const Collation target = call.GetType(1).collation;
   if (GetRepresentablePrefixSize(text, target) == text.size()) return call.arguments[0];
+  const int64_t operand_count = call.size() > 2 ? call.GetInt(2) : 2;
   return call.Fail(
-      MakeError(errors::kIllegalCollationMix,
+      MakeError(operand_count == 0 ? errors::kImpossibleParameterConversion
+                                   : GetCollationErrorCode(operand_count),
                 "Illegal mix of collations: '{:.64}' cannot be converted from {} to {}", text,
                 GetCollationInfo(call.GetType(0).collation).name, GetCollationInfo(target).name));
 }
@@ -404,7 +407,7 @@ constexpr Function kFunctions[] = {
     {"exact_operand", "fi", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
     {"date_text", "d", InferVarchar<26>, FormatDateOperand},
     {"utf8_operand", "s", InferFirstType, CheckUtf8Operand, Function::kNeverNull},
-    {"convertible_text", "xv", InferFirstType, CheckConvertibleText, Function::kNeverNull},
+    {"convertible_text", "xv|i", InferFirstType, CheckConvertibleText, Function::kNeverNull},
     {"json_operand", "q", [](const TypeInput&) { return DataType::Json(); },
      [](const Invocation& call) { return call.arguments[0]; }, Function::kNeverNull},
     {"time_item", "v", InferFirstType, CheckTimeItem},

@@ -103,6 +103,17 @@ const Function* FindFunction(std::string_view name) {
   return entry == functions.end() ? nullptr : entry->second;
 }
 
+bool IsInternalFunction(std::string_view name) {
+  static constexpr std::string_view kNames =
+      " assign_to_column blob_parameter blob_text compare_to_scale compared_date complete_date "
+      "convertible_text date_text explicit_cast first_row get_decimal_variable get_user_variable "
+      "has_second_row is_false is_not_null is_null is_true json_valid_bytes neg null_peer "
+      "parameter_cast parameter_time_sum quotient set_last_insert_id set_user_variable simple_case "
+      "single_row statement_timestamp temporal_number time_item unpadded_text ";
+  return name.starts_with("bytewise_") || name.ends_with("_operand") || name.ends_with("_input") ||
+         kNames.find(fmt::format(" {} ", name)) != std::string_view::npos;
+}
+
 Signature::Signature(std::string_view text)
     : repeats_(text.ends_with('*')), required_(text.substr(0, text.find('|'))) {
   if (required_.size() < text.size()) optional_ = text.substr(required_.size() + 1);

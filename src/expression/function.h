@@ -172,6 +172,9 @@ std::span<const Function> GetRegexFunctions();
 std::span<const Function> GetSessionFunctions();
 std::span<const Function> GetStringFunctions();
 
+// Returns whether only the binder may call the function with the lower-case `name`.
+bool IsInternalFunction(std::string_view name);
+
 }  // namespace twinleaf::expression
 
 #endif  // TWINLEAF_EXPRESSION_FUNCTION_H_

@@ -284,9 +284,9 @@ DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right
   const CollationInfo& right_info = GetCollationInfo(right.collation);
   if (left_info.character_set != right_info.character_set)
     return left_info.character_set > right_info.character_set ? left : right;
-  const bool is_left_binary = left_info.weighting == Weighting::kBytes;
+  const bool is_left_binary = IsBinaryCollation(left.collation);
   if (left.coercibility != Coercibility::kExplicit &&
-      is_left_binary != (right_info.weighting == Weighting::kBytes)) {
+      is_left_binary != IsBinaryCollation(right.collation)) {
     return is_left_binary ? left : right;
   }
   return {GetBinaryCollation(left.collation), left.coercibility,
@@ -296,6 +296,11 @@ DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right
                     operation)};
 }
 
+ErrorCode GetCollationErrorCode(size_t operand_count) {
+  if (operand_count <= 2) return errors::kIllegalCollationMix;
+  return operand_count == 3 ? errors::kIllegalCollationTriple : errors::kIllegalCollationList;
+}
+
 DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
                                  std::string_view operation) {
   DerivedCollation derived;
@@ -303,9 +308,8 @@ DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
     derived = CombineCollations(derived, GetDerivedCollation(*operand), operation);
   }
   if (!derived.conflict.ok() && operands.size() > 2) {
-    derived.conflict = MakeErrorFromText(
-        operands.size() == 3 ? errors::kIllegalCollationTriple : errors::kIllegalCollationList,
-        GetMessage(derived.conflict));
+    derived.conflict =
+        MakeErrorFromText(GetCollationErrorCode(operands.size()), GetMessage(derived.conflict));
   }
   if (derived.collation != Collation::kBinary) {
     derived.coercibility = std::min(derived.coercibility, Coercibility::kNumeric);

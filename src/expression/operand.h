@@ -72,7 +72,10 @@ struct DerivedCollation {
   Status conflict;
 };
 
-// Applies MySQL's coercibility rules. A conflict is error 1267, which names `operation`.
+// Returns 1267, 1270 or 1271.
+ErrorCode GetCollationErrorCode(size_t operand_count);
+
+// Applies MySQL's coercibility rules. A conflict is such an error, which names `operation`.
 DerivedCollation DeriveCollation(std::span<const ExpressionPtr> operands,
                                  std::string_view operation);
 DerivedCollation CombineCollations(DerivedCollation left, DerivedCollation right,

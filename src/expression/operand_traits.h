@@ -37,6 +37,9 @@ inline bool IsNull(const ExpressionPtr& operand) { return operand->type().id == 
 inline bool IsNumber(const ExpressionPtr& operand) { return operand->type().IsNumeric(); }
 inline bool IsDouble(const ExpressionPtr& operand) { return operand->type().IsFloatingPoint(); }
 inline bool IsText(const ExpressionPtr& operand) { return operand->type().IsString(); }
+inline bool IsPlainText(const ExpressionPtr& operand) {
+  return IsText(operand) && !operand->type().HasMembers() && !operand->type().IsHexLiteral();
+}
 inline bool IsBinary(const ExpressionPtr& operand) { return operand->type().IsBinaryString(); }
 inline bool IsJson(const ExpressionPtr& operand) { return operand->type().id == TypeId::kJson; }
 inline bool IsTime(const ExpressionPtr& operand) { return operand->type().id == TypeId::kTime; }

@@ -34,12 +34,14 @@ std::vector<ExpressionPtr*> SelectOperands(ExpressionList& arguments, size_t fir
 }
 
 // Returns the parameter type for a letter of a signature. Beside those of Conversion, 'a' is DATE,
-// 'D' is a pinned DATETIME, 'T' is TIME and 'b' is a binary string.
+// 'D' is a pinned DATETIME, 'T' is TIME, 'U' is BIGINT UNSIGNED and 'b' is a binary string.
 ParameterType GetLetterType(char letter) {
   switch (letter) {
     case 'i':
     case 'u':
       return {DataType::BigInt()};
+    case 'U':
+      return {DataType::BigInt(/*is_unsigned=*/true)};
     case 'f':
       return {DataType::Double()};
     case 'n':
@@ -77,8 +79,8 @@ std::string_view GetIntervalSignature(std::string_view unit) {
 std::string_view GetMarkerSignature(std::string_view name, const ExpressionList& arguments) {
   // The functions whose own signature does not give MySQL's types, or that have none.
   static constexpr std::pair<std::string_view, std::string_view> kSignatures[] = {
-      {" and or xor not is_true is_false interval bin oct conv ntile bit_and bit_or bit_xor ",
-       "|i*"},
+      {" and or xor not is_true is_false interval bin oct conv ntile ", "|i*"},
+      {" bit_and bit_or bit_xor ", "U"},
       {" sign sum avg ", "f"},
       {" std stddev stddev_pop stddev_samp variance var_pop var_samp ", "n"},
       {" ~ bit_count << >> ", "b|i"},

@@ -256,6 +256,12 @@ ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conver
     const bool is_double = type.id == TypeId::kDouble && type.scale == kFloatingScale;
     return is_double ? MakeDoubleText(operand) : nullptr;
   }
+  // JSON records the type of a cast to BINARY(n) as VARBINARY.
+  if (conversion == kToJson && operand->kind() == ExpressionKind::kCast &&
+      type.id == TypeId::kChar) {
+    return MakeOperand(MakeCast(operand, DataType::Varchar(kLongTextLength, type.collation)),
+                       kToJson);
+  }
   // Only a predicate itself gives true or false in JSON.
   if (conversion == kToJson && type.WithNullable(true) == DataType::Boolean() &&
       ReturnsArgument(*operand)) {

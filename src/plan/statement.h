@@ -63,8 +63,13 @@ struct Insert {
   WriteTarget target;
   OnDuplicate on_duplicate = OnDuplicate::kFail;
   bool is_ignore = false;
-  // A subquery of the assignments may read the target table, and must not see the new rows.
-  bool has_target_subquery = false;
+  // How subqueries of the assignments read the target table.
+  enum class TargetRead : uint8_t {
+    kNone,
+    kLatest,  // With all earlier rows of the statement.
+    kFirst,   // As it was at the first duplicate.
+  };
+  TargetRead target_read = TargetRead::kNone;
 };
 
 // UPDATE or DELETE. `source` returns rows that are locked exclusively and current, in each target's

@@ -6,6 +6,7 @@
 #include "expression/call_coercion.h"
 #include "expression/float_comparison.h"
 #include "expression/function.h"
+#include "expression/literal_checks.h"
 #include "expression/operand_checks.h"
 #include "expression/parameter_checks.h"
 #include "planner/binder.h"
@@ -107,16 +108,15 @@ StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
   return result;
 }
 
-// Adds the checks for the literals among `rows`, the first of which is compared with the others.
-Status AddLiteralChecks(std::span<const ExpressionList> rows, ExpressionList* checks) {
-  const bool is_list = rows.size() > 2;
-  for (const ExpressionList& row : rows.subspan(1)) {
-    for (size_t i = 0; i < row.size(); ++i) {
-      TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(rows[0][i], row[i], is_list, checks));
-      TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(row[i], rows[0][i], is_list, checks));
-    }
+// Returns a text that identifies how rows are nested in `node`, which is empty if none are.
+std::string FormatNesting(const sql::Expression& node) {
+  std::string text;
+  for (size_t i = 0; node.kind == Kind::kRow && i < node.arguments.size(); ++i) {
+    const sql::Expression& field = *node.arguments[i];
+    if (field.kind == Kind::kRow)
+      text += fmt::format("{}:{}({})", i, field.arguments.size(), FormatNesting(field));
   }
-  return OkStatus();
+  return text;
 }
 
 Expression MakeString(std::string_view text, Collation collation) {
@@ -234,24 +234,34 @@ StatusOr<Expression> Binder::BindNode(const sql::Expression& node, Scope& scope)
   return MakeError(errors::kSyntax, "'*' is valid only as a select item");
 }
 
-StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& scope) {
+StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& scope,
+                                           bool is_below_or) {
   if (node.kind == Kind::kOperator && (node.op == Operator::kAnd || node.op == Operator::kOr)) {
     ExpressionList terms;
     for (const sql::ExpressionPointer& term : node.arguments) {
-      TL_ASSIGN_OR_RETURN(terms.emplace_back(),
-                          Nest(1, [&] { return BindCondition(*term, scope); }));
+      TL_ASSIGN_OR_RETURN(terms.emplace_back(), Nest(1, [&] {
+                            return BindCondition(*term, scope,
+                                                 is_below_or || node.op == Operator::kOr);
+                          }));
     }
     return MakeCall(GetOperatorName(node.op), std::move(terms));
   }
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
-  if (!condition->IsCall("is_null") || node.arguments.size() != 1 ||
+  if (!IsStored()) expression::AddNumberChecks(condition, &result_.statement.literal_checks);
+  if (is_below_or || !condition->IsCall("is_null") || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
     TL_ASSIGN_OR_RETURN(condition, expression::ConvertDateParameter(condition));
     return expression::ConvertFloatConstants(expression::MakeCondition(condition));
   }
   // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
   TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*node.arguments[0], scope));
-  if (column.table == nullptr) return condition;
+  const auto is_derived_table = [&](const SourcePointer& source) {
+    return source->kind == Source::Kind::kDerived && ReadsAny(column.value, source->slots);
+  };
+  const bool is_merged =
+      column.source == nullptr &&
+      (scope.query == nullptr || std::ranges::none_of(scope.query->from.sources, is_derived_table));
+  if (column.table == nullptr || is_merged) return condition;
   const DataType& type = column.table->columns[column.position].type;
   if (type.nullable || !type.HasDate() || type.id == TypeId::kTimestamp) return condition;
   TL_ASSIGN_OR_RETURN(Expression is_zero,
@@ -425,6 +435,7 @@ StatusOr<Expression> Binder::BindColumnFunction(const sql::Expression& node, Sco
   if (column.table == nullptr) return MakeUnsupportedError("DEFAULT() of a computed column");
   const catalog::Column& definition = column.table->columns[column.position];
   TL_ASSIGN_OR_RETURN(Expression value, BindDefault(definition, scope));
+  if (definition.sequence_id != 0) value = MakeConstant(Value::Int(0));
   return expression::MakeCast(std::move(value), definition.type);
 }
 
@@ -432,13 +443,11 @@ StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& sc
   if (node.op == Operator::kIn) return BindIn(node, scope);
   if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
-  if (!IsStored()) TL_RETURN_IF_ERROR(AddLiteralChecks(rows, &result_.statement.literal_checks));
   return CompareRows(node.op, rows[0], rows[1], IsStored());
 }
 
 StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
   TL_ASSIGN_OR_RETURN(auto rows, BindComparedRows(node.arguments, scope));
-  if (!IsStored()) TL_RETURN_IF_ERROR(AddLiteralChecks(rows, &result_.statement.literal_checks));
   ExpressionList& left = rows[0];
   const bool is_list = left.size() == 1 && node.arguments.size() > 2;
   for (Expression& field : left) {
@@ -470,6 +479,7 @@ StatusOr<Expression> Binder::BindCast(const sql::Expression& node, Scope& scope)
       Expression value,
       BindInContext(*node.arguments[0], {type, ParameterType::Usage::kPinned}, scope));
   if (!IsStored()) TL_RETURN_IF_ERROR(expression::CheckCastOperand(value, type));
+  if (type.id == TypeId::kJson) ConvertStoredPredicates(node.arguments, {&value, 1});
   if (!type.IsString()) {
     TL_RETURN_IF_ERROR(ValidateColumnType(type, "CAST"));
   } else if (!name.length || !type.IsBinaryString()) {
@@ -488,10 +498,7 @@ StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expressi
   TL_RETURN_IF_ERROR(node.kind == Kind::kCase
                          ? derivation_.DeriveCase(node.has_operand, node.has_else, arguments)
                          : derivation_.DeriveArguments(name, arguments));
-  for (size_t i = 1; i < arguments.size() && name == "between" && !IsStored(); ++i) {
-    TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(
-        arguments[0], arguments[i], /*is_list_item=*/true, &result_.statement.literal_checks));
-  }
+  TL_RETURN_IF_ERROR(AddLiteralChecks(name, arguments));
   FoldNullVariables(name, arguments);
   return MakeCoercedCall(name, std::move(arguments), IsStored());
 }
@@ -507,8 +514,16 @@ StatusOr<ExpressionList> Binder::BindList(const sql::ExpressionList& nodes, Scop
 StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& scope) {
   ExpressionList fields;
   if (node.kind == Kind::kRow) {
+    for (const sql::ExpressionPointer& field : node.arguments) {
+      if (field->kind != Kind::kRow) {
+        TL_ASSIGN_OR_RETURN(fields.emplace_back(), BindOperand(*field, scope));
+        continue;
+      }
+      TL_ASSIGN_OR_RETURN(const ExpressionList nested,
+                          Nest(1, [&] { return BindRow(*field, scope); }));
+      fields.insert(fields.end(), nested.begin(), nested.end());
+    }
     // A row comparison can use each field twice.
-    TL_ASSIGN_OR_RETURN(fields, BindList(node.arguments, scope));
     for (const Expression& field : fields) TL_RETURN_IF_ERROR(state_.ChargeCopy(field));
     return fields;
   }
@@ -522,7 +537,7 @@ StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& sco
   for (const Expression& field : GetOutputReferences(query)) {
     subquery.value = field;
     const DataType& type = declared_types[fields.size()];
-    Expression value = AddSubquery(subquery, field->type().WithNullable(true));
+    Expression value = AddSubquery(subquery, RemoveBooleanWidth(field->type()).WithNullable(true));
     if (type != field->type()) {
       TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), type));
     }
@@ -536,10 +551,22 @@ StatusOr<std::vector<ExpressionList>> Binder::BindComparedRows(const sql::Expres
   std::vector<ExpressionList> rows;
   for (const sql::ExpressionPointer& node : nodes) {
     TL_ASSIGN_OR_RETURN(rows.emplace_back(), BindRow(*node, scope));
-    if (rows.back().size() != rows[0].size()) return MakeOperandError(rows[0].size());
+    if (rows.back().size() != rows[0].size() || FormatNesting(*node) != FormatNesting(*nodes[0]))
+      return MakeOperandError(rows[0].size());
   }
   TL_RETURN_IF_ERROR(derivation_.DeriveRows(rows));
+  for (size_t i = 0; i < rows[0].size(); ++i) {
+    ExpressionList fields;
+    for (const ExpressionList& row : rows) fields.push_back(row[i]);
+    TL_RETURN_IF_ERROR(AddLiteralChecks(rows.size() > 2 ? "in" : "=", fields));
+  }
   return rows;
+}
+
+Status Binder::AddLiteralChecks(std::string_view name, const ExpressionList& arguments) {
+  return IsStored()
+             ? OkStatus()
+             : expression::AddLiteralChecks(name, arguments, &result_.statement.literal_checks);
 }
 
 std::vector<DataType> Binder::KeepQuotientDigits(BoundQuery& query, bool is_stored) {
@@ -570,6 +597,7 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
   ExpressionList left;
   if (node.kind == Kind::kQuantified) {
     TL_ASSIGN_OR_RETURN(left, BindRow(*node.arguments[0], scope));
+    if (!FormatNesting(*node.arguments[0]).empty()) return MakeOperandError(1);
     TL_RETURN_IF_ERROR(derivation_.DeriveRows({&left, 1}));
     if (scope.clause.allows_aggregates)
       std::ranges::copy(left, std::back_inserter(scope.query->subquery_inputs));

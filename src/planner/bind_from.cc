@@ -191,6 +191,7 @@ StatusOr<BoundFrom> Binder::BindNamedTable(const sql::TableReference& reference,
       if (alias == name.name) unaliased_subquery_tables_.insert(table->id);
     }
     BoundFrom from = BindTable(table, alias, Source::Kind::kTable);
+    table_reads_.push_back({from.group.sources[0], derived_depth_ > 0});
     TL_RETURN_IF_ERROR(ApplyIndexHints(reference.index_hints, *from.group.sources[0]));
     return from;
   }

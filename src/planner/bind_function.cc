@@ -117,25 +117,6 @@ Expression ConvertBitsToInteger(const Expression& value) {
              : value;
 }
 
-// In JSON, only a predicate itself gives true or false, not the column, subquery or aggregate that
-// returns it.
-void ConvertStoredPredicates(const sql::ExpressionList& nodes, ExpressionList& arguments) {
-  for (size_t i = 0; i < nodes.size(); ++i) {
-    using enum sql::Expression::Kind;
-    const sql::Expression& node = *nodes[i];
-    // MySQL replaces a subquery without tables by its expression.
-    const auto* select =
-        node.kind == kSubquery ? std::get_if<sql::Select>(&node.query->body) : nullptr;
-    if (select != nullptr && select->from == nullptr) continue;
-    const bool is_stored =
-        node.kind == kColumn || node.kind == kSubquery || node.window != nullptr ||
-        (node.kind == kFunction && expression::IsOneOf(node.name, {"min", "max", "any_value"}));
-    if (is_stored && arguments[i]->type().WithNullable(true) == DataType::Boolean()) {
-      arguments[i] = expression::MakeCast(arguments[i], DataType::BigInt());
-    }
-  }
-}
-
 // Returns the type of AVG of exact numbers. `average` itself has more digits.
 DataType GetAverageType(const expression::Aggregate& average) {
   const DataType& argument = average.call().arguments[0]->type();
@@ -156,6 +137,24 @@ Scope& FindAggregateOwner(const expression::Aggregate& aggregate, Scope& scope) 
 
 }  // namespace
 
+void Binder::ConvertStoredPredicates(const sql::ExpressionList& nodes,
+                                     std::span<Expression> arguments) {
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    using enum sql::Expression::Kind;
+    const sql::Expression& node = *nodes[i];
+    // MySQL replaces a subquery without tables by its expression.
+    const auto* select =
+        node.kind == kSubquery ? std::get_if<sql::Select>(&node.query->body) : nullptr;
+    if (select != nullptr && select->from == nullptr) continue;
+    const bool is_stored =
+        node.kind == kColumn || node.kind == kSubquery || node.window != nullptr ||
+        (node.kind == kFunction && expression::IsOneOf(node.name, {"min", "max", "any_value"}));
+    if (is_stored && arguments[i]->type().WithNullable(true) == DataType::Boolean()) {
+      arguments[i] = expression::MakeCast(arguments[i], DataType::BigInt());
+    }
+  }
+}
+
 StatusOr<Expression> Binder::MakeQuotient(Expression value, const DataType& type) {
   return MakeCall("quotient",
                   {std::move(value), MakeConstant(GetZeroValue(type), type.WithNullable(false))});
@@ -167,6 +166,9 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
   if (node.is_distinct || !node.order_by.empty()) {
     return MakeError(errors::kSyntax, "Function '{}' takes neither DISTINCT nor ORDER BY",
                      node.name);
+  }
+  if (expression::IsInternalFunction(node.name)) {
+    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", node.name);
   }
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.arguments, scope));
   if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, arguments);
@@ -184,10 +186,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
                      MakeConstant(Value::String(node.text)));
   }
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
-  for (size_t i = 0; node.name == "nullif" && arguments.size() == 2 && i < 2 && !IsStored(); ++i) {
-    TL_RETURN_IF_ERROR(expression::AddDateLiteralCheck(
-        arguments[i], arguments[1 - i], /*is_list_item=*/false, &result_.statement.literal_checks));
-  }
+  TL_RETURN_IF_ERROR(AddLiteralChecks(node.name, arguments));
   FoldNullVariables(node.name, arguments);
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));
@@ -245,10 +244,10 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   scope.clause = clause;
 
   Scope& owner = FindAggregateOwner(*function, scope);
-  // Without GROUP BY, no temporary table of MySQL rounds the extreme of a quotient.
+  // Without GROUP BY, no temporary table of MySQL rounds the extreme or the sum of quotients.
   const DataType declared_type = function->type();
-  if ((node.name == "min" || node.name == "max") && owner.select != nullptr &&
-      owner.select->group_by.empty()) {
+  if ((node.name == "min" || node.name == "max" || (node.name == "sum" && !node.is_distinct)) &&
+      owner.select != nullptr && owner.select->group_by.empty()) {
     if (Expression argument = WidenQuotient(function->call().arguments[0], /*is_stored=*/false)) {
       TL_ASSIGN_OR_RETURN(function, expression::MakeAggregate(
                                         {.name = node.name, .arguments = {std::move(argument)}}));
@@ -274,7 +273,7 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   if (found == aggregates.end()) {
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + aggregates.size() / 64));
     const Slot slot = state_.slots.Add(
-        function->type(), expression::FormatAggregate(*function),
+        RemoveBooleanWidth(function->type()), expression::FormatAggregate(*function),
         expression::DeriveCollation(function->call().arguments, node.name).coercibility);
     found = aggregates.insert(aggregates.end(), {slot, std::move(function)});
   }

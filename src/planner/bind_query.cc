@@ -118,9 +118,11 @@ StatusOr<BoundQueryPointer> Binder::BindQueryBlock(const sql::Query& query, Scop
       if (ReadsAny(output.value, from_slots)) output.column.type.nullable = true;
     }
   }
-  if (context_.settings.only_full_group_by) TL_RETURN_IF_ERROR(CheckGrouping(*bound));
+  const bool has_rollup = scope.select != nullptr && scope.select->with_rollup;
+  if (context_.settings.only_full_group_by)
+    TL_RETURN_IF_ERROR(CheckGrouping(*bound, has_rollup && !IsStored()));
   TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *bound));
-  if (scope.select != nullptr && scope.select->with_rollup) {
+  if (has_rollup) {
     TL_RETURN_IF_ERROR(ExpandRollup(scope.grouping_calls, state_, *bound));
   }
   bound->is_volatile = state_.volatile_call_count != volatile_call_count;

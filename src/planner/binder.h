@@ -69,6 +69,12 @@ class Binder {
   const std::vector<TableId>& subquery_tables() const { return subquery_tables_; }
   // Those of them that have no alias.
   const std::set<TableId>& unaliased_subquery_tables() const { return unaliased_subquery_tables_; }
+  struct TableRead {
+    SourcePointer source;
+    bool is_in_derived_table = false;  // Or in a view or common table.
+  };
+  // Every stored table of a FROM clause, in the order of binding.
+  const std::vector<TableRead>& table_reads() const { return table_reads_; }
 
   // bind_expression.cc
   StatusOr<Expression> BindExpression(const sql::Expression& node, Scope& scope);
@@ -82,7 +88,8 @@ class Binder {
   // the previous types.
   std::vector<DataType> KeepQuotientDigits(BoundQuery& query, bool is_stored);
   // Binds the condition of WHERE, ON or HAVING.
-  StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope);
+  StatusOr<Expression> BindCondition(const sql::Expression& node, Scope& scope,
+                                     bool is_below_or = false);
   // Binds SQL text from the catalog.
   StatusOr<Expression> BindStoredExpression(std::string_view text, Scope& scope);
   // Declares that the whole statement comes from the catalog.
@@ -175,6 +182,12 @@ class Binder {
   StatusOr<ExpressionList> BindList(const sql::ExpressionList& nodes, Scope& scope);
   // Returns the fields of a row or row subquery, or the only value of any other expression.
   StatusOr<ExpressionList> BindRow(const sql::Expression& node, Scope& scope);
+  // In JSON, only a predicate itself gives true or false, not the column, subquery or aggregate
+  // that returns it. `arguments` are the bound `nodes`.
+  static void ConvertStoredPredicates(const sql::ExpressionList& nodes,
+                                      std::span<Expression> arguments);
+  // Makes each execution check the literals among the `arguments` of the function `name`.
+  Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments);
   // Returns BindRow() of each operand of a comparison or IN.
   StatusOr<std::vector<ExpressionList>> BindComparedRows(const sql::ExpressionList& nodes,
                                                          Scope& scope);
@@ -216,6 +229,7 @@ class Binder {
   std::vector<RecursiveTable*> recursive_tables_;
   std::vector<TableId> subquery_tables_;
   std::set<TableId> unaliased_subquery_tables_;
+  std::vector<TableRead> table_reads_;
   std::map<std::string, DataType> assigned_variables_;
   std::map<std::string, Expression> substituted_variables_;
   bool allows_implicit_defaults_ = !context_.settings.is_strict;

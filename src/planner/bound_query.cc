@@ -34,6 +34,10 @@ Expression MakeOutputReference(const Output& output) {
 
 StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType& type) {
   const DataType& source = value->type();
+  if (source.IsFloatingPoint() && source.scale < kFloatingScale && type.IsString()) {
+    // Drops the trailing zeros.
+    return ConvertTo(ConvertTo(ConvertTo(value, DataType::Text()), DataType::Double()), type);
+  }
   if (source.id == TypeId::kBit && type.IsString()) {
     return ConvertTo(ConvertTo(value, DataType::BigInt(/*is_unsigned=*/true)),
                      DataType::Varchar(kLongTextLength, type.collation));

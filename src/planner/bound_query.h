@@ -67,8 +67,9 @@ struct Source {
   std::vector<Branch> steps;
   plan::Slots previous_slots;
   bool is_distinct = false;
-  bool is_merged = false;    // It comes from the FROM clause of a derived or common table.
-  bool is_subquery = false;  // It stands for IN (query), which a locking clause does not cover.
+  bool is_read_once = false;  // The aggregator keeps the rows of the table from their first use.
+  bool is_merged = false;     // It comes from the FROM clause of a derived or common table.
+  bool is_subquery = false;   // It stands for IN (query), which a locking clause does not cover.
 };
 
 struct OrderKey {
@@ -157,6 +158,11 @@ struct PlanningState {
   size_t work = 0;
   size_t max_work = 0;
 };
+
+// Returns the type of a value that is computed from `type`. Drivers read TINYINT(1) as a boolean.
+inline DataType RemoveBooleanWidth(const DataType& type) {
+  return type.id == TypeId::kTinyInt ? MergeTypes(type, type) : type;
+}
 
 }  // namespace twinleaf::planner
 

@@ -85,7 +85,7 @@ void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
 }
 
 // Returns the slots of the FROM clause that can differ within a group.
-SlotSet FindVaryingSlots(const BoundQuery& query) {
+SlotSet FindVaryingSlots(const BoundQuery& query, bool has_rollup) {
   std::vector<Dependency> dependencies;
   CollectDependencies(query.from, nullptr, &dependencies);
   SlotSet varying = query.from.GetSlots();
@@ -98,6 +98,7 @@ SlotSet FindVaryingSlots(const BoundQuery& query) {
   for (const Expression& key : query.group_keys) {
     if (IsColumn(key)) varying.erase(key->index());
   }
+  if (has_rollup) return varying;
   for (size_t previous_size = 0; previous_size != varying.size();) {
     previous_size = varying.size();
     for (const Dependency& dependency : dependencies) {
@@ -175,14 +176,14 @@ ExpressionList GetWindowInputs(const BoundQuery& query) {
 
 }  // namespace
 
-Status CheckGrouping(const BoundQuery& query) {
+Status CheckGrouping(const BoundQuery& query, bool has_rollup) {
   if (!query.is_grouped && !query.is_distinct) return OkStatus();
   ExpressionList selected;
   for (const Output& output : query.outputs) selected.push_back(output.value);
   ExpressionList ordered;
   for (const OrderKey& key : query.order) ordered.push_back(key.value);
   if (query.is_grouped) {
-    const SlotSet varying = FindVaryingSlots(query);
+    const SlotSet varying = FindVaryingSlots(query, has_rollup);
     TL_RETURN_IF_ERROR(CheckClause(query, varying, selected, "SELECT list"));
     TL_RETURN_IF_ERROR(CheckClause(query, varying, GetWindowInputs(query), "a window"));
     TL_RETURN_IF_ERROR(CheckClause(query, varying, ordered, "ORDER BY clause"));

@@ -8,7 +8,8 @@ namespace twinleaf::planner {
 
 // Enforces ONLY_FULL_GROUP_BY: outside aggregates, a grouped query may read only columns that are
 // functionally dependent on its keys, and DISTINCT may order only by what it selects.
-Status CheckGrouping(const BoundQuery& query);
+// With `has_rollup`, no column depends on the keys.
+Status CheckGrouping(const BoundQuery& query, bool has_rollup);
 
 }  // namespace twinleaf::planner
 

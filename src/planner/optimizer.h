@@ -52,6 +52,9 @@ class Optimizer {
 
   // plan_query.cc
   Stream PlanQuery(const BoundQuery& query, const Request& request);
+  // Evaluates the conditions that assign session state in the order of the result, and only up to
+  // its limit, as a single server's index scan would. Returns nothing if that does not apply.
+  std::optional<Stream> PlanOrderedAssignments(const BoundQuery& query, const Request& request);
   Stream PlanInput(const BoundQuery& query, const Request& request);
   // Plans `group`, the input of `query`, for the MIN or MAX that `order` stands for. If the result
   // is ordered, it has only the deciding row of each partition.

@@ -8,6 +8,8 @@
 namespace twinleaf::planner {
 namespace {
 
+using TargetRead = plan::Insert::TargetRead;
+
 bool IsDefault(const sql::Expression& node) {
   return node.kind == sql::Expression::Kind::kDefault && node.arguments.empty();
 }
@@ -113,6 +115,34 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
       "an inserted value that depends on a later, omitted or nondeterministic column");
 }
 
+// As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
+// the rows of its first use. `reads` are the tables of the assignments of `target`.
+TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
+                           const plan::WriteTarget& target, const catalog::Catalog& catalog,
+                           bool has_one_row) {
+  const catalog::Table& table = *target.table;
+  const auto is_assigned = [&](const catalog::IndexColumn& column) {
+    return std::ranges::count(target.assignments, column.position, &plan::Assignment::column) > 0;
+  };
+  // A foreign key action needs the earlier writes on the leaves.
+  const bool sends_writes =
+      !catalog.GetReferencingKeys(table).empty() &&
+      std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+        return index.is_unique && std::ranges::any_of(index.columns, is_assigned);
+      });
+  std::vector<Source*> derived_reads;
+  bool has_direct_read = false;
+  for (const Binder::TableRead& read : reads) {
+    if (read.source->table->id != table.id) continue;
+    has_direct_read |= !read.is_in_derived_table;
+    if (read.is_in_derived_table) derived_reads.push_back(read.source.get());
+  }
+  if (!has_direct_read && derived_reads.empty()) return TargetRead::kNone;
+  if (!has_direct_read && !sends_writes) return TargetRead::kFirst;
+  for (Source* source : derived_reads) source->is_read_once = !has_one_row;
+  return TargetRead::kLatest;
+}
+
 }  // namespace
 
 StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
@@ -194,6 +224,8 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
                position);
   }
   if (query != nullptr) AddSourceColumns(*query, table, scope.columns);
+  const size_t first_read = binder_.table_reads().size();
+  const size_t first_subquery = state_.subqueries.size();
   for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
     TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
                         FindColumn(target.from.columns, *assignment.column, "field list"));
@@ -202,12 +234,15 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
   }
-  const TableUse target_read{table.database, table.name, TableOperation::kSelect};
-  const bool reads_target = std::ranges::count(result_.table_uses, target_read) > 0 ||
-                            std::ranges::count(result_.indirect_table_uses, target_read) > 0;
+  insert.target_read =
+      PlanTargetReads(std::span(binder_.table_reads()).subspan(first_read), insert.target,
+                      *context_.catalog, query == nullptr && statement.rows.size() == 1);
+  for (size_t i = first_subquery; i < state_.subqueries.size(); ++i) {
+    BoundSubquery& subquery = state_.subqueries[i];
+    if (insert.target_read == TargetRead::kLatest && !subquery.outer_slots.empty())
+      subquery.is_deterministic = false;
+  }
   for (const plan::Assignment& assignment : insert.target.assignments) {
-    insert.has_target_subquery |=
-        reads_target && assignment.value->HasAny(expression::kUsesSubqueries);
     if (ReadsAny(assignment.value, source.slots)) {
       binder_.RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
@@ -282,13 +317,14 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   }
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, nullptr, statement.is_replace, statement.is_ignore));
+  const bool rows_read_target = !CheckSubqueryTables(*target.source->table).ok();
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
   }
   if (Status status = CheckSubqueryTables(*target.source->table); !status.ok()) {
     if (binder_.unaliased_subquery_tables().contains(target.source->table->id)) return status;
     // In MySQL, the subquery of each row would see the rows before it.
-    if (statement.rows.size() > 1)
+    if (rows_read_target && statement.rows.size() > 1)
       return MakeUnsupportedError("a subquery of the target table in an INSERT of several rows");
   }
   for (ExpressionList& row : values.rows) {

@@ -1,6 +1,7 @@
 // Plans UPDATE and DELETE, and binds what every written row is subject to.
 
 #include <algorithm>
+#include <map>
 
 #include "expression/call_coercion.h"
 #include "planner/access_path.h"
@@ -69,6 +70,36 @@ bool ReadsAssignedColumn(const plan::WriteTarget& target) {
   return false;
 }
 
+// Returns the conditions of `from` that read only `source`, once its columns replace those that
+// equal them.
+ExpressionList DeriveOwnConditions(const Source& source, const JoinGroup& from) {
+  std::map<Slot, Expression> own_columns;
+  ExpressionList conditions;
+  for (const Expression& condition : from.conditions) {
+    const ExpressionList& operands = condition->arguments();
+    if (!condition->IsCall("=") || !std::ranges::all_of(operands, IsColumn)) {
+      conditions.push_back(condition);
+      continue;
+    }
+    for (size_t side = 0; side < 2; ++side) {
+      if (source.slots.contains(operands[side]->index()))
+        own_columns[operands[1 - side]->index()] = operands[side];
+    }
+  }
+  ExpressionList rewritten;
+  for (Expression& condition : conditions) {
+    condition = expression::Rewrite(condition, [&](const Expression& node) {
+                  return IsColumn(node) && !source.slots.contains(node->index())
+                             ? own_columns[node->index()]
+                             : nullptr;
+                }).value_or(condition);
+    if (std::ranges::none_of(
+            rewritten, [&](const Expression& other) { return IsSameValue(other, condition); }))
+      rewritten.push_back(condition);
+  }
+  return FindUsableConjuncts(rewritten, Subtract(from.GetSlots(), source.slots));
+}
+
 // Returns the source with which a single server would start: the one with the fewest rows by its
 // own conditions, and among those the first one whose lookup by the others gains least.
 const Source* FindFirstSource(JoinGroup from) {
@@ -77,14 +108,16 @@ const Source* FindFirstSource(JoinGroup from) {
   std::pair<double, bool> best_rank;
   for (const SourcePointer& source : from.sources) {
     if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
-    const ExpressionList own_conditions =
-        FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source->slots));
+    const double row_count = EstimateRows(*source, DeriveOwnConditions(*source, from), {});
+    const auto is_fixed = [&](const catalog::IndexColumn& column) {
+      return IsFixed(source->first_slot + column.position, *source, from.conditions);
+    };
     const bool has_key_lookup =
         source->kind == Source::Kind::kTable &&
-        std::ranges::all_of(source->table->GetPrimaryIndex().columns, [&](const auto& column) {
-          return IsFixed(source->first_slot + column.position, *source, from.conditions);
+        std::ranges::any_of(source->table->indexes, [&](const catalog::Index& index) {
+          return index.is_unique && std::ranges::all_of(index.columns, is_fixed);
         });
-    const std::pair rank(EstimateRows(*source, own_conditions, {}), has_key_lookup);
+    const std::pair rank(row_count, has_key_lookup);
     if (first == nullptr || rank < best_rank) {
       first = source.get();
       best_rank = rank;
@@ -145,6 +178,7 @@ StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source
   if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
     Scope row = MakeRowScope(source, state_.slots);
     TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindDefault(column, row));
+    if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
     return assignment;
   }
   TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindColumnValue(value, column.type, scope));
@@ -214,6 +248,7 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
 }
 
 Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
+  if (update.is_ignore) binder_.AllowImplicitDefaults();
   TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*update.tables, update.order_by, update.limit));
   const Binder::CommonTables common_tables(binder_, update.with, nullptr);
   TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*update.tables, nullptr));

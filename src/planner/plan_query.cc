@@ -68,6 +68,8 @@ plan::NodePointer Optimizer::PlanRoot(const BoundQuery& query) {
 
 Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
   if (!ChargeWork(1 + query.outputs.size() / 16)) return Stream::MakeSingleRow();
+  if (std::optional<Stream> ordered = PlanOrderedAssignments(query, request))
+    return *std::move(ordered);
   Stream stream = PlanInput(query, request);
   std::vector<Computation> computed;
   if (query.is_grouped) {
@@ -97,6 +99,42 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
     stream.node = MakeNode(plan::Limit{stream.node, *query.counting_limit});
   }
   if (!query.is_distinct) ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
+  return stream;
+}
+
+std::optional<Stream> Optimizer::PlanOrderedAssignments(const BoundQuery& query,
+                                                        const Request& request) {
+  if (state_.volatile_call_count == 0 || (!query.limit && query.order.empty()) ||
+      query.is_grouped || query.is_distinct || query.having || query.counting_limit ||
+      !query.windows.empty() || !std::ranges::all_of(query.order, IsColumn, &OrderKey::value)) {
+    return std::nullopt;
+  }
+  const auto assigns = [&](const Expression& conjunct) {
+    bool has_assignment = false;
+    VisitNodes(*conjunct, [&](const expression::Expression& node) {
+      has_assignment |= node.IsCall("set_user_variable") || node.IsCall("set_last_insert_id") ||
+                        (node.kind() == ExpressionKind::kSubquery && state_.assigns_variables &&
+                         state_.subqueries[node.index()].query->is_volatile);
+    });
+    return has_assignment;
+  };
+  if (std::ranges::none_of(query.from.conditions, assigns)) return std::nullopt;
+  BoundQuery sorted = query;
+  sorted.limit.reset();
+  sorted.outputs.clear();
+  sorted.from.conditions.clear();
+  ExpressionList deferred;
+  for (const Expression& conjunct : query.from.conditions) {
+    const bool is_deferred = assigns(conjunct) || (state_.assigns_variables &&
+                                                   conjunct->HasAny(expression::kNeedsSession));
+    (is_deferred ? deferred : sorted.from.conditions).push_back(conjunct);
+  }
+  Stream stream = PlanQuery(sorted, request);
+  stream.Close();
+  ApplyFilter(deferred, stream);
+  ApplyOrderAndLimit({}, query.limit, stream);
+  std::vector<Computation> computed;
+  ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
   return stream;
 }
 

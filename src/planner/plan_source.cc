@@ -71,7 +71,8 @@ bool CanPushIntoQuery(const Expression& conjunct, const BoundQuery& query) {
 Stream Optimizer::PlanSource(const Source& source, const ExpressionList& conjuncts,
                              const OrderRequest& order) {
   if (!ChargeWork(4 + conjuncts.size() / 16)) return Stream::MakeSingleRow();
-  if (source.kind == Source::Kind::kTable) return PlanTable(source, conjuncts, order);
+  if (source.kind == Source::Kind::kTable && !source.is_read_once)
+    return PlanTable(source, conjuncts, order);
   std::pair key(&source, conjuncts);
   const auto found = planned_sources_.find(key);
   if (found != planned_sources_.end()) return found->second;
@@ -89,6 +90,24 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
           .route = {plan::Route::Kind::kAny},
           .produced_slots = source.slots};
       ApplyFilter(conjuncts, stream);
+      return stream;
+    }
+    case Source::Kind::kTable: {
+      ExpressionList own_conjuncts;
+      ExpressionList links;
+      SlotSet outer_slots;
+      for (const Expression& conjunct : conjuncts) {
+        const SlotSet slots = Subtract(GetSlots(conjunct), source.slots);
+        (slots.empty() ? own_conjuncts : links).push_back(conjunct);
+        AddAll(slots, &outer_slots);
+      }
+      Stream stream = PlanTable(source, own_conjuncts, {});
+      ApplyResidual(stream);
+      stream.Close();
+      stream.Push(plan::Materialize{.keys = FindHashKeys(links, source.slots, outer_slots)});
+      stream.is_ordered = false;
+      stream.ordered_direction.reset();
+      ApplyFilter(links, stream);
       return stream;
     }
     case Source::Kind::kDerived:

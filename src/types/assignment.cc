@@ -1,6 +1,7 @@
 // Implements AssignToColumn() of conversion.h.
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <ranges>
@@ -18,6 +19,15 @@ namespace {
 
 Value MakeInvalidMember(const DataType& column) {
   return GetMemberNumber(column, "") == 0 ? Value::String("") : Value::MakeEnumError();
+}
+
+Value MakeMembers(const DataType& column, uint64_t number) {
+  const std::string text = GetMemberText(column, number);
+  const size_t first_index = std::countr_zero(number);
+  const bool omits_member = column.id == TypeId::kSet && first_index < column.members->size() &&
+                            (*column.members)[first_index].empty();
+  return omits_member && text.size() <= Value::kMaxMarkedSize ? Value::MakeMarkedString(text)
+                                                              : Value::String(text);
 }
 
 // Returns the text of `number` with the most digits that fit `max_length`, or with all if none
@@ -56,6 +66,7 @@ class Assignment {
     if (column_.IsInteger() && source_.IsTemporal())
       TL_RETURN_IF_ERROR(CastValue(source_, DataType::BigInt(), context_, &value_));
     if (value_.kind() > ValueKind::kDecimal) PrepareForNumericContext(source_, context_, &value_);
+    if (source_.id == TypeId::kJson && IsText()) TL_RETURN_IF_ERROR(ParseJsonNumber());
     if (column_.IsInteger()) return AssignInteger();
     return column_.id == TypeId::kDecimal ? AssignDecimal() : AssignDouble();
   }
@@ -79,12 +90,28 @@ class Assignment {
   }
   Status ReportIncorrectValue(ErrorCode code, std::string_view type_name) {
     return context_.Report(
-        MakeColumnError(code, fmt::format("Incorrect {} value: '{:.128}'", type_name,
-                                          FormatValue(value_, source_, context_.time_zone))));
+        MakeColumnError(source_.id == TypeId::kJson ? errors::kInvalidJsonCast : code,
+                        fmt::format("Incorrect {} value: '{:.128}'", type_name,
+                                    FormatValue(value_, source_, context_.time_zone))));
   }
   Status ReportTooLong() {
     return context_.strict ? MakeColumnError(errors::kDataTooLong, "Data too long")
                            : ReportTruncation();
+  }
+
+  // Unlike text, a JSON string is no integer if it has a fraction.
+  Status ParseJsonNumber() {
+    const std::string_view text = value_.GetString();
+    NumberSyntax syntax{};
+    Value number =
+        column_.IsInteger() ? Value::FromDecimal(Decimal(ParseIntegerPrefix(text, &syntax), 0))
+        : column_.IsFloatingPoint() ? Value::Double(ParseDoublePrefix(text, &syntax))
+                                    : Value::FromDecimal(ParseDecimalPrefix(text, &syntax));
+    if (syntax != NumberSyntax::kComplete || (column_.IsInteger() && text.ends_with(' '))) {
+      TL_RETURN_IF_ERROR(ReportIncorrectValue(errors::kInvalidJsonCast, GetTypeName(column_)));
+    }
+    value_ = std::move(number);
+    return OkStatus();
   }
 
   // Text is rounded like a decimal: '1.5' gives 2.
@@ -275,10 +302,11 @@ class Assignment {
   }
 
   Status AssignString() {
-    if (source_.id == TypeId::kFloat && column_.id != TypeId::kText) {
+    if (column_.id != TypeId::kText && source_.IsFloatingPoint() &&
+        (source_.id == TypeId::kFloat || FormatValue(value_, source_).size() > column_.length)) {
       value_.SetString(FormatFittingDouble(ConvertToDouble(value_), column_.length));
     }
-    if (value_.IsEnumError()) value_.SetString("");
+    if (value_.IsMarked()) value_.SetString(value_.GetString());
     ConvertToText();
     if (source_.collation != column_.collation)
       ConvertLatin1Bytes(source_, column_.collation, &value_);
@@ -295,9 +323,9 @@ class Assignment {
         kept = text.substr(0, GetFittingSize(text));
       }
     } else if (kept.size() < text.size()) {
-      // MySQL rounds the number to the digits that fit, unless it has only one: 1e40.
+      // Without strict mode, MySQL cuts off a rounded text, unless it has one digit: 1e40.
       const bool has_one_digit = text.find('e') == (text.starts_with('-') ? 2 : 1);
-      if (source_.IsFloatingPoint() && !has_one_digit) {
+      if (source_.IsFloatingPoint() && !has_one_digit && !context_.strict) {
         return MakeUnsupportedError(
             fmt::format("rounding {} to the length of column '{}'", text, target_.column_name));
       }
@@ -324,6 +352,7 @@ class Assignment {
     Int128 min_number = is_enum ? 1 : 0;
     Int128 number = 0;
     bool is_valid = true;
+    const bool has_empty_member = !is_enum && source_.id == TypeId::kSet && value_.IsMarked();
     if (value_.IsEnumError() ||
         (source_.id == TypeId::kEnum && value_ == MakeInvalidMember(source_))) {
       min_number = 0;
@@ -354,9 +383,10 @@ class Assignment {
     }
     if (!is_valid || number < min_number || number > max_number)
       TL_RETURN_IF_ERROR(ReportTruncation());
+    if (has_empty_member) number |= GetMemberNumber(column_, ",");
     value_ = is_enum && (number <= 0 || number > max_number)
                  ? MakeInvalidMember(column_)
-                 : Value::String(GetMemberText(column_, static_cast<uint64_t>(number)));
+                 : MakeMembers(column_, static_cast<uint64_t>(number));
     return OkStatus();
   }
 

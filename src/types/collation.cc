@@ -44,7 +44,8 @@ constexpr CollationInfo kCollations[] = {
      false, true, kUca400},
     {Collation::kLatin1SwedishCi, "latin1_swedish_ci", "latin1", CharacterSet::kLatin1, 1, true,
      true, kSwedish},
-    {Collation::kLatin1Bin, "latin1_bin", "latin1", CharacterSet::kLatin1, 1, false, true, kBytes},
+    {Collation::kLatin1Bin, "latin1_bin", "latin1", CharacterSet::kLatin1, 1, false, true,
+     kLatin1Bytes},
     {Collation::kAsciiGeneralCi, "ascii_general_ci", "ascii", CharacterSet::kAscii, 1, true, true,
      kIcuGeneral},
     {Collation::kAsciiBin, "ascii_bin", "ascii", CharacterSet::kAscii, 1, false, true, kBytes},
@@ -53,7 +54,9 @@ constexpr CollationInfo kCollations[] = {
 constexpr CollationInfo MakeLegacyInfo(Collation id, Collation successor) {
   CollationInfo info = *std::ranges::find(kCollations, successor, &CollationInfo::id);
   info.id = id;
-  info.weighting = info.weighting == kGeneral ? kIcuGeneral : kIcuRoot;
+  info.weighting = info.weighting == kLatin1Bytes ? kBytes
+                   : info.weighting == kGeneral   ? kIcuGeneral
+                                                  : kIcuRoot;
   return info;
 }
 
@@ -64,6 +67,7 @@ constexpr CollationInfo kLegacyCollations[] = {
     MakeLegacyInfo(Collation::kLegacyUtf8mb4Unicode520Ci, Collation::kUtf8mb4Unicode520Ci),
     MakeLegacyInfo(Collation::kLegacyUtf8mb3GeneralCi, Collation::kUtf8mb3GeneralCi),
     MakeLegacyInfo(Collation::kLegacyUtf8mb3UnicodeCi, Collation::kUtf8mb3UnicodeCi),
+    MakeLegacyInfo(Collation::kLegacyLatin1Bin, Collation::kLatin1Bin),
 };
 
 const CollationInfo* FindInfo(uint64_t stored_id) {
@@ -280,7 +284,11 @@ std::optional<Collation> FindCollationByStoredId(uint64_t id) {
 
 bool IsCaseSensitive(Collation collation) {
   const Weighting weighting = GetCollationInfo(collation).weighting;
-  return weighting == kBytes || weighting == kUca900AccentsAndCase;
+  return weighting <= kLatin1Bytes || weighting == kUca900AccentsAndCase;
+}
+
+bool IsBinaryCollation(Collation collation) {
+  return GetCollationInfo(collation).weighting <= kLatin1Bytes;
 }
 
 Collation GetBinaryCollation(Collation collation) {
@@ -288,7 +296,7 @@ Collation GetBinaryCollation(Collation collation) {
   return std::ranges::find_if(kCollations,
                               [character_set](const CollationInfo& info) {
                                 return info.character_set == character_set &&
-                                       info.weighting == kBytes;
+                                       info.weighting <= kLatin1Bytes;
                               })
       ->id;
 }

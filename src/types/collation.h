@@ -18,7 +18,6 @@ enum class Collation : uint16_t {
   kLatin1SwedishCi = 8,
   kAsciiGeneralCi = 11,
   kUtf8mb4Bin = 46,
-  kLatin1Bin = 47,
   kBinary = 63,
   kAsciiBin = 65,
   kUtf8mb3Bin = 83,
@@ -27,6 +26,7 @@ enum class Collation : uint16_t {
   kUtf8mb4NoPadBin = 309,  // utf8mb4_0900_bin
   kUtf8mb3GeneralCi = 1033,
   kUtf8mb4GeneralCi = 1045,
+  kLatin1Bin = 1047,
   kUtf8mb3UnicodeCi = 1192,
   kUtf8mb4UnicodeCi = 1224,
   kUtf8mb4Unicode520Ci = 1246,
@@ -35,6 +35,7 @@ enum class Collation : uint16_t {
   // Legacy collations, of columns that release 0.2.0 created. Each has the name of its successor.
   kLegacyUtf8mb3GeneralCi = 33,
   kLegacyUtf8mb4GeneralCi = 45,
+  kLegacyLatin1Bin = 47,
   kLegacyUtf8mb3UnicodeCi = 192,
   kLegacyUtf8mb4UnicodeCi = 224,
   kLegacyUtf8mb4Unicode520Ci = 246,
@@ -48,6 +49,7 @@ enum class CharacterSet : uint8_t { kBinary, kAscii, kLatin1, kUtf8mb3, kUtf8mb4
 // How a collation maps characters to weights.
 enum class Weighting : uint8_t {
   kBytes,
+  kLatin1Bytes,
   kSwedish,
   kGeneral,
   kIcuGeneral,
@@ -88,6 +90,8 @@ inline bool IsLegacyVersionOf(Collation legacy, Collation successor) {
   return legacy < successor && GetMysqlId(legacy) == GetMysqlId(successor);
 }
 bool IsCaseSensitive(Collation collation);
+// Returns whether `collation` distinguishes all characters.
+bool IsBinaryCollation(Collation collation);
 // Returns the _bin collation of the character set of `collation`.
 Collation GetBinaryCollation(Collation collation);
 

@@ -50,7 +50,10 @@ ValueKind GetValueKind(const DataType& type);
 
 // Returns the number of a non-NULL `value` of an ENUM or SET.
 inline uint64_t GetMemberNumber(const DataType& type, const Value& value) {
-  return value.IsEnumError() ? 0 : GetMemberNumber(type, value.GetString());
+  if (!value.IsMarked()) return GetMemberNumber(type, value.GetString());
+  return type.id == TypeId::kEnum
+             ? 0
+             : GetMemberNumber(type, value.GetString()) | GetMemberNumber(type, ",");
 }
 
 // Returns the type of a literal. A string gets the default collation.

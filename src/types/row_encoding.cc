@@ -17,7 +17,7 @@ enum Tag : uint8_t {
   kDateTimeTag = 0x13,
   kTimestampTag = 0x14,
   kTimeTag = 0x15,
-  kLongStringTag = 0x16,   // A varint size and the bytes. Size 0 is Value::MakeEnumError().
+  kLongStringTag = 0x16,   // A varint size and the bytes. A short one is Value::IsMarked().
   kJsonTag = 0x17,         // Likewise.
   kLongDecimalTag = 0x18,  // Likewise, as text.
   kDecimalTag = 0x20,      // Plus the size less 1; the scale, then 1 to 8 bytes of coefficient.
@@ -91,7 +91,7 @@ void WritePrefixed(Tag tag, std::string_view bytes, ByteWriter& writer) {
 // Returns false for an invalid payload.
 [[gnu::always_inline]] inline bool DecodePayload(uint8_t tag, std::string_view payload,
                                                  Value* value) {
-  if (tag >= kShortStringTag || (tag == kLongStringTag && !payload.empty())) {
+  if (tag >= kShortStringTag || (tag == kLongStringTag && payload.size() > Value::kMaxMarkedSize)) {
     value->SetString(payload);
   } else if (tag >= kSmallIntTag) {
     value->SetInt(tag - kSmallIntTag);
@@ -112,7 +112,7 @@ void WritePrefixed(Tag tag, std::string_view bytes, ByteWriter& writer) {
                                            ValueKind::kTime};
     value->SetScalar(kKinds[tag - kDoubleTag], LoadUpper(payload));
   } else if (tag == kLongStringTag) {
-    *value = Value::MakeEnumError();
+    *value = Value::MakeMarkedString(payload);
   } else if (tag == kJsonTag) {
     value->SetBytes(ValueKind::kJson, payload);
   } else {
@@ -171,7 +171,7 @@ void WriteValue(const Value& value, ByteWriter& writer) {
       return WriteTagged(kTimeTag, value.GetUint(), 8, writer);
     case ValueKind::kString: {
       const std::string_view bytes = value.GetString();
-      if (bytes.size() >= 0x80 || value.IsEnumError())
+      if (bytes.size() >= 0x80 || value.IsMarked())
         return WritePrefixed(kLongStringTag, bytes, writer);
       writer.output()->push_back(static_cast<char>(kShortStringTag + bytes.size()));
       return writer.WriteRaw(bytes);

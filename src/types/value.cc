@@ -30,6 +30,7 @@ void Value::StoreInBuffer(ValueKind kind, std::string_view bytes) {
       buffer()->reference_count.load(std::memory_order_acquire) == 1) {
     std::memmove(buffer()->data(), bytes.data(), bytes.size());
     buffer()->size = bytes.size();
+    buffer()->is_marked = false;
     storage_.kind = kind;
     return;
   }
@@ -37,7 +38,7 @@ void Value::StoreInBuffer(ValueKind kind, std::string_view bytes) {
   const size_t allocation_size =
       (sizeof(Buffer) + bytes.size() + kAllocationUnit - 1) & -kAllocationUnit;
   auto* const new_buffer = new (::operator new(allocation_size))
-      Buffer{1, allocation_size - sizeof(Buffer), bytes.size()};
+      Buffer{1, allocation_size - sizeof(Buffer), false, bytes.size()};
   if (new_buffer->capacity >= kMinCountedCapacity) AddReservedMemory(new_buffer->capacity);
   std::memcpy(new_buffer->data(), bytes.data(), bytes.size());
   SetScalar(kind, new_buffer);

@@ -75,13 +75,16 @@ class Value {
     value.SetString(bytes);
     return value;
   }
-  // The invalid value of an ENUM that also has the member ''. It is an empty string that only
-  // IsEnumError() and operator== tell from that member.
-  static Value MakeEnumError() {
+  // A string that only IsMarked() and operator== tell from String(bytes). In a type with the member
+  // '', it is the invalid value of an ENUM, or a SET that has that member although `bytes` omit it.
+  static constexpr size_t kMaxMarkedSize = 0x7f;
+  static Value MakeMarkedString(std::string_view bytes) {
     Value value;
-    value.StoreInBuffer(ValueKind::kString, "");
+    value.StoreInBuffer(ValueKind::kString, bytes);
+    value.buffer()->is_marked = true;
     return value;
   }
+  static Value MakeEnumError() { return MakeMarkedString(""); }
   static Value Json(std::string_view normalized_text) {
     Value value;
     value.SetBytes(ValueKind::kJson, normalized_text);
@@ -91,6 +94,7 @@ class Value {
   ValueKind kind() const { return storage_.kind; }
   bool is_null() const { return kind() == ValueKind::kNull; }
 
+  bool IsMarked() const { return has_buffer() && buffer()->is_marked; }
   bool IsEnumError() const { return has_buffer() && buffer()->size == 0; }
 
   // Each accessor requires the matching kind. GetInt() and GetUint() read either integer kind, and
@@ -159,7 +163,7 @@ class Value {
   bool operator==(const Value& other) const {
     if (kind() != other.kind()) return false;
     if (kind() == ValueKind::kString || kind() == ValueKind::kJson) {
-      return GetString() == other.GetString() && IsEnumError() == other.IsEnumError();
+      return GetString() == other.GetString() && IsMarked() == other.IsMarked();
     }
     if (kind() == ValueKind::kDecimal) return HasSameDecimal(other);
     return is_null() || GetInt() == other.GetInt();
@@ -178,7 +182,8 @@ class Value {
     char* data() { return reinterpret_cast<char*>(this + 1); }
 
     std::atomic<size_t> reference_count;
-    size_t capacity;
+    size_t capacity : 63;
+    bool is_marked : 1;
     size_t size;
   };
 

@@ -15,18 +15,21 @@
 namespace twinleaf {
 namespace {
 
+// Returns `character` itself if latin1 lacks it.
+char32_t GetLatin1Byte(char32_t character) {
+  std::string text;
+  AppendCharacter(character, &text);
+  const auto byte = static_cast<uint8_t>(EncodeLatin1(text)[0]);
+  return byte == '?' ? character : byte;
+}
+
 // latin1_swedish_ci compares one byte for each character. Swedish letters follow Z.
 char32_t FoldSwedish(char32_t character) {
   // The weights of the characters from U+00C0 and from U+00E0, in which '.' is the character
   // itself.
   constexpr std::string_view kLetterWeights = R"(AAAA\[\CEEEEIIIIDNOOOO]..UUUYY..)";
   if (character < 0x80) return u_toupper(character);
-  if (character < 0xc0 || character > 0xff) {
-    std::string text;
-    AppendCharacter(character, &text);
-    const auto byte = static_cast<uint8_t>(EncodeLatin1(text)[0]);
-    return byte == '?' ? character : byte;
-  }
+  if (character < 0xc0 || character > 0xff) return GetLatin1Byte(character);
   if (character == U'ø' || character == U'þ') return character - 0x20;
   const char weight = kLetterWeights[character % 0x20];
   return weight == '.' ? character : weight;
@@ -124,6 +127,8 @@ std::span<const WeightTable> WeightTable::GetLevels(Weighting weighting) {
   switch (weighting) {
     case Weighting::kBytes:
       return GetSingleLevel([] { return EncodeCodePoint; });
+    case Weighting::kLatin1Bytes:
+      return GetSingleLevel([] { return EncodeFoldedCharacter<GetLatin1Byte>; });
     case Weighting::kSwedish:
       return GetSingleLevel([] { return EncodeFoldedCharacter<FoldSwedish>; });
     case Weighting::kGeneral:

@@ -9,7 +9,6 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query, wait_until
-from tests.known_bugs import expect_promise, known_bug
 
 WORKER_COUNT = 6
 DUPLICATE_ENTRY = 1062
@@ -235,18 +234,3 @@ def test_statement_beyond_the_memory_limit_fails_alone(connection):
     with pytest.raises(pymysql.OperationalError, match="bytes for buffered rows"):
         query(connection, "SELECT REPEAT(a.id, 1000) AS text FROM t a, t b ORDER BY text, b.id")
     assert query(connection, "SELECT COUNT(*) FROM t") == [(1000,)]
-
-
-@known_bug("Foreign key actions reveal an upsert's earlier rows to its subqueries")
-def test_subquery_of_an_upsert_of_a_referenced_key_reads_the_old_rows(connection):
-    query(connection, "CREATE TABLE part (id INT PRIMARY KEY, code INT UNIQUE, amount INT)")
-    query(connection, "CREATE TABLE sale (code INT, FOREIGN KEY (code) REFERENCES part (code))")
-    query(connection, "INSERT INTO part VALUES (1, 1, 10), (2, 2, 20)")
-    query(
-        connection,
-        "INSERT INTO part (id) VALUES (1), (2) ON DUPLICATE KEY UPDATE code = code + 10, amount = "
-        "(SELECT amount FROM (SELECT DISTINCT id, amount FROM part) other "
-        "WHERE other.id = 3 - part.id)",
-    )
-    amounts = query(connection, "SELECT amount FROM part ORDER BY id")
-    expect_promise(amounts == [(20,), (10,)], f"the swapped amounts are {amounts}")

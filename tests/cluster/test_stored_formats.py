@@ -143,6 +143,10 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
     ):
         assert sorted(query(connection, list_columns)) == [("alias",), ("label",), ("name",)]
         assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]
+        for statement in ("REPLACE", "INSERT IGNORE"):
+            with pytest.raises(pymysql.NotSupportedError, match="CONVERT TO"):
+                query(connection, f"{statement} INTO tags (name) VALUES ('sol')")
+        query(connection, "INSERT IGNORE INTO tags (name) VALUES ('SØL')")
         query(connection, "CREATE TABLE dishes (label VARCHAR(20) PRIMARY KEY)")
         query(connection, "INSERT INTO dishes VALUES ('Pizza'), ('Sushi'), ('Soup')")
         assert query(connection, "SELECT COUNT(*) FROM dishes JOIN tags USING (label)") == [(2,)]

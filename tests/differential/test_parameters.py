@@ -110,6 +110,12 @@ def ports(mysql_port, cluster):
         ("SELECT id FROM t WHERE id = ? OR name = ?", ["é", "é"]),
         ("SELECT id FROM t WHERE id = ?", ["1e1000"]),
         ("SELECT REPLACE(name, ?, 'x'), name IN (SELECT ?), ? IS NULL FROM t", [BLOB] * 3),
+        ("SELECT CAST(BIT_OR(?) AS CHAR) FROM t", [str(2**64 - 1)]),
+        ("SELECT id FROM t WHERE legacy = ?", ["😀"]),
+        (
+            "SELECT FIELD(CAST(day AS DATETIME), ?) FROM t",
+            [Parameter("DATETIME", "2024-01-01 00:00:00")],
+        ),
         ("SELECT JSON_VALID(?)", [Parameter("BLOB", "1")]),
         ("SELECT IFNULL(JSON_EXTRACT('1', '$.a'), ?)", ["abc"]),
         ("SELECT id FROM t WHERE created >= COALESCE(?, created)", ["2024-02-01T00:00:00Z"]),

@@ -74,8 +74,8 @@ class IntervalBuilder {
       if (match != KeyMatch::kExact && !(match == KeyMatch::kNull && operand.matches_null)) {
         return false;
       }
-      // In a unique index, the key of the prefix identifies the row and routes the search.
-      if (match == KeyMatch::kExact && IsNextColumnTextPrefix() && !codec_.index().is_unique) {
+      // In a global index, the key of the prefix routes the search.
+      if (match == KeyMatch::kExact && IsNextColumnTextPrefix() && !codec_.index().is_global) {
         equal_ranges_ = MakePrefixBound().ListEqualRanges();
         if (!equal_ranges_.empty()) break;
       }

@@ -37,7 +37,12 @@ std::vector<KeyRange> PrefixBound::ListShorterRanges() const {
 
 std::vector<KeyRange> PrefixBound::ListEqualRanges() const {
   if (!has_expansions_) return {};
-  std::vector<KeyRange> ranges = ListRanges(min_truncated_size_);
+  // A decomposed letter has up to two accents. With all shorter prefixes, the locking reads of any
+  // two values would conflict.
+  constexpr size_t kMaxCharactersPerLetter = 3;
+  std::vector<KeyRange> ranges = ListRanges(
+      is_truncated_ ? (min_truncated_size_ + kMaxCharactersPerLetter - 1) / kMaxCharactersPerLetter
+                    : min_truncated_size_);
   if (is_truncated_) ranges.push_back(MakePrefixRange(key_));
   return ranges;
 }

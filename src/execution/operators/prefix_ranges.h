@@ -28,8 +28,9 @@ class PrefixBound {
   std::string GetEndKey() const;
   std::vector<KeyRange> ListShorterRanges() const;
 
-  // Returns the entries of the equal values, unless those have ignorable characters in their
-  // prefix. Returns none if only the entries with the key of the truncated value can match.
+  // Returns the entries of the equal values, unless ignorable characters fill most of their
+  // prefix, or this value fits it. Returns none if only the entries with the key of the truncated
+  // value can match.
   std::vector<KeyRange> ListEqualRanges() const;
 
  private:

@@ -88,6 +88,8 @@ class EntryWriter {
 
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
+  // Returns whether a Flush() would reveal the mutations to subqueries that must not see them.
+  virtual bool HoldsWrites() const { return false; }
 
   // Returns the address of the entry of `row`.
   PartitionId Locate(const IndexCodec& codec, RowView row) const {
@@ -161,6 +163,7 @@ class RemoteEntryWriter final : public EntryWriter {
   // From now on only Flush() and Finish() send writes, so other calls of the statement do not see
   // them before. LockAndGet() does. `charge` gets their memory, and must outlive this object.
   void HoldWrites(MemoryCharge* charge) { held_charge_ = charge; }
+  bool HoldsWrites() const override { return held_charge_ != nullptr; }
 
   // Flushes as the last step of the statement.
   Status Finish() { return SendAll(/*is_last=*/true); }

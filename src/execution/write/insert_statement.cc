@@ -17,6 +17,7 @@ namespace twinleaf::execution {
 namespace {
 
 using OnDuplicate = plan::Insert::OnDuplicate;
+using TargetRead = plan::Insert::TargetRead;
 
 constexpr size_t kMaxLeafBatchSize = size_t{4} << 20;
 constexpr size_t kPrefetchRowCount = 256;
@@ -112,9 +113,16 @@ class InsertBody : public StatementBody {
     if (node_.is_ignore) frame.evaluation().strict = false;
     MemoryCharge held_charge(frame.memory());
     RemoteEntryWriter entries(*frame.channel(), program_);
-    if (node_.has_target_subquery) entries.HoldWrites(&held_charge);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
+    if (node_.target_read != TargetRead::kNone) {
+      writer.SetDuplicateCallback([&]() -> Status {
+        if (entries.HoldsWrites()) return OkStatus();
+        TL_RETURN_IF_ERROR(entries.Flush());
+        if (node_.target_read == TargetRead::kFirst) entries.HoldWrites(&held_charge);
+        return OkStatus();
+      });
+    }
     NewRows rows(node_.proposed_row.size(), frame, source_slots_);
     BulkWriter* bulk_writer = frame.statement()->bulk_writer;
     const auto read_rows = [&] { return ReadRows(frame, writer, rows); };
@@ -138,6 +146,8 @@ class InsertBody : public StatementBody {
     }
     TL_RETURN_IF_ERROR(status);
 
+    // MySQL reports only a generated id for an upsert from a query.
+    if (values_ == nullptr && node_.on_duplicate == OnDuplicate::kUpdate) counts.last_id = 0;
     const uint64_t found_count = frame.statement()->count_found_rows ? counts.unchanged : 0;
     return StatementResult{
         .affected_rows = counts.inserted + counts.deleted + 2 * counts.changed + found_count,
@@ -315,7 +325,8 @@ class InsertBody : public StatementBody {
         TL_RETURN_IF_ERROR(WriteOnLeaves(rows, range, is_last, frame, counts));
       } else {
         TL_RETURN_IF_ERROR(WriteFromAggregator(rows, range, writer, entries, counts));
-        TL_RETURN_IF_ERROR(is_last ? entries.Finish() : entries.Flush());
+        if (next == rows.size() || !entries.HoldsWrites())
+          TL_RETURN_IF_ERROR(is_last ? entries.Finish() : entries.Flush());
       }
       if (column)
         TL_RETURN_IF_ERROR(AdvanceSequence(table, *column, counts.highest_explicit_id, frame));

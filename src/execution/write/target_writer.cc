@@ -108,7 +108,8 @@ StatusOr<bool> TargetWriter::IgnoreViolation(const Status& status) {
 StatusOr<bool> TargetWriter::WriteRow(RowView old_row, RowView new_row, bool has_generated_value) {
   if (is_ignore_) {
     // A deferred violation of an earlier row is not this row's, and cannot be ignored any more.
-    if (!table_.children.empty()) TL_RETURN_IF_ERROR(rows_.entries().Flush());
+    if (!table_.children.empty() && !rows_.entries().HoldsWrites())
+      TL_RETURN_IF_ERROR(rows_.entries().Flush());
     TL_ASSIGN_OR_RETURN(const bool is_valid,
                         IgnoreViolation(rows_.CheckForeignKeys(table_, old_row, new_row)));
     if (!is_valid) return false;
@@ -159,7 +160,8 @@ Status TargetWriter::UpdateRow(RowView old_row, uint64_t row_number) {
       column && frame_.statement() != nullptr && new_row[*column] != old_row[*column]) {
     const uint64_t id = ConvertToSequenceValue(new_row[*column]);
     // A row that is rejected must not advance the allocators.
-    if (frame_.statement()->sequences->NeedsAllocators({*target_.table, *column}, id)) {
+    if (!rows_.entries().HoldsWrites() &&
+        frame_.statement()->sequences->NeedsAllocators({*target_.table, *column}, id)) {
       TL_RETURN_IF_ERROR(rows_.entries().Flush());
     }
     TL_RETURN_IF_ERROR(AdvanceSequence(*target_.table, *column, id, frame_));
@@ -191,6 +193,7 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
     }
     TL_RETURN_IF_ERROR(LockDuplicate(*index, &existing_row));
     if (on_duplicate == OnDuplicate::kUpdate) {
+      if (duplicate_callback_) TL_RETURN_IF_ERROR(duplicate_callback_());
       StoreRow(proposed_row, row.values);
       StoreRow(target_.row, existing_row);
       return UpdateRow(existing_row, row.number);

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_WRITE_TARGET_WRITER_H_
 
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -66,6 +67,11 @@ class TargetWriter {
   Status InsertRow(const NewRow& row, plan::Insert::OnDuplicate on_duplicate,
                    std::span<const plan::Slot> proposed_row);
 
+  // `callback` runs before the assignments of each duplicate.
+  void SetDuplicateCallback(std::function<Status()> callback) {
+    duplicate_callback_ = std::move(callback);
+  }
+
  private:
   Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
   // Returns false if IGNORE skips the row.
@@ -88,6 +94,7 @@ class TargetWriter {
   Frame& frame_;
   RowWriter rows_;
   WriteCounts& counts_;
+  std::function<Status()> duplicate_callback_;
 };
 
 // Returns `value`, of an AUTO_INCREMENT column, as a value of its sequence. 0 needs no advance.

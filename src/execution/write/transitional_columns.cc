@@ -18,9 +18,10 @@ DataType GetIntermediateType(const DataType& old_type, const DataType& new_type)
       (new_type.id == TypeId::kYear && (old_type.IsNumeric() || old_type.IsTemporal()))) {
     return DataType::BigInt(old_type.is_unsigned).WithNullable(true);
   }
-  const bool converts_text = (new_type.id == TypeId::kJson && old_type.IsNumeric()) ||
-                             (new_type.HasMembers() && old_type.IsNumeric()) ||
-                             (new_type.IsString() && old_type.IsFloatingPoint());
+  const bool converts_text =
+      (new_type.id == TypeId::kJson && old_type.IsNumeric()) ||
+      ((new_type.HasMembers() || new_type.id == TypeId::kJson) && old_type.IsNumeric()) ||
+      (new_type.IsString() && old_type.IsFloatingPoint());
   return converts_text ? DataType::Text().WithNullable(true) : old_type;
 }
 
