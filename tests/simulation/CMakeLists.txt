@@ -5,6 +5,9 @@ add_executable(twinleaf-simulate runner/main.cc)
 target_link_libraries(twinleaf-simulate PRIVATE twinleaf_sql_workloads CLI11::CLI11)
 add_test(NAME simulation_seeds COMMAND twinleaf-simulate --first-seed 1 --seed-count 40 --jobs 4)
 add_test(NAME simulation_sql_seeds COMMAND twinleaf-simulate --sql --seed-count 48 --jobs 4)
+add_test(NAME simulation_sql_skewed_clocks
+         COMMAND twinleaf-simulate --sql --applications bank,foreign-keys,indexes,locking,registers
+                 --alter 1 --clock-offset 100 --seed-count 12 --jobs 4)
 # Two processes, whose addresses differ, log the same statements and answers at the same times.
 add_test(NAME simulation_sql_determinism
          COMMAND bash -c "run() { $0 --sql --alter 1 --backup 1 --episodes 1 --first-seed $1 --log-level debug | grep -v '^[[]'; }

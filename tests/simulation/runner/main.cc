@@ -32,6 +32,7 @@ struct Arguments {
   std::vector<std::string> application_names = sql_workloads::GetApplicationNames();
   std::optional<bool> changes_schema;
   std::optional<bool> makes_backups;
+  uint32_t max_clock_offset_ms = 0;
   uint32_t mean_burst_length = sql_workloads::WorkloadOptions().mean_burst_length;
   RunOptions run;
 };
@@ -61,7 +62,13 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
     cluster.engine.max_unstaged_size = random() % 1000;
     cluster.engine.staged_part_size = 64;
   }
-  options.create_workloads = [workload](SimulatedCluster* target) {
+  const Duration max_offset = std::chrono::milliseconds(arguments.max_clock_offset_ms);
+  options.create_workloads = [workload, max_offset](SimulatedCluster* target) {
+    if (max_offset != Duration::zero()) {
+      for (SimulatedNode& node : target->nodes()) {
+        node.host().ShiftWallClock(target->simulator().DrawDuration(-max_offset, max_offset));
+      }
+    }
     std::vector<std::unique_ptr<Workload>> workloads;
     workloads.push_back(sql_workloads::CreateSqlWorkload(target, workload));
     return workloads;
@@ -139,6 +146,9 @@ int RunMain(int argument_count, char** argument_values) {
       ->needs(sql);
   app.add_option("--backup", arguments.makes_backups,
                  "Back up and restore meanwhile; default: drawn from the seed")
+      ->needs(sql);
+  app.add_option("--clock-offset", arguments.max_clock_offset_ms,
+                 "Each node's wall clock is wrong by up to this many milliseconds")
       ->needs(sql);
   app.add_option("--burst-length", arguments.mean_burst_length,
                  "Mean transactions of a client between two pauses")
