@@ -13,7 +13,6 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
-from tests.known_bugs import expect_promise, known_bug
 
 
 def require_descriptors(connection_count):
@@ -99,7 +98,6 @@ def test_session_keeps_no_long_setting_or_error_message(connection):
     assert len(query(connection, "SHOW ERRORS")[0][2].encode()) <= 8192
 
 
-@known_bug("the buffers of LOAD DATA are not counted", is_deterministic=False)
 def test_concurrent_loads_keep_to_the_limit(start_cluster, tmp_path):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=128, memory_limit="256MiB")
     with cluster.connect() as connection:
@@ -117,7 +115,7 @@ def test_concurrent_loads_keep_to_the_limit(start_cluster, tmp_path):
 
     with measure_peak_memory(cluster) as peaks, ThreadPoolExecutor(6) as executor:
         list(executor.map(load_file, range(6)))
-    expect_promise(peaks["aggregator-0"] <= 1, f"peaks of memory: {peaks}")
+    assert peaks["aggregator-0"] <= 1, peaks
 
 
 def test_overlapping_range_locks_keep_to_the_limit(start_cluster):
