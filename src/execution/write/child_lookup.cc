@@ -57,6 +57,7 @@ plan::Route MakeRoute(const IndexCodec& codec, const catalog::ForeignKey& key,
   plan::Route route{.kind = plan::Route::Kind::kKeys};
   route.keys.emplace_back();
   for (const catalog::IndexColumn& column : codec.routing_columns()) {
+    if (codec.table().columns[column.position].type.id == TypeId::kSet) return {};
     route.keys.back().push_back(key_values[*FindKeyPart(key, column)]);
     route.key_types.push_back(codec.table().columns[column.position].type);
   }
