@@ -92,6 +92,32 @@ class TransactionFailureTest : public ControlPlaneFixture {
   bool is_stopped_ = false;
 };
 
+TEST_F(TransactionFailureTest, SnapshotSurvivesADetachDuringItsReads) {
+  StartCluster();
+  std::vector<Step> reads;
+  for (PartitionId id = 0; id < cluster_->options().partition_count; ++id) {
+    if (&cluster_->GetPrimary(id) == &cluster_->GetLeaf(0)) {
+      reads.push_back({Step::Kind::kGet, id, "row"});
+    }
+  }
+  bool is_detached = false;
+  std::optional<Status> result;
+  cluster_->GetAggregator(1).StartClient(0, [&](access::DataClient& client) {
+    const auto session = client.CreateSession();
+    session->BeginTransaction(access::Isolation::kRepeatableRead);
+    Status status;
+    while (status.ok() && !is_detached) status = test_support::RunScript(*session, reads).status();
+    result = status;
+  });
+  cluster_->RunFor(100ms);
+  EXPECT_EQ(cluster_->ChangeNode(topology::NodeChange::DETACH, cluster_->GetLeaf(0)), OkStatus());
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return IsDown(cluster_->GetLeaf(0)); }));
+  cluster_->RunFor(100ms);
+  is_detached = true;
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return result.has_value(); }));
+  EXPECT_EQ(result, OkStatus());
+}
+
 enum class LeafFault { kKill, kPowerLoss, kFreeze, kIsolation };
 
 class LeafFailureTest : public TransactionFailureTest,

@@ -50,6 +50,13 @@ bool IsPlannedMove(const topology::Partition& partition, bool has_new_primary) {
          std::ranges::count_if(partition.copies(), &topology::Copy::in_sync) > 1;
 }
 
+// Such a leaf is marked as down, but it usually still runs and has snapshots.
+bool HasHandedOver(const topology::ClusterMap& map, const topology::Node& node) {
+  return (node.is_stopping() || node.assignment() == topology::Node::DETACHED) &&
+         std::ranges::count(map.state().partitions(), node.id(),
+                            &topology::Partition::primary_node_id) == 0;
+}
+
 }  // namespace
 
 Router::Router(const io::Environment& environment, rpc::Transport* transport,
@@ -358,7 +365,7 @@ void Router::HandleMapChanged() {
   const topology::ClusterMap& map = *control_->GetMap();
   absl::flat_hash_set<NodeId> down_node_ids;
   for (const topology::Node& node : map.state().nodes()) {
-    if (node.is_down()) down_node_ids.insert(node.id());
+    if (node.is_down() && !HasHandedOver(map, node)) down_node_ids.insert(node.id());
   }
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   for (const auto& link : links_) link->primary_count = 0;
