@@ -386,7 +386,7 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
   std::string storage;
   text = DecodeText(text, &storage);
   TL_RETURN_IF_ERROR(statements_.CheckLimits(text.size(), thread_->options()));
-  PreparedStatement statement{.database = std::string(session_->GetDatabase()),
+  PreparedStatement statement{.settings = session_->CopySettingsForPrepare(),
                               .has_converted_text = !storage.empty()};
   TL_ASSIGN_OR_RETURN(
       statement.prepared,
@@ -434,7 +434,7 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
         session_->settings().is_client_latin1 &&
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);
     session_->set_has_converted_text(statement->has_converted_text || has_converted_parameters);
-    return ExecutePrepared(*statement->prepared, statement->database,
+    return ExecutePrepared(*statement->prepared, statement->settings,
                            {.session = *session_,
                             .result = result,
                             .parameters = parameters_,

@@ -11,7 +11,7 @@ namespace {
 constexpr size_t kLongDataOverhead = 80;
 
 size_t GetStateSize(const PreparedStatementTable::Statement& statement) {
-  return kPreparedStatementOverhead + statement.database.size() +
+  return kPreparedStatementOverhead + statement.settings.database.size() +
          statement.parameters.count * (sizeof(mysql::ParameterType) + sizeof(uint32_t));
 }
 

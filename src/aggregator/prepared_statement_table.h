@@ -11,6 +11,7 @@
 #include "aggregator/aggregator_server.h"
 #include "aggregator/message_memory.h"
 #include "aggregator/result_cursor.h"
+#include "aggregator/session.h"
 #include "aggregator/statement_cache.h"
 #include "mysql/parameters.h"
 
@@ -22,7 +23,7 @@ class PreparedStatementTable {
  public:
   struct Statement {
     std::shared_ptr<const PreparedText> prepared;
-    std::string database;
+    PreparedSettings settings;
     mysql::ParameterState parameters;
     bool has_converted_text = false;
     // COM_STMT_SEND_LONG_DATA has no answer, so the next execution reports this error.

@@ -50,6 +50,12 @@ uint16_t Session::GetStatusFlags() const {
   return flags;
 }
 
+planner::PlanSettings Session::GetPlanSettings() const {
+  planner::PlanSettings plan = settings().plan;
+  if (prepared_settings_ != nullptr) plan.connection_collation = prepared_settings_->collation;
+  return plan;
+}
+
 WallTime Session::GetStatementTime() const {
   if (settings().timestamp != WallTime()) return settings().timestamp;
   if (!statement_time_) statement_time_ = thread_->environment().clock->GetWallTime();
@@ -91,7 +97,7 @@ void Session::EndCommand(const Status& status) {
   // Clients take this error to mean that the whole transaction was rolled back.
   if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
   statement_text_ = {};
-  statement_database_.reset();
+  prepared_settings_ = nullptr;
   variables_.set_has_ambiguous_keys(false);
   compiler_.EndStatement();
   metadata_.reset();

@@ -33,11 +33,17 @@ struct Identity {
   bool is_dump_program = false;
 };
 
+// The settings of the session that a statement keeps from the time at which it was prepared.
+struct PreparedSettings {
+  std::string database;
+  Collation collation = kDefaultCollation;
+};
+
 // The statements of PREPARE.
 struct NamedStatements {
   struct Entry {
     std::shared_ptr<const PreparedText> prepared;
-    std::string database;  // The current one at PREPARE.
+    PreparedSettings settings;
   };
 
   std::map<std::string, Entry> entries;
@@ -124,8 +130,12 @@ class Session final : public expression::SessionAccess,
   void set_database(std::string_view name);
   // The database that the client has selected, whichever one the statement runs in.
   const std::string& selected_database() const { return database_; }
-  // Runs the rest of the statement in the database `name`, which must stay valid until its end.
-  void set_statement_database(std::string_view name) { statement_database_ = name; }
+  PreparedSettings CopySettingsForPrepare() const {
+    return {database_, settings().plan.connection_collation};
+  }
+  // Runs the rest of the statement with `prepared`, which must stay valid until its end.
+  void set_prepared_settings(const PreparedSettings* prepared) { prepared_settings_ = prepared; }
+  planner::PlanSettings GetPlanSettings() const;
   // Returns `name`, or the current database if it is empty.
   StatusOr<std::string> ResolveDatabase(std::string_view name) const;
 
@@ -139,7 +149,9 @@ class Session final : public expression::SessionAccess,
   // Lets other statements run now and then. Fails after Interrupt() or the deadline.
   Status CheckInterrupt();
 
-  std::string_view GetDatabase() const override { return statement_database_.value_or(database_); }
+  std::string_view GetDatabase() const override {
+    return prepared_settings_ == nullptr ? database_ : prepared_settings_->database;
+  }
   std::string_view GetUser() const override { return user_name_; }
   std::string_view GetCurrentUser() const override { return account_name_; }
   std::string_view GetServerVersion() const override { return kServerVersion; }
@@ -213,7 +225,7 @@ class Session final : public expression::SessionAccess,
   const Account* account_ = nullptr;
   uint64_t account_version_ = 0;  // Of the metadata that holds `account_`.
   std::string_view statement_text_;
-  std::optional<std::string_view> statement_database_;
+  const PreparedSettings* prepared_settings_ = nullptr;
   StatementShape* shape_ = nullptr;
   StatementClass statement_class_ = StatementClass::kOther;
   MonotonicTime start_time_;

@@ -32,11 +32,11 @@ bool TransactionControl::LocksAllReads() const {
 Status TransactionControl::PrepareStatement(bool is_write) {
   if (!settings_->autocommit && !IsOpen()) Begin();
   has_accessed_data_ = true;
-  const bool is_refused = is_write && IsReadOnly();
+  if (is_write && IsReadOnly()) return MakeReadOnlyError();
   // A statement that commits by itself is the next transaction too.
   next_isolation_.reset();
   next_is_read_only_.reset();
-  return is_refused ? MakeReadOnlyError() : OkStatus();
+  return OkStatus();
 }
 
 void TransactionControl::AddTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) {

@@ -174,7 +174,7 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
   return {.catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
           .database = session.GetDatabase(),
-          .settings = session.settings().plan,
+          .settings = session.GetPlanSettings(),
           .select_limit = session.settings().select_limit,
           .parameters = parameters,
           .partition_count = session.thread().control().GetMap()->partition_count(),

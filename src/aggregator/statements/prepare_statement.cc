@@ -14,7 +14,7 @@ namespace {
 constexpr ErrorCode kUnsupportedInPrepare{1295, "HY000"};
 
 size_t GetStateSize(const std::string& name, const NamedStatements::Entry& entry) {
-  return kPreparedStatementOverhead + name.size() + entry.database.size();
+  return kPreparedStatementOverhead + name.size() + entry.settings.database.size();
 }
 
 void Deallocate(const std::string& name, NamedStatements& named) {
@@ -49,7 +49,7 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
     }
   }
   TL_RETURN_IF_ERROR(DescribePrepared(*prepared, session).status());
-  NamedStatements::Entry entry{std::move(prepared), std::string(session.GetDatabase())};
+  NamedStatements::Entry entry{std::move(prepared), session.CopySettingsForPrepare()};
   const size_t state_size = named.state_size + GetStateSize(statement.name, entry);
   const size_t total_size = state_size + named.text_size + text.size();
   TL_RETURN_IF_ERROR(entry.prepared->ReserveMemory(total_size));
@@ -103,7 +103,7 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
       blob_indexes.push_back(parameters.size() - 1);
     }
   }
-  return ExecutePrepared(prepared, found->second.database,
+  return ExecutePrepared(prepared, found->second.settings,
                          {.session = session,
                           .result = request.result,
                           .parameters = parameters,

@@ -141,11 +141,11 @@ StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& se
   return plan;
 }
 
-Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
+Status ExecutePrepared(const PreparedText& prepared, const PreparedSettings& settings,
                        const Request& request) {
   Session& session = request.session;
   session.set_statement_text(prepared.is_account_statement ? "" : prepared.text());
-  session.set_statement_database(database);
+  session.set_prepared_settings(&settings);
   if (!prepared.is_data_statement) {
     if (const sql::Statement* preparsed = FindPreparsedStatement(prepared.text())) {
       return ExecuteParsed(*preparsed, request);

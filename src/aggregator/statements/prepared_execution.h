@@ -13,8 +13,7 @@ namespace twinleaf::aggregator {
 // Checks a statement that is being prepared. Returns null if it has no plan before it runs.
 StatusOr<PlanPointer> DescribePrepared(const PreparedText& prepared, Session& session);
 
-// `database` was the current one when the statement was prepared.
-Status ExecutePrepared(const PreparedText& prepared, std::string_view database,
+Status ExecutePrepared(const PreparedText& prepared, const PreparedSettings& settings,
                        const Request& request);
 
 }  // namespace twinleaf::aggregator

@@ -40,6 +40,13 @@ TEST_F(CharacterSetTest, SetCharacterSetTakesTheCollationOfTheDatabase) {
             "utf8mb3,utf8mb4_bin,0");
 }
 
+TEST_F(CharacterSetTest, PreparedStatementKeepsItsCollation) {
+  ASSERT_EQ(Query(R"(PREPARE comparison FROM "SELECT 'a' = 'A'")"), "OK");
+  Query("SET NAMES utf8mb4 COLLATE utf8mb4_bin");
+  EXPECT_EQ(Query("EXECUTE comparison"), "1");
+  EXPECT_EQ(Query("SELECT 'a' = 'A'"), "0");
+}
+
 TEST_F(CharacterSetTest, ResetRestoresTheGlobalCharacterSet) {
   ASSERT_EQ(Query("SET GLOBAL character_set_client = latin1"), "OK");
   client_->SendCommand("\x1f");

@@ -58,6 +58,7 @@ TEST_F(TransactionControlTest, SettingsForTheNextTransactionDoNotOutlastIt) {
   for (const char* setting : {"SET TRANSACTION READ ONLY", "SET @@transaction_read_only = 1"}) {
     Query(setting);
     EXPECT_THAT(Query("DELETE FROM items"), IsError(1792)) << setting;
+    EXPECT_THAT(Query("DELETE FROM items"), IsError(1792)) << "a refused write ended " << setting;
     for (const char* ending :
          {"SELECT id FROM items", "COMMIT", "ROLLBACK", "SET SESSION TRANSACTION READ WRITE"}) {
       Query(setting);
