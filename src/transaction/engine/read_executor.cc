@@ -96,11 +96,12 @@ Status CheckSnapshotFences(const Snapshot::PinnedPartition& pinned, const Cached
 
 // A snapshot that is older than a table's schema may lack the entries of a new index.
 Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
-  if (pinned.partition->is_stopped()) {
-    return pinned.partition->MakeUnavailableError(errors::kRetryable);
-  }
   for (const access::TableVersion& table : program.tables) {
     const auto fence = pinned.fences->find(table.table_id);
+    // A former primary gets no fences, so it cannot tell when such a table left its first version.
+    if (pinned.partition->is_stopped() && fence == pinned.fences->end() && table.version > 1) {
+      return pinned.partition->MakeUnavailableError(errors::kRetryable);
+    }
     const bool is_newer = fence != pinned.fences->end()
                               ? table.version > fence->second
                               : pinned.partition->fences()->contains(table.table_id);

@@ -239,6 +239,18 @@ TEST_F(SnapshotTest, RepeatableReadRefusesSchemaThatIsNewerThanItsSnapshot) {
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")}, {.table_version = 2})), "error 1412");
 }
 
+TEST_F(SnapshotTest, MovedPartitionRefusesOnlyTablesThatMayHaveChanged) {
+  ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1")})), "");
+  reader.Begin(access::Isolation::kRepeatableRead);
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a")})), "a=1");
+  cluster.StartMove(0, 2);
+  cluster.ChangeCatalog();
+  cluster.simulator().RunFor(100ms);
+  ASSERT_EQ(cluster.GetPrimary(0), 2);
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "a=1");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")}, {.table_version = 2})), "error 1213");
+}
+
 TEST_F(SnapshotTest, ShortReadOfTwoLeavesTakesOneRound) {
   ASSERT_EQ(Describe(reader.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
   cluster.simulator().RunFor(1s);
