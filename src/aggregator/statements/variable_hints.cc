@@ -17,9 +17,8 @@ namespace twinleaf::aggregator {
 namespace {
 
 // Returns the text of the hint comments that follow the keywords of all query blocks, in the order
-// in which the blocks end.
+// in which the blocks end. `text` contains "/*+".
 std::string CollectHints(std::string_view text, sql::Dialect dialect) {
-  if (text.find("/*+") == std::string_view::npos) return {};
   static const RE2 pattern(R"((?is)^(?:SELECT|INSERT|REPLACE|UPDATE|DELETE)\s*/\*\+(.*?)\*/)",
                            RE2::Latin1);
   const char* const last_hint = text.data() + text.rfind("/*+");
@@ -38,7 +37,9 @@ std::string CollectHints(std::string_view text, sql::Dialect dialect) {
     if (*start == '(') ++depth;
     if (*start == ')') end_blocks(depth--);
     std::string comment;
-    if (RE2::PartialMatch(re2::StringPiece(start, token.text.data() - start), pattern, &comment)) {
+    const std::string_view part(start, token.text.data());
+    if (absl::ascii_isalpha(*start) && part.find("/*+") != std::string_view::npos &&
+        RE2::PartialMatch({part.data(), part.size()}, pattern, &comment)) {
       end_blocks(depth);
       open_hints[absl::ascii_toupper(*start) == 'S' ? depth : -1] = std::move(comment);
     }
@@ -98,7 +99,13 @@ Status ApplyHints(re2::StringPiece comment, Session& session) {
 
 Status RunWithVariableHints(std::string_view text, sql::Dialect dialect, Session& session,
                             ResultWriter& result, absl::FunctionRef<Status()> execute) {
-  const std::string comment = CollectHints(text, dialect);
+  if (text.find("/*+") == std::string_view::npos) return execute();
+  std::string comment;
+  const auto collect = [&] { comment = CollectHints(text, dialect); };
+  // A shorter statement uses its thread's scratch space, so it must not wait here.
+  StatementCompiler::IsLongToNormalize(text, dialect)
+      ? io::RunOnWorker(*session.thread().environment().compute_workers, collect)
+      : collect();
   if (comment.empty()) return execute();
   SystemVariables saved = session.variables();
   const absl::Cleanup restore = [&] { session.variables() = std::move(saved); };
