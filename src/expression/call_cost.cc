@@ -143,13 +143,16 @@ size_t CountCharacterSets(std::string_view pattern) {
   return count;
 }
 
+Status EvaluateIfShort(const Expression& expression, EvaluationContext context, Value* result) {
+  ShortEvaluationHost host;
+  context.host = &host;
+  return expression.Evaluate({}, context, result);
+}
+
 Value EvaluateShortConstant(const Expression& expression) {
   if (expression.HasAny(~0U)) return Value::Null();
-  ShortEvaluationHost host;
-  EvaluationContext context;
-  context.host = &host;
   Value value;
-  return expression.Evaluate({}, context, &value).ok() ? value : Value::Null();
+  return EvaluateIfShort(expression, {}, &value).ok() ? value : Value::Null();
 }
 
 void CheckResultMemory(const Value& result, EvaluationContext& context) {

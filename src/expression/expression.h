@@ -190,9 +190,19 @@ StatusOr<ExpressionPtr> Rewrite(const ExpressionPtr& root,
 // rows: operands are converted once, and IN lists are sorted.
 ExpressionPtr FoldInvariants(const ExpressionPtr& root, const EvaluationContext& context);
 
+// Evaluates an expression without columns for the planner, which can run on an event loop. Fails
+// instead of taking long.
+Status EvaluateIfShort(const Expression& expression, EvaluationContext context, Value* result);
+
 // The wire format. Evaluation checks the indexes of a decoded tree against the row and the context.
 void WriteExpression(const Expression& expression, ByteWriter& writer);
 StatusOr<ExpressionPtr> ReadExpression(ByteReader& reader);
+
+// The same for the expressions of one program, which share `dictionary`.
+class EncodingDictionary;
+void WriteExpression(const Expression& expression, ByteWriter& writer,
+                     EncodingDictionary& dictionary);
+StatusOr<ExpressionPtr> ReadExpression(ByteReader& reader, EncodingDictionary& dictionary);
 
 }  // namespace twinleaf::expression
 

@@ -321,9 +321,7 @@ int GetFractionalDigits(const Expression& operand, bool needs_date) {
   const DataType& type = operand.type();
   if (!type.IsString() && type.id != TypeId::kJson)
     return std::min<int>(type.scale, kMaxFractionalDigits);
-  EvaluationContext context;
-  Value value;
-  if (!operand.HasAny(~0U) && operand.Evaluate({}, context, &value).ok() && !value.is_null()) {
+  if (const Value value = EvaluateShortConstant(operand); !value.is_null()) {
     const std::string_view text = value.GetString();
     const std::optional<ParsedDateTime> date = ParseDateTime(text);
     const std::optional<ParsedTime> time = ParseTime(text);
@@ -334,10 +332,8 @@ int GetFractionalDigits(const Expression& operand, bool needs_date) {
 }
 
 std::optional<int64_t> GetConstantInteger(const Expression& expression) {
-  if (expression.HasAny(~0U)) return std::nullopt;
-  EvaluationContext context;
-  Value value;
-  if (!expression.Evaluate({}, context, &value).ok() || value.is_null()) return std::nullopt;
+  const Value value = EvaluateShortConstant(expression);
+  if (value.is_null()) return std::nullopt;
   constexpr Int128 kLimit = std::numeric_limits<int64_t>::max();
   return static_cast<int64_t>(std::clamp(ConvertToInteger(value), -kLimit, kLimit));
 }

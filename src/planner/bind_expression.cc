@@ -392,6 +392,8 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
                       {name, MakeConstant(GetZeroValue(assigned->second), assigned->second)});
     }
     Value value = context_.variables->GetUserVariable(node.name);
+    // The type needs the number of characters.
+    TL_RETURN_IF_ERROR(state_.ChargeWork(value.GetHeapSize() / (16 << 10)));
     DataType type = GetLiteralType(value);
     if (type.IsString()) type.collation = context_.variables->GetUserVariableCollation(node.name);
     return MakeCall("get_user_variable", {name, MakeConstant(std::move(value), std::move(type))});

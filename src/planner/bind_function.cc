@@ -41,8 +41,11 @@ constexpr WindowFunctionInfo kWindowFunctions[] = {
 
 // Merges `specification` with the named windows that it extends.
 StatusOr<sql::WindowSpecification> ResolveWindow(sql::WindowSpecification specification,
-                                                 const std::vector<sql::NamedWindow>& windows) {
+                                                 const std::vector<sql::NamedWindow>& windows,
+                                                 PlanningState& state) {
+  constexpr size_t kNamesPerWorkUnit = 64;
   for (size_t step = 0; !specification.base_name.empty(); ++step) {
+    TL_RETURN_IF_ERROR(state.ChargeWork(windows.size() / kNamesPerWorkUnit));
     const auto base = std::ranges::find_if(windows, [&](const sql::NamedWindow& window) {
       return catalog::AreNamesEqual(window.name, specification.base_name);
     });
@@ -301,7 +304,7 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
                      node.name);
   }
   TL_ASSIGN_OR_RETURN(const sql::WindowSpecification specification,
-                      ResolveWindow(*node.window, scope.select->windows));
+                      ResolveWindow(*node.window, scope.select->windows, state_));
   const Scope::Clause clause = scope.clause;
   scope.clause.allows_windows = false;
   plan::WindowFunction function;

@@ -129,7 +129,7 @@ class Explainer {
       Value operand;
       Value converted;
       if (key[i]->HasAny(expression::kUsesColumns | expression::kUsesStatementTime) ||
-          !key[i]->Evaluate({}, evaluation, &operand).ok() ||
+          !EvaluateIfShort(*key[i], evaluation, &operand).ok() ||
           ConvertToKeyValue(operand, types[i], evaluation, &converted) == KeyMatch::kUnusable) {
         return std::nullopt;
       }

@@ -168,3 +168,26 @@ def test_call_in_a_schema_job_blocks_nobody_and_can_be_cancelled(start_cluster):
         query(connection, f"CANCEL SCHEMA JOB {job_id}")
         with pytest.raises(pymysql.MySQLError, match="1317"):
             client._read_query_result()
+
+
+def test_planning_evaluates_no_long_call(connection):
+    call = "FIND_IN_SET(REPEAT(CHAR(1 USING utf8mb4), 1000000), REPEAT('a,', 999999))"
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
+    query(connection, f'PREPARE named FROM "SELECT REPEAT(id, {call}) FROM t"')
+    assert query(connection, f"EXPLAIN SELECT id FROM t WHERE id = {call}")
+
+
+def test_long_statement_is_searched_for_hints_outside_the_event_loop(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="2GiB")
+    rows = "(1)," * 500_000
+
+    def count_loop_ticks():
+        threads = read_thread_states(cluster)
+        return sum(int(fields[11]) for name, fields in threads if name.startswith("sql"))
+
+    with cluster.connect() as connection:
+        start_ticks = count_loop_ticks()
+        assert run_for_error(connection, f"INSERT INTO , VALUES {rows} ('a/*+json')") == 1064
+        loop_ticks = count_loop_ticks() - start_ticks
+    # CPU time, unlike latency, does not depend on the machine's load.
+    assert loop_ticks < count_cpu_ticks(cluster) / 4
