@@ -10,6 +10,7 @@
 #include "execution/fragment_fields.h"
 #include "execution/program_kinds.h"
 #include "execution/write/increment_update.h"
+#include "expression/encoding_dictionary.h"
 
 // The code of a fragment program is: the slot types, the fragment, each subquery that it uses after
 // its index plus one, a zero, and the indexes of its parameters.
@@ -32,7 +33,7 @@ class FragmentWriter {
   void TransferNumber(uint32_t value) { writer_.WriteVarint(value); }
   void TransferSlot(plan::Slot slot) { writer_.WriteVarint(slot); }
   void TransferString(const std::string& text) { writer_.WriteString(text); }
-  void TransferType(const DataType& type) { WriteDataType(type, writer_); }
+  void TransferType(const DataType& type) { dictionary_.WriteType(type, writer_); }
 
   template <typename Enum>
   void TransferEnum(Enum value, Enum /*last*/) {
@@ -45,12 +46,12 @@ class FragmentWriter {
   }
 
   void TransferExpression(const plan::Expression& expression) {
-    WriteExpression(*expression, writer_);
+    WriteExpression(*expression, writer_, dictionary_);
     CollectReferences(*expression);
   }
 
   void TransferAggregate(const expression::AggregatePtr& aggregate) {
-    WriteAggregate(*aggregate, writer_);
+    WriteAggregate(*aggregate, writer_, dictionary_);
     for (const auto& argument : aggregate->call().arguments) CollectReferences(*argument);
     for (const auto& key : aggregate->call().order_by) CollectReferences(*key.expression);
   }
@@ -120,6 +121,7 @@ class FragmentWriter {
   }
 
   ByteWriter writer_;
+  expression::EncodingDictionary dictionary_;
   std::vector<access::TableVersion> tables_;
   std::vector<ScannedIndex> scanned_indexes_;
   std::vector<uint32_t> subquery_indexes_;
@@ -137,7 +139,7 @@ class FragmentReader {
   void TransferBool(bool& value) { value = reader_.ReadBool(); }
   void TransferNumber(uint32_t& value) { value = static_cast<uint32_t>(reader_.ReadVarint()); }
   void TransferString(std::string& text) { text = reader_.ReadString(); }
-  void TransferType(DataType& type) { type = ReadDataType(reader_); }
+  void TransferType(DataType& type) { type = dictionary_.ReadType(reader_); }
 
   void TransferSlot(plan::Slot& slot) {
     TransferNumber(slot);
@@ -160,11 +162,11 @@ class FragmentReader {
   }
 
   void TransferExpression(plan::Expression& expression) {
-    if (reader_.ok()) AcceptResult(expression::ReadExpression(reader_), expression);
+    if (reader_.ok()) AcceptResult(expression::ReadExpression(reader_, dictionary_), expression);
   }
 
   void TransferAggregate(expression::AggregatePtr& aggregate) {
-    if (reader_.ok()) AcceptResult(expression::ReadAggregate(reader_), aggregate);
+    if (reader_.ok()) AcceptResult(expression::ReadAggregate(reader_, dictionary_), aggregate);
   }
 
   void TransferTable(catalog::TablePointer& table) {
@@ -223,6 +225,7 @@ class FragmentReader {
   }
 
   ByteReader& reader_;
+  expression::EncodingDictionary dictionary_;
   size_t slot_count_;
   size_t element_budget_ = reader_.remaining().size();
   std::vector<catalog::TablePointer> tables_;
@@ -254,8 +257,8 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
 StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader) {
   DecodedFragment decoded;
   decoded.slot_types.resize(reader.ReadCount());
-  for (DataType& type : decoded.slot_types) type = ReadDataType(reader);
   FragmentReader archive(reader, decoded.slot_types.size());
+  for (DataType& type : decoded.slot_types) archive.TransferType(type);
   Transfer(archive, decoded.fragment);
   while (const uint64_t number = reader.ReadVarint()) {
     if (!archive.Require(number <= kMaxSubqueryIndex)) break;

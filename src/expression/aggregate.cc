@@ -369,32 +369,34 @@ std::string FormatAggregate(const Aggregate& aggregate) {
   return text + ")";
 }
 
-void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer) {
+void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer,
+                    EncodingDictionary& dictionary) {
   const AggregateCall& call = aggregate.call();
   writer.WriteString(call.name);
   writer.WriteBool(call.distinct);
   writer.WriteString(call.separator);
   writer.WriteVarint(call.arguments.size());
-  for (const ExpressionPtr& argument : call.arguments) WriteExpression(*argument, writer);
+  for (const ExpressionPtr& argument : call.arguments)
+    WriteExpression(*argument, writer, dictionary);
   writer.WriteVarint(call.order_by.size());
   for (const AggregateCall::OrderKey& key : call.order_by) {
     writer.WriteBool(key.order == SortOrder::kDescending);
-    WriteExpression(*key.expression, writer);
+    WriteExpression(*key.expression, writer, dictionary);
   }
 }
 
-StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader) {
+StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader, EncodingDictionary& dictionary) {
   AggregateCall call;
   call.name = reader.ReadString();
   call.distinct = reader.ReadBool();
   call.separator = reader.ReadString();
   for (size_t i = reader.ReadCount(); i > 0; --i) {
-    TL_ASSIGN_OR_RETURN(call.arguments.emplace_back(), ReadExpression(reader));
+    TL_ASSIGN_OR_RETURN(call.arguments.emplace_back(), ReadExpression(reader, dictionary));
   }
   for (size_t i = reader.ReadCount(); i > 0; --i) {
     AggregateCall::OrderKey& key = call.order_by.emplace_back();
     key.order = reader.ReadBool() ? SortOrder::kDescending : SortOrder::kAscending;
-    TL_ASSIGN_OR_RETURN(key.expression, ReadExpression(reader));
+    TL_ASSIGN_OR_RETURN(key.expression, ReadExpression(reader, dictionary));
   }
   if (!reader.ok()) return MakeError(errors::kCorruption, "Invalid encoded aggregate");
   return MakeAggregate(std::move(call));

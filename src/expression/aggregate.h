@@ -108,8 +108,8 @@ StatusOr<AggregatePtr> MakeAggregate(AggregateCall call);
 bool AreEqual(const Aggregate& left, const Aggregate& right);
 std::string FormatAggregate(const Aggregate& aggregate);
 
-void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer);
-StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader);
+void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer, EncodingDictionary& dictionary);
+StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader, EncodingDictionary& dictionary);
 
 }  // namespace twinleaf::expression
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 
+#include "expression/encoding_dictionary.h"
 #include "expression/expression.h"
 #include "expression/operand.h"
 #include "types/errors.h"
@@ -43,7 +44,7 @@ std::string FormatCall(const Expression& call) {
   return fmt::format("{}({})", name, JoinArguments(arguments, ", "));
 }
 
-StatusOr<ExpressionPtr> ReadNode(ByteReader& reader, int depth) {
+StatusOr<ExpressionPtr> ReadNode(ByteReader& reader, EncodingDictionary& dictionary, int depth) {
   const auto make_error = [] {
     return MakeError(errors::kCorruption, "Invalid encoded expression");
   };
@@ -52,21 +53,27 @@ StatusOr<ExpressionPtr> ReadNode(ByteReader& reader, int depth) {
   if (!reader.ok() || depth > 2 * kMaxExpressionDepth) return make_error();
   ExpressionList arguments;
   for (size_t i = kind >= ExpressionKind::kSubquery ? reader.ReadCount() : 0; i > 0; --i) {
-    TL_ASSIGN_OR_RETURN(arguments.emplace_back(), ReadNode(reader, depth + 1));
+    TL_ASSIGN_OR_RETURN(arguments.emplace_back(), ReadNode(reader, dictionary, depth + 1));
   }
   if (kind == ExpressionKind::kCall) {
     const std::string_view name = reader.ReadString();
     return reader.ok() ? MakeCall(name, std::move(arguments)) : make_error();
   }
-  DataType type = ReadDataType(reader);
+  if (kind == ExpressionKind::kConstant) {
+    if (ExpressionPtr earlier = dictionary.ReadConstantReference(reader)) return earlier;
+  }
+  DataType type = dictionary.ReadType(reader);
   const auto index = static_cast<uint32_t>(reader.ReadVarint());
   const auto coercibility = reader.ReadFixed<Coercibility>();
   Value constant;
   if (kind == ExpressionKind::kConstant) ReadValue(reader, &constant);
   if (!reader.ok() || coercibility > Coercibility::kNull) return make_error();
   switch (kind) {
-    case ExpressionKind::kConstant:
-      return MakeConstant(std::move(constant), std::move(type), coercibility);
+    case ExpressionKind::kConstant: {
+      ExpressionPtr node = MakeConstant(std::move(constant), std::move(type), coercibility);
+      dictionary.AddConstant(node);
+      return node;
+    }
     case ExpressionKind::kColumn:
       return MakeColumn(index, std::move(type), {}, coercibility);
     case ExpressionKind::kOuterReference:
@@ -180,18 +187,35 @@ ExpressionPtr FoldInvariants(const ExpressionPtr& root, const EvaluationContext&
 }
 
 void WriteExpression(const Expression& expression, ByteWriter& writer) {
+  EncodingDictionary dictionary;
+  WriteExpression(expression, writer, dictionary);
+}
+
+void WriteExpression(const Expression& expression, ByteWriter& writer,
+                     EncodingDictionary& dictionary) {
   writer.WriteFixed(expression.kind());
   if (expression.kind() >= ExpressionKind::kSubquery)
     writer.WriteVarint(expression.arguments().size());
-  for (const ExpressionPtr& argument : expression.arguments()) WriteExpression(*argument, writer);
+  for (const ExpressionPtr& argument : expression.arguments())
+    WriteExpression(*argument, writer, dictionary);
   if (expression.kind() == ExpressionKind::kCall)
     return writer.WriteString(expression.GetFunctionName());
-  WriteDataType(expression.type(), writer);
+  if (expression.kind() == ExpressionKind::kConstant &&
+      dictionary.WriteConstantReference(expression, writer))
+    return;
+  dictionary.WriteType(expression.type(), writer);
   writer.WriteVarint(expression.index());
   writer.WriteFixed(expression.coercibility());
   if (expression.kind() == ExpressionKind::kConstant) WriteValue(expression.constant(), writer);
 }
 
-StatusOr<ExpressionPtr> ReadExpression(ByteReader& reader) { return ReadNode(reader, 0); }
+StatusOr<ExpressionPtr> ReadExpression(ByteReader& reader) {
+  EncodingDictionary dictionary;
+  return ReadExpression(reader, dictionary);
+}
+
+StatusOr<ExpressionPtr> ReadExpression(ByteReader& reader, EncodingDictionary& dictionary) {
+  return ReadNode(reader, dictionary, 0);
+}
 
 }  // namespace twinleaf::expression

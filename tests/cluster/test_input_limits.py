@@ -13,6 +13,7 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
+from tests.known_bugs import expect_promise, known_bug
 
 
 def require_descriptors(connection_count):
@@ -247,3 +248,39 @@ def test_incomplete_logins_keep_to_the_limit(start_cluster):
                 stream.recv(1000)
                 stream.sendall(b"\x00\xff\x00\x01" + bytes(16_000))
     assert max(peaks.values()) <= 1, peaks
+
+
+def test_program_holds_members_and_long_constants_once(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    members = [f"'America/Argentina/City_{index}'" for index in range(1500)]
+    rows = ",".join(f"({index}, {members[index % 1500]})" for index in range(3000))
+    conditions = " OR ".join(f"x + id = {index}" for index in range(3000))
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        query(connection, "CREATE DATABASE shop")
+        connection.select_db("shop")
+        query(connection, f"CREATE TABLE t (id INT, zone ENUM({','.join(members)}), note TEXT)")
+        query(connection, f"CREATE VIEW v AS SELECT id, note = '{'a' * 30_000}' AS x FROM t")
+        query(connection, "INSERT INTO t VALUES (7, 8, 'b'), (2999, 1, REPEAT('a', 30000))")
+        assert query(connection, f"SELECT id FROM t WHERE (id, zone) IN ({rows})") == [(7,)]
+        assert query(connection, f"SELECT id FROM v WHERE {conditions}") == [(7,)]
+    assert max(peaks.values()) <= 1, peaks
+
+
+def test_long_chain_of_named_windows_is_refused(connection):
+    def make_query(count):
+        windows = ", ".join(f"w{index + 1} AS (w{index})" for index in range(count))
+        return f"SELECT RANK() OVER w{count} FROM (SELECT 1) AS t WINDOW w0 AS (), {windows}"
+
+    assert query(connection, make_query(126)) == [(1,)]
+    with pytest.raises(pymysql.MySQLError, match="3170"):
+        query(connection, make_query(20_000))
+
+
+@known_bug("journal/bug-catalog-memory.md", is_deterministic=False)
+def test_large_catalog_keeps_to_the_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        query(connection, "CREATE DATABASE shop")
+        for index in range(50):
+            query(connection, f"CREATE VIEW shop.v{index} AS SELECT '{'a' * 200_000}' AS a")
+    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "expression/aggregate.h"
 #include "expression/call_cost.h"
+#include "expression/encoding_dictionary.h"
 #include "types/format.h"
 
 namespace twinleaf::expression {
@@ -183,12 +184,14 @@ TEST(AggregateTest, MergesUnevenAndEmptyPartitionsThatShareAValue) {
     SCOPED_TRACE(test_case.name);
     std::string bytes;
     ByteWriter writer(&bytes);
+    EncodingDictionary written;
     WriteAggregate(
         *MakeAggregate({test_case.name, {MakeColumn(0, DataType::BigInt())}, test_case.distinct})
              .value(),
-        writer);
+        writer, written);
     ByteReader reader(bytes);
-    const AggregatePtr aggregate = ReadAggregate(reader).value();
+    EncodingDictionary read;
+    const AggregatePtr aggregate = ReadAggregate(reader, read).value();
     EXPECT_EQ(AggregatePartitions(*aggregate, partitions), test_case.expected);
     EXPECT_EQ(AggregatePartitions(*aggregate, shared_value), test_case.expected);
     EXPECT_EQ(AggregatePartitions(*aggregate, {{}, {}}), test_case.expected_without_rows);
