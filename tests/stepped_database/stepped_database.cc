@@ -134,7 +134,8 @@ void SteppedDatabase::AdvanceJob() {
   } else if (!step.tasks().empty() && cursor_.partition() < cursor_.end_partition()) {
     const Status status = data_.RunOnFiber([&] {
       return ddl::RunTaskBatch(resources_, *data_.client().CreateSession(), *catalog(),
-                               catalog()->FindTable(job.table_id()), step.tasks(0), cursor_);
+                               catalog()->FindTable(job.table_id()), step.tasks(0), cursor_,
+                               OkStatus);
     });
     if (!status.ok()) RollBackJob(status);
   } else {
