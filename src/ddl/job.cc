@@ -126,6 +126,10 @@ StatusOr<uint64_t> JobEditor::StartJob(Job job) {
 }
 
 Status JobEditor::AdvanceJob(Job job) {
+  if (const catalog::TablePointer table = snapshot_.catalog->FindTable(job.table_id());
+      table != nullptr && table->change_settings && IsReversible(job) && !job.has_rewrite()) {
+    ReconstructRewrite(*table, job);
+  }
   for (const Cursor& cursor : job.cursors())
     job.set_row_count(job.row_count() + cursor.row_count());
   job.clear_cursors();

@@ -268,6 +268,7 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
   }
   warnings_.insert(warnings_.end(), result.warnings.begin(), result.warnings.end());
   for (const catalog::Index& index : table->indexes) {
+    if (index.is_hidden) continue;
     if (!index.has_duplicates && !result.violated_index_ids.contains(index.id)) continue;
     warnings_.push_back(fmt::format(
         "Rows violate unique key '{}' of table '{}.{}', which refuses writes until that is dropped",

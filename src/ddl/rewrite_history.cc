@@ -19,14 +19,17 @@ bool HasAnyStaleCopy(const topology::Partition& partition) {
   return MayHaveMissedEpoch(partition, partition.epoch());
 }
 
-// In the delete-only state, an update of a row would delete its entry.
+// In the delete-only state, an update of a row would delete its entry. Writers with the next
+// version leave the entries of deleted rows, which must not count as duplicates.
 Status KeepIndexWritable(catalog::StorageId id, Step& step) {
   TableChange& change = *step.mutable_tables(0);
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(change.definition()));
   catalog::Table table = *definition;
   for (catalog::Index& index : table.indexes) {
-    if (index.id == id) index.state = catalog::SchemaState::kWriteOnly;
+    if (index.id != id) continue;
+    index.state = catalog::SchemaState::kWriteOnly;
+    index.has_duplicates = true;
   }
   change.set_definition(catalog::EncodeTable(table));
   return OkStatus();
@@ -42,6 +45,22 @@ void RecordRewrite(Job& job) {
     *job.mutable_rewrite()->mutable_task() = *task;
     return;
   }
+}
+
+void ReconstructRewrite(catalog::Table table, Job& job) {
+  constexpr uint64_t kMaxReversibleVersionCount = 3;
+  RowTask task;
+  for (const catalog::Column& column : table.columns) {
+    const bool is_key = &column == &table.columns[table.GetPrimaryIndex().columns[0].position];
+    if (column.is_hidden && !is_key && (column.generation_expression || column.sequence_id != 0)) {
+      task.add_column_ids(column.id);
+    }
+  }
+  if (task.column_ids().empty() && FindNewPrimaryIndex(table) == nullptr) return;
+  // At most the version from before the job.
+  table.version -= std::min(table.version - 1, kMaxReversibleVersionCount);
+  job.mutable_rewrite()->set_definition(catalog::EncodeTable(table));
+  *job.mutable_rewrite()->mutable_task() = task;
 }
 
 const catalog::Index* FindNewPrimaryIndex(const catalog::Table& definition) {

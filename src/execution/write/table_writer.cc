@@ -170,7 +170,9 @@ Status TableWriter::DeleteRow(RowView old_row, EntryWriter& entries) const {
 Status TableWriter::InsertEntry(const IndexCodec& codec, RowView row, bool has_generated_value,
                                 EntryWriter& entries) const {
   if (codec.index().state == SchemaState::kDeleteOnly) return OkStatus();
-  if (!codec.HasUniqueKey(row)) return ApplyToEntry(Kind::kPut, codec, row, entries);
+  if (!codec.HasUniqueKey(row) || (codec.index().shadow && codec.index().has_duplicates)) {
+    return ApplyToEntry(Kind::kPut, codec, row, entries);
+  }
   return ApplyToEntry(Kind::kInsert, codec, row, entries,
                       {&codec, has_generated_value && HasAutoIncrementColumn(codec)});
 }

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/errors.h"
+#include "ddl/rewrite_history.h"
 #include "tests/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
@@ -168,6 +169,26 @@ TEST(UnfinishedChangeTest, ARowThatMovesBehindTheJobGetsItsNewColumns) {
       EXPECT_THAT(*database.Run("SELECT SUM(n + 0 > 0) FROM t"), testing::ElementsAre("25"));
     }
   }
+}
+
+TEST(UnfinishedChangeTest, RetainedFormerRowIsNoDuplicate) {
+  topology::ClusterState state;
+  state.add_partitions()->add_copies()->set_boot_id(1);  // A stale copy.
+  SteppedDatabase database(1);
+  ASSERT_EQ(database.Run("CREATE TABLE t (id INT PRIMARY KEY)").status(), OkStatus());
+  ASSERT_EQ(database.Run("INSERT INTO t VALUES (5)").status(), OkStatus());
+  ASSERT_EQ(database.StartJob("ALTER TABLE t MODIFY id BIGINT UNSIGNED"), OkStatus());
+  while (database.FindRunningJob()->steps_size() > 3) database.AdvanceJob();
+  Job job = *database.FindRunningJob();
+  ASSERT_EQ(RetainFormerRows(state, job), OkStatus());
+  catalog::CatalogEditor editor(*database.catalog());
+  JobEditor({}, editor, {}).PutJob(job);
+  database.Apply(editor);
+  while (database.FindRunningJob()->steps_size() > 2) database.AdvanceJob();
+  const catalog::CatalogPointer previous = database.catalog();
+  while (database.FindRunningJob()->steps_size() > 1) database.AdvanceJob();
+  ASSERT_EQ(database.Run("DELETE FROM t").status(), OkStatus());
+  EXPECT_EQ(database.RunWith(*previous, "INSERT INTO t VALUES (5)").status(), OkStatus());
 }
 
 TEST(UnfinishedChangeTest, ARowThatMovesBehindAKeyChangeGetsItsIndexEntries) {
