@@ -186,7 +186,7 @@ void ShardReplicator::HandleSection(Peer& peer, const Section& section) {
 void ShardReplicator::HandleChecksumRequest(const rpc::Message& message) {
   topology::ChecksumRequest request;
   if (!ParsePayload(message.payload, &request)) return;
-  const LocalCopy* copy = FindCopy(request.partition_id());
+  LocalCopy* copy = FindCopy(request.partition_id());
   if (copy == nullptr || !copy->primary || !copy->primary->IsStarted()) {
     return checksums_.RefuseRequest(request, "the primary does not serve");
   }
@@ -197,6 +197,7 @@ void ShardReplicator::HandleChecksumRequest(const rpc::Message& message) {
       return checksums_.RefuseRequest(request, "a replica is catching up");
     }
     stream->RequestChecksum(message.payload);
+    copy->checksum_request = request;
   }
   checksums_.StartChecksum(request, lsn);
 }
@@ -216,6 +217,13 @@ void ShardReplicator::HandleLinkFailure(rpc::Endpoint endpoint) {
   for (auto& [id, copy] : copies_) {
     if (copy.primary) copy.primary->HandleLinkFailure(endpoint);
     if (copy.replica) copy.replica->HandleLinkFailure(endpoint);
+    if (!copy.checksum_request) continue;
+    const topology::Copy* other = topology::FindCopy(context_.GetPartition(id), endpoint.node_id);
+    if (other == nullptr || !other->in_sync()) continue;
+    // The requester ignores this if it has all reports.
+    checksums_.RefuseRequest(*copy.checksum_request,
+                             "the connection between the leaves has failed");
+    copy.checksum_request.reset();
   }
   peer->HandleLinkFailure();
 }

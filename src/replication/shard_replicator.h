@@ -46,6 +46,8 @@ class ShardReplicator final : public ReplicatedLog {
     std::optional<Primary> primary;
     std::optional<Replica> replica;
     bool is_being_deleted = false;
+    // The last one that was forwarded to the replicas.
+    std::optional<topology::ChecksumRequest> checksum_request;
   };
 
   struct Checkpoint {

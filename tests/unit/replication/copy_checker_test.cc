@@ -44,6 +44,27 @@ TEST_F(CopyCheckerTest, ExtraRowIsDetected) {
   EXPECT_THAT(CompareCopies(), ElementsAre(Result::kEqual, Result::kDifferent, Result::kEqual));
 }
 
+TEST_F(CopyCheckerTest, RequestThatIsLostBetweenTheLeavesEndsTheWait) {
+  cluster.master.is_available = false;
+  // A reset loses a random part of the data in flight.
+  for (int round = 0; round < 30; ++round) {
+    cluster.SetBlocked(1, 2, true);
+    cluster.SetBlocked(2, 1, true);
+    int wait_count = 0;
+    const auto comparisons = cluster.copy_checker->CompareCopies([&] {
+      cluster.RunFor(milliseconds(2));
+      if (++wait_count == 1) {
+        cluster.simulator.fabric().BreakConnections(TestCluster::GetHostName(1),
+                                                    TestCluster::GetHostName(2));
+        cluster.simulator.fabric().Heal();
+      }
+      return wait_count < 2500 ? OkStatus() : absl::DeadlineExceededError("no result after 5 s");
+    });
+    ASSERT_EQ(comparisons.status(), OkStatus());
+    cluster.RunFor(milliseconds(300));
+  }
+}
+
 TEST_F(CopyCheckerTest, FrozenLeafEndsTheWait) {
   cluster.GetLeaf(2)->process.SetPaused(true);
   EXPECT_THAT(CompareCopies(), Each(Result::kFailed));
