@@ -1,5 +1,7 @@
 #include "replication/divergence.h"
 
+#include <algorithm>
+
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -48,6 +50,11 @@ Divergence ClassifyDivergence(const topology::Partition& partition, const Partit
       (copy != nullptr && copy->has_missed_restart() &&
        last.epoch >= copy->missed_restart().new_epoch() && primary_log.IsKnownToLack(last));
   if (fork_lsn || (common_lsn < last.lsn && lacks_tail_since_restart)) return Divergence::kAccepted;
+  // A crash during the deletion of a copy can leave rows of records that its log no longer shows.
+  if (copy != nullptr && copy->boot_id() == 0 &&
+      committed.epoch < std::max(partition.uncompared_epoch(), partition.forced_epoch())) {
+    return Divergence::kUnrelated;
+  }
   return CanTruncateLog(partition, committed, last, common_lsn) ? Divergence::kNone
                                                                 : Divergence::kUnrelated;
 }
