@@ -104,8 +104,12 @@ Status ForceCopies(MapEditor& editor, const Node& leaf) {
         WasComplete(*FindCopy(partition, FindSurvivingLeaf(state, partition, {})->id()))) {
       continue;
     }
-    AcceptDataLoss(leaf.id(), MakeLeafLookup(state), &partition);
-    ++partition_count;
+    const Node* survivor = &leaf;
+    if (partition.refusal() == Partition::EMPTY_COPY && partition.primary_node_id() == leaf.id()) {
+      const Node* other = FindSurvivingLeaf(state, partition, {leaf.id()});
+      if (other != nullptr && WasComplete(*FindCopy(partition, other->id()))) survivor = other;
+    }
+    if (AcceptDataLoss(survivor->id(), MakeLeafLookup(state), &partition)) ++partition_count;
   }
   if (partition_count == 0) {
     return MakeError(

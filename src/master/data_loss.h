@@ -17,7 +17,8 @@ Status AbandonCopies(MapEditor& editor, const topology::Node& leaf,
                      const std::set<NodeId>& abandoned_ids);
 
 // Makes each partition whose primary refuses service continue from its copy on `leaf`, which must
-// be up. Skips a copy that has never been complete, if a complete one runs or can return.
+// be up. Skips a copy that has never been complete, if a complete one runs or can return. An
+// emptied copy also gives way to such a one.
 Status ForceCopies(MapEditor& editor, const topology::Node& leaf);
 
 // Opens the partitions that these commands have closed to clients, for some tables or for all.

@@ -97,9 +97,10 @@ RestartVerifier::Verdict RestartVerifier::GetVerdict(MonotonicTime grant_expiry)
       !context_->IsEpochCurrent(*log_) || log_->durable_lsn() < log_->last().lsn) {
     return Verdict::kUndecided;
   }
-  if (IsVetoed()) return RefuseService(Partition::OLD_DISK);
+  const bool is_empty = log_->last().lsn == 0;
+  if (IsVetoed()) return RefuseService(is_empty ? Partition::EMPTY_COPY : Partition::OLD_DISK);
   if (context_->HasLostRecords(log_->id()) && !HasComparedCopy(/*must_be_intact=*/true)) {
-    return RefuseService(Partition::DAMAGED_LOG);
+    return RefuseService(is_empty ? Partition::EMPTY_COPY : Partition::DAMAGED_LOG);
   }
   if (CanContinueEpoch()) return Verdict::kCurrent;
   // The in-sync copies and the witnesses can change within an epoch.

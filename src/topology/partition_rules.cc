@@ -239,6 +239,10 @@ std::string_view DescribeRefusal(Partition::Refusal refusal) {
              "start it with its current disk";
     case Partition::DAMAGED_LOG:
       return "the leaf's log is damaged, and no copy with an intact log answers; start its partner";
+    case Partition::EMPTY_COPY:
+      return "the leaf's copy is empty, because its disk is old or was damaged; start its partner. "
+             "ATTACH LEAF ... FORCE then continues from the partner's copy, and from the empty one "
+             "only once the partner is removed";
     case Partition::DIVERGED_COPY:
       return "another copy has committed records that the primary lacks; choose one copy with "
              "ATTACH LEAF ... FORCE";

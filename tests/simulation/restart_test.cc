@@ -697,6 +697,27 @@ TEST_F(RestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
   EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, spare)), errors::kInvalidArgument);
 }
 
+TEST_F(RestartTest, ForcePrefersTheStalePartnerToAnEmptiedCopy) {
+  StartPair();
+  DropPartner();
+  leaf_->Kill();
+  for (const char* name : {"/data/shard-0/log", "/data/shard-0/rows"}) {
+    const std::vector<std::string> files =
+        leaf_->disk().ListDirectory(name).value_or(std::vector<std::string>());
+    for (const std::string& file : files) {
+      ASSERT_EQ(leaf_->disk().RemoveFile(fmt::format("{}/{}", name, file)), OkStatus());
+    }
+  }
+  cluster_->StartNode(*leaf_);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, *leaf_)), errors::kInvalidArgument);
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(2s);
+  ASSERT_EQ(ForceChange(NodeChange::ATTACH, *leaf_), OkStatus());
+  --write_count_;
+  ExpectServiceWithin(5s);
+}
+
 // Every disk but the partner's is old, which no evidence can detect.
 TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
   StartPair();

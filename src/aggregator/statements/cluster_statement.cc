@@ -65,17 +65,55 @@ Status CheckReplicas(const Request& request) {
   return request.result.SendTable({"Partition", "Result", "Detail"}, rows);
 }
 
+bool IsNamed(const sql::ClusterStatement& statement, const topology::Node& node) {
+  return std::ranges::any_of(statement.nodes, [&](const std::string& text) {
+    return node.name() == text || node.address() == text;
+  });
+}
+
+// The partitions of a missing partner refuse service only once the master has given up on it. They
+// have the disk that ATTACH LEAF ... FORCE has accepted, if the leaf has the boot of `before`.
+void ForceLaterRefusals(const sql::ClusterStatement& statement, const topology::ClusterMap& before,
+                        SqlThread& thread) {
+  const topology::ClusterMapPointer map = thread.control().GetMap();
+  for (const topology::Partition& partition : map->state().partitions()) {
+    if (partition.refusal() == topology::Partition::NO_REFUSAL ||
+        partition.refusal() == topology::Partition::DIVERGED_COPY) {
+      continue;
+    }
+    const topology::Node* leaf = map->FindNode(partition.primary_node_id());
+    if (leaf == nullptr || leaf->is_down() || !IsNamed(statement, *leaf) ||
+        !before.HasBoot(leaf->id(), leaf->boot_id())) {
+      continue;
+    }
+    // A partner that has returned can end the refusal without a loss.
+    const topology::Node* partner = map->FindNode(leaf->partner_id());
+    if (partner == nullptr || !partner->is_down()) continue;
+    topology::MapChange change;
+    change.mutable_node()->set_action(topology::NodeChange::ATTACH);
+    change.mutable_node()->add_nodes(leaf->address());
+    change.mutable_node()->set_accepts_data_loss(true);
+    // The next version of the map causes another attempt.
+    return thread.SubmitChange(std::move(change)).IgnoreError();
+  }
+}
+
 // The master moves the copies whether or not anybody waits.
-Status WaitUntilSettled(Session& session, bool is_forced) {
+Status WaitUntilSettled(const sql::ClusterStatement& statement, const topology::ClusterMap& before,
+                        Session& session) {
   SqlThread& thread = session.thread();
   uint64_t map_version = 0;
   MonotonicTime deadline;
   while (true) {
     const topology::ClusterMapPointer map = thread.control().GetMap();
     const uint32_t unsettled_count = topology::CountUnsettledPartitions(map->state());
-    if (unsettled_count == 0 && !(is_forced && map->state().needs_validation())) return OkStatus();
+    if (unsettled_count == 0 && !(statement.is_forced && map->state().needs_validation()))
+      return OkStatus();
     if (std::exchange(map_version, map->version()) != map->version()) {
       deadline = thread.GetTime() + kProgressTimeout;
+      if (statement.is_forced && statement.kind == Kind::kAttachLeaf) {
+        ForceLaterRefusals(statement, before, thread);
+      }
     } else if (thread.GetTime() > deadline) {
       session.evaluation().warnings.Add(
           unsettled_count == 0
@@ -169,12 +207,8 @@ bool HasRemovalStarted(const sql::ClusterStatement& statement, const topology::C
   if (statement.kind != Kind::kRemoveLeaf && statement.kind != Kind::kRemoveAggregator)
     return false;
   return std::ranges::any_of(before.state().nodes(), [&](const topology::Node& node) {
-    const auto is_named = [&](const std::string& text) {
-      return node.name() == text || node.address() == text;
-    };
     const topology::Node* current = after.FindNode(node.id());
-    return node.assignment() != topology::Node::REMOVING &&
-           std::ranges::any_of(statement.nodes, is_named) &&
+    return node.assignment() != topology::Node::REMOVING && IsNamed(statement, node) &&
            (current == nullptr || current->assignment() == topology::Node::REMOVING);
   });
 }
@@ -215,15 +249,15 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   }
   TL_RETURN_IF_ERROR(session.transaction().Commit());
   if (statement.kind == Kind::kCheckReplicas) return CheckReplicas(request);
-  const uint64_t map_version = session.thread().control().GetMap()->version();
+  const topology::ClusterMapPointer before = session.thread().control().GetMap();
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
   if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
     return OkStatus();
   }
-  TL_RETURN_IF_ERROR(WaitUntilSettled(session, statement.is_forced));
-  if (statement.is_forced) AddRepairWarnings(map_version, session);
+  TL_RETURN_IF_ERROR(WaitUntilSettled(statement, *before, session));
+  if (statement.is_forced) AddRepairWarnings(before->version(), session);
   return OkStatus();
 }
 

@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/entry_format.h"
+#include "ddl/job.h"
 #include "io/fiber.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/unit/aggregator/forced_recovery_fixture.h"
@@ -424,6 +426,46 @@ TEST_F(ForcedRecoveryTest, OnlyTablesThatNeedALostPairStayClosed) {
   EXPECT_EQ(count_open_keys("indexed"), 0);
   for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) cluster_->StartNode(*leaf);
   EXPECT_TRUE(cluster_->WaitUntil([&] { return count_open_keys("indexed") == 20; }));
+}
+
+TEST_F(ForcedRecoveryTest, AttachCoversThePartitionsThatRefuseServiceLater) {
+  Execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+  for (SimulatedNode& node : cluster_->nodes()) {
+    if (&node != lost_leaf_) cluster_->StartNode(node);
+  }
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("service_refused") != 0; }));
+  client_ = Connect(4);
+  Execute(fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name()));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
+}
+
+TEST_F(ForcedRecoveryTest, JobOfAnEarlierReleaseIsRepeated) {
+  StartWithLeaves(2);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("BEGIN");
+  Execute("DELETE FROM t");
+  const std::unique_ptr<TestClient> changer = Connect(2);
+  changer->SendQuery("ALTER TABLE t MODIFY id BIGINT UNSIGNED, MODIFY amount DECIMAL(9)");
+  cluster_->RunFor(1s);
+  // Earlier releases stored no rewrite.
+  ddl::Job job = ddl::DecodeJobs(GetState().catalog()).value().rbegin()->second;
+  job.clear_rewrite();
+  topology::MapChange change;
+  change.mutable_catalog()->set_expected_version(GetState().catalog().version());
+  (*change.mutable_catalog()->mutable_puts())[fmt::format("job/{}", job.id())] =
+      catalog::SerializeEntry(job);
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
+  ASSERT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(1)), OkStatus());
+  cluster_->GetAggregator(0).Kill();
+  cluster_->StartNode(cluster_->GetAggregator(0));
+  Execute("ROLLBACK");
+  ASSERT_EQ(changer->ReadAnswer(), "OK");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(amount = id) FROM t"), "100,100");
 }
 
 TEST_F(ForcedRecoveryTest, GeneratedShardKeyNeedsCurrentCopies) {
