@@ -10,4 +10,7 @@ the transaction was aborted.
 **Fix.** A participant with a stale copy marks its acknowledgement of a transaction from before its epoch. All outcomes
 of that transaction are then kept until the copy has caught up or is gone.
 
-**Test.** `RestartTest.ForceKeepsATransactionThatBothLeavesHadPrepared`.
+At first the mark was set when the decision arrived. An independent test then lost 3 of 9 credits with a replica that
+stalled, and was dropped only while the decision's record waited for it. The mark is now set when the acknowledgement leaves.
+
+**Test.** `RestartTest.ForceKeepsATransactionThatBothLeavesHadPrepared`, and `STALE_COPY` in `models/commit.pml`.

@@ -13,6 +13,6 @@ on a closed partition, so the repair needs no table lock and other partitions ke
 table with a global index or a sequence, through the master.
 
 If two rows now have one unique value, deleting either could lose older data, so the table becomes read-only until that
-key is dropped. Foreign keys and checks are not validated again, for the same reason.
+key is dropped. Rows that violate other constraints are [reported](bug-force-hides-violations.md).
 
 **Test.** `ForcedRecoveryTest`.

@@ -16,9 +16,18 @@ during maintenance.
 
 An independent model-run test of this fix found that updates deleted former rows in the delete-only step, that former
 rows could return to a pair which had only missed their deletion, or at a second FORCE, and two rewrites that stalled
-the repair. Those are fixed. **One case stays open:** if a column of the new shard key was also written or generated
-during the outage, the repair routes an older row by another value, and the row can be missing or exist twice. That
-needs a match by the former key, and inserts into partitions that clients are using.
+the repair. Those are fixed, and so are these:
 
-**Test.** `ForcedRecoveryTest.OlderRowsOutlastLaterSchemaChanges` and its neighbours; the expected failure in
+| Case | Cause | Fix |
+|---|---|---|
+| A column was written, and then joined the shard key | The repair routed an older row by its older value | The job stores [move records](bug-force-loses-moved-rows.md). A search by the former key could not have told a deleted row from a lost one |
+| An old disk left 0 of 200 rows | The map's epochs do not show what that disk lacks | The repair asks for the disk's own fence of the table |
+| Rows returned that were deleted during the job's last step | The stale copy still had former rows that nobody maintained | The same |
+| A later key change misrouted the rows of an earlier one | Repeating it erased a dropped column of the earlier key | A rewrite without new columns is skipped |
+| A restarted repair doubled rows with a generated key | It generated the keys again | It deletes each former row that it has copied |
+| A job that fbb7d93 had started was not repeated | It had stored no rewrite | Its next reversible step derives one from the table |
+
+The fourth was found by the model test of the repair, and the others by independent model-run tests.
+
+**Test.** `ForcedRecoveryModelTest`, `ForcedRecoveryTest.OlderRowsOutlastLaterSchemaChanges` and its neighbours, and
 tests/cluster/test_forced_recovery.py.

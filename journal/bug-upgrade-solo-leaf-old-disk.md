@@ -9,8 +9,23 @@ rows.
 
 **Fix.** No node recorded such a leaf's position, so it refuses service until `ATTACH LEAF ... FORCE` confirms its disk.
 At first that applied to every only copy. But stopping a healthy cluster node by node also leaves one in each pair, so a
-plain upgrade needed `FORCE`. The refusal now needs a partner that had failed. **The bug stays open** if the partner had
-stopped with SIGTERM, its failure is not among the last 500 events, or the cluster has one leaf.
+plain upgrade needed `FORCE`. The refusal now needs a partner that had failed. For any other leaf, all remaining evidence is used:
 
-**Test.** `test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`, and the expected
+| Evidence | Result |
+|---|---|
+| The log lacks the epoch in which the map saw it start, or more than the last epoch | The disk is old, for all such copies of the shard |
+| The log lacks only the last epoch, which may be that of the drop | It waits for the partner's log |
+| The saved map lacks a version that the leaf outlived by 10 s under one master | The disk is old. The refusal outlasts a restart, which finds a newer map |
+| The events are gone, but the map shows the partner as down and not stopping | The partner had failed |
+
+Twenty-two upgrades with random orders and delays of the stops and starts needed no `FORCE`.
+
+**One case cannot be decided:** the partner stopped with SIGTERM, or there is none, and the disk was copied after that and
+after the last change of the map that the leaf outlived. Compare a run with writes after the copy to one without. The
+writes reach only that leaf and the aggregators' memory, so all other disks are the same. And 0.2.0 stores nothing when it
+stops: in the second run, the copy equalled the stopped leaf's directory byte for byte. So the new release sees the same
+files in both runs, and the second is the plain upgrade. The partner's own map adds nothing to the voters'.
+
+**Test.** `UpgradeEvidenceTest`, `test_unwitnessed_disk_from_before_a_failover_serves_only_with_force` and
+`test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`. The last case is the expected
 failure `test_old_disk_from_before_witnesses_existed_loses_no_row`.
