@@ -26,6 +26,7 @@ constexpr size_t kMemoryPerBatchByte = 8;
 // The part of that for the runs and their messages. The text and the values count themselves.
 constexpr size_t kRunMemoryPerBatchByte = 3;
 constexpr size_t kMinBatchSize = size_t{128} << 10;
+constexpr Duration kMemoryPollPeriod = std::chrono::milliseconds(1);
 
 // Batches shrink as the first half of the memory budget fills, so concurrent loads share it.
 size_t FitBatchSize(size_t max_size) {
@@ -145,12 +146,18 @@ class RunPipeline {
     RecordBatch batch;
     const uint64_t index = batch_count_++;
     input_section_.Enter(index);
+    // A batch of one large row cannot shrink.
+    while (running_batch_count_ > 0 && GetReservedMemory() > GetMemoryBudget() / 2) {
+      io::SleepFiber(kMemoryPollPeriod);
+    }
+    ++running_batch_count_;
     const bool was_finished = is_finished_;
     Status status = was_finished ? OkStatus() : report_(total_.matched_rows);
     batches_.set_batch_size(FitBatchSize(max_batch_size_));
     MemoryReservation run_memory;
     run_memory.ForceResize(kRunMemoryPerBatchByte * batches_.batch_size());
     if (status.ok() && !was_finished) status = batches_.ReadBatch(batch);
+    run_memory.ForceResize(std::max(run_memory.size(), kRunMemoryPerBatchByte * batch.GetSize()));
     const bool has_batch = status.ok() && !was_finished && !batch.empty();
     if (!has_batch) is_finished_ = true;
     input_section_.Leave();
@@ -165,6 +172,7 @@ class RunPipeline {
       errors_[index] = std::move(status);
     }
     writer.LeaveIdSection();
+    --running_batch_count_;
   }
 
   Status ExecuteBatch(RecordBatch& batch, execution::StatementContext& context) {
@@ -193,6 +201,7 @@ class RunPipeline {
   OrderedSection input_section_;
   OrderedSection id_section_;  // Ids are generated in the order of the file.
   uint64_t batch_count_ = 0;
+  size_t running_batch_count_ = 0;
   bool is_finished_ = false;
   std::map<uint64_t, Status> errors_;  // By the index of the batch.
   execution::StatementResult total_;
