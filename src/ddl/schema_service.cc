@@ -9,8 +9,10 @@
 #include "ddl/catalog_store.h"
 #include "ddl/job_client.h"
 #include "ddl/job_runner.h"
+#include "ddl/parallel.h"
 #include "ddl/statements.h"
 #include "ddl/switch_completer.h"
+#include "execution/fence_probe.h"
 #include "io/await_callback.h"
 
 namespace twinleaf::ddl {
@@ -32,6 +34,43 @@ StatusOr<StatementResult> RunJob(const Command& command, JobClient& client,
 void AnnounceNewTable(const Resources& resources) {
   io::AwaitCallback<uint64_t>(
       [&](auto callback) { resources.control_client->FetchMapFromPeers(callback); });
+}
+
+bool HasReachedPrimaryOrAllAggregators(const Resources& resources, uint64_t map_version) {
+  const auto status = io::AwaitCallback<topology::ClusterStatus>(
+      [&](auto callback) { resources.control_client->QueryClusterStatus(callback); });
+  const auto has_version = [&](NodeId id) {
+    const auto reported = status.map_versions.find(id);
+    return reported != status.map_versions.end() && reported->second >= map_version;
+  };
+  const topology::ClusterState& state = status.map->state();
+  return std::ranges::any_of(state.partitions(), has_version,
+                             &topology::Partition::primary_node_id) ||
+         std::ranges::all_of(state.nodes(), [&](const topology::Node& node) {
+           return node.role() != topology::Node::AGGREGATOR || has_version(node.id());
+         });
+}
+
+// An aggregator that reaches only the leaves takes their map for the newest one. So a change is not
+// acknowledged while it could be hidden from both, even if it has needed no fence.
+Status WaitForLeafOrAllAggregators(const Resources& resources, const JobClient& client) {
+  constexpr Duration kTimeout = std::chrono::seconds(20);
+  // The cluster is too small to be split in that way, or FORCE has declared the other nodes lost.
+  if (resources.control_client->GetMap()->state().voter_ids_size() == 1) return OkStatus();
+  const uint64_t map_version = resources.control_client->GetMap()->version();
+  const io::Clock& clock = *resources.environment.clock;
+  const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
+  // The probe spares the usual case a query of all nodes.
+  while (!execution::ProbeFences(*resources.data_client, {}).ok() &&
+         !HasReachedPrimaryOrAllAggregators(resources, map_version)) {
+    if (clock.GetMonotonicTime() > deadline || !client.CheckInterrupt().ok()) {
+      return MakeError(errors::kOutcomeUnknown,
+                       "The schema change is stored, but an aggregator that does not answer may "
+                       "lack it until a partition is available");
+    }
+    io::SleepFiber(kRetryDelay);
+  }
+  return OkStatus();
 }
 
 struct CommandRunner {
@@ -81,6 +120,9 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::DdlStatement& statem
   TL_ASSIGN_OR_RETURN(StatementResult result,
                       std::visit(CommandRunner{client, session}, statement.command));
   if (std::holds_alternative<sql::CreateTable>(statement.command)) AnnounceNewTable(resources_);
+  if (!std::holds_alternative<sql::CancelSchemaJob>(statement.command)) {
+    TL_RETURN_IF_ERROR(WaitForLeafOrAllAggregators(resources_, client));
+  }
   return result;
 }
 

@@ -93,5 +93,28 @@ INSTANTIATE_TEST_SUITE_P(CountsAndIntervals, JobTakeoverTest,
                          testing::Values(MasterFailures{4, 1s, false}, MasterFailures{5, 1s, true},
                                          MasterFailures{6, 4s, false}));
 
+TEST_F(MasterLossTest, ACreationIsNotAcknowledgedWhileTheLeavesCanConfirmTheOldSchema) {
+  StartSqlCluster({.aggregator_count = 5, .leaf_count = 2});
+  const std::unique_ptr<TestClient> creator = Connect(0);
+  const auto cut_from_majority = [&](const simulation::SimulatedNode& node) {
+    for (int index = 0; index < 4; ++index) {
+      cluster_->fabric().SetBlocked(cluster_->GetAggregator(index).name(), node.name(), true);
+      cluster_->fabric().SetBlocked(node.name(), cluster_->GetAggregator(index).name(), true);
+    }
+  };
+  for (const simulation::SimulatedNode* leaf : cluster_->leaves()) cut_from_majority(*leaf);
+  cluster_->RunFor(3s);
+  EXPECT_EQ(creator->Query("CREATE TABLE orders (id INT)"), "OK");
+  cut_from_majority(cluster_->GetAggregator(4));
+  for (const char* text :
+       {"CREATE TABLE t (id INT)", "CREATE VIEW v AS SELECT 1", "CREATE DATABASE d"}) {
+    EXPECT_THAT(creator->Query(text), testing::StartsWith("ERROR 1180"));
+  }
+  creator->SendQuery("CREATE TABLE payments (id INT)");
+  cluster_->RunFor(1s);
+  cluster_->fabric().Heal();
+  EXPECT_EQ(creator->ReadAnswer(), "OK");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
