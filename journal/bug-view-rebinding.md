@@ -7,7 +7,8 @@
 **Cause.** A view stored unbound text, with only the outermost `*` expanded.
 
 **Fix.** `QualifyView` qualifies each column, expands `*` and turns NATURAL and USING into ON. ALTER TABLE applies it first to
-the views of earlier releases. Storing the tables' column lists with the view was rejected, because a dump would lose
+the views of earlier releases. Since the independent model-run test of upgrades, so does every statement that renames,
+drops or replaces one of their sources. Storing the tables' column lists with the view was rejected, because a dump would lose
 them.
 
-**Test.** `ViewTest`.
+**Tests.** `ViewTest` and `EarlierViewTest`.

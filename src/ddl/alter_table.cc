@@ -535,7 +535,7 @@ Status PlanAlteration(const sql::AlterTable& statement, bool numbers_rows, Chang
       steps[0].tables(0).definition() == catalog::EncodeTable(*table)) {
     builder.job().clear_steps();
   } else {
-    QualifyViewsOf(*table, builder, *builder.job().mutable_steps(0));
+    QualifyViewsOf({table->name}, builder, *builder.job().mutable_steps(0));
   }
   return OkStatus();
 }

@@ -141,6 +141,7 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
   }
   entries.DeleteDatabase(statement.name);
   AddEntries(entries, step);
+  QualifyViewsOf({statement.name}, builder, step);
   builder.result().affected_rows = database->tables.size() + database->views.size();
   return CheckDroppedParents(step, builder);
 }
@@ -158,7 +159,8 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
       /*is_stored=*/true);
 }
 
-void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step) {
+void QualifyViewsOf(const std::vector<std::string>& names, const ChangeBuilder& builder,
+                    Step& step) {
   const catalog::Catalog& catalog = builder.catalog();
   const planner::VirtualTableFinder find_virtual_table = builder.session().find_virtual_table;
   catalog::CatalogEditor entries(catalog);
@@ -175,11 +177,16 @@ void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, S
     entries.PutView(view);
     return OkStatus();
   };
-  const std::string quoted_name = sql::QuoteIdentifier(table.name);
+  const auto needs_qualification = [&](const catalog::View& view) {
+    return view.creator_name.empty() && std::ranges::any_of(names, [&](const std::string& name) {
+             return view.default_database == name ||
+                    view.query.find(sql::QuoteIdentifier(name)) != std::string::npos;
+           });
+  };
   for (const auto& [database_name, database] : catalog.databases()) {
     for (const auto& [name, view] : database.views) {
       // An invalid view does not prevent the change of a table.
-      if (view.query.find(quoted_name) != std::string::npos) qualify(view).IgnoreError();
+      if (needs_qualification(view)) qualify(view).IgnoreError();
     }
   }
   AddEntries(entries, step);
@@ -254,6 +261,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   Step& step = *builder.job().add_steps();
   AddEntries(entries, step);
   FenceView(name, builder, step);
+  if (builder.IsNameTaken(name)) QualifyViewsOf({name.name}, builder, step);
   return OkStatus();
 }
 

@@ -1,7 +1,9 @@
 #ifndef TWINLEAF_DDL_STATEMENTS_H_
 #define TWINLEAF_DDL_STATEMENTS_H_
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "ddl/change_builder.h"
@@ -41,8 +43,10 @@ bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome);
 // Like PlanChange(), but rewrites the column and generates values for those rows.
 Status PlanChangeWithNumbering(const sql::AlterTable& statement, ChangeBuilder& builder);
 
-// Earlier releases stored views without QualifyView(). Applies it in `step` to those of `table`.
-void QualifyViewsOf(const catalog::Table& table, const ChangeBuilder& builder, Step& step);
+// Earlier releases stored views without QualifyView(). Applies it in `step` to those that can read
+// a database, table or view with one of `names`, unless `step` already replaces or deletes them.
+void QualifyViewsOf(const std::vector<std::string>& names, const ChangeBuilder& builder,
+                    Step& step);
 
 }  // namespace twinleaf::ddl
 

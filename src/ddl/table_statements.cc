@@ -248,8 +248,10 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
   Step step;
   catalog::CatalogEditor entries(builder.catalog());
   std::vector<std::string> missing_names;
+  std::vector<std::string> names;
   for (const sql::TableName& written_name : statement.tables) {
     TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(written_name));
+    names.push_back(name.name);
     builder.DescribeJob(statement.is_view ? "DROP VIEW" : "DROP TABLE", name);
     TL_ASSIGN_OR_RETURN(const TablePointer table, builder.LockTableIfExists(name));
     if (table != nullptr) {
@@ -270,6 +272,7 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
   }
   if (missing_names.size() == statement.tables.size()) return OkStatus();
   AddEntries(entries, step);
+  QualifyViewsOf(names, builder, step);
   *builder.job().add_steps() = step;
   return CheckDroppedParents(step, builder);
 }
@@ -295,13 +298,16 @@ Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder) {
 
 Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder) {
   Renamer renamer(builder);
+  std::vector<std::string> names;
   for (const auto& [old_name, new_name] : statement.renames) {
     TL_ASSIGN_OR_RETURN(const sql::TableName from, builder.Qualify(old_name));
     TL_ASSIGN_OR_RETURN(const sql::TableName to, builder.Qualify(new_name));
     builder.DescribeJob("RENAME TABLE", from);
     TL_RETURN_IF_ERROR(renamer.Rename(from, to));
+    names.push_back(from.name);
   }
   renamer.FinishStep();
+  QualifyViewsOf(names, builder, *builder.job().mutable_steps(0));
   return OkStatus();
 }
 

@@ -71,6 +71,33 @@ TEST_P(ViewTest, OfAnEarlierReleaseIgnoresNewColumns) {
   ExpectSameRowsAfterNewColumns();
 }
 
+TEST(EarlierViewTest, KeepsItsMeaningIfASourceIsReplaced) {
+  for (const std::vector<std::string>& changes : std::vector<std::vector<std::string>>{
+           {"RENAME TABLE payments TO archive, next TO payments"},
+           {std::string("DROP TABLE payments"), "RENAME TABLE next TO payments"},
+           {"ALTER VIEW paid AS SELECT * FROM next"},
+           {std::string("DROP VIEW paid"), "CREATE VIEW paid AS SELECT * FROM next"}}) {
+    test_support::SteppedDatabase database(2);
+    for (const char* text :
+         {"CREATE TABLE payments (order_id INT)", "INSERT INTO payments VALUES (1)",
+          "CREATE TABLE next (id INT, order_id INT)", "INSERT INTO next VALUES (77, 1)",
+          "CREATE VIEW paid AS SELECT 1 AS order_id"}) {
+      ASSERT_EQ(database.Run(text).status(), OkStatus());
+    }
+    catalog::CatalogEditor editor(*database.catalog());
+    editor.PutView({.database = "test",
+                    .name = "v",
+                    .query = sql::FormatQuery(**sql::ParseQuery(
+                        "SELECT id FROM (SELECT 1 AS id) AS orders "
+                        "WHERE EXISTS (SELECT 1 FROM payments WHERE order_id = id) "
+                        "AND EXISTS (SELECT 1 FROM paid WHERE order_id = id)")),
+                    .default_database = "test"});
+    database.Apply(editor);
+    for (const std::string& change : changes) ASSERT_EQ(database.Run(change).status(), OkStatus());
+    EXPECT_THAT(*database.Run("SELECT * FROM v"), testing::ElementsAre("1")) << changes[0];
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Queries, ViewTest, testing::ValuesIn(kQueries));
 
 }  // namespace
