@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "base/errors.h"
 #include "catalog/timestamp_default.h"
 #include "ddl/names.h"
 #include "expression/call_coercion.h"
@@ -129,6 +130,9 @@ StatusOr<std::optional<std::string>> ComputeInitialValue(
     TL_ASSIGN_OR_RETURN(auto bound, BindStoredExpression(*column.default_expression, table));
     TL_ASSIGN_OR_RETURN(bound, expression::MakeAutomaticValue(bound, column.type));
     if (bound->HasAny(expression::kVolatile | expression::kUsesColumns)) return std::nullopt;
+    // A long evaluation would block the event loop here. A job's does not.
+    if (HasErrorCode(EvaluateIfShort(*bound, evaluation, &value), errors::kInterrupted))
+      return std::nullopt;
     TL_ASSIGN_OR_RETURN(value, EvaluateForColumn(*bound, column, evaluation));
   }
   std::string bytes;

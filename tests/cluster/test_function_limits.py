@@ -9,6 +9,7 @@ import pytest
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query, wait_until
+from tests.known_bugs import expect_promise, known_bug
 
 MEMORY_LIMIT = 512 << 20
 OUT_OF_MEMORY = 1041
@@ -154,14 +155,19 @@ def has_running_thread(cluster, prefixes):
     return any(name.startswith(prefixes) and fields[0] == "R" for name, fields in threads)
 
 
-def test_call_in_a_schema_job_blocks_nobody_and_can_be_cancelled(start_cluster):
+@pytest.mark.parametrize(
+    "element",
+    [f"CHECK ({LONG_CALL} IS NULL)", f"x INT DEFAULT ({LONG_CALL.replace(' n,', ' 1,')} IS NULL)"],
+    ids=["check", "default"],
+)
+def test_call_in_a_schema_job_blocks_nobody_and_can_be_cancelled(start_cluster, element):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
     with cluster.connect() as connection, cluster.connect() as client:
         query(connection, "CREATE DATABASE shop")
         query(connection, "CREATE TABLE shop.t (id INT PRIMARY KEY, n INT)")
         query(connection, "INSERT INTO shop.t VALUES (1, 1)")
         start_ticks = count_cpu_ticks(cluster)
-        sql = f"ALTER TABLE shop.t ADD CHECK ({LONG_CALL} IS NULL)"
+        sql = f"ALTER TABLE shop.t ADD {element}"
         client._execute_command(COMMAND.COM_QUERY, sql)
         wait_until(lambda: count_cpu_ticks(cluster) > start_ticks + 100, "the call to run")
         job_id = max(row[0] for row in query(connection, "SHOW SCHEMA JOBS"))
@@ -191,3 +197,11 @@ def test_long_statement_is_searched_for_hints_outside_the_event_loop(start_clust
         loop_ticks = count_loop_ticks() - start_ticks
     # CPU time, unlike latency, does not depend on the machine's load.
     assert loop_ticks < count_cpu_ticks(cluster) / 4
+
+
+@known_bug("journal/bug-uninterruptible-function.md", is_deterministic=False)
+def test_timeout_ends_a_repeated_lookahead(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    sql = "SELECT /*+ MAX_EXECUTION_TIME(1000) */ REPEAT('a', 9000000) REGEXP '^(?:(?=[ac]*)a)*b'"
+    result = run_for_error(cluster.connect(read_timeout=3), sql)
+    expect_promise(result == 3024, f"the result is {result}")
