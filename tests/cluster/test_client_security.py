@@ -1,6 +1,8 @@
 """Logins and TLS on an aggregator that was started as an operator would start it."""
 
 import contextlib
+import resource
+import ssl
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -182,3 +184,16 @@ def test_unusable_tls_files_are_refused_at_the_start(change, message, node_direc
     change(node_directory)
     with pytest.raises(RuntimeError, match=message):
         run_program(*AGGREGATOR_COMMAND, cwd=node_directory, timeout_seconds=30)
+
+
+def test_tls_connections_keep_to_the_memory_limit(node_directory):
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    context = ssl.create_default_context(cafile=node_directory / "certificate.pem")
+    # The budget is 8 MiB.
+    with run_aggregator(node_directory, "--memory-limit=16MiB"), contextlib.ExitStack() as stack:
+        first = stack.enter_context(connect(ssl=context))
+        with pytest.raises(pymysql.MySQLError, match=r"1040.*--memory-limit"):
+            for _ in range(400):
+                stack.enter_context(connect(ssl=context))
+        assert query(first, "SELECT 1") == [(1,)]
