@@ -284,3 +284,22 @@ def test_large_catalog_keeps_to_the_limit(start_cluster):
         for index in range(50):
             query(connection, f"CREATE VIEW shop.v{index} AS SELECT '{'a' * 200_000}' AS a")
     expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
+
+
+@pytest.mark.parametrize(
+    ("columns", "row_count"),
+    [
+        (",".join(f"c{index} INT" for index in range(300)), 30_000),
+        (f"c VARCHAR(9000) DEFAULT '{'a' * 8000}'", 6000),
+    ],
+    ids=["wide", "default"],
+)
+def test_load_of_keys_allows_for_the_other_columns(start_cluster, tmp_path, columns, row_count):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=4, memory_limit="128MiB")
+    path = tmp_path / "keys.txt"
+    path.write_text("".join(f"{index}\n" for index in range(row_count)))
+    with cluster.connect(local_infile=True) as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, f"CREATE TABLE shop.t (id INT PRIMARY KEY, {columns})")
+        query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE shop.t (id)")
+        assert query(connection, "SELECT COUNT(*) FROM shop.t") == [(row_count,)]

@@ -259,6 +259,7 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   RecordBatchReader batches(
       &reader, FindDateFields(resolved.fields, *table),
       ChooseBatchSize(*table, session.thread().data_client().GetPartitionCount()), &session);
+  batches.AddOmittedColumns(*table, resolved.fields);
   const std::vector<bool> is_binary_field = FindBinaryFields(resolved, *table);
   if (is_binary_field.back()) reader.KeepCarriageReturns();
   std::vector<RecordBatchReader::Transcoder> transcoders(resolved.fields.size());

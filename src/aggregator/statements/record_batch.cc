@@ -72,10 +72,12 @@ Status RecordBatch::AddLineNumber(const Status& error) const {
 }
 
 StatusOr<bool> RecordBatchReader::ReadAhead(size_t batch_count) {
-  while (parsed_batches_.size() < batch_count) {
+  for (size_t size = 0; size < batch_count * batch_size_;) {
     TL_RETURN_IF_ERROR(ParseBatch(parsed_batches_.emplace_back()));
     if (parsed_batches_.back().empty()) return false;
-    if (parsed_batches_.size() > 1 && GetReservedMemory() > GetMemoryBudget() / 2) break;
+    const bool is_partial = parsed_batches_.back().line_numbers_.size() == max_row_count_;
+    size += is_partial ? GetValueSize(parsed_batches_.back()) : batch_size_;
+    if (size > batch_size_ && GetReservedMemory() > GetMemoryBudget() / 2) break;
   }
   return true;
 }
@@ -100,12 +102,31 @@ Status RecordBatchReader::AppendRemainingBatches(RecordBatch& batch) {
   }
 }
 
+void RecordBatchReader::AddOmittedColumns(const catalog::Table& table,
+                                          const sql::ExpressionList& fields) {
+  constexpr size_t kMinLongDefaultSize = 1024;
+  max_row_count_ = GetMemoryBudget() / 32 / (table.columns.size() * sizeof(Value)) + 1;
+  for (const catalog::Column& column : table.columns) {
+    const size_t size = column.default_expression ? column.default_expression->size() : 0;
+    if (size >= kMinLongDefaultSize && std::ranges::none_of(fields, [&](const auto& field) {
+          return catalog::AreNamesEqual(field->name, column.name);
+        })) {
+      default_size_ += size;
+    }
+  }
+}
+
+size_t RecordBatchReader::GetValueSize(const RecordBatch& batch) const {
+  return batch.text_.size() + batch.field_sizes_.size() * sizeof(Value) +
+         batch.line_numbers_.size() * default_size_;
+}
+
 Status RecordBatchReader::ParseBatch(RecordBatch& batch) {
   batch.text_.clear();
   batch.field_sizes_.clear();
   batch.line_numbers_.clear();
   std::string transcoded_text;
-  while (batch.text_.size() + batch.field_sizes_.size() * sizeof(Value) < batch_size_) {
+  while (GetValueSize(batch) < batch_size_ && batch.line_numbers_.size() < max_row_count_) {
     TL_ASSIGN_OR_RETURN(const bool has_record, reader_->ReadRecord(&record_));
     if (!has_record) break;
     batch.line_numbers_.push_back(reader_->line_number());

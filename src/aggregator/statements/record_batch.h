@@ -61,6 +61,9 @@ class RecordBatchReader {
   size_t batch_size() const { return batch_size_; }
   void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
 
+  // Makes the batches allow for the columns of `table` that `fields` omit.
+  void AddOmittedColumns(const catalog::Table& table, const sql::ExpressionList& fields);
+
   // Changes the encoding of a field's text.
   using Transcoder = std::string (*)(std::string_view);
   // There is one for each field. It is null if the text is stored as it is.
@@ -76,11 +79,14 @@ class RecordBatchReader {
 
  private:
   Status ParseBatch(RecordBatch& batch);
+  size_t GetValueSize(const RecordBatch& batch) const;
 
   DelimitedReader* reader_;
   std::vector<DateField> date_fields_;
   std::vector<Transcoder> transcoders_;
   size_t batch_size_;
+  size_t default_size_ = 0;  // Of the long defaults of one row.
+  size_t max_row_count_ = SIZE_MAX;
   Session* session_;
   DelimitedReader::Record record_;
   std::deque<RecordBatch> parsed_batches_;
