@@ -1,5 +1,6 @@
 #include "ddl/move_history.h"
 
+#include <tuple>
 #include <utility>
 
 namespace twinleaf::ddl {
@@ -44,7 +45,10 @@ StatusOr<MoveHistory::Records> MoveHistory::ReadRecords(const std::string& prefi
     if (record.epoch < GetPartition(entries[entry_indexes[i]].partition).unrepaired_epoch())
       continue;
     std::optional<MoveRecord>& latest = records[entry_indexes[i]];
-    if (!latest || latest->timestamp < record.timestamp) latest = std::move(record);
+    if (!latest ||
+        std::tie(latest->timestamp, latest->kind) < std::tie(record.timestamp, record.kind)) {
+      latest = std::move(record);
+    }
   }
   return records;
 }
@@ -72,7 +76,8 @@ Status MoveHistory::ReplayRecords(const std::string& prefix,
     } else {
       transaction.DeleteEntry(rows[i]);
     }
-    transaction.PutEntry({stored_records[i].partition, stored_records[i].key, record->Encode()});
+    // Another FORCE takes this note back together with the row.
+    transaction.PutEntry({rows[i].partition, stored_records[i].key, record->Encode()});
   }
   return OkStatus();
 }

@@ -27,8 +27,14 @@ void AdvanceEpoch(Partition* partition) {
 void MarkOutOfSync(Copy* copy, Partition* partition) {
   if (!copy->in_sync()) return;
   copy->set_in_sync(false);
+  copy->set_unrepaired_epoch(partition->unrepaired_epoch());
   copy->set_drop_epoch(partition->epoch() + 1);
   partition->set_drop_epoch(copy->drop_epoch());
+}
+
+// A copy that was dropped during a repair may still lack what the forced copy lacked.
+Epoch GetFirstMissedEpoch(const Copy& copy) {
+  return copy.unrepaired_epoch() != 0 ? copy.unrepaired_epoch() : copy.drop_epoch();
 }
 
 void ClearRestartPoints(Partition* partition) {
@@ -217,7 +223,7 @@ int CountAvailableCopies(const Partition& partition, LeafLookup get_leaf) {
 
 bool HasStaleCopy(const Partition& partition, Epoch max_drop_epoch) {
   return std::ranges::any_of(partition.copies(), [&](const Copy& copy) {
-    return !copy.in_sync() && copy.boot_id() != 0 && copy.drop_epoch() <= max_drop_epoch;
+    return !copy.in_sync() && copy.boot_id() != 0 && GetFirstMissedEpoch(copy) <= max_drop_epoch;
   });
 }
 
@@ -328,13 +334,14 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   Copy* survivor = FindMutableCopy(node_id, partition);
   const LeafState leaf = get_leaf(node_id);
   if (survivor == nullptr || leaf.is_down) return false;
-  const Epoch missed_epoch =
-      survivor->in_sync() ? partition->epoch() + 1 : std::max<Epoch>(survivor->drop_epoch(), 1);
-  if (partition->unrepaired_epoch() == 0 || missed_epoch < partition->unrepaired_epoch()) {
-    partition->set_unrepaired_epoch(missed_epoch);
-  }
   for (Copy& copy : *partition->mutable_copies()) {
     if (&copy != survivor) MarkOutOfSync(&copy, partition);
+  }
+  const Epoch missed_epoch = survivor->in_sync()
+                                 ? partition->epoch() + 1
+                                 : std::max<Epoch>(GetFirstMissedEpoch(*survivor), 1);
+  if (partition->unrepaired_epoch() == 0 || missed_epoch < partition->unrepaired_epoch()) {
+    partition->set_unrepaired_epoch(missed_epoch);
   }
   survivor->set_in_sync(true);
   if (partition->refusal() == Partition::DIVERGED_COPY) survivor->clear_missed_promotion();

@@ -84,3 +84,13 @@ def test_older_rows_outlast_a_move_that_is_uncommitted_when_the_first_leaf_fails
     with lose_writes(pairs):
         query(shop, "COMMIT")
     expect_promise(old_id in read_tags(shop), f"the row with tag {old_id} is lost")
+
+
+@known_bug("an update of the primary key that stays within its partition stores no move record")
+def test_older_rows_outlast_updates_of_the_primary_key_and_then_the_shard_key(pairs, shop):
+    create_table(shop, "PRIMARY KEY (amount, id), SHARD KEY (amount)")
+    with lose_writes(pairs):
+        query(shop, "UPDATE t SET id = id + 1000")
+        query(shop, "UPDATE t SET amount = amount + 1000")
+    tags = read_tags(shop)
+    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")

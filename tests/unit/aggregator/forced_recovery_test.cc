@@ -357,6 +357,29 @@ TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), std::to_string(row_count));
 }
 
+TEST_F(ForcedRecoveryTest, CopyThatWasDroppedDuringARepairIsRepairedAgain) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET id = id + 1000");
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, tag)");
+  // The repair waits for this pair.
+  SimulatedNode& other = FindLeafOfOtherPair();
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) leaf->Kill();
+  LoseSecondLeaf();
+  Execute(fmt::format("DETACH LEAF '{}' FORCE", lost_leaf_->name()));
+  cluster_->StartNode(*lost_leaf_);
+  Execute(fmt::format("ATTACH LEAF '{}'", lost_leaf_->name()));
+  ASSERT_TRUE(FindCopy(GetState().partitions(0), lost_leaf_->id())->in_sync());
+  ASSERT_EQ(CountEvents("tables_repaired"), 0);
+  std::swap(stale_leaf_, lost_leaf_);
+  StopFirstLeaf();
+  for (SimulatedNode* leaf : {&other, cluster_->FindPartner(other)}) cluster_->StartNode(*leaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }));
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t"), "100,100");
+}
+
 TEST_F(ForcedRecoveryTest, RowsThatWereUpdatedDuringAKeyChangeRemain) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL, counter INT)");
   Execute("INSERT INTO t SELECT n, n, 0 FROM numbers");
