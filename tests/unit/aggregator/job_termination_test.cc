@@ -53,7 +53,11 @@ TEST_F(JobTerminationTest, ALargeLoadWaitsForAnElection) {
   std::string file;
   for (int id = 1; id <= 17; ++id) file += fmt::format("{: >{}}\n", id, 1 << 20);
   client_->SetLocalFile(file);
-  cluster_->GetMaster().Kill();
+  // The master must be missing for longer than one request to it waits.
+  cluster_->fabric().SetBlocked(cluster_->GetMaster().name(), cluster_->GetAggregator(2).name(),
+                                true);
+  io::Timer timer(cluster_->client_environment().loop);
+  timer.Start(5s, [this] { cluster_->fabric().SetIsolated(cluster_->GetMaster().name(), true); });
   EXPECT_EQ(Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE t (id)"), "OK 17");
   EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("LOAD DATA"));
 }
