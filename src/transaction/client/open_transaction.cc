@@ -117,6 +117,7 @@ void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Ti
                                    RequestBatch& batch) {
   for (const auto& [partition, link] : branch_links_) batch.AddTarget(link, partition);
   for (Request& request : batch.requests()) {
+    if (has_writes_) request.prepare_count = request.target_indexes.size();
     router_->StartRequest(request);
     Prepare message{request.id, start_timestamp_, clock, request.target_indexes, GetAnchor()};
     message.last_dependent_call_number = last_dependent_call_number;
@@ -173,6 +174,9 @@ Status OpenTransaction::StageBranches(StatementWaiter* waiter) const {
 }
 
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
+  for (const UsedLink& used : links_) {
+    if (has_writes_) router_->WaitForPrepareCapacity(*used.link);
+  }
   TL_RETURN_IF_ERROR(CheckPrimaries());
   if (needs_staging_ && has_writes_) TL_RETURN_IF_ERROR(StageBranches(waiter));
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely

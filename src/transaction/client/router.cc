@@ -33,6 +33,10 @@ constexpr Duration kMaxFailoverDuration = 10s;
 
 // Below the retention of outcomes, so the clock of such a reply is above all that have expired.
 constexpr Duration kMaxReplyAge = 30s;
+// Some tens of milliseconds of a shard's work.
+constexpr uint32_t kMaxPrepareCount = 2048;
+constexpr Duration kPreparePollPeriod = 10ms;
+constexpr Duration kMaxPrepareDelay = 20s;
 constexpr Duration kAdmissionDelay = 3ms;
 constexpr Duration kScanSheddingDuration = 500ms;
 
@@ -153,6 +157,14 @@ Status Router::WaitForAdmission(PartitionId partition, bool is_scan, int* remain
   }
 }
 
+void Router::WaitForPrepareCapacity(const Link& link) const {
+  const MonotonicTime deadline = clock_.GetMonotonicTime() + kMaxPrepareDelay;
+  while (link.prepare_count >= kMaxPrepareCount && !link.is_suspected &&
+         clock_.GetMonotonicTime() < deadline) {
+    SleepWithJitter(kPreparePollPeriod);
+  }
+}
+
 void Router::SleepWithJitter(Duration minimum) const {
   io::SleepFiber(minimum + Duration((*environment_.random)() % minimum.count()));
 }
@@ -192,6 +204,7 @@ void Router::StartRequest(Request& request, Timestamp transaction) {
   slot = {&request, transaction, slot.last_id + kRequestSlotCount};
   request.id = slot.last_id;
   ++request.link->request_count;
+  request.link->prepare_count += request.prepare_count;
   if (request.fencing_token != 0) {
     request.link->channel.Defer(FencingToken{request.id, request.fencing_token});
   }
@@ -204,6 +217,7 @@ void Router::FinishRequest(Request& request) {
   request_slots_[index].transaction = 0;
   free_request_slots_.push_back(index);
   --request.link->request_count;
+  request.link->prepare_count -= request.prepare_count;
 }
 
 void Router::AbandonRequest(Request& request) {

@@ -29,6 +29,7 @@ struct Link {
   uint32_t request_limit = 0;     // See Reply::request_limit.
   uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
   uint32_t primary_count = 0;
+  uint32_t prepare_count = 0;  // The sum of Request::prepare_count in flight.
   int silent_tick_count = 0;
   // The link has failed or is silent. New statements are refused until the shard answers.
   bool is_suspected = false;
@@ -56,6 +57,7 @@ struct Request {
   List<uint32_t> target_indexes;  // For the sender's use.
   uint64_t id = 0;
   uint64_t fencing_token = 0;
+  uint32_t prepare_count = 0;       // The branches that it asks to log a vote.
   io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
   // Nonzero only for an autocommit write. The shard raises it while the write waits, so that the
   // expiry of older outcomes does not make this one's unknown.
@@ -110,6 +112,10 @@ class Router {
   // `*remaining_wait_count` short sleeps. Otherwise sheds the statement with errors::kRetryable.
   // Scans are shed as long as other statements are.
   Status WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count);
+
+  // Waits, for a limited time, while `link` has so many prepares in flight that further ones would
+  // keep its shard from answering pings.
+  void WaitForPrepareCapacity(const Link& link) const;
 
   // Returns whether nothing suggests that `partition` would refuse a statement.
   bool IsAvailable(PartitionId partition) const;

@@ -17,6 +17,11 @@ using namespace std::chrono_literals;
 
 // How long a prepared branch waits for its coordinator's decision.
 constexpr int kDecisionTickCount = CountTicks(1000ms);
+// How long it waits while the coordinator answers pings. In a burst of commits, a resolution of
+// each slow one would multiply the load.
+constexpr int kMaxDecisionTickCount = CountTicks(10s);
+// Longer than the silence after which a coordinator is pinged.
+constexpr int kSilenceTickCount = CountTicks(600ms);
 // How long it waits if the coordinator may be gone, and between two attempts at a resolution.
 constexpr int kRetryTickCount = CountTicks(100ms);
 constexpr Duration kResolutionTimeout = 10s;
@@ -370,7 +375,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
   branch.SetState(State::kPrepared);
   branch.anchor = request.anchor;
   if (request.anchor == partition.id()) branch.participants = request.participants;
-  branch.ticks_until_resolution = kDecisionTickCount;
+  branch.ticks_until_resolution = kMaxDecisionTickCount;
   PreparedValue value{timestamp, branch.anchor, branch.participants};
   if (!branch.is_staged) value.batch = branch.write_set->batch();
   for (const Lock* lock : branch.held_locks) {
@@ -643,7 +648,13 @@ bool CommitParticipant::Tick() {
     branch->offers_handover = false;
     if (HasWithdrawnVote(*branch)) AbortBranch(branch);
     std::optional<int>& tick_count = branch->ticks_until_resolution;
-    if (!tick_count || branch->is_decided() || --*tick_count > 0) continue;
+    if (!tick_count || branch->is_decided()) continue;
+    if (*tick_count > kRetryTickCount &&
+        *tick_count <= kMaxDecisionTickCount - kDecisionTickCount) {
+      const Peer* peer = shard_->FindPeer(branch->peer_id);
+      if (peer == nullptr || peer->silent_tick_count >= kSilenceTickCount) tick_count = 0;
+    }
+    if (--*tick_count > 0) continue;
     tick_count.reset();
     branch->anchor == branch->partition->id() ? ResolveAsAnchor(branch, Action::kQuery)
                                               : AskAnchor(branch);

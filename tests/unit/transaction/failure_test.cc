@@ -2,6 +2,10 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <string>
+#include <vector>
+
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // Scripted interleavings of failures with writes and commits.
@@ -269,6 +273,37 @@ TEST_F(FailureTest, LeavesCommitWhenAggregatorFreezesAfterAllPrepares) {
   EXPECT_EQ(LockBothRows(100ms), "a=1 b=1");
   cluster.simulator().RunFor(200s);
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 0);
+}
+
+TEST_F(FailureTest, LeavesDoNotResolveASlowCommitOfACoordinatorThatAnswers) {
+  BeginTwoWrites();
+  cluster.SetLogPaused(1, true);
+  cluster.HoldMessages(kLeaves[0], kLeaves[1], MessageType::kResolve);
+  cluster.HoldMessages(kLeaves[1], kLeaves[0], MessageType::kResolve);
+  const auto commit = first.StartCommit();
+  cluster.simulator().RunFor(4s);
+  EXPECT_FALSE(cluster.HasHeldMessages(kLeaves[0], kLeaves[1]));
+  EXPECT_FALSE(cluster.HasHeldMessages(kLeaves[1], kLeaves[0]));
+  cluster.SetLogPaused(1, false);
+  EXPECT_EQ(Describe(first.Wait(commit)), "ok");
+}
+
+TEST_F(FailureTest, BurstOfCommitsReachesTheLeavesInPortions) {
+  constexpr size_t kClientCount = 1100;
+  std::deque<ScriptedClient> clients;
+  for (size_t i = 0; i < kClientCount; ++i) {
+    const std::string key = std::to_string(i);
+    clients.emplace_back(&cluster).Begin();
+    ASSERT_EQ(Describe(clients.back().Run({Put(0, key, "1"), Put(3, key, "1")})), "");
+  }
+  cluster.SetLogPaused(3, true);
+  std::vector<Future<Status>> commits;
+  commits.reserve(kClientCount);
+  for (ScriptedClient& client : clients) commits.push_back(client.StartCommit());
+  cluster.simulator().RunFor(500ms);
+  EXPECT_LT(cluster.CountMetadata(MetadataKind::kPrepared), kClientCount);
+  cluster.SetLogPaused(3, false);
+  for (const auto& commit : commits) ASSERT_EQ(Describe(first.Wait(commit)), "ok");
 }
 
 class LatePrepareTest : public FailureTest, public testing::WithParamInterface<int> {};
