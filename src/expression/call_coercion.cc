@@ -148,6 +148,14 @@ bool HasOwnNumber(const ExpressionPtr& operand) {
 
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
+  // Unless one of them is constant, a DATE compares only with the date of a text.
+  if (IsText(operand) && other->type().id == TypeId::kDate && !IsConstant(operand) &&
+      !IsConstant(other) && name != "nullif") {
+    if (!IsTextChoice(operand) && !IsTextTimeSum(operand)) {
+      TL_ASSIGN_OR_RETURN(operand, MakeCall("datetime_operand", {operand}));
+    }
+    operand = MakeCast(operand, DataType::Temporal(TypeId::kDate));
+  }
   if ((IsTextChoice(operand) || IsTextTimeSum(operand)) && HasDate(other) && !IsConstant(operand) &&
       !IsConstant(other) && name != "nullif") {
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
@@ -389,6 +397,14 @@ void CoerceParameters(std::string_view name, Operands arguments) {
   }
 }
 
+bool CanReturnPlainDate(const ExpressionPtr& operand) {
+  return operand->type().id == TypeId::kDateTime &&
+         (IsChoice(operand) || IsOneOf(operand->GetFunctionName(), {"coalesce", "ifnull"})) &&
+         std::ranges::any_of(operand->arguments(), [](const ExpressionPtr& argument) {
+           return argument->type().id == TypeId::kDate;
+         });
+}
+
 bool KeepsDayAsTime(const ExpressionPtr& date) {
   if (IsChoice(date)) {
     return std::ranges::any_of(date->arguments(), [](const ExpressionPtr& argument) {
@@ -406,6 +422,17 @@ Status CoerceDateArguments(std::string_view name, Operands arguments) {
   if (IsOneOf(name, {"date_add", "date_sub", "unix_timestamp"}) && IsText(first) &&
       (IsChoice(first) || IsTextTimeSum(first))) {
     TL_ASSIGN_OR_RETURN(first, MakeCall("date_text", {first}));
+  }
+  if (name == "timediff" && std::ranges::any_of(arguments, CanReturnPlainDate)) {
+    for (ExpressionPtr& date : arguments) {
+      if (date->type().id == TypeId::kDate)
+        date = MakeCast(date, DataType::Temporal(TypeId::kDateTime));
+    }
+  }
+  if (name == "extract" && !IsDateUnit(first->constant().GetString()) &&
+      !first->constant().GetString().starts_with("day_") && IsChoice(arguments[1]) &&
+      HasDate(arguments[1]) && HasPreparedParameter(arguments[1])) {
+    arguments[1] = MakeCast(arguments[1], DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
   }
   // For DAY_HOUR and its relatives, most functions give only their time of day.
   if (name == "extract" && first->constant().GetString().starts_with("day_")) {

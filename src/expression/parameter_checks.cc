@@ -109,7 +109,7 @@ Value CheckYearInput(const Invocation& call) {
 Value ConvertComparedDate(const Invocation& call) {
   Value date = call.arguments[0];
   static const RE2 month_end_pattern(
-      R"('?(\d{4})[-/]?(0?[2469]|11)[-/]?(?:29|30|31)(?:\d{6})?(?:\D.*)?)");
+      R"('?(\d{4}|\d\d)[-/]?(0?[2469]|11)[-/]?(?:29|30|31)(?:\d{6})?(?:\D.*)?)");
   DateTime next_month{.day = 1};
   if (ConvertToDateTime(date, call.context) ||
       !RE2::FullMatch(FormatLiteral(date), month_end_pattern, &next_month.year,
@@ -119,6 +119,7 @@ Value ConvertComparedDate(const Invocation& call) {
   }
   const std::string_view relation = call.GetString(1);
   if (relation == "=") return Value::Null();
+  if (next_month.year < 100) next_month.year += next_month.year < 70 ? 2000 : 1900;
   ++next_month.month;
   if (IsOneOf(relation, {"<", ">="})) return Value::FromDateTime(next_month);
   if (relation == "<>") return Value::FromDateTime({.microsecond = 1});
@@ -223,6 +224,7 @@ Status CheckParameterArguments(std::string_view name, std::span<ExpressionPtr> a
     }
     if (IsTime(value) && IsOneOf(name, {"date_add", "date_sub"}) && i == 0 &&
         (HasDate(argument) || IsDateUnit(arguments[2]->constant().GetString()))) {
+      if (!HasDate(argument)) return CheckCastOperand(value, DataType::Temporal(TypeId::kDate));
       // The TIME gets the zero date, to which no interval can be added.
       argument =
           MakeConstant(Value::Null(), DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));

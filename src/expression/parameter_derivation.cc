@@ -171,6 +171,9 @@ Status ParameterDerivation::DeriveRows(std::span<ExpressionList> rows) {
   for (size_t field = 0; field < rows[0].size() && !types_.empty(); ++field) {
     Operands operands;
     for (ExpressionList& row : rows) operands.push_back(&row[field]);
+    // Only in `? IN (...)` is text parsed as a document.
+    if (rows.size() > 2 && IsJson(rows[1][field]))
+      TL_RETURN_IF_ERROR(DeriveFromType(DataType::Json(), rows[0][field]));
     TL_RETURN_IF_ERROR(DeriveFromPeers(operands));
   }
   return OkStatus();

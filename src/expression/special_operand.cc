@@ -170,7 +170,7 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
     });
   }
   if ((name == "greatest" || name == "least") && operand->type().IsString() &&
-      std::ranges::any_of(arguments, IsTemporal) && std::ranges::any_of(arguments, IsNumber)) {
+      std::ranges::any_of(arguments, IsTemporal)) {
     return ConvertTemporalExtreme(*operand, conversion);
   }
   if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&

@@ -7,6 +7,7 @@
 #include "planner/errors.h"
 #include "types/coercion.h"
 #include "types/errors.h"
+#include "types/latin1.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -99,7 +100,7 @@ StatusOr<BoundFrom> Binder::BindAppend(const std::vector<BoundQueryPointer>& ope
       values.push_back(output.value);
     }
     const expression::DerivedCollation derived = expression::DeriveCollation(values, "UNION");
-    if (type.IsString() && !type.IsBinaryString()) {
+    if (type.IsString() && (!type.IsBinaryString() || IsLatin1(derived.collation))) {
       type.collation = derived.collation;
       if (!derived.conflict.ok()) {
         if (!IsStored())

@@ -51,6 +51,7 @@ def test_affected_rows_follow_the_found_rows_flag(cluster, database, connection)
     flag = pymysql.constants.CLIENT.FOUND_ROWS
     with cluster.connect(database=database, client_flag=flag) as other:
         assert other.cursor().execute("UPDATE items SET stock = 5") == 2
+        assert other.cursor().execute("UPDATE IGNORE items SET id = 9") == 2
 
 
 def test_latin1_client(cluster, database, connection):

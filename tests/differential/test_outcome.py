@@ -33,6 +33,11 @@ def test_reports_an_empty_result_in_place_of_an_error():
     assert find_difference(Statement(""), Outcome(error=1525), Outcome())
 
 
+@pytest.mark.parametrize(("expected", "actual"), [(1267, 1270), (1267, 1271), (1265, 1366)])
+def test_reports_a_related_error(expected, actual):
+    assert find_difference(Statement(""), Outcome(error=expected), Outcome(error=actual))
+
+
 def test_folding_ignores_accents_but_not_other_letters():
     def compare(expected, actual):
         outcomes = (Outcome(rows=[(text.encode(),)], types=["text"]) for text in (expected, actual))

@@ -12,9 +12,8 @@ namespace {
 
 StatementResult MakeResult(const WriteCounts& counts, const StatementContext& context) {
   const uint64_t matched_count = counts.changed + counts.unchanged + counts.ignored;
-  const uint64_t updated_count = context.count_found_rows && counts.deleted == 0
-                                     ? counts.changed + counts.unchanged
-                                     : counts.changed;
+  const uint64_t updated_count =
+      context.count_found_rows && counts.deleted == 0 ? matched_count : counts.changed;
   return {.affected_rows = counts.deleted + updated_count,
           .matched_rows = matched_count,
           .changed_rows = counts.changed};

@@ -158,6 +158,10 @@ ExpressionPointer AcceptFunctionCall(TokenStream& tokens) {
   }
   if (!tokens.Accept("(")) return FinishNode(tokens, std::move(node));
   ReadArguments(tokens, node);
+  if (node.name == "json_search" && node.arguments.size() == 3 &&
+      tokens.dialect().no_backslash_escapes) {
+    node.arguments.push_back(MakeLiteral(LiteralKind::kString));
+  }
   if (node.name == "char" && tokens.Accept("USING")) {
     TypeName type{.kind = TypeName::Kind::kChar, .character_set = tokens.ReadLowerCaseName()};
     tokens.Expect(")");
