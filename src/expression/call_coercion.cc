@@ -399,6 +399,7 @@ void CoerceParameters(std::string_view name, Operands arguments) {
 
 bool CanReturnPlainDate(const ExpressionPtr& operand) {
   return operand->type().id == TypeId::kDateTime &&
+         std::ranges::none_of(operand->arguments(), IsTime) &&
          (IsChoice(operand) || IsOneOf(operand->GetFunctionName(), {"coalesce", "ifnull"})) &&
          std::ranges::any_of(operand->arguments(), [](const ExpressionPtr& argument) {
            return argument->type().id == TypeId::kDate;

@@ -14,7 +14,8 @@ def mysql(mysql_port):
             "CREATE DATABASE reference_faults",
             "USE reference_faults",
             "CREATE TABLE t (id INT PRIMARY KEY, n TINYINT, u DECIMAL(5,0) UNSIGNED, day DATE)",
-            "INSERT INTO t VALUES (1, NULL, 0, 20240101), (2, -7, 1, 20240102), (3, NULL, 2, 20240103)",
+            "INSERT INTO t VALUES (1, NULL, 0, 20240101), (2, -7, 1, 20240102), "
+            "(3, NULL, 2, 20240103)",
         ):
             assert not execute(connection, sql).error
         yield connection
