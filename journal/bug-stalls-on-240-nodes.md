@@ -23,8 +23,8 @@ needs 0.2 s for them, so the rest of a real outage is computation and transfers.
 That submission measured outages of 1.9 to 3.2 s with both. It also had a shorter election timeout, which would depose an
 overloaded master sooner, and one pre-vote at a time, which did not shorten its slowest election. Those are not ported.
 
-**Failed attempts.** For `heavy-idle-transactions`, neither a limit of 4,096 rollbacks per tick nor freeing their rows on a
-worker showed a gain, on a machine whose own delays were as long. Both were dropped.
+**Failed attempts.** For `heavy-idle-transactions`, a limit of 4,096 rollbacks per tick showed no gain. Freeing their rows on a
+worker raised the gap from 0.16 s to between 0.20 and 0.40 s, in three runs each at a load average of about 30. Both were dropped.
 
 **Tests.** `MapDeltaTest.VersionsShareTheirUnchangedPartitions` and
 `FailureDetectionTest.FailoverDoesNotSendTheWholeMapToTheVoters`. The gap in `test_heavy_client_disturbs_no_others` is an expected failure.
