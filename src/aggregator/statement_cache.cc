@@ -58,12 +58,13 @@ StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::strin
                                        dialect.pipes_as_concat << 2));
   key.append(text);
   if (const auto found = texts_->find(key); found != texts_->end()) return found->second.lock();
-  const std::shared_ptr<PreparedText> prepared(
-      new PreparedText, [texts = texts_](const PreparedText* unused) {
-        const auto entry = texts->find(unused->key);
-        if (entry != texts->end() && entry->second.expired()) texts->erase(entry);
-        delete unused;
-      });
+  std::shared_ptr<PreparedText> prepared(new PreparedText,
+                                         [texts = texts_](const PreparedText* unused) {
+                                           const auto entry = texts->find(unused->key);
+                                           if (entry != texts->end() && entry->second.expired())
+                                             texts->erase(entry);
+                                           delete unused;
+                                         });
   prepared->key = std::move(key);
   prepared->dialect = dialect;
   TL_ASSIGN_OR_RETURN(const auto statement, compiler.Parse(*prepared));

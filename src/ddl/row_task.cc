@@ -46,7 +46,8 @@ class JobEvaluationHost final : public expression::EvaluationHost {
 
   Status ReportWork(uint64_t work) override {
     constexpr uint64_t kWorkPerTurn = 128 << 10;
-    if ((turn_work_ += work) < kWorkPerTurn) return OkStatus();
+    turn_work_ += work;
+    if (turn_work_ < kWorkPerTurn) return OkStatus();
     turn_work_ = 0;
     io::YieldFiber();
     return check_interrupt_();

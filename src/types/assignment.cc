@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
+#include <cstdlib>
 #include <limits>
 #include <ranges>
 
@@ -37,8 +38,10 @@ std::string FormatFittingDouble(double number, size_t max_length) {
   if (complete.size() <= max_length) return complete;
   for (int precision = std::numeric_limits<double>::max_digits10 - 1; precision >= 0; --precision) {
     const std::string rounded = fmt::format("{:.{}e}", number, precision);
-    std::string text = FormatDouble(std::stod(rounded));
-    if (text.size() <= max_length) return text;
+    // The rounded number can be subnormal or out of range, for which std::stod() would throw.
+    const double rounded_number = std::strtod(rounded.c_str(), nullptr);
+    std::string text = FormatDouble(rounded_number);
+    if (std::isfinite(rounded_number) && text.size() <= max_length) return text;
     const size_t exponent_offset = rounded.find('e');
     text = fmt::format("{}e{}", std::stod(rounded.substr(0, exponent_offset)),
                        std::stoi(rounded.substr(exponent_offset + 1)));

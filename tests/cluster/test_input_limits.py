@@ -303,3 +303,9 @@ def test_load_of_keys_allows_for_the_other_columns(start_cluster, tmp_path, colu
         query(connection, f"CREATE TABLE shop.t (id INT PRIMARY KEY, {columns})")
         query(connection, f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE shop.t (id)")
         assert query(connection, "SELECT COUNT(*) FROM shop.t") == [(row_count,)]
+
+
+def test_extreme_doubles_are_rounded_to_fit_a_text_column(connection):
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, text VARCHAR(9))")
+    query(connection, "INSERT INTO t VALUES (1, 1.7976931348623157e308), (2, 1.23456789e-310)")
+    assert query(connection, "SELECT text FROM t ORDER BY id") == [("1.798e308",), ("1.23e-310",)]
