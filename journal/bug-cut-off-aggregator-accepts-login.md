@@ -1,13 +1,24 @@
-# A cut-off aggregator accepts a dropped account (open)
+# A cut-off aggregator accepted a dropped account
 
 **Found by** a model-run review of accounts, and confirmed by the independent test of limits.
 
-**Symptom.** An aggregator that reaches no other node accepts the login for as long as it is cut off. The session gets
+**Symptom.** An aggregator that reached no other node accepted the login for as long as it was cut off. The session got
 no rows, and [no definitions](bug-stale-schema-listing.md).
 
-**Cause.** A successful login reads only the local catalog, so that logins need no master.
+**Cause.** A successful login read only the local catalog, so that logins need no master.
 
-**Open.** A time bound would lock every account out of an aggregator that has lost most voters, including the operator
-who must force an election. Not attempted.
+**Fix.** Without a master, a login first fetches the newest map from the voters, or else from all nodes. If neither a
+majority of the voters nor a leaf answers, it gets error 1213. Such an aggregator could serve no rows anyway.
 
-**Test.** `test_cut_off_aggregator_refuses_a_dropped_account` is expected to fail.
+**Cost.** Without a master, a poll can delay logins by about a second. Its result serves a thread's logins for 5 s.
+
+**What cannot be removed.** In these cases an aggregator sees exactly what it sees when it must admit the login:
+
+- It reaches leaves that are as old as itself. That is also the state after most voters have died, when reads and writes
+  must continue.
+- It has not yet noticed the loss of its master, or its last poll is recent. Asking at every login would make logins wait
+  for a paused master.
+- The account had `SUPER`. An operator must be able to inspect the last surviving aggregator.
+
+**Test.** `test_cut_off_aggregator_refuses_a_dropped_account` and
+`AccountTest.LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper`.

@@ -1,13 +1,19 @@
-# 600 waiting transactions aborted both leaves
+# Waiting transactions aborted both leaves
 
-**Found by** the independent model-run test of the code against its libraries and the kernel.
+**Found by** the independent model-run test of the code against its libraries and the kernel. That of the core later
+showed the same with commits and snapshots.
 
-**Symptom.** The leaves reached `vm.max_map_count`.
+**Symptom.** The leaves reached `vm.max_map_count` with 600 transactions that waited for locks, or 4,000 simultaneous
+commits on 16 threads.
 
 **Cause.** The limit on fibers exempted transactions that held locks in the partition, and each takes a fiber for each
-partition.
+partition. Prepares, snapshots and client commands had no limit.
 
-**Fix.** They have a limit too, a quarter higher than that of newcomers. Commits and rollbacks are not refused. The
-fibers of prepares, snapshots and client commands are still bounded only by the number of connections.
+**Fix.** Lock holders have a limit too, a quarter higher than that of newcomers. Above those limits, the process has one
+that follows from `vm.max_map_count`, so it refuses only what was about to abort. There a leaf refuses requests with
+error 1213, an aggregator queues commands, and parallel tasks run in sequence. Fixed shares for prepares were rejected:
+375 per thread would refuse commits in a short stall of the disk.
 
-**Test.** `FiberLimitTest.AppliesToTransactionsThatHoldLocks`.
+**Cost.** A commit fails if any of its threads refuses it, so all 4,000 commits of that burst got error 1213.
+
+**Test.** `FiberLimitTest` and `HeavyStatementTest.CommandsWaitAtTheFiberLimit`.

@@ -13,3 +13,6 @@ stored form cannot tell it from the wildcard. `PREPARE` and prepared account sta
 
 **Test.** `AccountTest.ChecksPrivilegesBeforeItRevealsAnything` and `RefusesNamesThatNoObjectOrAccountCanHave`, and
 `test_process_list_hides_prepared_passwords`.
+
+`AccountTest.NoStatementRevealsWhetherAnInvisibleObjectExists` compares the errors of 64 statements before and after
+their objects exist. It showed a seventh gap: another account's cached plan changed the error, and so revealed its table.
