@@ -49,6 +49,7 @@ def run_scenarios(scenarios, output_directory):
     "scenarios",
     [
         pytest.param(["disk-full", "disk-no-compaction-space"], id="full-disks", marks=needs_root),
+        pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
         pytest.param(
             [
                 "leaf-old-disk",
@@ -77,7 +78,6 @@ def run_scenarios(scenarios, output_directory):
             id="other-partitions",
         ),
         pytest.param(["large-transactions-with-faults", "bulk-load"], id="large-statements"),
-        pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
     ],
 )
 def test_history_keeps_the_promises(scenarios, tmp_path):
