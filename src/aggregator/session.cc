@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "execution/errors.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
 #include "mysql/response.h"
@@ -98,7 +97,6 @@ void Session::EndCommand(const Status& status) {
   if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
   statement_text_ = {};
   prepared_settings_ = nullptr;
-  variables_.set_has_ambiguous_keys(false);
   compiler_.EndStatement();
   metadata_.reset();
 }
@@ -284,11 +282,6 @@ bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
   if (code == catalog::kTableIsLoading) {
     *error = WaitForLoad(counts.for_loads++, *error);
     return error->ok();
-  }
-  if (code == errors::kUnsupported && !settings().plan.has_ambiguous_keys &&
-      *error == execution::MakeAmbiguousKeyError()) {
-    variables_.set_has_ambiguous_keys(true);
-    return true;
   }
   const int retry_count = counts.for_metadata++;
   if (code != errors::kStaleSchema) {

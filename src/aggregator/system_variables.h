@@ -107,7 +107,6 @@ class SystemVariables {
   // Adds the flag `mode` to sql_mode.
   Status AddSqlMode(std::string_view mode);
   void set_dialect(sql::Dialect dialect) { settings_.dialect = dialect; }
-  void set_has_ambiguous_keys(bool value) { settings_.plan.has_ambiguous_keys = value; }
   void RefuseUnrestrictedWrites() { settings_.refuses_unrestricted_writes = true; }
   // Makes character_set_database follow the current database again.
   void ClearDatabaseCharacterSet() { settings_.database_collation.reset(); }

@@ -27,12 +27,6 @@ inline Status MakeMalformedError(std::string_view subject) {
   return MakeError(errors::kCorruption, "Malformed {}", subject);
 }
 
-// The plan reads one partition, but its value equals several shard keys, as a repeated local time
-// does. The statement must be planned again. Other failures share the code, so compare the status.
-inline Status MakeAmbiguousKeyError() {
-  return MakeUnsupportedError("comparing a shard key with a value that does not identify one key");
-}
-
 }  // namespace twinleaf::execution
 
 #endif  // TWINLEAF_EXECUTION_ERRORS_H_

@@ -57,10 +57,6 @@ class QueryBody : public StatementBody {
                               ? frame[*found_row_count_].GetUint()
                               : result.affected_rows + frame.evaluation().skipped_row_count;
     if (status.ok()) return result;
-    if (result.affected_rows > 0 && status == MakeAmbiguousKeyError()) {
-      return MakeError(errors::kUnsupported, "{} after the first rows of a result",
-                       GetMessage(status));
-    }
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
                                HasErrorCode(status, errors::kStaleSchema) ||
                                HasErrorCode(status, catalog::kTableIsLoading);

@@ -157,7 +157,6 @@ struct PlanningState {
   size_t volatile_call_count = 0;
   size_t work = 0;
   size_t max_work = 0;
-  bool has_ambiguous_keys = false;  // See PlanSettings.
 };
 
 // Returns the type of a value that is computed from `type`. Drivers read TINYINT(1) as a boolean.

@@ -131,16 +131,8 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
 
 Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjuncts,
                             const OrderRequest& order) {
-  // With a second key, the plan merges the results of any number of partitions.
-  const auto adapt_route = [this](plan::Route route) {
-    if (state_.has_ambiguous_keys && route.keys.size() == 1) {
-      route.keys.push_back(route.keys[0]);
-    }
-    return route;
-  };
-  Stream stream{.is_open = true,
-                .route = adapt_route(FindRoute(source, conjuncts)),
-                .produced_slots = source.slots};
+  Stream stream{
+      .is_open = true, .route = FindRoute(source, conjuncts), .produced_slots = source.slots};
   for (const uint32_t position : source.table->shard_key) {
     stream.partition_key.push_back({state_.slots.MakeReference(source.first_slot + position)});
   }
@@ -154,7 +146,7 @@ Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjunct
   const std::optional<plan::RowLock> lock = source.lock ? source.lock : state_.default_lock;
   const bool locks_ranges = lock && lock->wait != plan::RowLock::Wait::kSkipLocked;
   AccessPath path = ChooseAccessPath(source, filters, {order.keys, order.has_limit, locks_ranges});
-  stream.route = adapt_route(std::move(path.route));
+  stream.route = std::move(path.route);
   stream.is_ordered = path.is_ordered;
   if (path.is_ordered) stream.ordered_direction = path.direction;
   stream.row_count = path.row_count;

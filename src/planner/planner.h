@@ -45,7 +45,6 @@ struct PlanSettings {
   bool only_full_group_by = true;
   // Whether omitting a NOT NULL column without a default is error 1364.
   bool is_strict = true;
-  bool has_ambiguous_keys = false;  // See execution::MakeAmbiguousKeyError().
 };
 
 // Returns the definition of a generated table, or null. `name` is as the user wrote it.

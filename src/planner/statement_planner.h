@@ -73,8 +73,7 @@ class StatementPlanner {
   Status AddFoundRowCount(sql::Query query, plan::Query& body);
 
   const PlanContext& context_;
-  PlanningState state_{.max_work = context_.max_work,
-                       .has_ambiguous_keys = context_.settings.has_ambiguous_keys};
+  PlanningState state_{.max_work = context_.max_work};
   StatementPlan result_;
   Binder binder_;
   Optimizer optimizer_;

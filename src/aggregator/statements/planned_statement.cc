@@ -8,7 +8,6 @@
 
 #include "aggregator/statements/generated_tables.h"
 #include "ddl/switch_completer.h"
-#include "execution/errors.h"
 #include "execution/fence_probe.h"
 #include "planner/errors.h"
 #include "sql/parser.h"
@@ -314,9 +313,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   const WarningList earlier_warnings = session.evaluation().warnings;
   StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
   if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
-      HasErrorCode(outcome.status(), catalog::kTableIsLoading) ||
-      (HasErrorCode(outcome.status(), errors::kUnsupported) &&
-       outcome.status() == execution::MakeAmbiguousKeyError())) {
+      HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
     session.evaluation().warnings = earlier_warnings;
     TL_RETURN_IF_ERROR(session.UndoSideEffects());
   } else {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include "execution/errors.h"
 #include "execution/operators/key_intervals.h"
 #include "execution/own_rows.h"
 #include "types/key_encoding.h"
@@ -25,7 +24,9 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
       if (match == KeyMatch::kUnusable) {
         if (route.keys.size() > 1) return false;
         // The fragment of a single key may compute the final result, so it cannot fan out.
-        return MakeAmbiguousKeyError();
+        return MakeUnsupportedError(fmt::format(
+            "comparing a shard key of type {} with a value that does not identify one key",
+            FormatType(route.key_types[i])));
       }
       can_match = match == KeyMatch::kExact || match == KeyMatch::kNull;
       AppendKeyPart(value, route.key_types[i], SortOrder::kAscending, &shard_key);
