@@ -6,7 +6,7 @@
 
 **Cause.** The condition ran for all rows, below the sort and the limit. MySQL reads the index in order, and stops.
 
-**Fix.** Conditions that assign session state run between the sort and the limit, if the order is by columns. Such a
+**Fix.** Conditions that assign session state run between the sort and the limit, if an index has that order. Such a
 statement can lock all rows that its other conditions match.
 
 **Test.** `tests/sql/answers/assigning_conditions.test`.

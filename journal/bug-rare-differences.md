@@ -20,7 +20,8 @@ but then refuses every child.
 **Open.** About 1 in 1,500 random expressions with operands of unrelated types still differs in its value, type or
 error. Most have a parameter, such as `NULLIF(?, 1.5)` with `'abc'`.
 [Refusing such mixes](bug-refused-operand-mixes.md) broke 30 statements for each one that it caught. In a view,
-`JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect.
+`JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect. `DISTINCT` tells two `SET` values
+apart that differ only in the member `''`.
 
 **Test.** `tests/sql/answers/rare_conversions.test` and `tests/differential/test_parameters.py`.
 `test_known_differences.py` is expected to fail.

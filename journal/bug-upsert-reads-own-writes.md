@@ -13,6 +13,7 @@ itself, or assigns a unique key of a referenced table, since foreign key actions
 aggregator keeps the derived table's rows instead. Either counts against the statement's memory.
 
 The first fix held the writes for both kinds of subquery, which stored other values than MySQL, and still sent them for
-foreign keys and `IGNORE`.
+foreign keys and `IGNORE`. An independent test of the second found that MySQL reads constant keys, the ends of an index
+and derived tables of one row in advance. Those statements hold their writes from the start.
 
 **Test:** `upsert_sources.test` and `upsert_subqueries.test` in `tests/sql/answers`.

@@ -160,9 +160,8 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
       !IsConstant(other) && name != "nullif") {
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));
   }
-  if (HasDate(other) && name != "nullif" &&
-      (IsText(operand) ? IsConstant(operand) && HasPreparedParameter(operand)
-                       : IsTime(operand) && IsPreparedParameter(operand))) {
+  if (HasDate(other) && name != "nullif" && IsPreparedParameter(operand) &&
+      (IsText(operand) || IsTime(operand))) {
     TL_ASSIGN_OR_RETURN(operand, MakeCall("datetime_operand", {operand}));
   }
   // The cast converts the chosen operand, which can have another type than the result.
@@ -521,11 +520,7 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   }
   if (name == "hex" && IsTemporal(arguments[0])) CastToText(arguments[0]);
   if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
-    const DataType first_type = arguments[0]->type();
     for (ExpressionPtr& argument : arguments) {
-      if (IsPreparedParameter(argument) && IsTemporal(argument) &&
-          argument->type().id == first_type.id)
-        argument = MakeCast(argument, first_type);
       if (IsJson(argument) || IsTemporal(argument)) CastToText(argument);
     }
   }

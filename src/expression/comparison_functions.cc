@@ -195,7 +195,7 @@ Value CheckTimeItem(const Invocation& call) {
 // If `number` is a date but for a day after the end of its month, as 20230231 is, returns the last
 // instant of that month.
 std::optional<DateTime> FindMonthEnd(double number, const EvaluationContext& context) {
-  if (number < 1e7 || number >= 1e14) return std::nullopt;
+  if (number < 1e4 || number >= 1e14) return std::nullopt;
   const int64_t digits = static_cast<int64_t>(number) / (number < 1e8 ? 1 : 1'000'000);
   if (digits % 100 > 31) return std::nullopt;
   for (int64_t day = digits; day % 100 >= 28; --day) {
@@ -256,7 +256,12 @@ DataType InferWidestDecimal(const TypeInput& /*input*/) {
   return DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale);
 }
 
+// A second argument is the unconverted parameter, which unlike a literal must not be blank.
 Value ConvertDecimalOperand(const Invocation& call) {
+  if (call.size() > 1 && call.arguments[1].kind() == ValueKind::kString &&
+      TrimWhitespace(call.GetString(1)).empty()) {
+    call.Report(MakeTruncationError("DECIMAL", call.GetString(1)));
+  }
   return Value::FromDecimal(ConvertToDecimal(call.arguments[0]));
 }
 
@@ -403,7 +408,7 @@ constexpr Function kFunctions[] = {
     // The conversions that MakeCoercedCall() adds.
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
-    {"decimal_operand", "N", InferWidestDecimal, ConvertDecimalOperand},
+    {"decimal_operand", "N|v", InferWidestDecimal, ConvertDecimalOperand},
     {"exact_operand", "fi", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
     {"date_text", "d", InferVarchar<26>, FormatDateOperand},
     {"utf8_operand", "s", InferFirstType, CheckUtf8Operand, Function::kNeverNull},

@@ -245,7 +245,8 @@ StatusOr<ExpressionPtr> BindParameterCast(Definition definition) {
   definition.type = result->type();
   definition.coercibility = result->coercibility();
   if (result->kind() == ExpressionKind::kCast && result->type().id == TypeId::kDecimal) {
-    TL_ASSIGN_OR_RETURN(result, MakeCall("decimal_operand", result->arguments()));
+    TL_ASSIGN_OR_RETURN(
+        result, MakeCall("decimal_operand", {result->arguments()[0], result->arguments()[0]}));
   }
   return std::make_shared<CoalesceNode>(std::move(definition), ExpressionList{result});
 }

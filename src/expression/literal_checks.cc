@@ -41,6 +41,15 @@ Status AddCharacterSetChecks(std::string_view name, const ExpressionList& argume
   return OkStatus();
 }
 
+bool IsJunction(const ExpressionPtr& condition) {
+  return condition->IsCall("and") || condition->IsCall("or");
+}
+
+bool HasConstantTerm(const ExpressionPtr& condition) {
+  return IsConstant(condition) ||
+         (IsJunction(condition) && std::ranges::any_of(condition->arguments(), HasConstantTerm));
+}
+
 }  // namespace
 
 Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments,
@@ -57,6 +66,11 @@ Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments,
 }
 
 void AddNumberChecks(const ExpressionPtr& condition, ExpressionList* checks) {
+  // Such a term can make MySQL remove the others first.
+  if (HasConstantTerm(condition)) return;
+  if (IsJunction(condition)) {
+    for (const ExpressionPtr& term : condition->arguments()) AddNumberChecks(term, checks);
+  }
   if (!IsRelationName(condition->GetFunctionName()) && !condition->IsCall("in")) return;
   const ExpressionList& operands = condition->arguments();
   const ExpressionPtr& column = operands[operands.size() == 2 && IsColumn(operands[1]) ? 1 : 0];

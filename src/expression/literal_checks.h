@@ -14,7 +14,7 @@ namespace twinleaf::expression {
 Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments,
                         ExpressionList* checks);
 
-// For a term of WHERE or ON: in a strict write, text that is compared with a numeric column.
+// For WHERE: in a strict write, text that is compared with a numeric column.
 void AddNumberChecks(const ExpressionPtr& condition, ExpressionList* checks);
 
 }  // namespace twinleaf::expression

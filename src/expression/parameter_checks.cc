@@ -109,18 +109,21 @@ Value CheckYearInput(const Invocation& call) {
 Value ConvertComparedDate(const Invocation& call) {
   Value date = call.arguments[0];
   static const RE2 month_end_pattern(
-      R"('?(\d{4}|\d\d)[-/]?(0?[2469]|11)[-/]?(?:29|30|31)(?:\d{6})?(?:\D.*)?)");
-  DateTime next_month{.day = 1};
-  if (ConvertToDateTime(date, call.context) ||
-      !RE2::FullMatch(FormatLiteral(date), month_end_pattern, &next_month.year,
-                      &next_month.month)) {
+      R"(((?:\d\d){1,2}[-/]?(?:0?[2469]|11)[-/]?)(?:29|30|31)((?:\d{6})?(?:\D.*)?))");
+  std::string prefix;
+  std::string suffix;
+  std::optional<ParsedDateTime> valid_day;
+  if (!ConvertToDateTime(date, call.context) &&
+      RE2::FullMatch(FormatValue(date, call.GetType(0)), month_end_pattern, &prefix, &suffix)) {
+    valid_day = ParseDateTime(prefix + "28" + suffix);
+  }
+  if (!valid_day || valid_day->has_trailing_text) {
     Status status = CastValue(call.GetType(0), call.node.type(), call.context, &date);
     return status.ok() ? date : call.Fail(std::move(status));
   }
   const std::string_view relation = call.GetString(1);
   if (relation == "=") return Value::Null();
-  if (next_month.year < 100) next_month.year += next_month.year < 70 ? 2000 : 1900;
-  ++next_month.month;
+  const DateTime next_month{valid_day->value.year, valid_day->value.month + 1, 1};
   if (IsOneOf(relation, {"<", ">="})) return Value::FromDateTime(next_month);
   if (relation == "<>") return Value::FromDateTime({.microsecond = 1});
   return Value::FromDateTime(

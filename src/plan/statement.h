@@ -66,8 +66,9 @@ struct Insert {
   // How subqueries of the assignments read the target table.
   enum class TargetRead : uint8_t {
     kNone,
-    kLatest,  // With all earlier rows of the statement.
-    kFirst,   // As it was at the first duplicate.
+    kLatest,   // With all earlier rows of the statement.
+    kFirst,    // As it was at the first duplicate.
+    kInitial,  // As it was before the statement.
   };
   TargetRead target_read = TargetRead::kNone;
 };

@@ -108,6 +108,13 @@ StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
   return result;
 }
 
+bool ReadsDerivedTable(const Expression& value, const JoinGroup& group) {
+  return std::ranges::any_of(group.sources, [&](const SourcePointer& source) {
+    return source->kind == Source::Kind::kDerived ? ReadsAny(value, source->slots)
+                                                  : ReadsDerivedTable(value, source->group);
+  });
+}
+
 // Returns a text that identifies how rows are nested in `node`, which is empty if none are.
 std::string FormatNesting(const sql::Expression& node) {
   std::string text;
@@ -247,7 +254,6 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
     return MakeCall(GetOperatorName(node.op), std::move(terms));
   }
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
-  if (!IsStored()) expression::AddNumberChecks(condition, &result_.statement.literal_checks);
   if (is_below_or || !condition->IsCall("is_null") || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
     TL_ASSIGN_OR_RETURN(condition, expression::ConvertDateParameter(condition));
@@ -255,12 +261,9 @@ StatusOr<Expression> Binder::BindCondition(const sql::Expression& node, Scope& s
   }
   // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
   TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*node.arguments[0], scope));
-  const auto is_derived_table = [&](const SourcePointer& source) {
-    return source->kind == Source::Kind::kDerived && ReadsAny(column.value, source->slots);
-  };
   const bool is_merged =
       column.source == nullptr &&
-      (scope.query == nullptr || std::ranges::none_of(scope.query->from.sources, is_derived_table));
+      (scope.query == nullptr || !ReadsDerivedTable(column.value, scope.query->from));
   if (column.table == nullptr || is_merged) return condition;
   const DataType& type = column.table->columns[column.position].type;
   if (type.nullable || !type.HasDate() || type.id == TypeId::kTimestamp) return condition;

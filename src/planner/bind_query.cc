@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "expression/call_coercion.h"
+#include "expression/literal_checks.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
 #include "planner/grouping_check.h"
@@ -240,6 +241,7 @@ Status Binder::BindWhere(const sql::ExpressionPointer& condition, Scope& scope) 
   if (condition == nullptr) return OkStatus();
   scope.clause = {"where clause"};
   TL_ASSIGN_OR_RETURN(const Expression bound, BindCondition(*condition, scope));
+  if (!IsStored()) expression::AddNumberChecks(bound, &result_.statement.literal_checks);
   JoinGroup& group = scope.query->from;
   for (Expression& conjunct : expression::SplitConjunction(bound)) {
     if (!SubqueryRewriter(state_).TryConvertToJoin(conjunct, group))

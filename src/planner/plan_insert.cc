@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "planner/errors.h"
+#include "planner/input_requirements.h"
 #include "planner/statement_planner.h"
 
 namespace twinleaf::planner {
@@ -115,11 +116,30 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
       "an inserted value that depends on a later, omitted or nondeterministic column");
 }
 
+// Returns whether MySQL's optimizer reads all that `subquery` needs of `target`: a derived table of
+// one row, the row of a constant key, or the ends of indexes.
+bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target) {
+  const BoundQuery& query = *subquery.query;
+  return std::ranges::all_of(query.from.sources, [&](const SourcePointer& source) {
+    if (source->kind == Source::Kind::kDerived)
+      return source->query->is_grouped && source->query->group_keys.empty();
+    if (source->kind != Source::Kind::kTable) return false;
+    if (source->table->id != target.id) return true;
+    if (!subquery.outer_slots.empty() || query.from.sources.size() > 1) return false;
+    const std::vector<plan::SortKey> extrema =
+        query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
+    return ChooseAccessPath(*source, query.from.conditions, {}).row_count <= 1 ||
+           (!extrema.empty() && std::ranges::all_of(extrema, [&](plan::SortKey key) {
+             return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
+           }));
+  });
+}
+
 // As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
 // the rows of its first use. `reads` are the tables of the assignments of `target`.
 TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
                            const plan::WriteTarget& target, const catalog::Catalog& catalog,
-                           bool has_one_row) {
+                           bool has_one_row, bool is_read_in_advance) {
   const catalog::Table& table = *target.table;
   const auto is_assigned = [&](const catalog::IndexColumn& column) {
     return std::ranges::count(target.assignments, column.position, &plan::Assignment::column) > 0;
@@ -138,6 +158,7 @@ TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
     if (read.is_in_derived_table) derived_reads.push_back(read.source.get());
   }
   if (!has_direct_read && derived_reads.empty()) return TargetRead::kNone;
+  if (is_read_in_advance && !sends_writes) return TargetRead::kInitial;
   if (!has_direct_read && !sends_writes) return TargetRead::kFirst;
   for (Source* source : derived_reads) source->is_read_once = !has_one_row;
   return TargetRead::kLatest;
@@ -234,9 +255,13 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
   }
-  insert.target_read =
-      PlanTargetReads(std::span(binder_.table_reads()).subspan(first_read), insert.target,
-                      *context_.catalog, query == nullptr && statement.rows.size() == 1);
+  const bool is_read_in_advance =
+      std::all_of(std::next(state_.subqueries.begin(), static_cast<ptrdiff_t>(first_subquery)),
+                  state_.subqueries.end(),
+                  [&](const BoundSubquery& subquery) { return IsReadInAdvance(subquery, table); });
+  insert.target_read = PlanTargetReads(
+      std::span(binder_.table_reads()).subspan(first_read), insert.target, *context_.catalog,
+      query == nullptr && statement.rows.size() == 1, is_read_in_advance);
   for (size_t i = first_subquery; i < state_.subqueries.size(); ++i) {
     BoundSubquery& subquery = state_.subqueries[i];
     if (insert.target_read == TargetRead::kLatest && !subquery.outer_slots.empty())

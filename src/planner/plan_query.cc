@@ -73,7 +73,14 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
   Stream stream = PlanInput(query, request);
   std::vector<Computation> computed;
   if (query.is_grouped) {
-    plan::Aggregate aggregate{.keys = ComputeSlots(query.group_keys, computed, stream),
+    ExpressionList keys = query.group_keys;
+    for (Expression& key : keys) {
+      // A SET groups by its text, which can omit the member ''.
+      const DataType& type = key->type();
+      if (type.id == TypeId::kSet && std::ranges::count(*type.members, "") > 0)
+        key = expression::MakeCast(key, DataType::Varchar(kLongTextLength, type.collation));
+    }
+    plan::Aggregate aggregate{.keys = ComputeSlots(keys, computed, stream),
                               .aggregates = query.aggregates,
                               .has_default_row = query.group_keys.empty()};
     ApplyAggregate(std::move(aggregate), stream);
@@ -129,6 +136,16 @@ std::optional<Stream> Optimizer::PlanOrderedAssignments(const BoundQuery& query,
                                                    conjunct->HasAny(expression::kNeedsSession));
     (is_deferred ? deferred : sorted.from.conditions).push_back(conjunct);
   }
+  OrderRequest order = GetOrderRequest(query);
+  order.has_limit = true;
+  const auto has_ordered_index = [&](const SourcePointer& source) {
+    return source->kind == Source::Kind::kTable &&
+           (ChooseAccessPath(*source, {}, order).is_ordered ||
+            (query.from.sources.size() == 1 &&
+             ChooseAccessPath(*source, sorted.from.conditions, order).is_ordered));
+  };
+  if (!order.keys.empty() && std::ranges::none_of(query.from.sources, has_ordered_index))
+    return std::nullopt;
   Stream stream = PlanQuery(sorted, request);
   stream.Close();
   ApplyFilter(deferred, stream);

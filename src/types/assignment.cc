@@ -355,8 +355,9 @@ class Assignment {
     Int128 min_number = is_enum ? 1 : 0;
     Int128 number = 0;
     bool is_valid = true;
-    const bool has_empty_member = !is_enum && source_.id == TypeId::kSet && value_.IsMarked();
-    if (value_.IsEnumError() ||
+    const bool has_empty_member = !is_enum && source_.id == TypeId::kSet && value_.IsMarked() &&
+                                  *source_.members == *column_.members;
+    if ((value_.IsEnumError() && source_.id != TypeId::kSet) ||
         (source_.id == TypeId::kEnum && value_ == MakeInvalidMember(source_))) {
       min_number = 0;
     } else if (source_.IsInteger()) {

@@ -27,6 +27,7 @@ def connection(cluster, database):
     ("expression", "parameter", "expected"),
     [
         ("NULLIF(?, 1.5)", Parameter("STRING", "abc"), b"abc"),
+        ("FIELD(CAST(day AS DATETIME), ?)", Parameter("DATETIME", "2024-02-29 00:00:00"), b"1"),
         ("CAST(IFNULL(?, ?) AS TIME)", Parameter("LONG", "-100"), None),
     ],
 )

@@ -115,6 +115,7 @@ class InsertBody : public StatementBody {
     RemoteEntryWriter entries(*frame.channel(), program_);
     WriteCounts counts;
     TargetWriter writer(node_.target, table_, node_.is_ignore, frame, entries, counts);
+    if (node_.target_read == TargetRead::kInitial) entries.HoldWrites(&held_charge);
     if (node_.target_read != TargetRead::kNone) {
       writer.SetDuplicateCallback([&]() -> Status {
         if (entries.HoldsWrites()) return OkStatus();

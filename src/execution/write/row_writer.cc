@@ -30,6 +30,7 @@ bool ConvertToParentValue(const Value& child_value, const DataType& type, Value*
     return ConvertToKeyValue(child_value, type, {}, value) == KeyMatch::kExact;
   }
   value->SetString(GetMemberText(type, GetMemberNumber(type, child_value.GetString())));
+  if (child_value.IsMarked() && value->GetString() == child_value.GetString()) *value = child_value;
   return CompareStrings(value->GetString(), child_value.GetString(), type.collation) == 0;
 }
 
@@ -227,6 +228,12 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
       TL_ASSIGN_OR_RETURN(const bool exists, child.writer.LockRow(row, entries_, &row));
       if (!exists) continue;
     }
+    // The lookup compares the text of a SET, which can omit the member ''.
+    if (!std::ranges::equal(link.key->columns, old_key, [&](uint32_t position, const Value& key) {
+          return child.writer.table().columns[position].type.id != TypeId::kSet ||
+                 row[position].IsMarked() == key.IsMarked();
+        }))
+      continue;
     Row changed_row;
     if (!new_key.empty()) changed_row = row;
     for (size_t i = 0; i < new_key.size(); ++i) {
