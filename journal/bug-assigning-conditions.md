@@ -7,6 +7,6 @@
 **Cause.** The condition ran for all rows, below the sort and the limit. MySQL reads the index in order, and stops.
 
 **Fix.** Conditions that assign session state run between the sort and the limit, if an index has that order. Such a
-statement can lock all rows that its other conditions match.
+statement can lock all rows that its other conditions match, so `SKIP LOCKED` keeps its former plan.
 
-**Test.** `tests/sql/answers/assigning_conditions.test`.
+**Test.** `tests/sql/answers/assigning_conditions.test` and `tests/cluster/test_assigning_conditions.py`.

@@ -126,6 +126,11 @@ std::optional<Stream> Optimizer::PlanOrderedAssignments(const BoundQuery& query,
     return has_assignment;
   };
   if (std::ranges::none_of(query.from.conditions, assigns)) return std::nullopt;
+  // Without its limit, such a scan would lock the rows of all other workers.
+  if (std::ranges::any_of(query.from.sources, [](const SourcePointer& source) {
+        return source->lock && source->lock->wait == plan::RowLock::Wait::kSkipLocked;
+      }))
+    return std::nullopt;
   BoundQuery sorted = query;
   sorted.limit.reset();
   sorted.outputs.clear();
