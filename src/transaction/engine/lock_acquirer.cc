@@ -23,6 +23,9 @@ constexpr size_t kRangeLockOverhead = 192;
 constexpr size_t kOverlappingClaimSize = 2 * sizeof(RangeMap::Claim);  // With spare capacity.
 constexpr Duration kFirstProbeDelay = 4ms;
 constexpr Duration kMaxProbeDelay = 128ms;
+// The end of a transaction wakes all that wait for its ranges. Those beyond this number continue
+// in later iterations of the loop.
+constexpr size_t kMaxUnpacedWaiterCount = 32;
 // A burst of waiters that is served within this time is not an overload.
 constexpr Duration kMaxQueueOverloadDuration = 1s;
 // A decision that takes longer waits for a failover, and no client has been told of it.
@@ -130,7 +133,13 @@ Status LockAcquirer::Acquire(LockWait wait, absl::FunctionRef<bool()> try_acquir
     // The transaction's other branches may be prepared, and then block readers and hide deadlocks.
     if (call_.HasFlag(Call::kPrepares)) status = MakeLockNotAvailableError();
     while (status.ok()) {
+      const bool has_long_queue = branch_.awaited_lock->is_owner_lock() &&
+                                  branch_.awaited_lock->waiter_count > kMaxUnpacedWaiterCount;
       status = wait == LockWait::kWait ? WaitForLock(deadline) : WaitForCommittingHolder();
+      if (status.ok() && has_long_queue) [[unlikely]] {
+        shard_.long_work.Yield();
+        status = branch_.interruption;
+      }
       if (status.ok() && try_acquire()) break;
     }
     locks_.CancelWait(branch_);

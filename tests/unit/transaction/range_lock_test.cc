@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
+#include <deque>
 #include <random>
+#include <vector>
 
 #include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
@@ -219,6 +222,26 @@ TEST(RangeMapTest, AgreesWithOneFlagForEachKeyAndOwner) {
   }
   for (LockOwner& owner : owners) map.RemoveClaim(make_range(0, kKeyCount), {&owner});
   EXPECT_TRUE(map.empty());
+}
+
+TEST_F(RangeLockTest, ManyWaitersContinueInSeparateIterations) {
+  ASSERT_TRUE(first_.Run({LockRange()}).ok());
+  std::deque<ScriptedClient> readers;
+  std::vector<PendingRows> results(500);
+  for (PendingRows& rows : results) {
+    readers.emplace_back(&cluster_, 1).Begin();
+    rows = readers.back().Start({LockRange(Kind::kScanShared)});
+  }
+  cluster_.simulator().RunFor(200ms);
+  first_.StartCommit();
+  const auto has_ended = [](const PendingRows& rows) { return rows->has_value(); };
+  for (int i = 0; i < 10'000 && std::ranges::none_of(results, has_ended); ++i)
+    cluster_.simulator().RunFor(10us);
+  // A simulated iteration takes about 10 microseconds, whatever it does.
+  cluster_.simulator().RunFor(1ms);
+  EXPECT_FALSE(std::ranges::all_of(results, has_ended));
+  cluster_.simulator().RunFor(100ms);
+  for (const PendingRows& rows : results) EXPECT_EQ(Describe(rows->value()), "k2=2 k4=4 k6=6");
 }
 
 }  // namespace
