@@ -13,6 +13,9 @@ rejected: the running ones may all wait for the lock of a queued one. A stack th
 counted when its fiber waits or ends, which costs a comparison of one page at each switch. A login message counts from 2
 KiB.
 
+An independent model-run test of the fix showed that 5,500 lock waiters got the holder's `COMMIT` refused. So `COMMIT`,
+`ROLLBACK`, `KILL` and `SHOW` are exempt, as are the holders of user locks.
+
 **Not counted:** 16 KiB of an incomplete message of a client that has logged in, and the ordinary stacks of a leaf.
 
 **Test.** `test_tls_connections_keep_to_the_memory_limit`, `test_waiting_statements_keep_to_the_limit` and

@@ -8,6 +8,7 @@
 #include "aggregator/statements/prepared_execution.h"
 #include "base/errors.h"
 #include "mysql/password.h"
+#include "sql/lexer.h"
 #include "sql/text_conversion.h"
 #include "types/latin1.h"
 #include "types/utf8.h"
@@ -96,14 +97,21 @@ void ClientConnection::Interrupt() {
   if (session_) session_->Interrupt();
 }
 
-Status ClientConnection::AdmitStatement() {
+Status ClientConnection::AdmitStatement(std::string_view text) {
   if (is_command_interrupted_) [[unlikely]] {
     return MakeError(errors::kInterrupted, "Query execution was interrupted");
   }
   // The running commands may all wait for such a lock, which a refusal would not release.
   if (session_->user_locks().HasLocks()) return OkStatus();
-  return thread_->connection_memory().CheckCommands(fibers_->size(),
-                                                    session_->transaction().IsOpen());
+  Status status =
+      thread_->connection_memory().CheckCommands(fibers_->size(), session_->transaction().IsOpen());
+  if (status.ok()) [[likely]] {
+    return status;
+  }
+  const std::string word =
+      ToLowerAscii(sql::Lexer(text.substr(0, 1024), session_->settings().dialect).ReadToken().text);
+  return word == "commit" || word == "rollback" || word == "kill" || word == "show" ? OkStatus()
+                                                                                    : status;
 }
 
 std::string_view ClientConnection::GetUser() const {
@@ -345,7 +353,7 @@ void ClientConnection::RunStatements(std::string_view text) {
     ResultWriter result = CreateResultWriter(/*is_binary=*/false);
     std::string storage;
     const Status status = RunStatement(result, text, [&] {
-      TL_RETURN_IF_ERROR(AdmitStatement());
+      TL_RETURN_IF_ERROR(AdmitStatement(text));
       session_->set_has_converted_text(false);
       const SessionSettings& settings = session_->settings();
       if (!settings.is_client_latin1) [[likely]] {
@@ -429,7 +437,7 @@ void ClientConnection::ExecuteStatement(std::string_view arguments) {
                                                       &statement->parameters, &parameters_);
     statements_.ClearLongData(*statement);
     TL_RETURN_IF_ERROR(status);
-    TL_RETURN_IF_ERROR(AdmitStatement());
+    TL_RETURN_IF_ERROR(AdmitStatement(statement->prepared->text()));
     const bool has_converted_parameters =
         session_->settings().is_client_latin1 &&
         mysql::DecodeLatin1Parameters(statement->parameters, &parameters_);

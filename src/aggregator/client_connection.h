@@ -56,8 +56,8 @@ class ClientConnection final : private ClientChannel::Handler {
   bool CloseIfDrained();
   void RunExchange();
   // Fails after a KILL that no statement has seen, because the command was queued or between two.
-  // Also fails if too many commands run.
-  Status AdmitStatement();
+  // Also fails if too many commands run, unless `text` can help to end them.
+  Status AdmitStatement(std::string_view text);
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);

@@ -234,6 +234,8 @@ def test_waiting_statements_keep_to_the_limit(start_cluster, count, depth):
         if depth == 0:
             with pytest.raises(pymysql.MySQLError, match=r"1213.*--memory-limit"):
                 clients[-1]._read_query_result()
+            for sql in ("COMMIT", "SHOW WARNINGS", f"KILL {clients[0].thread_id()}"):
+                query(clients[-1], sql)
         assert query(holder, "SELECT RELEASE_LOCK('name')") == [(1,)]
     assert max(peaks.values()) <= 1, peaks
 

@@ -123,7 +123,7 @@ TEST_F(HeavyStatementTest, SavepointsCountAgainstTheBudget) {
   const size_t old_size = GetReservedMemory();
   ASSERT_EQ(Query("BEGIN"), "OK");
   for (int i = 0; i < 200; ++i) ASSERT_EQ(Query(fmt::format("SAVEPOINT s{:01000}", i)), "OK");
-  EXPECT_GE(GetReservedMemory(), 200'000);
+  EXPECT_GE(GetReservedMemory(), old_size + 200'000);
   ASSERT_EQ(Query("COMMIT"), "OK");
   EXPECT_LE(GetReservedMemory(), old_size);
 }
