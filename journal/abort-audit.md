@@ -9,7 +9,7 @@ can end had never been listed.
 
 - Searched `src/` for `TL_CHECK`, `Terminate()`, calls that throw (`at()`, `value()`, `std::sto*`, JSON `dump()`), starts
   of fibers and senders of frames. Traced those whose condition has a size or a count back to the client.
-- Repeated each of 75 recursive or list-shaped forms of SQL and regular expressions 30, 60, 190, 1,000 and 100,000
+- Repeated each of 81 recursive or list-shaped forms of SQL and regular expressions 30, 60, 190, 1,000 and 100,000
   times, under a memory watchdog and beside a client that measured stalls.
 - Called the functions whose work or memory is not linear with their worst arguments.
 - Sent 3,000 malformed preambles and hellos to node ports, and about 70,000 random statements and 7,000 mutated
