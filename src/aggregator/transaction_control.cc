@@ -106,7 +106,9 @@ void TransactionControl::Rollback() {
 }
 
 Status TransactionControl::PrepareDefinitionChange() {
-  return IsReadOnly() ? MakeReadOnlyError() : Commit();
+  // The implicit commit ends the access mode of a single transaction.
+  const bool stays_read_only = settings_->is_read_only || table_lock_mode_ == TableLockMode::kRead;
+  return IsReadOnly() && stays_read_only ? MakeReadOnlyError() : Commit();
 }
 
 Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolation> isolation,

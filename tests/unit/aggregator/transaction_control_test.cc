@@ -60,7 +60,8 @@ TEST_F(TransactionControlTest, SettingsForTheNextTransactionDoNotOutlastIt) {
     EXPECT_THAT(Query("DELETE FROM items"), IsError(1792)) << setting;
     EXPECT_THAT(Query("DELETE FROM items"), IsError(1792)) << "a refused write ended " << setting;
     for (const char* ending :
-         {"SELECT id FROM items", "COMMIT", "ROLLBACK", "SET SESSION TRANSACTION READ WRITE"}) {
+         {"SELECT id FROM items", "COMMIT", "ROLLBACK", "SET SESSION TRANSACTION READ WRITE",
+          "DROP TABLE IF EXISTS other"}) {
       Query(setting);
       Query(ending);
       EXPECT_EQ(Query("DELETE FROM items"), "OK") << setting << "; " << ending;
