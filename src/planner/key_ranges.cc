@@ -244,6 +244,11 @@ class RangeFinder {
 
 }  // namespace
 
+bool MayEqualSeveralKeys(const DataType& value, const DataType& key) {
+  if (key.id == TypeId::kTimestamp) return value.id != TypeId::kTimestamp;
+  return value.IsFloatingPoint() && (key.id == TypeId::kBigInt || key.id == TypeId::kDecimal);
+}
+
 bool CanCompareByKey(const Expression& column, const Expression& value, bool is_range) {
   const DataType& type = column->type();
   if (!CanUseKey(type, value->type(), is_range)) return false;

@@ -7,6 +7,9 @@
 
 namespace twinleaf::planner {
 
+// Returns whether a `value` can equal several keys, as a local time in a repeated hour does.
+bool MayEqualSeveralKeys(const DataType& value, const DataType& key);
+
 // Returns whether comparing `column` with `value` agrees with the column's key encoding.
 bool CanCompareByKey(const Expression& column, const Expression& value, bool is_range);
 

@@ -75,7 +75,8 @@ void Stream::AddEqualities(const ExpressionList& conjuncts) {
         const Expression& value = conjunct->arguments()[1 - side];
         if (IsColumn(column) && HaveSameKeyEncoding(column->type(), route.key_types[i]) &&
             Contains(partition_key[i], column) && !Contains(partition_key[i], value) &&
-            CanCompareByKey(column, value, /*is_range=*/false)) {
+            CanCompareByKey(column, value, /*is_range=*/false) &&
+            !(IsSplit() && MayEqualSeveralKeys(value->type(), column->type()))) {
           partition_key[i].push_back(value);
         }
       }
