@@ -14,6 +14,8 @@ the stale pair are recorded too: after `SET id = id + 1`, a replayed row would o
 master deletes the records once no copy is stale. Refusing such updates during an outage would have stopped applications
 whenever one leaf is down.
 
+An independent test of this fix lost 41 of 200 rows that `REPLACE` had moved, which now stores the records too.
+
 **Cost.** During an outage, such a transaction writes the row twice, and can involve one more pair. A key change stores
 that pair's rows once more.
 
@@ -25,5 +27,5 @@ that pair's rows once more.
 | It precedes a forced old disk, or the record's pair is forced too | No other node can have the row |
 | It changes only primary key columns outside the shard key, before or after another move | The leaf runs it alone. Through the aggregator, large updates would exceed the limits of locking reads |
 
-**Test.** `ForcedRecoveryTest.OlderRowsOutlastUpdatesOfTheirShardKey` and `ForcedRecoveryModelTest`. The expected failures
+**Test.** `ForcedRecoveryTest.OlderRowsOutlastUpdatesOfTheirShardKey`, its neighbours and `ForcedRecoveryModelTest`. The expected failures
 are in tests/cluster/test_forced_recovery.py.

@@ -98,6 +98,17 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastUpdatesOfTheirShardKey) {
   EXPECT_EQ(entry_count, 100);
 }
 
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastAReplaceWithAnotherShardKey) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tenant INT, SHARD KEY (tenant))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("REPLACE INTO t SELECT n, n + 1000 FROM numbers");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SHOW WARNINGS"), "");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(tenant = id + 1000) FROM t"), "100,100");
+  ExpectConsistentEntries();
+}
+
 TEST_F(ForcedRecoveryTest, OlderRowsOutlastAWrittenColumnThatBecomesTheKey) {
   const std::vector<std::vector<std::string>> sequences = {
       {"ALTER TABLE t ADD code INT", "UPDATE t SET code = id + 500"},
