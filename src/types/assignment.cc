@@ -36,6 +36,15 @@ Value MakeMembers(const DataType& column, uint64_t number) {
 std::string FormatFittingDouble(double number, size_t max_length) {
   std::string complete = FormatDouble(number);
   if (complete.size() <= max_length) return complete;
+  // MySQL reserves a character for the decimal point, also if the rounding leaves none.
+  const int digit_count = std::clamp(static_cast<int>(max_length) - (number < 0 ? 1 : 0), 1, 17);
+  const bool has_several_digits =
+      fmt::format("{:.{}e}", std::abs(number), digit_count - 1).find_first_not_of(".0", 1) <=
+      static_cast<size_t>(digit_count);
+  const auto fits = [&](const std::string& text) {
+    const bool lacks_point = has_several_digits && text.find('e') < text.find('.');
+    return text.size() + (lacks_point ? 1 : 0) <= max_length;
+  };
   for (int precision = std::numeric_limits<double>::max_digits10 - 1; precision >= 0; --precision) {
     const std::string rounded = fmt::format("{:.{}e}", number, precision);
     // The rounded number can be subnormal or out of range, for which std::stod() would throw.
@@ -45,7 +54,7 @@ std::string FormatFittingDouble(double number, size_t max_length) {
     const size_t exponent_offset = rounded.find('e');
     text = fmt::format("{}e{}", std::stod(rounded.substr(0, exponent_offset)),
                        std::stoi(rounded.substr(exponent_offset + 1)));
-    if (text.size() <= max_length) return text;
+    if (fits(text)) return text;
   }
   return complete;
 }

@@ -147,6 +147,24 @@ def test_mistyped_parameter_is_refused(sql, value, ports):
     assert outcome.error == ER.NOT_SUPPORTED_YET
 
 
+@pytest.mark.parametrize(
+    ("condition", "value", "expected_ids"),
+    [
+        ("duration IN (?, '01:02:03')", "23:00:00", [1, 2]),
+        ("duration IN (TIME'01:02:03', 230000, ?)", "00:00:01", [1, 2]),
+        ("day IN (1, 20240229, ?)", "2020-01-01", [2]),
+        ("day BETWEEN 1 AND ?", "2024-01-31", [1]),
+        ("created BETWEEN 20240201 AND 20240301 AND id > ?", "0", [2]),
+        ("CHAR_LENGTH((SELECT ?)) = id", BLOB, [1]),
+        ("LEAST(model, ?) = -id", Parameter("TINY", "-1"), [1]),
+        ("id > ?", Parameter("TIME", "-01:02:03"), [1, 2]),
+    ],
+)
+def test_answer_is_accurate_where_mysql_is_no_reference(condition, value, expected_ids, ports):
+    outcome, _ = run_statement(ports[1], f"SELECT id FROM t WHERE {condition} ORDER BY id", [value])
+    assert [int(row[0]) for row in outcome.rows] == expected_ids
+
+
 @pytest.mark.parametrize("value", [str(2**63), Parameter("LONGLONG", str(2**64 - 1), True)])
 def test_time_column_refuses_a_number_outside_63_bits(value, ports):
     outcome, _ = run_statement(ports[1], "UPDATE IGNORE t SET duration = ?", [value])
