@@ -355,3 +355,25 @@ def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, clause
                 any(run_statement(connection, table, row_id) for row_id in range(40)),
                 f"the healthy pair serves no row of {table}",
             )
+
+
+@known_bug("journal/bug-old-default-meets-new-condition.md")
+def test_insert_may_omit_a_column_that_gets_not_null_and_a_default(cluster, database, connection):
+    def has_running_job():
+        jobs = query(connection, "SHOW SCHEMA JOBS WHERE state = 'running'")
+        return any(database in job for job in jobs)
+
+    query(connection, "CREATE TABLE t (id INT PRIMARY KEY, c INT)")
+    with (
+        cluster.connect(database=database) as changer,
+        ThreadPoolExecutor() as executor,
+        cluster.connect(database=database, autocommit=False) as blocker,
+    ):
+        query(blocker, "INSERT INTO t VALUES (1, 1)")
+        executor.submit(query, changer, "ALTER TABLE t MODIFY c INT NOT NULL DEFAULT 5")
+        wait_until(has_running_job, "the job")
+        try:
+            query(connection, "INSERT INTO t (id) VALUES (2)")
+        except pymysql.MySQLError as error:
+            expect_promise(error.args[0] != 3819, str(error))
+            assert error.args[0] == RETRYABLE_ERROR
