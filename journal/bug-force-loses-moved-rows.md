@@ -15,6 +15,8 @@ master deletes the records once no copy is stale. Refusing such updates during a
 whenever one leaf is down.
 
 An independent test of this fix lost 41 of 200 rows that `REPLACE` had moved, which now stores the records too.
+It also got error 1197 for half as many rows as before. So the records have an allowance of twice a partition's limits,
+and are spread over the partitions; they still need the leaf's memory budget.
 
 **Cost.** During an outage, such a transaction writes the row twice, and can involve one more pair. A key change stores
 that pair's rows once more.

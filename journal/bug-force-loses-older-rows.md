@@ -26,6 +26,7 @@ the repair. Those are fixed, and so are these:
 | A later key change misrouted the rows of an earlier one | Repeating it erased a dropped column of the earlier key | A rewrite without new columns is skipped |
 | A restarted repair doubled rows with a generated key | It generated the keys again | It deletes each former row that it has copied |
 | A job that fbb7d93 had started was not repeated | It had stored no rewrite | Its next reversible step derives one from the table |
+| After over 100 rewrites in one outage, a converted column was 0 | The catalog had forgotten the job | It keeps each rewrite that a stale copy has missed |
 
 The fourth was found by the model test of the repair, and the others by independent model-run tests.
 

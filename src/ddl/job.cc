@@ -26,7 +26,8 @@ bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
   const auto later_count =
       std::count_if(jobs.upper_bound(job.id()), jobs.end(),
                     [](const auto& entry) { return entry.second.has_rewrite(); });
-  return job.rewrite().retains_former_rows() || std::cmp_less(later_count, kRetainedJobCount);
+  return job.rewrite().retains_former_rows() || job.rewrite().is_needed_by_stale_copy() ||
+         std::cmp_less(later_count, kRetainedJobCount);
 }
 
 void MoveToDatabase(const std::string& database, catalog::Table& table) {

@@ -85,7 +85,8 @@ std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) return std::nullopt;
   for (const auto& [id, job] : (*snapshot)->jobs) {
-    if (HasEnded(job) && job.rewrite().retains_former_rows() &&
+    if (HasEnded(job) &&
+        (job.rewrite().retains_former_rows() || job.rewrite().is_needed_by_stale_copy()) &&
         !AreFormerRowsNeeded(job.rewrite(), GetState()))
       return job;
   }
@@ -361,9 +362,12 @@ Status LossRepairer::DeleteFormerRows(const Job& job) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(job.rewrite().definition()));
   const KeyRange range = execution::GetStorageRange(definition->GetPrimaryIndex().id);
-  TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({job.table_id(), 0}, {&range, 1}));
+  if (job.rewrite().retains_former_rows()) {
+    TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({job.table_id(), 0}, {&range, 1}));
+  }
   return store_.UpdateJob(job.id(), [](Job stored_job, JobEditor& editor) {
     stored_job.mutable_rewrite()->clear_retains_former_rows();
+    stored_job.mutable_rewrite()->clear_is_needed_by_stale_copy();
     editor.PutJob(std::move(stored_job));
     return OkStatus();
   });

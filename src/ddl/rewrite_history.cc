@@ -86,16 +86,20 @@ Status RetainFormerRows(const topology::ClusterState& state, Job& job) {
     return OkStatus();
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(job.rewrite().definition()));
-  if (FindNewPrimaryIndex(*definition) == nullptr) return OkStatus();
-  if (job.steps_size() > 2)
-    return KeepIndexWritable(definition->GetPrimaryIndex().id, *job.mutable_steps(1));
-  job.mutable_rewrite()->set_retains_former_rows(true);
+  const bool changes_keys = FindNewPrimaryIndex(*definition) != nullptr;
+  if (job.steps_size() > 2) {
+    return changes_keys ? KeepIndexWritable(definition->GetPrimaryIndex().id, *job.mutable_steps(1))
+                        : OkStatus();
+  }
+  job.mutable_rewrite()->set_retains_former_rows(changes_keys);
+  job.mutable_rewrite()->set_is_needed_by_stale_copy(!changes_keys);
   for (int id = 0; id < state.partitions_size(); ++id) {
     if (!HasAnyStaleCopy(state.partitions(id))) continue;
     Rewrite::StalePartition& stale = *job.mutable_rewrite()->add_stale_partitions();
     stale.set_id(id);
     stale.set_epoch(state.partitions(id).epoch());
   }
+  if (!changes_keys) return OkStatus();
   if (std::ranges::count(state.repaired_table_ids(), job.table_id()) != 0) {
     RecordRepair(state, *job.mutable_rewrite());
   }

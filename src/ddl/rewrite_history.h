@@ -27,7 +27,7 @@ const catalog::Index* FindNewPrimaryIndex(const catalog::Table& definition);
 Status CheckRewriteIsRepeatable(const Job& job, const topology::ClusterState& state);
 
 // Call it before each of the last two steps of `job` is published. If a partition has a stale copy,
-// they then keep the entries of the former primary index.
+// they then keep the entries of the former primary index, and the catalog keeps the job.
 Status RetainFormerRows(const topology::ClusterState& state, Job& job);
 
 // Returns whether FORCE has chosen, or still can choose, a copy that has missed `rewrite`.

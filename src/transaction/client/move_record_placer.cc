@@ -1,5 +1,7 @@
 #include "transaction/client/move_record_placer.h"
 
+#include <vector>
+
 #include "topology/partition_rules.h"
 
 namespace twinleaf::transaction {
@@ -19,18 +21,25 @@ std::optional<access::MoveRecordPlacement> MoveRecordPlacer::PlaceRecord(Partiti
 // All aggregators choose alike while no leaf fails, so a later record replaces an earlier one.
 std::optional<PartitionId> MoveRecordPlacer::ChooseHolder(PartitionId partition) const {
   const topology::ClusterMap& map = *control_->GetMap();
-  std::optional<PartitionId> fallback;
-  for (uint32_t offset = 1; offset < map.partition_count(); ++offset) {
-    const PartitionId id = (partition + offset) % map.partition_count();
+  const uint32_t count = map.partition_count();
+  const auto is_on_same_pair = [&](PartitionId id) {
+    return FindCopy(map.GetPartition(partition), map.GetPartition(id).primary_node_id()) != nullptr;
+  };
+  // Consecutive partitions of a pair get different holders.
+  uint32_t rank = 0;
+  while (rank < partition && is_on_same_pair(partition - rank - 1)) ++rank;
+  std::vector<PartitionId> current_ids;
+  std::vector<PartitionId> stale_ids;
+  for (uint32_t offset = 1; offset < count && current_ids.size() <= rank; ++offset) {
+    const PartitionId id = (partition + offset) % count;
     const topology::Partition& candidate = map.GetPartition(id);
-    if (FindCopy(map.GetPartition(partition), candidate.primary_node_id()) != nullptr ||
-        candidate.unrepaired_epoch() != 0 || !router_->IsAvailable(id)) {
+    if (is_on_same_pair(id) || candidate.unrepaired_epoch() != 0 || !router_->IsAvailable(id)) {
       continue;
     }
-    if (!HasStaleCopy(candidate, candidate.epoch())) return id;
-    if (!fallback) fallback = id;
+    (HasStaleCopy(candidate, candidate.epoch()) ? stale_ids : current_ids).push_back(id);
   }
-  return fallback;
+  const std::vector<PartitionId>& ids = current_ids.empty() ? stale_ids : current_ids;
+  return ids.empty() ? std::nullopt : std::optional(ids[rank % ids.size()]);
 }
 
 }  // namespace twinleaf::transaction

@@ -93,7 +93,10 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t memory_size = 0;        // What counts against the node's memory budget.
   size_t value_size = 0;         // The part of both that the values of its writes take.
   size_t short_memory_size = 0;  // `memory_size` when it last counted as short.
-  size_t argument_size = 0;      // Of its latest call, for all targets on this shard.
+  // What its move records add to the limits of EngineOptions.
+  size_t extra_size_limit = 0;
+  size_t extra_key_limit = 0;
+  size_t argument_size = 0;  // Of its latest call, for all targets on this shard.
   bool is_autocommit = false;
   // The lowest version of each table that it has used.
   absl::InlinedVector<access::TableVersion, 2> tables;

@@ -25,6 +25,8 @@ constexpr size_t kLargeValueDivisor = 64;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
+// The keys of access::kMoveRecordStorageId; see docs/storage-format.md.
+constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
 // Per branch. Lookups among them are linear.
 constexpr size_t kMaxIncrementCount = 32;
 // After this many waits for other increments, an update queues for the exclusive lock.
@@ -464,9 +466,17 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
   }
   const size_t size = key.size() + value.value_or("").size();
   if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
+  // A partition has room for the records about two others, so an outage lowers no limit.
+  if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
+    branch_->extra_size_limit =
+        std::min(branch_->extra_size_limit + size + key.size() + 2 * kEntryOverhead,
+                 2 * shard_.options.max_branch_size);
+    branch_->extra_key_limit =
+        std::min(branch_->extra_key_limit + 1, 2 * shard_.options.max_branch_key_count);
+  }
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&
-      branch_->writes->size() >= shard_.options.max_branch_key_count &&
+      branch_->writes->size() >= shard_.options.max_branch_key_count + branch_->extra_key_limit &&
       !branch_->writes->contains(key)) {
     return MakeError(errors::kTransactionTooLarge,
                      "the transaction writes more than {} rows and index entries in partition {}",

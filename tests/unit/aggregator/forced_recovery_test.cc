@@ -109,6 +109,37 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastAReplaceWithAnotherShardKey) {
   ExpectConsistentEntries();
 }
 
+TEST_F(ForcedRecoveryTest, MoveRecordsDoNotLowerTheLimitsOfATransaction) {
+  simulation::ClusterOptions options{.aggregator_count = 5};
+  options.engine.max_branch_key_count = 320;
+  options.engine.max_branch_size = 80'000;
+  StartSqlCluster(options);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute(
+      "INSERT INTO t WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < "
+      "1000) SELECT n FROM r");
+  Execute("UPDATE t SET id = id + 1000");
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(2s);
+  Execute("UPDATE t SET id = id + 1000");
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastMoreRewritesThanTheCatalogUsuallyKeeps) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
+  Execute("CREATE TABLE other LIKE t");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t MODIFY amount DECIMAL(9) NOT NULL");
+  for (int i = 0; i < 110; ++i) {
+    Execute(fmt::format("ALTER TABLE other MODIFY amount {}", i % 2 == 0 ? "DOUBLE" : "INT"));
+  }
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT SUM(amount = id) FROM t"), "100");
+  cluster_->RunFor(20s);
+  Execute("CREATE DATABASE last");
+  EXPECT_EQ(Query("SELECT COUNT(*) < 105 FROM information_schema.SCHEMA_JOBS"), "1");
+}
+
 TEST_F(ForcedRecoveryTest, OlderRowsOutlastAWrittenColumnThatBecomesTheKey) {
   const std::vector<std::vector<std::string>> sequences = {
       {"ALTER TABLE t ADD code INT", "UPDATE t SET code = id + 500"},
