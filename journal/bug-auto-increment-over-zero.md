@@ -7,7 +7,10 @@
 **Cause.** The change only read the column, and that fix refused what it could not number.
 
 **Fix.** If that job meets 0 or NULL, the statement starts a second one, which converts the column and takes the missing
-values from a temporary sequence. One job for both cases would copy every table that needs no number. A column of a
+values from its new sequence. One job for both cases would copy every table that needs no number. A column of a
 foreign key keeps its 0, because a new value would leave orphans.
+
+The first version numbered from a temporary sequence. An independent model-run test of it found repeated ids, because
+writers of two versions used the two sequences at once.
 
 **Test.** `RowNumberingTest`.

@@ -459,7 +459,7 @@ class Alteration {
       }
       if (!is_numbered) continue;
       // MySQL numbers each row above those that precede it in the primary key.
-      transition_.numbering = {column.id, builder_.AllocateId(),
+      transition_.numbering = {column.id, column.sequence_id,
                                old_.GetPrimaryIndex().columns[0].position != *old_position};
     }
     std::vector<uint32_t> key_positions = old_.shard_key;

@@ -177,12 +177,6 @@ class TransitionPlanner {
     TL_RETURN_IF_ERROR(AddLockStep());
     AddRollbackSteps();
     AddPublicationSteps();
-    if (transition_.numbering) {
-      for (auto* steps : {job_.mutable_steps(), job_.mutable_rollback_steps()}) {
-        steps->rbegin()->mutable_tables(0)->add_obsolete_storage_ids(
-            transition_.numbering->sequence_id);
-      }
-    }
     return OkStatus();
   }
 

@@ -26,7 +26,7 @@ struct RowCondition {
 // Replaces NULL and 0 in a converted column that becomes AUTO_INCREMENT.
 struct RowNumbering {
   catalog::ColumnId column_id = 0;
-  // It ends with the job, so no aggregator keeps a block from below the column's other values.
+  // That of the new column, because writers of both definitions generate values at the same time.
   catalog::StorageId sequence_id = 0;
   bool starts_above_stored_values = false;
 };

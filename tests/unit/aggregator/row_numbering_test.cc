@@ -87,5 +87,32 @@ TEST_F(RowNumberingTest, ConcurrentWritesKeepTheirValuesOrGetDistinctOnes) {
   EXPECT_EQ(Query("SELECT COUNT(*) - COUNT(DISTINCT id), COUNT(*) > 20 FROM t"), "0,1");
 }
 
+TEST_F(RowNumberingTest, WritersOfBothDefinitionsGenerateDistinctValues) {
+  ASSERT_EQ(Query("CREATE TABLE t (k INT PRIMARY KEY, id INT, KEY (id))"), "OK");
+  ASSERT_EQ(Query("INSERT INTO t (k) VALUES (0)"), "OK 1");
+  bool is_finished = false;
+  int last_key = 0;
+  io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
+  for (int i = 0; i < 6; ++i) {
+    fibers.Start([&, writer = ConnectAs(i % 2, "root")] {
+      while (!is_finished) {
+        // The job's search for the highest value misses an uncommitted row.
+        ASSERT_EQ(writer->Query("BEGIN"), "OK");
+        EXPECT_THAT(writer->Query(fmt::format("INSERT INTO t (k) VALUES ({})", ++last_key)),
+                    testing::AnyOf("OK 1", IsError(1213)));
+        io::SleepFiber(std::chrono::milliseconds(last_key % 7 * 10));
+        ASSERT_EQ(writer->Query("COMMIT"), "OK");
+      }
+    });
+  }
+  for (int i = 0; i < 5; ++i) {
+    EXPECT_EQ(Query("ALTER TABLE t MODIFY id INT AUTO_INCREMENT"), "OK");
+    EXPECT_EQ(Query("SELECT COUNT(*) - COUNT(DISTINCT id) FROM t"), "0");
+    EXPECT_EQ(Query("ALTER TABLE t MODIFY id INT"), "OK");
+  }
+  is_finished = true;
+  EXPECT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
