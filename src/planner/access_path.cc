@@ -321,15 +321,9 @@ std::vector<plan::IndexRange> FindIndexRanges(const Source& source, uint32_t pos
   return FindKeyRanges(GetKeySlots(source, position), conjuncts, source.slots, excluded_properties);
 }
 
-Expression FindEqualValue(Slot slot, const Source& source, const ExpressionList& conjuncts) {
-  const std::vector<plan::IndexRange> ranges = FindKeyRanges({slot}, conjuncts, source.slots, 0);
-  return ranges.size() == 1 && !ranges[0].prefix.empty() ? ranges[0].prefix[0].value : nullptr;
-}
-
 bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts) {
-  const Expression value = FindEqualValue(slot, source, conjuncts);
-  return value != nullptr &&
-         !MayEqualSeveralKeys(value->type(), source.table->columns[slot - source.first_slot].type);
+  const std::vector<plan::IndexRange> ranges = FindKeyRanges({slot}, conjuncts, source.slots, 0);
+  return ranges.size() == 1 && !ranges[0].prefix.empty();
 }
 
 double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots) {

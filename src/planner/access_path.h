@@ -50,9 +50,6 @@ std::vector<plan::IndexRange> FindIndexRanges(const Source& source, uint32_t pos
                                               const ExpressionList& conjuncts,
                                               unsigned excluded_properties = 0);
 
-// Returns the value that `conjuncts` compare `slot` with for equality, or null.
-Expression FindEqualValue(Slot slot, const Source& source, const ExpressionList& conjuncts);
-
 // Returns whether all rows that pass `conjuncts` are equal in `slot`.
 bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts);
 

@@ -110,8 +110,7 @@ const Source* FindFirstSource(JoinGroup from) {
     if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
     const double row_count = EstimateRows(*source, DeriveOwnConditions(*source, from), {});
     const auto is_fixed = [&](const catalog::IndexColumn& column) {
-      return FindEqualValue(source->first_slot + column.position, *source, from.conditions) !=
-             nullptr;
+      return IsFixed(source->first_slot + column.position, *source, from.conditions);
     };
     const bool has_key_lookup =
         source->kind == Source::Kind::kTable &&
