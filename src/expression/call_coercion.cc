@@ -148,14 +148,6 @@ bool HasOwnNumber(const ExpressionPtr& operand) {
 
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
   if (ComparesAsText(operand, other)) CastToText(operand);
-  // Unless one of them is constant, a DATE compares only with the date of a text.
-  if (IsText(operand) && other->type().id == TypeId::kDate && !IsConstant(operand) &&
-      !IsConstant(other) && name != "nullif") {
-    if (!IsTextChoice(operand) && !IsTextTimeSum(operand)) {
-      TL_ASSIGN_OR_RETURN(operand, MakeCall("datetime_operand", {operand}));
-    }
-    operand = MakeCast(operand, DataType::Temporal(TypeId::kDate));
-  }
   if ((IsTextChoice(operand) || IsTextTimeSum(operand)) && HasDate(other) && !IsConstant(operand) &&
       !IsConstant(other) && name != "nullif") {
     operand = MakeCast(operand, DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits));

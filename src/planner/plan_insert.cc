@@ -129,9 +129,10 @@ bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target
     const std::vector<plan::SortKey> extrema =
         query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
     return ChooseAccessPath(*source, query.from.conditions, {}).row_count <= 1 ||
-           (!extrema.empty() && std::ranges::all_of(extrema, [&](plan::SortKey key) {
-             return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
-           }));
+           (!extrema.empty() && query.from.conditions.empty() &&
+            std::ranges::all_of(extrema, [&](plan::SortKey key) {
+              return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
+            }));
   });
 }
 
@@ -256,6 +257,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
                         BindAssignment(source, position, *assignment.value, scope));
   }
   const bool is_read_in_advance =
+      query != nullptr &&
       std::all_of(std::next(state_.subqueries.begin(), static_cast<ptrdiff_t>(first_subquery)),
                   state_.subqueries.end(),
                   [&](const BoundSubquery& subquery) { return IsReadInAdvance(subquery, table); });
