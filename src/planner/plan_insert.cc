@@ -117,12 +117,14 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
 }
 
 // Returns whether MySQL's optimizer reads all that `subquery` needs of `target`: a derived table of
-// one row, the row of a constant key, or the ends of indexes.
+// one row, the row of a constant key, or the ends of indexes. Any LIMIT counts as one row, because
+// a cached plan lacks its value.
 bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target) {
   const BoundQuery& query = *subquery.query;
   return std::ranges::all_of(query.from.sources, [&](const SourcePointer& source) {
     if (source->kind == Source::Kind::kDerived)
-      return source->query->is_grouped && source->query->group_keys.empty();
+      return source->query->limit.has_value() ||
+             (source->query->is_grouped && source->query->group_keys.empty());
     if (source->kind != Source::Kind::kTable) return false;
     if (source->table->id != target.id) return true;
     if (!subquery.outer_slots.empty() || query.from.sources.size() > 1) return false;

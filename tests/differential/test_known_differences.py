@@ -59,9 +59,9 @@ def test_update_finds_text_whose_prefix_is_mostly_ignorable(connection):
 @known_bug("journal/bug-repeated-hour-splits-groups.md")
 def test_rows_of_a_repeated_local_time_are_ordered(connection):
     keys = "PRIMARY KEY (region, taken, n), SHARD KEY (region)"
-    query(connection, f"CREATE TABLE t (region INT, taken TIMESTAMP, n INT, {keys})")
-    query(connection, "INSERT t VALUES (1, '2024-10-27 00:30', 2), (1, '2024-10-27 01:30', 1)")
+    query(connection, f"CREATE TABLE log (region INT, taken TIMESTAMP, n INT, {keys})")
+    query(connection, "INSERT log VALUES (1, '2024-10-27 00:30', 2), (1, '2024-10-27 01:30', 1)")
     query(connection, "SET time_zone = 'Europe/Berlin'")
     condition = "region = 1 AND taken = '2024-10-27 02:30:00'"
-    rows = query(connection, f"SELECT n FROM t WHERE {condition} ORDER BY n")
+    rows = query(connection, f"SELECT n FROM log WHERE {condition} ORDER BY n")
     expect_promise(rows == sorted(rows), f"ORDER BY n returned {rows}")
