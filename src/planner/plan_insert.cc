@@ -131,10 +131,9 @@ bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target
     const std::vector<plan::SortKey> extrema =
         query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
     return ChooseAccessPath(*source, query.from.conditions, {}).row_count <= 1 ||
-           (!extrema.empty() && query.from.conditions.empty() &&
-            std::ranges::all_of(extrema, [&](plan::SortKey key) {
-              return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
-            }));
+           (!extrema.empty() && std::ranges::all_of(extrema, [&](plan::SortKey key) {
+             return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
+           }));
   });
 }
 
