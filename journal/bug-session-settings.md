@@ -8,6 +8,7 @@ were regressions of other fixes, with error 1235: a hint in a view's definition,
 mysql2's `changeUser()` after `SET NAMES latin1`.
 
 A refused write ended `SET TRANSACTION READ ONLY`, and `SET NAMES` changed the collation of earlier prepared statements.
+A schema change had the access mode of the transaction that it commits.
 
 **Cause.** Each was a missing case. Once character sets are tracked, mysql2 sends the lowest id of latin1, which is a
 German collation.

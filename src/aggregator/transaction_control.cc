@@ -107,8 +107,9 @@ void TransactionControl::Rollback() {
 
 Status TransactionControl::PrepareDefinitionChange() {
   // The implicit commit ends the access mode of a single transaction.
+  TL_RETURN_IF_ERROR(Commit());
   const bool stays_read_only = settings_->is_read_only || table_lock_mode_ == TableLockMode::kRead;
-  return IsReadOnly() && stays_read_only ? MakeReadOnlyError() : Commit();
+  return stays_read_only ? MakeReadOnlyError() : OkStatus();
 }
 
 Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolation> isolation,

@@ -76,6 +76,12 @@ TEST_F(TransactionControlTest, SettingsForTheNextTransactionDoNotOutlastIt) {
   EXPECT_EQ(Query("SELECT id FROM items"), "");
 }
 
+TEST_F(TransactionControlTest, SchemaChangeHasTheAccessModeOfTheSession) {
+  Query("BEGIN");
+  Query("SET SESSION TRANSACTION READ ONLY");
+  EXPECT_THAT(Query("DROP TABLE items"), IsError(1792));
+}
+
 TEST_F(TransactionControlTest, ReadOnlyTransactionTakesOnlySharedLocks) {
   Query("START TRANSACTION READ ONLY");
   EXPECT_EQ(Query("SELECT id FROM items FOR SHARE"), "");
