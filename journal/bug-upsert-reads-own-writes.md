@@ -1,4 +1,4 @@
-# A subquery of an upsert read the wrong version of its table
+# A subquery of an upsert read the wrong version of its table (partly open)
 
 **Found by:** the search for other instances of [the same bug in UPDATE](bug-update-reads-own-writes.md).
 
@@ -16,4 +16,9 @@ The first fix held the writes for both kinds of subquery, which stored other val
 foreign keys and `IGNORE`. An independent test of the second found that MySQL reads constant keys, the ends of an index
 and derived tables of one row in advance. Those statements hold their writes from the start.
 
+**Open:** MySQL's plan decides when it reads, and the prediction of it is incomplete. Values can still differ for `MAX`
+with a condition outside its index, `constant IN (SELECT ...)`, and derived tables that are correlated, merged or have a
+large `LIMIT`.
+
 **Test:** `upsert_sources.test` and `upsert_subqueries.test` in `tests/sql/answers`.
+`test_filtered_maximum_of_an_upsert_includes_its_earlier_rows` is expected to fail.

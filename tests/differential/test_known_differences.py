@@ -47,6 +47,21 @@ def test_date_equals_the_date_of_a_text_in_the_same_row(connection):
     expect_promise(outcome.rows == [(b"1",)], "the time of day takes part in the comparison")
 
 
+@known_bug("journal/bug-upsert-reads-own-writes.md")
+def test_filtered_maximum_of_an_upsert_includes_its_earlier_rows(connection):
+    for statement in (
+        "CREATE TABLE scores (id INT PRIMARY KEY, team INT, n INT, KEY (n))",
+        "CREATE TABLE news (position INT PRIMARY KEY, score_id INT, points INT)",
+        "INSERT INTO scores VALUES (1, 1, 10)",
+        "INSERT INTO news VALUES (1, 7, 500), (2, 1, 0)",
+        "INSERT INTO scores SELECT score_id, 1, points FROM news ORDER BY position "
+        "ON DUPLICATE KEY UPDATE n = (SELECT MAX(n) FROM scores other WHERE team = 1)",
+    ):
+        assert not execute(connection, statement).error
+    rows = execute(connection, "SELECT n FROM scores WHERE id = 1").rows
+    expect_promise(rows == [(b"500",)], f"the stored maximum is {rows}")
+
+
 @known_bug("journal/bug-prefix-index-ranges.md")
 def test_update_finds_text_whose_prefix_is_mostly_ignorable(connection):
     scanned = execute(connection, "SELECT id FROM t IGNORE INDEX (name) WHERE name = 'eclairs'")
