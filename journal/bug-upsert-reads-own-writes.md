@@ -17,7 +17,7 @@ foreign keys and `IGNORE`. An independent test of the second found that MySQL re
 and derived tables of one row in advance. Those statements hold their writes from the start.
 
 **Open:** MySQL's plan decides when it reads, and the prediction of it is incomplete. Values can still differ for `MAX`
-with a condition outside its index, `constant IN (SELECT ...)`, and derived tables that are correlated, merged or have a
+with a condition outside its index, `IN` of a column without a key, and derived tables that are correlated, merged or have a
 large `LIMIT`.
 
 **Test:** `upsert_sources.test` and `upsert_subqueries.test` in `tests/sql/answers`.

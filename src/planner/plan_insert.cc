@@ -128,6 +128,7 @@ bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target
     if (source->kind != Source::Kind::kTable) return false;
     if (source->table->id != target.id) return true;
     if (!subquery.outer_slots.empty() || query.from.sources.size() > 1) return false;
+    if (subquery.in_operands.size() == 1 && GetSlots(subquery.in_operands[0]).empty()) return true;
     const std::vector<plan::SortKey> extrema =
         query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
     return ChooseAccessPath(*source, query.from.conditions, {}).row_count <= 1 ||
