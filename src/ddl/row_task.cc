@@ -95,7 +95,7 @@ class Batch {
       case RowTask::REQUIRE_EMPTY:
         return VisitRows([this](RowView) { return DecodeStatus(task_.failure()); });
       case RowTask::ADVANCE_SEQUENCE:
-        return AdvanceSequence();
+        return AdvanceSequence(catalog);
       case RowTask::RESTART_SEQUENCE:
         if (position_.partition == 0) TL_RETURN_IF_ERROR(RestartSequence(catalog));
         position_.partition = resources_.data_client->GetPartitionCount();
@@ -196,10 +196,15 @@ class Batch {
     });
   }
 
-  Status AdvanceSequence() {
+  Status AdvanceSequence(const catalog::Catalog& catalog) {
     if (task_.column_ids_size() != 1) return MakeMismatchError();
     const std::optional<uint32_t> position = table_->FindColumnById(task_.column_ids(0));
     if (!position.has_value()) return MakeMismatchError();
+    // An update can move a row behind this pass, but not out of a snapshot.
+    if (table_->columns[*position].sequence_id == task_.storage_id() && position_.partition == 0 &&
+        position_.key.empty()) {
+      TL_RETURN_IF_ERROR(RestartSequence(catalog));
+    }
     Int128 maximum = 0;
     TL_RETURN_IF_ERROR(VisitRows([&](RowView row) {
       if (!row[*position].is_null()) maximum = std::max(maximum, ConvertToInteger(row[*position]));

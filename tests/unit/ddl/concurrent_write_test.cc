@@ -215,5 +215,22 @@ TEST(UnfinishedChangeTest, ARowThatMovesBehindAKeyChangeGetsItsIndexEntries) {
   EXPECT_THAT(*database.Run("SELECT COUNT(*) FROM t"), testing::ElementsAre("40"));
 }
 
+TEST(UnfinishedChangeTest, ANewSequenceStartsAboveARowThatMovesBehindTheJob) {
+  for (int first_key = 100; first_key <= 20000; first_key += 100) {
+    SteppedDatabase database(4);
+    ASSERT_EQ(database.Run("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL UNIQUE)").status(),
+              OkStatus());
+    ASSERT_EQ(database.Run(fmt::format("INSERT INTO t VALUES ({}, 900000)", first_key)).status(),
+              OkStatus());
+    ASSERT_EQ(database.StartJob("ALTER TABLE t MODIFY n INT NOT NULL AUTO_INCREMENT"), OkStatus());
+    for (; database.FindRunningJob() != nullptr; database.AdvanceJob()) {
+      ASSERT_EQ(database.Run("UPDATE t SET id = id + 1").status(), OkStatus());
+    }
+    ASSERT_EQ(database.GetJobOutcome(), OkStatus());
+    ASSERT_EQ(database.Run("INSERT INTO t (id) VALUES (0)").status(), OkStatus());
+    EXPECT_THAT(*database.Run("SELECT MIN(n) FROM t"), testing::ElementsAre("900000")) << first_key;
+  }
+}
+
 }  // namespace
 }  // namespace twinleaf::ddl
