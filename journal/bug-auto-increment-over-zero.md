@@ -11,6 +11,7 @@ values from its new sequence. One job for both cases would copy every table that
 foreign key keeps its 0, because a new value would leave orphans.
 
 The first version numbered from a temporary sequence. An independent model-run test of it found repeated ids, because
-writers of two versions used the two sequences at once.
+writers of two versions used the two sequences at once. Another found them in the first column of a longer primary key,
+which was numbered from below its stored values. Only a unique column is numbered in that way now.
 
 **Test.** `RowNumberingTest`.

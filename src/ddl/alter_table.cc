@@ -458,9 +458,11 @@ class Alteration {
         transition_.converted_columns[column.id] = old_column.id;
       }
       if (!is_numbered) continue;
-      // MySQL numbers each row above those that precede it in the primary key.
+      // MySQL numbers each row above those that precede it in the primary key. Starting below the
+      // stored values is safe only if a unique key detects a repeated one.
       transition_.numbering = {column.id, column.sequence_id,
-                               old_.GetPrimaryIndex().columns[0].position != *old_position};
+                               old_.GetPrimaryIndex().columns[0].position != *old_position ||
+                                   execution::NeedsLeases({table_, position})};
     }
     std::vector<uint32_t> key_positions = old_.shard_key;
     for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {

@@ -41,6 +41,7 @@ TEST_F(RowNumberingTest, APrimaryKeyGetsTheValuesOfMysql) {
 }
 
 TEST_F(RowNumberingTest, OtherColumnsGetValuesAboveTheStoredOnes) {
+  EXPECT_EQ(AlterTable("INT, k INT, PRIMARY KEY (id, k)", "(0, 1), (1, 2)", ""), "1;2");
   EXPECT_EQ(AlterTable("INT NOT NULL", "(0), (0), (0)", "PRIMARY KEY"), "1;2;3");
   EXPECT_EQ(AlterTable("INT", "(2), (NULL), (0)", ", ADD KEY (id)"), "2;3;4");
   EXPECT_EQ(AlterTable("CHAR(3)", "('2'), (NULL), ('0')", "UNIQUE"), "2;3;4");
