@@ -37,7 +37,10 @@ inline auto MakeLeafLookup(const ClusterState& state) {
 // One committed version of the cluster's metadata. Immutable, so threads share it.
 class ClusterMap {
  public:
-  explicit ClusterMap(const ClusterState& state) { state_ = state; }
+  explicit ClusterMap(ClusterState state) : state_(std::move(state)) {}
+  ClusterMap(const ClusterMap&) = delete;
+  ClusterMap& operator=(const ClusterMap&) = delete;
+  ~ClusterMap();
 
   // Returns the version that follows `base`, or an error as ApplyDelta() does. Every node does this
   // for every version, so the two maps share most of their unchanged partitions.
@@ -73,10 +76,11 @@ class ClusterMap {
   }
 
  private:
-  // Owns the partitions of `state_` that are not in `arena_`. It has no such owner itself.
+  // Owns the partitions that it shares with `state_`. It has no such owner itself.
   std::shared_ptr<const ClusterMap> partition_owner_;
-  google::protobuf::Arena arena_;
-  ClusterState& state_ = *google::protobuf::Arena::CreateMessage<ClusterState>(&arena_);
+  // Not in an arena, whose cleanup of map fields crashes under ThreadSanitizer: their layout then
+  // differs from the library's.
+  ClusterState state_;
 };
 
 using ClusterMapPointer = std::shared_ptr<const ClusterMap>;

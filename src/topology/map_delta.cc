@@ -127,6 +127,18 @@ Status ApplyDelta(const MapDelta& delta, ClusterState& state) {
   return OkStatus();
 }
 
+ClusterMap::~ClusterMap() {
+  if (partition_owner_ == nullptr) return;
+  for (auto& partitions = *state_.mutable_partitions(); !partitions.empty();) {
+    const Partition* partition = partitions.UnsafeArenaReleaseLast();
+    const PartitionId id = partitions.size();
+    if (id >= partition_owner_->partition_count() ||
+        partition != &partition_owner_->GetPartition(id)) {
+      delete partition;
+    }
+  }
+}
+
 StatusOr<ClusterMapPointer> ClusterMap::CreateFromDelta(const ClusterMapPointer& base,
                                                         const MapDelta& delta) {
   // Beyond this part of the partitions, a map copies all and becomes the owner for later ones.
