@@ -179,7 +179,7 @@ StatusOr<std::optional<execution::StatementResult>> LoadAsJob(const sql::Stateme
       if (!is_large) break;
     }
     auto total = run_job(statement, current, batches, request);
-    if (HasErrorCode(total.status(), errors::kNoMaster)) {
+    if (HasErrorCode(total.status(), errors::kNoMaster) && !batches.has_returned_batch()) {
       const MonotonicTime now = session.thread().GetTime();
       election_deadline = std::min(election_deadline, now + kElectionTimeout);
       if (now < election_deadline &&
