@@ -80,3 +80,12 @@ def test_rows_of_a_repeated_local_time_are_ordered(connection):
     condition = "region = 1 AND taken = '2024-10-27 02:30:00'"
     rows = query(connection, f"SELECT n FROM log WHERE {condition} ORDER BY n")
     expect_promise(rows == sorted(rows), f"ORDER BY n returned {rows}")
+
+
+@known_bug("journal/bug-ambiguous-shard-key.md")
+def test_shard_key_is_searched_by_a_repeated_local_time(connection):
+    query(connection, "CREATE TABLE events (taken TIMESTAMP PRIMARY KEY)")
+    query(connection, "SET time_zone = 'Europe/Berlin'")
+    outcome = execute(connection, "SELECT * FROM events WHERE taken = '2024-10-27 02:30:00'")
+    expect_promise(outcome.error != 1235, outcome.message)
+    assert not outcome.error
