@@ -14,7 +14,8 @@ counted when its fiber waits or ends, which costs a comparison of one page at ea
 KiB.
 
 An independent model-run test of the fix showed that 5,500 lock waiters got the holder's `COMMIT` refused. So `COMMIT`,
-`ROLLBACK`, `KILL` and `SHOW` are exempt, as are the holders of user locks.
+`ROLLBACK`, `KILL` and `SHOW` are exempt, as are the holders of user locks. **Open:** short reads and writes are still
+refused, so `test_point_read_is_admitted_beside_waiting_statements` is expected to fail.
 
 **Not counted:** 16 KiB of an incomplete message of a client that has logged in, and the ordinary stacks of a leaf.
 

@@ -240,6 +240,24 @@ def test_waiting_statements_keep_to_the_limit(start_cluster, count, depth):
     assert max(peaks.values()) <= 1, peaks
 
 
+@known_bug("journal/bug-connection-memory.md", is_deterministic=False)
+def test_point_read_is_admitted_beside_waiting_statements(start_cluster):
+    require_descriptors(8000)
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
+    with contextlib.ExitStack() as stack:
+        reader, *clients = [stack.enter_context(cluster.connect()) for _ in range(8000)]
+        create_wide_table(reader, 1)
+        for client in clients:
+            client._execute_command(COMMAND.COM_QUERY, "SELECT SLEEP(600)")
+        with pytest.raises(pymysql.MySQLError, match="--memory-limit"):
+            clients[-1]._read_query_result()
+        try:
+            assert query(reader, "SELECT * FROM shop.items WHERE id = 1") == []
+        except pymysql.MySQLError as error:
+            expect_promise("--memory-limit" not in str(error), str(error))
+            raise
+
+
 def test_incomplete_logins_keep_to_the_limit(start_cluster):
     require_descriptors(5000)
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
