@@ -136,6 +136,15 @@ FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& s
     if (IsResponsive(node.partner_id())) observer_ids.push_back(node.partner_id());
     // Starting behind the node itself spreads the probes of many nodes over many observers.
     auto observer = record;
+    // Only a leaf can tell a dead leaf from one that is cut off from all aggregators.
+    bool needs_leaf = node.role() == Node::LEAF && !IsResponsive(node.partner_id());
+    for (size_t i = 1; i < records_.size() && needs_leaf; ++i) {
+      if (++observer == records_.end()) observer = records_.begin();
+      const Node* other = FindNode(state, observer->first);
+      needs_leaf = other == nullptr || other->role() != Node::LEAF || !IsResponsive(other->id());
+      if (!needs_leaf) observer_ids.push_back(observer->first);
+    }
+    observer = record;
     for (size_t i = 1; i < records_.size() && observer_ids.size() <= kObserverCount; ++i) {
       if (++observer == records_.end()) observer = records_.begin();
       if (IsResponsive(observer->first) && std::ranges::count(observer_ids, observer->first) == 0) {
