@@ -116,6 +116,8 @@ SCENARIOS: dict[str, Scenario] = {
     "leaf-without-io-uring": run_without_io_uring,
     "ten-leaves-kill": partial(fail_leaves, fault=kill, pair_count=10),
     "ten-leaves-freeze": partial(fail_leaves, fault=freeze, pair_count=10),
+    "twenty-five-leaves-kill": partial(fail_leaves, fault=kill, pair_count=25),
+    "twenty-five-leaves-freeze": partial(fail_leaves, fault=freeze, pair_count=25),
     "pair-kill": partial(fail_pair, fault=kill, seconds=STALL_SECONDS),
     "pair-freeze": partial(fail_pair, fault=freeze, seconds=22),
     "pair-kill-during-commits": partial(fail_pair_during_commits, fault=kill),
