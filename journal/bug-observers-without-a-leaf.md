@@ -5,8 +5,8 @@
 **Symptom.** A running leaf was cut off from all aggregators, and its partner died. The master declared both down, and
 never dropped the partner's copies, as it does if an observer reaches the leaf.
 
-**Cause.** Inferred from the events: the observers are the next nodes by id, and ids are random. On that cluster, all
-are aggregators in about one of eight cases.
+**Cause.** The observers are the next nodes by id, and ids are random. In the failed run all were aggregators, as they
+are in about one of eight such clusters.
 
 **Fix.** Another leaf takes the place of a silent partner among the observers.
 
