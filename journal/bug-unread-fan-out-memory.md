@@ -8,11 +8,13 @@ other clients had a gap of 0.34 s.
 **Cause.** A result reserved its windows only after the first reply of every leaf thread, so in a burst all results held
 replies that nothing counted. Streams that had ended were never counted.
 
-**Fix.** Each reply counts when it arrives, and a result that does not fit is cancelled at once. Admission before the
-first round was rejected, because it would also limit scans with short results. Charging ended streams their whole size
-refused a result of four large rows, so they pay at most one window.
+**First fix.** Each reply counts when it arrives, and a result that does not fit is cancelled at once. Charging ended
+streams their whole size refused a result of four large rows, so they pay for at most 512 KiB or one window. That sufficed
+on 6 leaves. On 200, the aggregator still reached 244%, and 34 leaves up to 182%: every leaf sends its first reply unasked,
+so each had 600 of them queued before a cancellation could arrive.
 
-On 6 leaves, one run of the scenario passed with a gap of 0.23 s and 68% of the limit. It has not run on 240 nodes
-again.
+**Second fix.** A thread limits the scans that wait for their first replies, by the size of their windows
+(`ScanAdmission`). A plan whose latest result was short is exempt, and a round that is older than 0.2 s no longer counts,
+so slow scans and silent leaves block no others. The cost is that a burst of long results starts a few at a time.
 
 **Test.** `test_unread_fan_outs_keep_to_the_memory_limit`.

@@ -4,6 +4,7 @@ import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query, wait_until
@@ -76,12 +77,15 @@ def test_killed_aggregator_leaves_no_unfinished_table(start_cluster):
         wait_until(lambda: query(observer, "SHOW TABLES") == [("items",)], "its removal")
 
 
-def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster):
+@pytest.mark.parametrize(
+    "row_count", [pytest.param(20000, id="streams"), pytest.param(3000, id="single-replies")]
+)
+def test_unread_fan_outs_keep_to_the_memory_limit(start_cluster, row_count):
     cluster = start_cluster(aggregators=1, leaves=24, threads=3, memory_limit="128MiB")
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE heavy")
         query(connection, "CREATE TABLE heavy.t (id INT PRIMARY KEY, payload BLOB)")
-        for start in range(0, 20000, 500):
+        for start in range(0, row_count, 500):
             rows = ",".join(f"({start + index}, SPACE(4000))" for index in range(500))
             sql = f"REPLACE INTO heavy.t VALUES {rows}"
             wait_until(lambda sql=sql: get_error_number(connection, sql) == 0, "the rows")

@@ -31,6 +31,8 @@ constexpr size_t kMaxNarrowTargetCount = 256;
 constexpr uint32_t kPinnedReadCountAfterConflict = 16;
 // Of a snapshot during which further partitions fail.
 constexpr int kMaxPinRepetitionCount = 3;
+constexpr Duration kMinAdmissionPollPeriod = std::chrono::microseconds(500);
+constexpr Duration kMaxAdmissionPollPeriod = std::chrono::milliseconds(16);
 
 // Returns whether a read is likely to meet a concurrent write, if there are any.
 bool IsWide(const access::Program& program, size_t target_count) {
@@ -71,25 +73,25 @@ bool IsLarge(const Invocation& invocation) {
   return IsLargeCall(invocation.program, argument_size);
 }
 
-// Accounts for the replies so far: the windows of the streams that go on, and the outputs of the
-// others unless they are short.
-Status ReserveStreams(const List<Request>& requests, uint32_t chunk_window,
-                      StreamReservation& memory) {
-  // The window, and the chunk that is being read. Large rows account for themselves.
-  const size_t stream_size = chunk_window * kChunkUnit * 3 / 2;
-  size_t stream_count = 0;
-  size_t output_size = 0;
+// The window, and the chunk that is being read. Large rows account for themselves.
+size_t GetStreamSize(uint32_t chunk_window) { return chunk_window * kChunkUnit * 3 / 2; }
+
+// Returns the memory of the replies so far: the windows of the streams that go on, and the outputs
+// of the others unless they are short.
+size_t MeasureStreams(const List<Request>& requests, uint32_t chunk_window) {
+  const size_t stream_size = GetStreamSize(chunk_window);
+  bool has_streams = false;
+  size_t total_size = 0;
   for (const Request& request : requests) {
-    if (request.is_in_flight()) {
-      stream_count += request.has_reply ? 1 : 0;
-    } else {
-      size_t size = 0;
-      for (const std::string& chunk : request.outputs) size += chunk.size();
-      output_size += std::min(size, stream_size);
-    }
+    size_t size = 0;
+    for (const std::string& chunk : request.outputs) size += chunk.size();
+    // One chunk can exceed the window. If it is split, it accounts for itself.
+    size = std::min(size, std::max(stream_size, kMaxUnsplitChunkSize));
+    const bool is_stream = request.is_in_flight() && request.has_reply;
+    has_streams |= is_stream;
+    total_size += is_stream ? std::max(size, stream_size) : size;
   }
-  if (stream_count == 0 && output_size <= kMaxUncountedOutputSize) return OkStatus();
-  return memory.Resize(output_size + stream_count * stream_size);
+  return has_streams || total_size > kMaxUncountedOutputSize ? total_size : 0;
 }
 
 class ReadResult final : public access::CallResult {
@@ -315,8 +317,13 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     TL_RETURN_IF_ERROR(state_.waiter.interruption);
     message.chunk_window =
         std::min(message.chunk_window, ChooseChunkWindow(batch.requests().size()));
-    TL_RETURN_IF_ERROR(ReserveStreams(batch.requests(), message.chunk_window, memory));
-    if (std::ranges::all_of(batch.requests(), &Request::has_reply)) break;
+    const size_t size = MeasureStreams(batch.requests(), message.chunk_window);
+    const bool has_all_replies = std::ranges::all_of(batch.requests(), &Request::has_reply);
+    if (is_scan && (has_all_replies || size != 0)) {
+      router_->scan_admission().RecordResult(invocation.program.id, /*is_short=*/size == 0);
+    }
+    if (size != 0) TL_RETURN_IF_ERROR(memory.Resize(size));
+    if (has_all_replies) break;
   }
   if (failed == nullptr) {
     if (is_scan) {
@@ -339,8 +346,31 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
     const Invocation& invocation) {
   auto result = std::make_unique<ReadResult>(&state_);
-  TL_RETURN_IF_ERROR(SendSnapshotReads(invocation, result->batch(), result->stream_memory()));
+  std::optional<ScanAdmission::Ticket> ticket;
+  if (invocation.program.kind == access::Program::Kind::kScan) {
+    TL_ASSIGN_OR_RETURN(ticket, WaitForScanAdmission(invocation));
+  }
+  const Status status = SendSnapshotReads(invocation, result->batch(), result->stream_memory());
+  if (ticket) router_->scan_admission().EndRound(*ticket);
+  TL_RETURN_IF_ERROR(status);
   return result;
+}
+
+// Returns no ticket if the program turns out to need none.
+StatusOr<std::optional<ScanAdmission::Ticket>> ReadCoordinator::WaitForScanAdmission(
+    const Invocation& invocation) {
+  ScanAdmission& admission = router_->scan_admission();
+  const size_t stream_count = std::min(invocation.targets.size(), router_->link_count());
+  for (Duration period = kMinAdmissionPollPeriod; !admission.HasShortResult(invocation.program.id);
+       period = std::min(2 * period, kMaxAdmissionPollPeriod)) {
+    const auto ticket = admission.TryStartRound(
+        {invocation.program.id, stream_count * GetStreamSize(ChooseChunkWindow(stream_count)),
+         router_->clock().GetMonotonicTime()});
+    if (ticket) return ticket;
+    router_->SleepWithJitter(period);
+    TL_RETURN_IF_ERROR(state_.waiter.interruption);
+  }
+  return std::nullopt;
 }
 
 Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestBatch& batch,

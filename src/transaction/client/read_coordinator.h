@@ -44,6 +44,7 @@ class ReadCoordinator {
   bool NeedsSnapshot(std::span<const access::Target> targets) const;
   bool CanReadAtTimestamp(const Invocation& invocation) const;
   Status AcquireSnapshot(std::span<const access::Target> targets);
+  StatusOr<std::optional<ScanAdmission::Ticket>> WaitForScanAdmission(const Invocation& invocation);
   Status SendSnapshotReads(const Invocation& invocation, RequestBatch& batch,
                            StreamReservation& memory);
   Link* FindLink(PartitionId partition) const;

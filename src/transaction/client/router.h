@@ -16,6 +16,7 @@
 #include "replication/acknowledgement_tracker.h"
 #include "topology/control_client.h"
 #include "transaction/channel.h"
+#include "transaction/client/scan_admission.h"
 #include "transaction/resolver.h"
 
 namespace twinleaf::transaction {
@@ -117,6 +118,9 @@ class Router {
   // keep its shard from answering pings.
   void WaitForPrepareCapacity(const Link& link) const;
 
+  // Sleeps for `minimum` to twice that.
+  void SleepWithJitter(Duration minimum) const;
+
   // Returns whether nothing suggests that `partition` would refuse a statement.
   bool IsAvailable(PartitionId partition) const;
 
@@ -159,6 +163,8 @@ class Router {
   uint64_t coordinator_id() const { return coordinator_id_; }
   HybridClock& clock() { return clock_; }
   Resolver& resolver() { return resolver_; }
+  ScanAdmission& scan_admission() { return scan_admission_; }
+  size_t link_count() const { return links_.size(); }
 
  private:
   static constexpr MonotonicTime kNever = MonotonicTime::min();
@@ -211,7 +217,6 @@ class Router {
   // Tells all shards of timestamps that are ahead of the wall clocks, so that none commits below
   // them.
   void AnnounceClock();
-  void SleepWithJitter(Duration minimum) const;
   void ScheduleTick();
   void Tick();
   bool TickLink(Link& link);
@@ -224,6 +229,7 @@ class Router {
   MonotonicTime clock_announcement_time_ = kNever;
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
+  ScanAdmission scan_admission_;
 
   topology::ClusterMapPointer repair_map_;
   std::vector<Route> routes_;  // By partition.

@@ -1,0 +1,36 @@
+#include "transaction/client/scan_admission.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+// One program gets only a part of the total, so that others need not queue behind its burst.
+constexpr size_t kMaxProgramReplySize = size_t{8} << 20;
+constexpr size_t kMaxTotalReplySize = size_t{32} << 20;
+// An older round is computing, or has a silent shard. It must not delay the others.
+constexpr Duration kMaxRoundAge = std::chrono::milliseconds(200);
+constexpr size_t kMaxShortProgramCount = 16384;
+
+}  // namespace
+
+void ScanAdmission::RecordResult(const access::Program::Id& id, bool is_short) {
+  if (!is_short) {
+    short_program_ids_.erase(id);
+    return;
+  }
+  if (short_program_ids_.size() == kMaxShortProgramCount) short_program_ids_.clear();
+  short_program_ids_.insert(id);
+}
+
+std::optional<ScanAdmission::Ticket> ScanAdmission::TryStartRound(const Round& round) {
+  size_t program_size = 0;
+  size_t total_size = 0;
+  for (const Round& other : rounds_) {
+    if (round.start_time - other.start_time > kMaxRoundAge) break;
+    total_size += other.reply_size;
+    if (other.program_id == round.program_id) program_size += other.reply_size;
+  }
+  if (program_size >= kMaxProgramReplySize || total_size >= kMaxTotalReplySize) return std::nullopt;
+  return rounds_.insert(rounds_.begin(), round);
+}
+
+}  // namespace twinleaf::transaction
