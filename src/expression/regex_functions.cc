@@ -9,6 +9,7 @@
 #include "base/interruption.h"
 #include "expression/call_cost.h"
 #include "expression/function.h"
+#include "expression/interruptible_text.h"
 #include "types/errors.h"
 #include "types/latin1.h"
 
@@ -84,11 +85,15 @@ class Search {
       matcher_->reset(text_.remove(0, start));
       hidden_length_ = position_ - 1;
     }
-    bool found = matcher_->find(hides_prefix ? 0 : start, error_) != 0;
+    interruptible_text_.Attach(text_, *matcher_, error_);
+    bool found = interruptible_text_.RunSearch(
+        [&] { return matcher_->find(hides_prefix ? 0 : start, error_); }, error_);
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
     return found;
   }
-  bool FindNext() { return matcher_->find(error_) != 0; }
+  bool FindNext() {
+    return interruptible_text_.RunSearch([&] { return matcher_->find(error_); }, error_);
+  }
 
   // Returns `result`, unless a step has failed.
   Value Finish(const Invocation& call, Value result) {
@@ -192,6 +197,7 @@ class Search {
   int64_t hidden_length_ = 0;  // The characters that were removed from the start of `text_`.
   UErrorCode error_ = U_ZERO_ERROR;
   std::shared_ptr<icu::RegexPattern> pattern_;  // Another fiber can replace its cache entry.
+  InterruptibleText interruptible_text_;
   std::unique_ptr<icu::RegexMatcher> matcher_;
   Status status_;
 };

@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pymysql
@@ -9,7 +11,6 @@ import pytest
 from pymysql.constants import COMMAND
 
 from tests.cluster.harness import query, wait_until
-from tests.known_bugs import expect_promise, known_bug
 
 MEMORY_LIMIT = 512 << 20
 OUT_OF_MEMORY = 1041
@@ -176,6 +177,27 @@ def test_call_in_a_schema_job_blocks_nobody_and_can_be_cancelled(start_cluster, 
             client._read_query_result()
 
 
+@pytest.mark.parametrize(
+    ("column", "clause"),
+    [("x INT", f"SET x = {LONG_CALL} IS NULL"), (f"CHECK ({LONG_CALL} IS NULL)", "")],
+    ids=["assigned", "checked"],
+)
+def test_call_in_a_large_load_can_be_killed(start_cluster, tmp_path, column, clause):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
+    path = tmp_path / "rows.txt"
+    path.write_text(f"1\t{'x' * 1000}\n" * 40_000)
+    with cluster.connect(read_timeout=30) as connection, ThreadPoolExecutor() as executor:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, f"CREATE TABLE shop.t (n INT, note TEXT, {column})")
+        client = cluster.connect(local_infile=True, read_timeout=30, write_timeout=30)
+        start_ticks = count_cpu_ticks(cluster)
+        sql = f"LOAD DATA LOCAL INFILE '{path}' INTO TABLE shop.t (n, note) {clause}"
+        result = executor.submit(run_for_error, client, sql)
+        wait_until(lambda: count_cpu_ticks(cluster) > start_ticks + 100, "the call to run")
+        query(connection, f"KILL QUERY {client.thread_id()}")
+        assert result.result() == 1317
+
+
 def test_planning_evaluates_no_long_call(connection):
     call = "FIND_IN_SET(REPEAT(CHAR(1 USING utf8mb4), 1000000), REPEAT('a,', 999999))"
     query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
@@ -199,9 +221,23 @@ def test_long_statement_is_searched_for_hints_outside_the_event_loop(start_clust
     assert loop_ticks < count_cpu_ticks(cluster) / 4
 
 
-@known_bug("journal/bug-uninterruptible-function.md", is_deterministic=False)
 def test_timeout_ends_a_repeated_lookahead(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
     sql = "SELECT /*+ MAX_EXECUTION_TIME(1000) */ REPEAT('a', 9000000) REGEXP '^(?:(?=[ac]*)a)*b'"
-    result = run_for_error(cluster.connect(read_timeout=3), sql)
-    expect_promise(result == 3024, f"the result is {result}")
+    start_ticks = count_cpu_ticks(cluster)
+    assert run_for_error(cluster.connect(), sql) == 3024
+    assert count_cpu_ticks(cluster) - start_ticks < 500
+
+
+def test_pattern_matches_across_the_chunks_of_a_long_text(connection):
+    text = "".join(f"{index}😀é " for index in range(40_000))
+    for pattern, replacement in [
+        (r"(\d+)(.)", "$2$1"),
+        ("(?<=7😀)é", "e"),
+        ("^(.*) (.+)$", "$2$1"),
+    ]:
+        expected = re.sub(pattern, replacement.replace("$", "\\"), text)
+        sql = "SELECT REGEXP_REPLACE(%s, %s, %s)"
+        assert query(connection, sql, (text, pattern, replacement)) == [(expected,)], pattern
+    position = text.index("39999") + 1
+    assert query(connection, "SELECT REGEXP_INSTR(%s, '39{4}', 9)", (text,)) == [(position,)]

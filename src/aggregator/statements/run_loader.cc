@@ -7,6 +7,7 @@
 
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "base/interruption.h"
 #include "base/node_memory.h"
 #include "ddl/bulk_load.h"
 #include "ddl/parallel.h"
@@ -40,6 +41,15 @@ size_t GetConcurrentBatchCount(const SqlThread& thread) {
                     kMaxConcurrentBatchCount);
 }
 
+// Returns whether the conversion of a row can take arbitrarily long.
+bool CallsFunctions(const sql::Statement& load, const catalog::Table& table) {
+  return !std::get<sql::LoadDataStatement>(load.node).assignments.empty() ||
+         !table.checks.empty() ||
+         std::ranges::any_of(table.columns, [](const catalog::Column& column) {
+           return column.default_expression.value_or("").find('(') != std::string::npos;
+         });
+}
+
 // Lets the fibers of one loop pass a section in the order of their indexes, from 0 on.
 class OrderedSection {
  public:
@@ -63,14 +73,16 @@ class OrderedSection {
 class RunPipeline {
  public:
   RunPipeline(const ExecutablePlan& plan, const catalog::Table& table, access::LoadId load_id,
-              RecordBatchReader& batches, const Request& request, ddl::ProgressReporter report)
+              RecordBatchReader& batches, const Request& request, ddl::ProgressReporter report,
+              bool calls_functions)
       : plan_(plan),
         table_(table),
         load_id_(load_id),
         batches_(batches),
         request_(request),
         thread_(request.session.thread()),
-        report_(report) {}
+        report_(report),
+        calls_functions_(calls_functions) {}
 
   StatusOr<execution::StatementResult> Run() {
     // One transaction keeps the rows that subqueries have read locked until the last batch. A
@@ -101,9 +113,20 @@ class RunPipeline {
         EnterIdSection();
         return convert();
       }
-      context_.check_interrupt = nullptr;
-      context_.long_work = nullptr;
-      pipeline_.RunOnWorker([&] { status = convert(); });
+      auto check_interrupt = std::exchange(context_.check_interrupt, [] {
+        return IsStepInterrupted() ? MakeErrorFromText(errors::kInterrupted, "") : OkStatus();
+      });
+      io::LongWorkScheduler* long_work = std::exchange(context_.long_work, nullptr);
+      const auto step = [&] { status = convert(); };
+      if (!pipeline_.calls_functions_) {
+        pipeline_.RunOnWorker(step);
+      } else if (Status interruption = long_work->RunInterruptibleStep(
+                     "A load", 0, step, [&] { return check_interrupt(); });
+                 !interruption.ok()) {
+        status = std::move(interruption);
+      }
+      context_.check_interrupt = std::move(check_interrupt);
+      context_.long_work = long_work;
       EnterIdSection();
       return status;
     }
@@ -196,6 +219,7 @@ class RunPipeline {
   const Request& request_;
   SqlThread& thread_;
   ddl::ProgressReporter report_;
+  const bool calls_functions_;
   const WallTime statement_time_ = request_.session.GetStatementTime();
   const size_t max_batch_size_ = batches_.batch_size();
   OrderedSection input_section_;
@@ -228,8 +252,9 @@ StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     const size_t max_batch_size =
         GetMemoryBudget() / kMemoryPerBatchByte / GetConcurrentBatchCount(session.thread());
     batches.set_batch_size(std::min(kBatchSizeFactor * batches.batch_size(), max_batch_size));
-    TL_ASSIGN_OR_RETURN(total,
-                        RunPipeline(*plan, *current, load_id, batches, request, report).Run());
+    TL_ASSIGN_OR_RETURN(total, RunPipeline(*plan, *current, load_id, batches, request, report,
+                                           CallsFunctions(statement, *current))
+                                   .Run());
     return total->matched_rows;
   };
   const ddl::SessionContext context{
