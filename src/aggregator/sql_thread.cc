@@ -56,11 +56,23 @@ StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
 bool SqlThread::ReachesCluster() {
   // A poll waits for silent nodes, so the logins of this period share its result.
   constexpr Duration kContactLifetime = std::chrono::seconds(5);
-  if (control().HasMaster() || cluster_contact_time_ > GetTime() - kContactLifetime) return true;
+  // A master needs longer to declare a silent node down, and then account statements skip it.
+  constexpr Duration kConfirmationLifetime = std::chrono::milliseconds(500);
+  const MonotonicTime start_time = GetTime();
+  if (control().GetConfirmationTime() > start_time - kConfirmationLifetime ||
+      cluster_contact_expiry_time_ > start_time) {
+    return true;
+  }
   const auto majority_version =
       io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
-  if (majority_version == 0 && !FetchMapFromLeaves()) return false;
-  cluster_contact_time_ = GetTime();
+  // The poll does not wait for the master.
+  if (majority_version == 0 &&
+      !(control().HasMaster() && FetchNewestMap() != Confirmation::kNone) &&
+      !FetchMapFromLeaves()) {
+    return false;
+  }
+  cluster_contact_expiry_time_ =
+      start_time + (control().HasMaster() ? kConfirmationLifetime : kContactLifetime);
   return true;
 }
 

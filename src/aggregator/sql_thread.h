@@ -69,8 +69,8 @@ class SqlThread {
   // an error if it is not and no master has confirmed that.
   StatusOr<bool> SynchronizeMetadata(uint64_t known_version);
 
-  // Without a master, fetches the newest map of the nodes that answer. Returns false if those
-  // include neither a majority of the voters nor a leaf.
+  // Unless a master has just confirmed the map, fetches the newest map of the nodes that answer.
+  // Returns false if those include neither a majority of the voters nor a leaf.
   bool ReachesCluster();
 
   Status SubmitChange(topology::MapChange change);
@@ -92,7 +92,7 @@ class SqlThread {
   ServerStatistics* statistics_;
   uint64_t catalog_version_ = 0;
   MetadataPointer metadata_;
-  MonotonicTime cluster_contact_time_ = MonotonicTime::min();  // See ReachesCluster().
+  MonotonicTime cluster_contact_expiry_time_ = MonotonicTime::min();  // See ReachesCluster().
   StatementCache statements_{server_->threads.size()};
   ConnectionMemory connection_memory_{server_->threads.size()};
   io::LongWorkScheduler long_work_{resources_.environment};

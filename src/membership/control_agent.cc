@@ -135,6 +135,7 @@ class Agent final : public ControlAgent {
     for (const auto& client : clients_) {
       stalled_tick_count_ = std::max(stalled_tick_count_, client->CountStalledTicks());
       client->SetHasMaster(!link_.IsMasterLost());
+      client->SetConfirmationTime(link_.confirmation_time());
       progress.push_back(client->TakeProgress());
     }
     health_monitor_.AddShardProgress(progress);

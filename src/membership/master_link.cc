@@ -72,6 +72,7 @@ void MasterLink::HandleHeartbeatReply(NodeId sender_id, const master::HeartbeatR
     clock_monitor_.AddSample(WallTime(microseconds(reply.wall_time_microseconds())),
                              environment_.clock->GetWallTime(), round_trip);
     link_monitor_.AddRoundTrip(sender_id, round_trip);
+    if (reply.map_version() <= distributor_->map()->version()) confirmation_time_ = send_time;
   }
   if (!reply.refusal().empty() && reply.refusal() != last_refusal_) {
     last_refusal_ = reply.refusal();

@@ -48,6 +48,8 @@ class MasterLink {
   // Returns whether the master has been silent for long enough to be replaced.
   bool IsMasterLost() const;
 
+  // As ControlClient::GetConfirmationTime().
+  MonotonicTime confirmation_time() const { return confirmation_time_; }
   const ClockMonitor& clock_monitor() const { return clock_monitor_; }
   const LinkMonitor& link_monitor() const { return link_monitor_; }
 
@@ -85,6 +87,7 @@ class MasterLink {
   uint64_t answer_tick_ = 0;
   // Since the master's last answer. Counting ticks ignores pauses of this node.
   int silent_tick_count_ = 0;
+  MonotonicTime confirmation_time_ = MonotonicTime::min();
   bool has_answered_ = false;
   bool has_link_failed_ = false;
   // By node, the heartbeats since its last answer.

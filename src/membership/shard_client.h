@@ -43,6 +43,7 @@ class ShardClient final : public topology::ControlClient {
   const topology::ClusterMapPointer& GetMap() const override { return map_; }
   void AddMapListener(Task listener) override;
   bool HasMaster() const override { return has_master_.load(std::memory_order_relaxed); }
+  MonotonicTime GetConfirmationTime() const override { return confirmation_time_; }
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(VersionCallback callback) override;
@@ -58,6 +59,7 @@ class ShardClient final : public topology::ControlClient {
 
   void DeliverMap(topology::ClusterMapPointer map);
   void SetHasMaster(bool has_master) { has_master_.store(has_master, std::memory_order_relaxed); }
+  void SetConfirmationTime(MonotonicTime time) { confirmation_time_ = time; }
 
   // Runs `callback` on the control loop with the copies that the shard reports.
   void CollectStatus(absl::AnyInvocable<void(topology::NodeStatus)> callback);
@@ -88,6 +90,7 @@ class ShardClient final : public topology::ControlClient {
   std::map<NodeId, MonotonicTime> suspicion_times_;
 
   std::atomic<bool> has_master_ = false;
+  std::atomic<MonotonicTime> confirmation_time_ = MonotonicTime::min();
   std::atomic<uint64_t> progress_count_ = 0;
   std::mutex progress_mutex_;
   topology::ShardProgress progress_;

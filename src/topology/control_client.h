@@ -48,6 +48,10 @@ class ControlClient {
   // Returns false once this node has lost its master, until it knows of another.
   virtual bool HasMaster() const = 0;
 
+  // Returns the latest time at which this node is known to have had all of a master's versions.
+  // Unlike HasMaster(), it shows a pause of this node.
+  virtual MonotonicTime GetConfirmationTime() const { return MonotonicTime::max(); }
+
   // Reports that `node_id` knows `version`. The node fetches it if it is newer than its own.
   virtual void ReportNewerMap(NodeId node_id, uint64_t version) = 0;
 

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pymysql
+import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query, wait_until
 from tests.known_bugs import expect_promise, known_bug
@@ -181,13 +182,7 @@ def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster):
     for name in ("aggregator-0", "leaf-0", "leaf-1"):
         cluster.kill_node(name)
     cluster.signal_node("aggregator-1", signal.SIGCONT)
-
-    def get_login_error():
-        try:
-            cluster.connect(1, user="former", password="password").close()
-        except pymysql.MySQLError as error:
-            return error.args[0]
-        return 0
-
-    assert wait_until(get_login_error, "a refusal") in (ACCESS_DENIED_ERROR, RETRYABLE_ERROR)
+    with pytest.raises(pymysql.MySQLError) as refusal:
+        cluster.connect(1, user="former", password="password")
+    assert refusal.value.args[0] in (ACCESS_DENIED_ERROR, RETRYABLE_ERROR)
     cluster.connect(1).close()

@@ -46,6 +46,7 @@ class DelayingControlClient final : public topology::ControlClient {
   }
   void ReportUnresponsiveNode(NodeId node_id) override { client_->ReportUnresponsiveNode(node_id); }
   bool HasMaster() const override { return client_->HasMaster(); }
+  MonotonicTime GetConfirmationTime() const override { return client_->GetConfirmationTime(); }
   void ReportShardProgress(const topology::ShardProgress& progress) override {
     client_->ReportShardProgress(progress);
   }
