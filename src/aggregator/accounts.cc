@@ -41,11 +41,38 @@ bool MatchPattern(std::string_view text, std::string_view pattern) {
 }
 
 // "_" is a wildcard only in a name that is evidently a pattern.
+bool HasPattern(const Account::Grant& grant) {
+  return grant.table() == kAnyObject && grant.database().find_first_of("%\\") != std::string::npos;
+}
+
 bool CoversDatabase(const Account::Grant& grant, std::string_view database) {
   const std::string& name = grant.database();
-  if (name == kAnyObject || name == database) return true;
-  return database != kAnyObject && grant.table() == kAnyObject &&
-         name.find_first_of("%\\") != std::string::npos && MatchPattern(database, name);
+  if (!HasPattern(grant)) return name == kAnyObject || name == database;
+  return database != kAnyObject && MatchPattern(database, name);
+}
+
+struct PatternPrefix {
+  std::string text;  // Before the first wildcard, without escapes.
+  bool has_wildcard = false;
+};
+
+PatternPrefix GetPatternPrefix(std::string_view pattern) {
+  PatternPrefix prefix;
+  for (size_t i = 0; i < pattern.size(); ++i) {
+    prefix.has_wildcard = pattern[i] == '%' || pattern[i] == '_';
+    if (prefix.has_wildcard) break;
+    if (pattern[i] == '\\' && i + 1 < pattern.size()) ++i;
+    prefix.text += pattern[i];
+  }
+  return prefix;
+}
+
+// Of a grant on a database. As in MySQL, it rises with the position of the first wildcard.
+size_t GetSpecificity(const Account::Grant& grant) {
+  if (!HasPattern(grant)) return SIZE_MAX;
+  if (grant.database() == "%") return 0;
+  const PatternPrefix prefix = GetPatternPrefix(grant.database());
+  return prefix.has_wildcard ? 1 + prefix.text.size() : SIZE_MAX;
 }
 
 std::string QuoteObject(std::string_view name) {
@@ -73,13 +100,19 @@ std::string FormatPrivileges(Privileges privileges) {
 Privileges GetPrivileges(const Account& account, std::string_view database,
                          std::string_view table) {
   Privileges privileges = 0;
+  Privileges database_privileges = 0;
+  size_t max_specificity = 0;
   for (const Account::Grant& grant : account.grants()) {
-    if (CoversDatabase(grant, database) &&
-        (grant.table() == kAnyObject || grant.table() == table)) {
-      privileges |= grant.privileges();
+    if (!CoversDatabase(grant, database)) continue;
+    if (grant.database() == kAnyObject || grant.table() != kAnyObject) {
+      if (grant.table() == kAnyObject || grant.table() == table) privileges |= grant.privileges();
+    } else if (const size_t specificity = GetSpecificity(grant); specificity >= max_specificity) {
+      if (specificity > max_specificity) database_privileges = 0;
+      max_specificity = specificity;
+      database_privileges |= grant.privileges();
     }
   }
-  return privileges;
+  return privileges | database_privileges;
 }
 
 Status CheckPrivileges(const Account& account, Privileges required, std::string_view database,
@@ -102,11 +135,26 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                    FormatPrivileges(missing), account.name(), account.host(), table);
 }
 
+Status CheckGrantOption(const Account& account, const Account::Grant& grant) {
+  Privileges required = grant.privileges() | privilege::kGrantOption;
+  if (!HasPattern(grant))
+    return CheckPrivileges(account, required, grant.database(), grant.table());
+  const PatternPrefix prefix = GetPatternPrefix(grant.database());
+  if (!prefix.has_wildcard) return CheckPrivileges(account, required, prefix.text);
+  // A pattern can cover more databases than another one that matches its text.
+  for (const Account::Grant& held : account.grants()) {
+    if (HasPattern(held) && held.database() == grant.database()) required &= ~held.privileges();
+  }
+  return CheckPrivileges(account, required);
+}
+
 bool IsVisible(const Account& account, std::string_view database, std::string_view table) {
-  return std::ranges::any_of(account.grants(), [&](const Account::Grant& grant) {
-    return (grant.privileges() & privilege::kAllOnObject) != 0 && CoversDatabase(grant, database) &&
-           (table == kAnyObject || grant.table() == kAnyObject || grant.table() == table);
-  });
+  if (GetPrivileges(account, database, table) & privilege::kAllOnObject) return true;
+  return table == kAnyObject &&
+         std::ranges::any_of(account.grants(), [&](const Account::Grant& grant) {
+           return (grant.privileges() & privilege::kAllOnObject) != 0 &&
+                  grant.database() == database && grant.table() != kAnyObject;
+         });
 }
 
 std::vector<std::string> FormatGrants(const Account& account) {

@@ -55,12 +55,16 @@ StatusOr<Privileges> FindPrivilege(std::string_view name);
 std::string FormatPrivileges(Privileges privileges);
 
 // Returns what `account` holds on a table, a database (`table` is kAnyObject) or the cluster (both
-// are kAnyObject), through grants at that level or above.
+// are kAnyObject), through grants at that level or above. Of those on matching databases, only the
+// most specific count.
 Privileges GetPrivileges(const Account& account, std::string_view database, std::string_view table);
 
 // Returns MySQL's error unless GetPrivileges() includes all of `required`.
 Status CheckPrivileges(const Account& account, Privileges required,
                        std::string_view database = kAnyObject, std::string_view table = kAnyObject);
+
+// Fails unless `account` may give or revoke `grant`.
+Status CheckGrantOption(const Account& account, const Account::Grant& grant);
 
 // Returns whether `account` may know of the object: it holds any privilege on it or inside it.
 bool IsVisible(const Account& account, std::string_view database,

@@ -5,6 +5,7 @@
 #include <bit>
 #include <map>
 
+#include "catalog/catalog_memory.h"
 #include "catalog/entry_format.h"
 
 namespace twinleaf::aggregator {
@@ -47,6 +48,8 @@ StatusOr<MetadataPointer> MetadataCache::Decode(const topology::CatalogState& st
                       catalog::Catalog::Decode(state, latest_ ? latest_->catalog.get() : nullptr));
   TL_ASSIGN_OR_RETURN(metadata->accounts, AccountDirectory::Decode(state));
   TL_ASSIGN_OR_RETURN(metadata->global_variables, DecodeGlobalVariables(state));
+  catalog::ReserveCatalogMemory(catalog::EstimateAggregatorMemory(state, *metadata->catalog),
+                                memory_);
   latest_ = std::move(metadata);
   return latest_;
 }

@@ -7,6 +7,7 @@
 
 #include "aggregator/accounts.h"
 #include "aggregator/system_variables.h"
+#include "base/node_memory.h"
 #include "base/status.h"
 #include "catalog/catalog.h"
 #include "topology/cluster_map.pb.h"
@@ -32,6 +33,7 @@ class MetadataCache {
  private:
   std::mutex mutex_;
   MetadataPointer latest_;
+  MemoryReservation memory_;
 };
 
 // `value` has the type of the variable `name`.

@@ -16,6 +16,7 @@
 
 #include "base/errors.h"
 #include "base/text_file.h"
+#include "catalog/catalog_memory.h"
 #include "cli/memory_configuration.h"
 #include "cli/status_service.h"
 #include "io/fiber.h"
@@ -103,6 +104,13 @@ void FitConnectionsToDescriptorLimit(aggregator::ServerOptions& server) {
   server.max_connections = max_count;
 }
 
+void CountLeafCatalogMemory(topology::ControlClient* control) {
+  control->AddMapListener([control, memory = MemoryReservation()]() mutable {
+    catalog::ReserveCatalogMemory(catalog::EstimateLeafMemory(control->GetMap()->state().catalog()),
+                                  memory);
+  });
+}
+
 class RocksDbPlatform final : public node::Platform {
  public:
   RocksDbPlatform(size_t memory_limit, uint32_t shard_count)
@@ -152,6 +160,7 @@ class Process {
                           environment.compute_workers);
     topology::ControlClient* control = agent_->CreateClient(environment);
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
+    if (is_leaf()) CountLeafCatalogMemory(control);
     platform_.emplace(options_.memory_limit, agent_->GetShardCount());
     node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory);
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());

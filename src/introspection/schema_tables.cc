@@ -266,8 +266,9 @@ void GenerateCheckConstraints(MetadataSource& source, RowWriter& writer) {
 void GenerateViews(MetadataSource& source, RowWriter& writer) {
   for (const catalog::View* view : source.ListViews()) {
     const auto [user, host] = GetDefiner(*view);
-    writer.AddRow({kCatalog, view->database, view->name, view->query, "NONE", "NO",
-                   fmt::format("{}@{}", user, host), "DEFINER",
+    const bool is_readable = source.session().IsReadable(view->database, view->name);
+    writer.AddRow({kCatalog, view->database, view->name, is_readable ? view->query : "", "NONE",
+                   "NO", fmt::format("{}@{}", user, host), "DEFINER",
                    GetCollationInfo(kDefaultCollation).character_set_name,
                    GetCollationInfo(view->collation).name});
   }

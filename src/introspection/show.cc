@@ -21,6 +21,8 @@ namespace {
 
 using Kind = sql::ShowStatement::Kind;
 
+constexpr ErrorCode kTableAccessDenied{1142, "42000"};
+
 // SELECT `columns` FROM information_schema.`table`. Rows keep the order of their generation.
 struct Projection {
   std::string table;
@@ -189,6 +191,10 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
          {"Create Database", apply_dialect(FormatCreateDatabase(database, show.if_not_exists))}});
   }
   if (const auto view = database.views.find(name); view != database.views.end()) {
+    if (!session.IsReadable(database.name, name)) {
+      return MakeError(kTableAccessDenied, "The definition of view '{}' needs the SELECT privilege",
+                       name);
+    }
     const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
     catalog::View shown = view->second;
     // A dump creates the view while its own database is the current one.

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <cstring>
+
 #include "base/bytes.h"
 #include "base/errors.h"
 
@@ -10,12 +12,11 @@ namespace twinleaf::io {
 // Layout: XXH3-64 of the rest, format version (32 bits), contents.
 Status WriteCheckedFile(Disk& disk, const std::string& path, uint32_t format_version,
                         std::string_view contents) {
-  std::string body;
-  ByteWriter(&body).WriteFixed(format_version);
-  body.append(contents);
-  std::string bytes;
-  ByteWriter(&bytes).WriteFixed<uint64_t>(XXH3_64bits(body.data(), body.size()));
-  bytes.append(body);
+  std::string bytes(sizeof(uint64_t), '\0');
+  ByteWriter(&bytes).WriteFixed(format_version);
+  bytes.append(contents);
+  const uint64_t checksum = XXH3_64bits(&bytes[sizeof(checksum)], bytes.size() - sizeof(checksum));
+  std::memcpy(bytes.data(), &checksum, sizeof(checksum));
 
   const std::string temporary_path = path + ".tmp";
   if (Status status = disk.RemoveFile(temporary_path);

@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include "base/node_memory.h"
+
 namespace twinleaf::membership {
 namespace {
 
@@ -74,6 +76,7 @@ topology::NodeHealth HealthMonitor::GetHealth() const {
   health.set_disk_probe_microseconds(ToMicroseconds(disk_latency.value_or(Duration::zero())));
   health.set_disk_read_microseconds(ToMicroseconds(read_probe_.GetLatency()));
   health.set_link_delay_microseconds(ToMicroseconds(link_monitor_->GetDelay()));
+  health.set_memory_budget(GetMemoryBudget());
   health.set_is_write_stalled(is_write_stalled_);
   if (const Status& error = store_error_.ok() ? disk_latency.status() : store_error_; !error.ok()) {
     health.set_storage_error(std::string(GetMessage(error)));

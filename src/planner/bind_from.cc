@@ -186,6 +186,7 @@ StatusOr<BoundFrom> Binder::BindNamedTable(const sql::TableReference& reference,
   if (catalog::TablePointer table = context_.catalog->FindTable(name.database, name.name)) {
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + table->columns.size() / 4));
     RecordTableUse(name, TableOperation::kSelect);
+    block_tables_.emplace(alias, name);
     if (depth_ > 0 && derived_depth_ == 0) {
       subquery_tables_.push_back(table->id);
       if (alias == name.name) unaliased_subquery_tables_.insert(table->id);
@@ -197,6 +198,7 @@ StatusOr<BoundFrom> Binder::BindNamedTable(const sql::TableReference& reference,
   }
   if (const catalog::View* view = context_.catalog->FindView(name.database, name.name)) {
     RecordTableUse(name, TableOperation::kSelect);
+    block_tables_.emplace(alias, name);
     return BindView(*view, alias, is_nullable);
   }
   if (context_.find_virtual_table != nullptr) {

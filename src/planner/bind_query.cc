@@ -103,7 +103,11 @@ StatusOr<BoundQueryPointer> Binder::BindQueryBlock(const sql::Query& query, Scop
   const CommonTables common_tables(*this, query.with, outer);
   auto bound = std::make_shared<BoundQuery>();
   Scope scope{.parent = outer, .query = bound.get()};
+  auto outer_tables = std::exchange(block_tables_, {});
   TL_RETURN_IF_ERROR(BindBody(query, scope));
+  // In MySQL, the locking clause of a set operation belongs to its last operand.
+  if (!std::holds_alternative<sql::Select>(query.body))
+    block_tables_ = std::move(last_block_tables_);
   const bool was_grouped = bound->is_grouped;
   TL_RETURN_IF_ERROR(BindOrderAndLimit(query.order_by, query.limit, scope));
   if (bound->is_grouped != was_grouped) {
@@ -123,6 +127,7 @@ StatusOr<BoundQueryPointer> Binder::BindQueryBlock(const sql::Query& query, Scop
   if (context_.settings.only_full_group_by)
     TL_RETURN_IF_ERROR(CheckGrouping(*bound, has_rollup && !IsStored()));
   TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *bound));
+  last_block_tables_ = std::exchange(block_tables_, std::move(outer_tables));
   if (has_rollup) {
     TL_RETURN_IF_ERROR(ExpandRollup(scope.grouping_calls, state_, *bound));
   }
@@ -334,6 +339,12 @@ Status Binder::ApplyLocking(const sql::LockingClause& locking, BoundQuery& query
                            static_cast<plan::RowLock::Wait>(locking.wait)};
   if (LockTables(query.from, locking.tables, lock).size() < locking.tables.size()) {
     return MakeError(kUnknownLockTable, "Unresolved table name in locking clause");
+  }
+  if (locking.mode == sql::LockingClause::Mode::kShare || view_depth_ > 0) return OkStatus();
+  for (const auto& [alias, name] : block_tables_) {
+    if (locking.tables.empty() || std::ranges::count(locking.tables, alias) > 0) {
+      RecordTableUse(name, TableOperation::kLock);
+    }
   }
   return OkStatus();
 }

@@ -230,6 +230,9 @@ class Binder {
   std::vector<TableId> subquery_tables_;
   std::set<TableId> unaliased_subquery_tables_;
   std::vector<TableRead> table_reads_;
+  // By alias, the tables and views that the current query block names, and the last completed one.
+  std::multimap<std::string, sql::TableName> block_tables_;
+  std::multimap<std::string, sql::TableName> last_block_tables_;
   std::map<std::string, DataType> assigned_variables_;
   std::map<std::string, Expression> substituted_variables_;
   bool allows_implicit_defaults_ = !context_.settings.is_strict;

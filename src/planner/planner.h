@@ -88,7 +88,8 @@ struct ResultColumn {
   uint32_t position = 0;        // In `table`.
 };
 
-enum class TableOperation : uint8_t { kSelect, kInsert, kUpdate, kDelete };
+// kLock is FOR UPDATE, and comes with kSelect.
+enum class TableOperation : uint8_t { kSelect, kInsert, kUpdate, kDelete, kLock };
 
 // A table or view that the user needs a privilege for. A view stands for the tables under it.
 struct TableUse {

@@ -162,7 +162,7 @@ struct CreateView {
   std::vector<std::string> columns;
   QueryPointer query;
   std::string definer_name;  // Empty for the current user.
-  std::string definer_host;
+  std::string definer_host;  // Both are empty without DEFINER.
 };
 
 // CANCEL SCHEMA JOB id

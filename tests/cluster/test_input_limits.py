@@ -296,14 +296,27 @@ def test_long_chain_of_named_windows_is_refused(connection):
         query(connection, make_query(20_000))
 
 
-@known_bug("journal/bug-catalog-memory.md", is_deterministic=False)
-def test_large_catalog_keeps_to_the_limit(start_cluster):
+@pytest.mark.parametrize(
+    ("kind", "definition"),
+    [
+        ("VIEW", f"AS SELECT '{'a' * 200_000}' AS a"),
+        ("TABLE", f"({','.join(f'c{index} INT' for index in range(1000))})"),
+    ],
+    ids=["views", "tables"],
+)
+def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
-        query(connection, "CREATE DATABASE shop")
-        for index in range(50):
-            query(connection, f"CREATE VIEW shop.v{index} AS SELECT '{'a' * 200_000}' AS a")
-    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
+        create_wide_table(connection, 1)
+        with pytest.raises(pymysql.MySQLError, match=r"1041.*catalog.*--memory-limit"):
+            for index in range(100):
+                query(connection, f"CREATE {kind} shop.large{index} {definition}")
+        assert index >= 20
+        query(connection, "CREATE TABLE IF NOT EXISTS shop.items (id INT)")
+        query(connection, "INSERT INTO shop.items VALUES (1, 1)")
+        query(connection, f"DROP {kind} shop.large0")
+        query(connection, f"CREATE {kind} shop.large0 {definition}")
+    assert max(peaks.values()) <= 1, peaks
 
 
 @pytest.mark.parametrize(

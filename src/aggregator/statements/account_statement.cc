@@ -109,10 +109,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
 Status Authorize(const sql::AccountStatement& statement, const std::vector<Target>& targets,
                  const Account::Grant& grant, const Account& actor) {
   if (!grant.database().empty()) {
-    // A pattern can cover more databases than any grant that matches its text.
-    const bool is_pattern = grant.database().find_first_of("%\\") != std::string::npos;
-    TL_RETURN_IF_ERROR(CheckPrivileges(actor, grant.privileges() | privilege::kGrantOption,
-                                       is_pattern ? kAnyObject : grant.database(), grant.table()));
+    TL_RETURN_IF_ERROR(CheckGrantOption(actor, grant));
     if (std::ranges::none_of(statement.accounts,
                              [](const auto& account) { return account.password.has_value(); })) {
       return OkStatus();

@@ -168,6 +168,23 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
   return outcome;
 }
 
+Status CheckTableUse(const planner::TableUse& use, const Account& account) {
+  constexpr Privileges kByOperation[] = {privilege::kSelect, privilege::kInsert, privilege::kUpdate,
+                                         privilege::kDelete};
+  if (use.operation != planner::TableOperation::kLock) {
+    return CheckPrivileges(account, kByOperation[static_cast<size_t>(use.operation)], use.database,
+                           use.name);
+  }
+  if (GetPrivileges(account, use.database, use.name) &
+      (privilege::kUpdate | privilege::kDelete | privilege::kLockTables)) {
+    return OkStatus();
+  }
+  return MakeError(kTableAccessDenied,
+                   "FOR UPDATE denied to user '{}'@'{}' for table '{}': it needs the UPDATE, "
+                   "DELETE or LOCK TABLES privilege",
+                   account.name(), account.host(), use.name);
+}
+
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
@@ -195,6 +212,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   auto plan = std::make_shared<ExecutablePlan>();
   for (const auto* uses : {&planned.table_uses, &planned.indirect_table_uses}) {
     for (const planner::TableUse& use : *uses) {
+      if (use.operation == planner::TableOperation::kLock) continue;
       const catalog::TablePointer table = context.catalog->FindTable(use.database, use.name);
       if (table == nullptr) {
         plan->view_uses.push_back(use);
@@ -238,17 +256,18 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
     plan->into_variables = select->into_variables;
     plan->max_execution_time_ms = select->max_execution_time_ms;
     plan->sets_found_rows = select->counts_found_rows;
+  } else {
+    // MySQL checks the privilege for FOR UPDATE only in a query.
+    std::erase_if(plan->table_uses, [](const planner::TableUse& use) {
+      return use.operation == planner::TableOperation::kLock;
+    });
   }
   return plan;
 }
 
 Status CheckPlanPrivileges(const ExecutablePlan& plan, const Session& session) {
-  constexpr Privileges kByOperation[] = {privilege::kSelect, privilege::kInsert, privilege::kUpdate,
-                                         privilege::kDelete};
   for (const planner::TableUse& use : plan.table_uses) {
-    Status status =
-        CheckPrivileges(session.account(), kByOperation[static_cast<size_t>(use.operation)],
-                        use.database, use.name);
+    Status status = CheckTableUse(use, session.account());
     if (status.ok()) continue;
     // The error must not reveal that another account's plan of this text was in the cache.
     TL_RETURN_IF_ERROR(session.CheckVisible({use.database, use.name}));

@@ -6,6 +6,7 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "catalog/catalog_memory.h"
 #include "ddl/table_editor.h"
 #include "execution/schema_change.h"
 #include "introspection/information_schema.h"
@@ -102,12 +103,24 @@ class SchemaAuthorizer {
   const Session* session_;
 };
 
+const Account* FindDefiner(const sql::TableName& name, const Session& session) {
+  const catalog::View* view = session.metadata().catalog->FindView(
+      session.ResolveDatabase(name.database).value_or(""), name.name);
+  return view == nullptr ? nullptr
+                         : session.metadata().accounts.Find(view->creator_name, view->creator_host);
+}
+
 // A dump can name an account of another server, so an unknown DEFINER is no error.
-const Account& ChooseDefiner(const sql::DdlStatement& statement, const Session& session) {
+const Account& ChooseDefiner(const sql::DdlStatement& statement, Session& session) {
   const auto* view = std::get_if<sql::CreateView>(&statement.command);
+  const bool keeps_definer = view != nullptr && view->must_exist && view->definer_name.empty() &&
+                             view->definer_host.empty();
+  if (keeps_definer) session.SynchronizeMetadata();
   if (view == nullptr || !CheckPrivileges(session.account(), privilege::kSuper).ok())
     return session.account();
-  const Account* definer = session.metadata().accounts.Find(view->definer_name, view->definer_host);
+  const Account* definer =
+      keeps_definer ? FindDefiner(view->view, session)
+                    : session.metadata().accounts.Find(view->definer_name, view->definer_host);
   return definer == nullptr ? session.account() : *definer;
 }
 
@@ -140,6 +153,46 @@ ddl::SessionContext MakeSessionContext(Session& session, const Account& definer)
               },
           .user_locks = session.user_locks().ListLocks(),
           .check_interrupt = [&session] { return session.CheckInterrupt(); }};
+}
+
+bool AddsDefinitions(const sql::DdlStatement& statement, const Session& session) {
+  if (const auto* alter = std::get_if<sql::AlterTable>(&statement.command)) {
+    const sql::TableElements& added = alter->added;
+    return !added.indexes.empty() || !added.foreign_keys.empty() || !added.checks.empty() ||
+           std::ranges::any_of(alter->actions, [](const sql::AlterAction& action) {
+             using enum sql::AlterAction::Kind;
+             return action.kind == kAddColumn || action.kind == kChangeColumn ||
+                    action.kind == kSetDefault;
+           });
+  }
+  const catalog::Catalog& catalog = *session.metadata().catalog;
+  if (const auto* create = std::get_if<sql::CreateDatabase>(&statement.command)) {
+    return catalog.FindDatabase(create->name) == nullptr;
+  }
+  if (const auto* create = std::get_if<sql::CreateTable>(&statement.command)) {
+    return catalog.FindTable(session.ResolveDatabase(create->table.database).value_or(""),
+                             create->table.name) == nullptr;
+  }
+  return std::holds_alternative<sql::CreateView>(statement.command);
+}
+
+// Fails if a node that answers has no memory for a larger catalog.
+Status CheckCatalogGrowth(Session& session) {
+  SqlThread& thread = session.thread();
+  const topology::CatalogState& state = thread.control().GetMap()->state().catalog();
+  const size_t leaf_size = catalog::EstimateLeafMemory(state);
+  const size_t aggregator_size =
+      catalog::EstimateAggregatorMemory(state, *session.metadata().catalog);
+  if (aggregator_size <= catalog::kMinCatalogMemoryLimit) return OkStatus();
+  const topology::ClusterStatus status = thread.QueryClusterStatus();
+  for (const auto& [node_id, health] : status.health_reports) {
+    const topology::Node* node = status.map->FindNode(node_id);
+    if (node == nullptr) continue;
+    TL_RETURN_IF_ERROR(catalog::CheckCatalogMemory(
+        node->role() == topology::Node::LEAF ? leaf_size : aggregator_size, health.memory_budget(),
+        node->name()));
+  }
+  return OkStatus();
 }
 
 template <typename Statement>
@@ -182,6 +235,7 @@ Status ExecuteStatement(const sql::DdlStatement& statement, const Request& reque
   Session& session = request.session;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return std::visit(SchemaAuthorizer(&session), statement.command); }));
+  if (AddsDefinitions(statement, session)) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));
   const auto* create = std::get_if<sql::CreateTable>(&statement.command);
   if (create != nullptr && create->query != nullptr) return CreateTableFromQuery(*create, request);
   TL_RETURN_IF_ERROR(RunSchemaChange(statement, request));
@@ -194,6 +248,7 @@ Status ExecuteStatement(const sql::BackupStatement& statement, const Request& re
   Session& session = request.session;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return CheckPrivileges(session.account(), privilege::kBackupAdmin); }));
+  if (statement.is_restore) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));
   return RunSchemaChange(statement, request);
 }
 

@@ -63,6 +63,83 @@ TEST_F(AccountTest, OnlyAnAccountWithSuperChoosesTheDefiner) {
   EXPECT_EQ(Query("SELECT * FROM shared"), "");
 }
 
+TEST_F(AccountTest, AlterViewByAnAdministratorKeepsTheDefiner) {
+  Query("CREATE USER analyst");
+  Query("GRANT SELECT ON items TO analyst");
+  ASSERT_EQ(Query("CREATE DEFINER = analyst VIEW ids AS SELECT id FROM items"), "OK");
+  ASSERT_EQ(Query("ALTER VIEW ids AS SELECT id, name FROM items"), "OK");
+  Query("REVOKE SELECT ON items FROM analyst");
+  EXPECT_THAT(Query("SELECT * FROM ids"), IsError(1356));
+  ASSERT_EQ(Query("ALTER DEFINER = CURRENT_USER VIEW ids AS SELECT id FROM items"), "OK");
+  EXPECT_EQ(Query("SELECT * FROM ids"), "");
+}
+
+TEST_F(AccountTest, DefinitionOfAViewNeedsSelect) {
+  Query("CREATE VIEW notes AS SELECT 'secret' AS note");
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT INSERT ON notes TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  EXPECT_THAT(clerk->Query("SHOW CREATE VIEW notes"), IsError(1142));
+  EXPECT_THAT(clerk->Query("SHOW CREATE TABLE notes"), IsError(1142));
+  EXPECT_EQ(clerk->Query("SELECT LENGTH(view_definition) FROM information_schema.views"), "0");
+  Query("GRANT SELECT ON notes TO clerk");
+  EXPECT_THAT(clerk->Query("SHOW CREATE VIEW notes"), HasSubstr("secret"));
+  EXPECT_THAT(clerk->Query("SELECT * FROM information_schema.views"), HasSubstr("secret"));
+}
+
+TEST_F(AccountTest, MostSpecificGrantOnADatabaseApplies) {
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT ALL ON `s%`.* TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  EXPECT_EQ(clerk->Query("DELETE FROM items"), "OK");
+  Query("GRANT SELECT ON `shop%`.* TO clerk");
+  EXPECT_THAT(clerk->Query("DELETE FROM items"), IsError(1142));
+  EXPECT_EQ(clerk->Query("SELECT * FROM items"), "");
+  Query("GRANT INSERT ON shop.* TO clerk");
+  EXPECT_THAT(clerk->Query("SELECT * FROM items"), IsError(1142));
+  Query("GRANT SELECT ON *.* TO clerk");
+  Query("GRANT DELETE ON items TO clerk");
+  EXPECT_EQ(clerk->Query("DELETE FROM items WHERE id = 1"), "OK");
+}
+
+TEST_F(AccountTest, GrantOptionOnAPatternReachesNoOtherDatabase) {
+  Query("CREATE USER owner IDENTIFIED BY 'password', clerk");
+  for (const std::string name : {"shop", R"(my\_shop)", "a_%"}) {
+    Query("GRANT SELECT ON `" + name + "`.* TO owner WITH GRANT OPTION");
+  }
+  const auto owner = ConnectAs(0, "owner");
+  for (const std::string name : {R"(my\_shop)", "a_%", R"(ab\_c)"}) {
+    EXPECT_EQ(owner->Query("GRANT SELECT ON `" + name + "`.* TO clerk"), "OK") << name;
+    EXPECT_EQ(owner->Query("REVOKE SELECT ON `" + name + "`.* FROM clerk"), "OK") << name;
+    EXPECT_THAT(owner->Query("GRANT INSERT ON `" + name + "`.* TO clerk"), HasSubstr("denied"));
+  }
+  for (const std::string name : {R"(my\_sho_)", R"(my_sho\p)", "shop%", "a%", R"(\*)"}) {
+    EXPECT_THAT(owner->Query("GRANT SELECT ON `" + name + "`.* TO clerk"), HasSubstr("denied"));
+  }
+}
+
+TEST_F(AccountTest, ForUpdateNeedsAPrivilegeToChangeOrLockItsTables) {
+  Query("CREATE TABLE orders (id INT PRIMARY KEY)");
+  Query("CREATE VIEW ids AS SELECT id FROM items");
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT SELECT ON shop.* TO clerk");
+  Query("GRANT UPDATE ON orders TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  for (const char* text :
+       {"SELECT id FROM items FOR SHARE", "SELECT 1 FROM orders o, items FOR UPDATE OF o",
+        "SELECT id FROM orders WHERE id IN (SELECT id FROM items) FOR UPDATE",
+        "SELECT 1 FROM orders, (SELECT id FROM items) i FOR UPDATE"}) {
+    EXPECT_EQ(clerk->Query(text), "") << text;
+  }
+  const std::array texts = {"SELECT id FROM items FOR UPDATE", "(SELECT id FROM items) FOR UPDATE",
+                            "SELECT id FROM ids FOR UPDATE",
+                            "SELECT 1 FROM orders, items i FOR UPDATE OF i",
+                            "SELECT id FROM orders WHERE id IN (SELECT id FROM items FOR UPDATE)"};
+  for (const char* text : texts) EXPECT_THAT(clerk->Query(text), IsError(1142)) << text;
+  Query("GRANT LOCK TABLES ON shop.* TO clerk");
+  for (const char* text : texts) EXPECT_EQ(clerk->Query(text), "") << text;
+}
+
 TEST_F(AccountTest, ChecksPrivilegesBeforeItRevealsAnything) {
   for (const char* text :
        {"CREATE DATABASE reports", "INSERT INTO items VALUES (1, 'secret'), (2, 'secret')",
