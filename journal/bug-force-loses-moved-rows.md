@@ -1,33 +1,38 @@
-# FORCE lost or doubled rows whose shard key was updated (partly open)
+# FORCE lost or doubled rows whose key was updated (partly open)
 
 **Found by** the independent model-run test of the repair after `FORCE`.
 
-**Symptom.** A row from before all failures vanished if an `UPDATE` had moved it to a forced partition, and existed twice
-if it had moved away.
+**Symptom.** A row from before all failures vanished if an `UPDATE` or `REPLACE` had moved it to a forced partition, and
+existed twice if it had moved away.
 
 **Cause.** A move is a deletion in one partition and an insertion in another, and `FORCE` took back only one of them. No
 surviving disk had the row, or knew which two keys belonged together.
 
-**Fix.** While a partition has a stale copy, each move from or to it also stores a record on another pair, in the same
-transaction. The repair replays the latest record of each key, and notes that in the repaired partition. Moves within
-the stale pair are recorded too: after `SET id = id + 1`, a replayed row would otherwise overwrite its neighbour. The
-master deletes the records once no copy is stale. Refusing such updates during an outage would have stopped applications
-whenever one leaf is down.
+**First attempt.** While a partition had a stale copy, another pair recorded the last event of each of its keys. That
+works only if no move is missing, and four kinds were: one that commits before the failure is known, one after the time of a
+forced old disk, one whose record's pair is forced too, and one that a leaf runs alone. Recording all moves that way would
+make healthy pairs depend on a third one, and would still miss the last two kinds.
 
-An independent test of this fix lost 41 of 200 rows that `REPLACE` had moved, which now stores the records too.
-It also got error 1197 for half as many rows as before. So the records have an allowance of twice a partition's limits,
-and are spread over the partitions; they still need the leaf's memory budget.
+**Fix.** A row gets an identity at its first move: the key that it had. Each move passes that on, and stores the row in
+the partition that it leaves. So only the partitions of the transaction are involved, and a move that both sides have lost
+needs no record. The repair finds each row's last surviving move, deletes the row from any earlier key, and inserts it if
+the target has missed that move. If a lost write had freed that key, the older row goes to the side table. To keep that
+rare, as after `SET id = id + 1`, moves within a pair that is known to be stale are still stored on another pair.
 
-**Cost.** During an outage, such a transaction writes the row twice, and can involve one more pair. A key change stores
-that pair's rows once more.
+The master deletes entries after 24 hours, unless a copy is stale. They have their own allowance in a transaction's limits,
+because a first version gave error 1197 for half as many rows.
 
-**Still open.** Three kinds of move have no record:
+**Cost.** On a healthy cluster too, a move writes two more entries within a partition. Between partitions it writes four,
+one of them with the row, and takes one more round trip. They need the leaf's memory budget until the commit, and disk
+space for 24 to 30 hours.
 
-| Move | Why it stays |
+**Still open.** In these cases, the only copies of a row were on two disks that are both given up:
+
+| Case | Why it stays |
 |---|---|
-| Its statement ran before the copy was known to be stale, and it committed afterwards | Recording every move would make healthy clusters pay, and depend on a third pair. Aborting the commit would give errors during planned restarts |
-| It precedes a forced old disk, or the record's pair is forced too | No other node can have the row |
-| It changes only primary key columns outside the shard key, before or after another move | The leaf runs it alone. Through the aggregator, large updates would exceed the limits of locking reads |
+| The forced disk is over 24 hours old | Without a limit, every move would take space for ever |
+| `ALTER TABLE` has moved the row, after the time of a forced old disk | Each key change of a healthy cluster would have to keep the whole table twice for a day |
+| `ALTER TABLE` has moved the row while two pairs were stale, both are forced, and a column of the new key was updated | One of them can hold the other's record of where the row went. Every pair would need every record |
 
-**Test.** `ForcedRecoveryTest.OlderRowsOutlastUpdatesOfTheirShardKey`, its neighbours and `ForcedRecoveryModelTest`. The expected failures
-are in tests/cluster/test_forced_recovery.py.
+**Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/test_forced_recovery.py,
+whose expected failure is `test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key`.

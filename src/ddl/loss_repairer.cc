@@ -6,14 +6,17 @@
 #include <utility>
 #include <vector>
 
+#include "access/sorted_run.h"
 #include "base/errors.h"
 #include "ddl/constraint_validation.h"
+#include "ddl/lineage_replay.h"
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
 #include "ddl/table_repair.h"
 #include "execution/schema_change.h"
 #include "execution/table_codec.h"
 #include "execution/table_lock.h"
+#include "execution/write/row_lineage.h"
 #include "io/await_callback.h"
 #include "topology/partition_rules.h"
 
@@ -22,6 +25,11 @@ namespace {
 
 // More would displace the other events from the cluster's history.
 constexpr size_t kMaxWarningCount = 200;
+constexpr Duration kLineageTimerPeriod = std::chrono::seconds(10);
+
+int64_t GetLineagePeriodIndex(const io::Clock& clock) {
+  return clock.GetWallTime().time_since_epoch() / (kLineageRetention / 4);
+}
 
 catalog::Table CopyWithDisabledIndexes(catalog::Table table,
                                        const std::set<catalog::StorageId>& index_ids) {
@@ -59,7 +67,12 @@ bool IsPublishingLoad(const Job& job, TableId id) {
 }  // namespace
 
 LossRepairer::LossRepairer(const Resources& resources, CatalogStore& store)
-    : resources_(resources), store_(store), fibers_(resources.environment.loop) {
+    : resources_(resources),
+      store_(store),
+      lineage_period_index_(GetLineagePeriodIndex(*resources.environment.clock)),
+      lineage_timer_(resources.environment.loop),
+      fibers_(resources.environment.loop) {
+  lineage_timer_.StartPeriodic(kLineageTimerPeriod, [this] { ScheduleLineageDeletion(); });
   const auto handle_map_change = [repairer = weak_factory_.GetPointer()] {
     if (repairer) repairer->HandleMapChange();
   };
@@ -96,7 +109,7 @@ std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
 bool LossRepairer::HasWork() {
   return IsMaster() &&
          (NeedsRepair() || GetState().needs_validation() || FindJobWithUnneededRows() ||
-          CanDeleteUnusedStorage() || CanDeleteMoveRecords());
+          CanDeleteUnusedStorage() || CanDeleteMoveRecords() || CanDeleteLineage());
 }
 
 void LossRepairer::HandleMapChange() {
@@ -125,7 +138,8 @@ Status LossRepairer::RunNextTask() {
   if (GetState().needs_validation()) return ValidateTables();
   if (CanDeleteMoveRecords()) return DeleteMoveRecords();
   const std::optional<Job> job = FindJobWithUnneededRows();
-  return job ? DeleteFormerRows(*job) : DeleteUnusedStorage();
+  if (job) return DeleteFormerRows(*job);
+  return CanDeleteUnusedStorage() ? DeleteUnusedStorage() : DeleteLineage();
 }
 
 Status LossRepairer::RepairTables() {
@@ -323,7 +337,9 @@ Status LossRepairer::DeleteUnusedStorage() {
                         catalog::DecodeTable(job.rewrite().definition()));
     used_ids.insert(definition->GetPrimaryIndex().id);
   }
-  std::vector<KeyRange> ranges;
+  std::vector<KeyRange> ranges = {
+      {access::GetLoadRange(1).begin, access::GetLoadRange(snapshot->catalog->next_id()).begin}};
+  if (ranges[0].begin >= ranges[0].end) ranges.clear();
   catalog::StorageId first_unused_id = 1;
   for (const catalog::StorageId id : used_ids) {
     if (id > first_unused_id) {
@@ -336,26 +352,56 @@ Status LossRepairer::DeleteUnusedStorage() {
   return OkStatus();
 }
 
-bool LossRepairer::CanDeleteMoveRecords() const {
+bool LossRepairer::AreAllCopiesCurrent() const {
   const auto has_stale_copy = [](const topology::Partition& partition) {
     return HasStaleCopy(partition, partition.epoch());
   };
-  return resources_.data_client->ReadLocalMapCounter(access::kMoveRecordStorageId).value_or(0) !=
-             0 &&
-         std::ranges::none_of(GetState().partitions(), has_stale_copy) &&
+  return !NeedsRepair() && std::ranges::none_of(GetState().partitions(), has_stale_copy) &&
          AreAllPartitionsServing(GetState());
 }
 
+bool LossRepairer::CanDeleteMoveRecords() const {
+  return resources_.data_client->ReadLocalMapCounter(access::kMoveRecordStorageId).value_or(0) !=
+             0 &&
+         AreAllCopiesCurrent();
+}
+
 Status LossRepairer::DeleteMoveRecords() {
-  const KeyRange range = execution::GetStorageRange(access::kMoveRecordStorageId);
+  const KeyRange range{MakePrefixRange(execution::MakeLineagePrefix()).end,
+                       execution::GetStorageRange(access::kMoveRecordStorageId).end};
   // A deposed master's map could lack a later failure.
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
-  if (NeedsRepair() || !CanDeleteMoveRecords()) return OkStatus();
+  if (!CanDeleteMoveRecords()) return OkStatus();
   TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, {&range, 1}));
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   catalog::CatalogEditor editor(*snapshot->catalog);
   editor.DeleteEntry(access::MakeMapCounterKey(access::kMoveRecordStorageId));
   return store_.Submit(editor);
+}
+
+void LossRepairer::ScheduleLineageDeletion() {
+  const int64_t index = GetLineagePeriodIndex(*resources_.environment.clock);
+  if (std::exchange(lineage_period_index_, index) == index || !IsMaster()) return;
+  next_lineage_partition_ = next_lineage_partition_.value_or(0);
+  HandleMapChange();
+}
+
+bool LossRepairer::CanDeleteLineage() const {
+  return next_lineage_partition_ && IsMaster() && AreAllCopiesCurrent();
+}
+
+Status LossRepairer::DeleteLineage() {
+  const PartitionId id = next_lineage_partition_.value_or(0);
+  TL_RETURN_IF_ERROR(store_.Synchronize().status());
+  TL_RETURN_IF_ERROR(DeleteExpiredLineage(
+      *resources_.data_client, id, resources_.environment.clock->GetWallTime(), [this] {
+        return CanDeleteLineage()
+                   ? OkStatus()
+                   : MakeError(errors::kInterrupted, "The master or a leaf has failed");
+      }));
+  next_lineage_partition_ = id + 1;
+  if (id + 1 == resources_.data_client->GetPartitionCount()) next_lineage_partition_.reset();
+  return OkStatus();
 }
 
 Status LossRepairer::DeleteFormerRows(const Job& job) {

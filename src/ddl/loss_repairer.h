@@ -16,8 +16,8 @@ namespace twinleaf::ddl {
 
 // FORCE takes single partitions back, and closes them to clients. While this node is the master,
 // this class repairs each table (table_repair.h) and then opens them for it. It then reports
-// violated constraints. It also deletes the former rows (rewrite_history.h) and the move records
-// that no repair can need any more.
+// violated constraints. It also deletes the former rows (rewrite_history.h), move records and
+// lineage entries that no repair can need any more.
 class LossRepairer {
  public:
   // Both arguments must outlive this object.
@@ -49,8 +49,13 @@ class LossRepairer {
   // The repaired partitions have missed the deletion of dropped tables and indexes.
   bool CanDeleteUnusedStorage();
   Status DeleteUnusedStorage();
+  // Returns whether all partitions serve, and none is unrepaired or has a stale copy.
+  bool AreAllCopiesCurrent() const;
   bool CanDeleteMoveRecords() const;
   Status DeleteMoveRecords();
+  void ScheduleLineageDeletion();
+  bool CanDeleteLineage() const;
+  Status DeleteLineage();
 
   const Resources& resources_;
   CatalogStore& store_;
@@ -59,6 +64,10 @@ class LossRepairer {
   std::vector<std::string> warnings_;
   bool is_running_ = false;
   bool has_unused_storage_ = false;
+  // Each period of the wall clock begins one pass over the lineage entries.
+  int64_t lineage_period_index_;
+  std::optional<PartitionId> next_lineage_partition_;
+  io::Timer lineage_timer_;
   WeakPointerFactory<LossRepairer> weak_factory_{this};
   io::FiberGroup fibers_;
 };

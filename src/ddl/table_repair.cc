@@ -1,6 +1,7 @@
 #include "ddl/table_repair.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 
 #include "base/errors.h"
 #include "ddl/displaced_rows.h"
+#include "ddl/lineage_replay.h"
 #include "ddl/move_history.h"
 #include "ddl/parallel.h"
 #include "ddl/rewrite_history.h"
@@ -104,7 +106,6 @@ class TableRepair {
     bool has_reached_all_copies = false;
     std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
-  using BatchVisitor = absl::FunctionRef<Status(const Entries&, RepairTransaction&)>;
 
   Epoch GetUnrepairedEpoch(PartitionId id) const {
     return state_.partitions(static_cast<int>(id)).unrepaired_epoch();
@@ -231,7 +232,7 @@ class TableRepair {
     return OkStatus();
   }
 
-  // A lost pair delays the repair only if the index is known to have had move records.
+  // A lost pair delays the repair only if the index is known to have had moves.
   StatusOr<std::vector<PartitionId>> ListPossibleHolders(StorageId index_id) const {
     TL_ASSIGN_OR_RETURN(const uint64_t counter, client_.ReadLocalMapCounter(index_id));
     const topology::ClusterMap& map = *control_.GetMap();
@@ -263,6 +264,12 @@ class TableRepair {
         return moves_.ReplayRecords(prefix, records, transaction);
       };
       TL_RETURN_IF_ERROR(VisitRange(moves_.ListHolders(), MakePrefixRange(prefix), replay));
+      TL_RETURN_IF_ERROR(ReplayLineage(
+          state_, id, partitions, std::bind_front(&TableRepair::VisitRange, this),
+          [&](const StoredEntry& row, RepairTransaction& transaction) {
+            // A former row has either been deleted, or been recorded by the key change.
+            return id == primary_.index().id ? DisplaceRow(row, transaction) : OkStatus();
+          }));
     }
     return OkStatus();
   }
@@ -363,9 +370,16 @@ class TableRepair {
     TL_ASSIGN_OR_RETURN(const MoveHistory::Records replayed,
                         moves_.ReadRecords(MakeMoveRecordPrefix(index_id, MoveSubject::kEntry),
                                            targets, transaction));
+    Entries repaired_keys;
+    for (const StoredEntry& target : targets) {
+      repaired_keys.push_back(
+          {target.partition, execution::LineageKey{target.partition, target.key}.Encode(
+                                 index_id, execution::LineageKind::kRepairedKey)});
+    }
+    TL_ASSIGN_OR_RETURN(const Values repairs, transaction.ReadValues(repaired_keys));
     std::vector<size_t> indexes;
     for (size_t i = 0; i < rows.size(); ++i) {
-      if (!replayed[i] && change.missing_partitions.contains(targets[i].partition)) {
+      if (!replayed[i] && !repairs[i] && change.missing_partitions.contains(targets[i].partition)) {
         indexes.push_back(i);
       }
     }

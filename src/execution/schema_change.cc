@@ -207,11 +207,8 @@ StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSessio
   return RunRowBatch(
       {table, max_row_count, index.is_global ? 0 : index_position}, client, session,
       [&](const Row& row, EntryWriter& entries) -> Status {
-        if (codec.StoresRows()) {
-          TL_RETURN_IF_ERROR(RecordCopy(primary, codec, row, entries));
-          TL_RETURN_IF_ERROR(RecordArrival(codec, row, entries));
-        }
-        return TableWriter::BackfillEntry(codec, row, entries);
+        TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
+        return codec.StoresRows() ? RecordCopy(primary, codec, row, entries) : OkStatus();
       },
       position);
 }

@@ -1,7 +1,9 @@
-"""What the tables hold after REMOVE LEAF ... FORCE."""
+"""What the tables hold after FORCE."""
 
 import contextlib
 import re
+import shutil
+import signal
 
 import pytest
 
@@ -72,7 +74,6 @@ def test_older_rows_outlast_an_update_of_a_column_that_joins_the_shard_key(pairs
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
-@known_bug("a statement that runs before the first leaf's failure stores no move records")
 def test_older_rows_outlast_a_move_that_is_uncommitted_when_the_first_leaf_fails(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     stale_leaf, lost_leaf = query(shop, "SHOW PARTITIONS")[0][2:4]
@@ -83,14 +84,76 @@ def test_older_rows_outlast_a_move_that_is_uncommitted_when_the_first_leaf_fails
     query(shop, f"UPDATE t SET id = {leaves.index(lost_leaf, ROW_COUNT)} WHERE id = {old_id}")
     with lose_writes(pairs):
         query(shop, "COMMIT")
-    expect_promise(old_id in read_tags(shop), f"the row with tag {old_id} is lost")
+    assert read_tags(shop) == list(range(ROW_COUNT))
 
 
-@known_bug("an update of the primary key that stays within its partition stores no move record")
 def test_older_rows_outlast_updates_of_the_primary_key_and_then_the_shard_key(pairs, shop):
     create_table(shop, "PRIMARY KEY (amount, id), SHARD KEY (amount)")
     with lose_writes(pairs):
         query(shop, "UPDATE t SET id = id + 1000")
         query(shop, "UPDATE t SET amount = amount + 1000")
-    tags = read_tags(shop)
-    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
+    assert read_tags(shop) == list(range(ROW_COUNT))
+
+
+def list_pairs(connection):
+    return sorted({tuple(sorted(row[2:4])) for row in query(connection, "SHOW PARTITIONS")})
+
+
+def wait_for_events(connection, kind, count):
+    sql = "SELECT * FROM information_schema.cluster_events"
+    wait_until(lambda: [row[2] for row in query(connection, sql)].count(kind) >= count, kind)
+
+
+def test_moved_rows_outlast_the_loss_of_two_pairs(start_cluster):
+    cluster = start_cluster(aggregators=5, leaves=6, partitions=12)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        query(connection, "USE shop")
+        create_table(connection, "PRIMARY KEY (id)")
+        stale_leaves, current_leaves = zip(*list_pairs(connection), strict=True)
+        for leaf in stale_leaves:
+            cluster.kill_node(leaf)
+        wait_until(lambda: cluster.get_status()["single_copy_partition_count"] == 12, "the drops")
+        cluster.wait_until_available()
+        for _ in range(3):
+            query(connection, "UPDATE t SET id = id + 1000")
+        for stale_leaf, lost_leaf in zip(stale_leaves, current_leaves[:2], strict=False):
+            cluster.kill_node(lost_leaf)
+            cluster.start_node(stale_leaf)
+        wait_for_events(connection, "leaf_failed", 5)
+        wait_for_events(connection, "node_recovered", 2)
+        query(connection, "REMOVE LEAF %s, %s FORCE", current_leaves[:2])
+        assert read_tags(connection) == list(range(ROW_COUNT))
+
+
+def read_tags_after_forced_old_disk(cluster, connection, statement):
+    """One pair continues from a disk that precedes `statement`."""
+    create_table(connection, "PRIMARY KEY (id)")
+    leaf, partner = list_pairs(connection)[0]
+    cluster.kill_node(leaf)
+    shutil.copytree(cluster.directory / leaf, cluster.directory / "old")
+    cluster.start_node(leaf)
+    cluster.wait_until_redundant()
+    query(connection, statement)
+    for name in (leaf, partner):
+        cluster.signal_node(name, signal.SIGSTOP)
+    for name in (leaf, partner):
+        cluster.kill_node(name)
+    cluster.erase_node(leaf)
+    (cluster.directory / "old").rename(cluster.directory / leaf)
+    cluster.start_node(leaf)
+    wait_for_events(connection, "service_refused", 1)
+    query(connection, f"ATTACH LEAF '{leaf}' FORCE")
+    return read_tags(connection)
+
+
+def test_moved_rows_outlast_a_forced_old_disk(pairs, shop):
+    tags = read_tags_after_forced_old_disk(pairs, shop, "UPDATE t SET id = id + 1000")
+    assert tags == list(range(ROW_COUNT))
+
+
+@known_bug("a key change of a healthy cluster keeps no former rows")
+def test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key(pairs, shop):
+    change = "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)"
+    tags = read_tags_after_forced_old_disk(pairs, shop, change)
+    expect_promise(tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}")

@@ -1,5 +1,6 @@
 #include "execution/write/entry_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -19,6 +20,8 @@ using access::LockRetention;
 using Kind = Mutation::Kind;
 
 constexpr size_t kMaxBatchSize = size_t{4} << 20;
+// Their lineage entries are encoded without a yield.
+constexpr size_t kMaxPendingMoveSize = 256 << 10;
 constexpr size_t kMutationsPerYield = 256;
 // A write of one row has fewer mutations than this, and announces nothing.
 constexpr size_t kFirstAnnouncedMutation = 5;
@@ -148,6 +151,12 @@ Status LocalEntryWriter::Apply(PartitionId /*partition*/, const Mutation& mutati
 StatusOr<bool> LocalEntryWriter::LockAndGet(PartitionId /*partition*/, std::string_view key,
                                             LockMode mode, std::string* value) {
   return ApplyMutation(partition_, MakeRead(key, mode), value);
+}
+
+Status LocalEntryWriter::RecordMove(RowMove move) {
+  move.source.partition = move.target.partition = partition_.GetPartitionId();
+  move.timestamp = partition_.CreateTimestamp();
+  return WriteLineage(std::move(move), *this);
 }
 
 LoadedProgramPointer LoadMutationProgram() { return std::make_shared<MutationProgram>(); }
@@ -302,11 +311,43 @@ void RemoteEntryWriter::UpdateKnownEntry(PartitionId partition, const Mutation& 
   }
 }
 
+Status RemoteEntryWriter::RecordMove(RowMove move) {
+  const size_t size =
+      sizeof(RowMove) + move.source.key.size() + move.target.key.size() + move.row.size();
+  pending_moves_.push_back(std::move(move));
+  if (held_charge_ != nullptr) return held_charge_->Add(size);
+  pending_move_size_ += size;
+  return pending_move_size_ < kMaxPendingMoveSize ? OkStatus() : WritePendingMoves();
+}
+
+Status RemoteEntryWriter::WritePendingMoves() {
+  // No statement reads lineage entries, so they need not be held.
+  const absl::Cleanup resume_holding = [this, charge = std::exchange(held_charge_, nullptr)] {
+    held_charge_ = charge;
+  };
+  std::vector<RowMove> moves = std::exchange(pending_moves_, {});
+  pending_move_size_ = 0;
+  std::vector<EntryAddress> states;
+  for (const RowMove& move : moves) {
+    states.emplace_back(move.source.partition, move.MakeStateKey(move.source));
+    if (move.target == move.source) continue;
+    states.emplace_back(move.target.partition, move.MakeStateKey(move.target));
+  }
+  for (const auto& [partition, key] : states) {
+    TL_RETURN_IF_ERROR(AddToBatch(partition, MakeRead(key, LockMode::kExclusive), {}));
+  }
+  TL_RETURN_IF_ERROR(SendBatch(/*is_last=*/false));
+  for (RowMove& move : moves) TL_RETURN_IF_ERROR(WriteLineage(std::move(move), *this));
+  for (const EntryAddress& address : states) known_entries_.erase(address);
+  return OkStatus();
+}
+
 Status RemoteEntryWriter::SendAll(bool is_last) {
   for (const HeldWrite& write : std::exchange(held_writes_, {})) {
     TL_RETURN_IF_ERROR(
         AddToBatch(write.partition, {write.kind, write.key, write.value}, write.constraint));
   }
+  if (!pending_moves_.empty()) TL_RETURN_IF_ERROR(WritePendingMoves());
   return SendBatches(is_last);
 }
 

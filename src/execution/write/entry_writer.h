@@ -17,6 +17,7 @@
 #include "execution/call_channel.h"
 #include "execution/memory_budget.h"
 #include "execution/table_codec.h"
+#include "execution/write/row_lineage.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
 // on a leaf if it touches only that partition, and otherwise on the aggregator, which sends them in
@@ -86,6 +87,9 @@ class EntryWriter {
     return std::nullopt;
   }
 
+  // Stores the lineage entries of `move`. Call it after the mutations of the row.
+  virtual Status RecordMove(RowMove move) = 0;
+
   // Makes all mutations visible to later calls of the statement.
   virtual Status Flush() = 0;
   // Returns whether a Flush() would reveal the mutations to subqueries that must not see them.
@@ -119,6 +123,7 @@ class LocalEntryWriter final : public EntryWriter {
                const Constraint& constraint) override;
   StatusOr<bool> LockAndGet(PartitionId partition, std::string_view key, access::LockMode mode,
                             std::string* value) override;
+  Status RecordMove(RowMove move) override;
   Status Flush() override { return OkStatus(); }
 
  private:
@@ -150,6 +155,7 @@ class RemoteEntryWriter final : public EntryWriter {
     if (partition == kEveryPartition) return std::nullopt;
     return channel_.session().PlaceMoveRecord(partition, index_id);
   }
+  Status RecordMove(RowMove move) override;
   Status Flush() override { return SendAll(/*is_last=*/false); }
 
   // Adds the entry of `row` to those that the next Prefetch() locks exclusively and reads.
@@ -171,6 +177,8 @@ class RemoteEntryWriter final : public EntryWriter {
  private:
   Status SendAll(bool is_last);
   Status SendBatches(bool is_last);
+  // Reads the key states of `pending_moves_` in one call, and adds their entries to the batch.
+  Status WritePendingMoves();
   using EntryAddress = std::pair<PartitionId, std::string>;
 
   static EntryAddress MakeAddress(PartitionId partition, std::string_view key) {
@@ -216,6 +224,8 @@ class RemoteEntryWriter final : public EntryWriter {
   RowSearches exclusive_searches_;
   MemoryCharge* held_charge_ = nullptr;
   std::vector<HeldWrite> held_writes_;
+  std::vector<RowMove> pending_moves_;
+  size_t pending_move_size_ = 0;
   // Locked entries as the statement's mutations leave them. An absent entry has no value.
   absl::flat_hash_map<EntryAddress, std::optional<std::string>> known_entries_;
 };

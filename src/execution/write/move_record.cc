@@ -1,5 +1,6 @@
 #include "execution/write/move_record.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "base/bytes.h"
@@ -10,18 +11,40 @@ namespace {
 
 constexpr uint8_t kFormatVersion = 1;
 
-Status WriteRecord(MoveRecord record, const access::MoveRecordPlacement& placement,
-                   std::string_view record_key, EntryWriter& entries) {
-  record.epoch = placement.epoch;
-  record.timestamp = placement.timestamp;
-  return entries.Apply(placement.holder, {Mutation::Kind::kPut, record_key, record.Encode()}, {});
+RowMove::Address LocateRow(const IndexCodec& codec, RowView row, const EntryWriter& entries) {
+  RowMove::Address address{entries.Locate(codec, row)};
+  codec.EncodeKey(row, &address.key);
+  return address;
 }
 
-std::string MakeRecordKey(catalog::StorageId index_id, MoveSubject subject,
-                          const IndexCodec& key_codec, RowView row, EntryWriter& entries) {
-  key_codec.EncodeKey(row, &entries.key_buffer());
-  return MakeMoveRecordKey(MakeMoveRecordPrefix(index_id, subject), entries.Locate(key_codec, row),
-                           entries.key_buffer());
+// Returns nothing unless `partition` has a stale copy and another pair is available.
+std::optional<access::MoveRecordPlacement> PlaceOnOtherPair(const IndexCodec& codec,
+                                                            PartitionId partition,
+                                                            EntryWriter& entries) {
+  const auto placement = entries.PlaceMoveRecord(partition, codec.index().id);
+  return placement && placement->holder != partition ? placement : std::nullopt;
+}
+
+// Returns nothing if `row` is known to have no entry in `codec`.
+StatusOr<std::optional<RowMove::Address>> FindSource(const IndexCodec& codec, RowView row,
+                                                     EntryWriter& entries) {
+  const auto is_null = [&](const catalog::IndexColumn& part) {
+    return row[part.position].is_null();
+  };
+  if (std::ranges::any_of(codec.index().columns, is_null)) return std::nullopt;
+  RowMove::Address source = LocateRow(codec, row, entries);
+  if (codec.index().state == catalog::SchemaState::kPublic ||
+      !PlaceOnOtherPair(codec, source.partition, entries)) {
+    return source;
+  }
+  // Until the index is public, the key can belong to another row with the same values.
+  std::string stored_value;
+  TL_ASSIGN_OR_RETURN(const bool exists,
+                      entries.LockAndGet(source.partition, source.key, access::LockMode::kExclusive,
+                                         &stored_value));
+  codec.EncodeValue(row, &entries.value_buffer());
+  if (!exists || stored_value != entries.value_buffer()) return std::nullopt;
+  return source;
 }
 
 }  // namespace
@@ -67,46 +90,76 @@ std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_k
   return {partition, std::string(reader.remaining())};
 }
 
-Status RecordDeparture(const IndexCodec& codec, RowView row, EntryWriter& entries) {
-  const catalog::StorageId index_id = codec.index().id;
-  const PartitionId partition = entries.Locate(codec, row);
-  const auto placement = entries.PlaceMoveRecord(partition, index_id);
-  if (!placement) return OkStatus();
-  // Until the index is public, the key can belong to another row with the same values.
-  if (codec.index().state != catalog::SchemaState::kPublic) {
-    codec.EncodeKey(row, &entries.key_buffer());
-    std::string stored_value;
-    TL_ASSIGN_OR_RETURN(const bool exists,
-                        entries.LockAndGet(partition, entries.key_buffer(),
-                                           access::LockMode::kExclusive, &stored_value));
-    codec.EncodeValue(row, &entries.value_buffer());
-    if (!exists || stored_value != entries.value_buffer()) return OkStatus();
+Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView new_row,
+                    EntryWriter& entries, std::vector<RowMove>* moves) {
+  for (const IndexCodec& codec : codecs) {
+    if (!codec.StoresRows() || codec.table().is_reference) continue;
+    TL_ASSIGN_OR_RETURN(const std::optional<RowMove::Address> source,
+                        FindSource(codec, old_row, entries));
+    const bool has_target =
+        !new_row.empty() && codec.index().state != catalog::SchemaState::kDeleteOnly;
+    RowMove move{codec.index().id};
+    if (has_target) {
+      move.target = LocateRow(codec, new_row, entries);
+    } else if (source) {
+      move.target = *source;
+    } else {
+      continue;
+    }
+    move.source = source.value_or(move.target);
+    if (const auto placement = entries.PlaceMoveRecord(move.target.partition, move.index_id)) {
+      move.timestamp = placement->timestamp;
+      // FORCE would take back both sides of this move, but not a later move to its source.
+      if (placement->holder != move.target.partition &&
+          placement->holder != move.source.partition &&
+          PlaceOnOtherPair(codec, move.source.partition, entries)) {
+        move.holder = placement->holder;
+      }
+    }
+    if (move.source == move.target && !move.holder) continue;
+    if (has_target) codec.EncodeValue(new_row, &move.row);
+    moves->push_back(std::move(move));
   }
-  return WriteRecord({MoveRecord::Kind::kDeparture}, *placement,
-                     MakeRecordKey(index_id, MoveSubject::kEntry, codec, row, entries), entries);
+  return OkStatus();
 }
 
-Status RecordArrival(const IndexCodec& codec, RowView row, EntryWriter& entries) {
-  const catalog::StorageId index_id = codec.index().id;
-  const auto placement = entries.PlaceMoveRecord(entries.Locate(codec, row), index_id);
-  if (!placement) return OkStatus();
-  MoveRecord record{MoveRecord::Kind::kArrival};
-  codec.EncodeValue(row, &record.payload);
-  return WriteRecord(std::move(record), *placement,
-                     MakeRecordKey(index_id, MoveSubject::kEntry, codec, row, entries), entries);
+Status RecordMoves(std::vector<RowMove> moves, EntryWriter& entries) {
+  for (; !moves.empty(); moves.pop_back()) {
+    TL_RETURN_IF_ERROR(entries.RecordMove(std::move(moves.back())));
+  }
+  return OkStatus();
 }
 
 Status RecordCopy(const IndexCodec& former_codec, const IndexCodec& codec, RowView row,
                   EntryWriter& entries) {
+  const auto record_row = [&](const IndexCodec& index,
+                              const access::MoveRecordPlacement& placement) {
+    const RowMove::Address address = LocateRow(index, row, entries);
+    // The stale copy has the former row too, but under another key if a leaf has moved it since.
+    RowMove move{index.index().id,
+                 address,
+                 address,
+                 {},
+                 placement.holder,
+                 placement.timestamp,
+                 /*needs_earlier_move=*/&index == &former_codec};
+    index.EncodeValue(row, &move.row);
+    return entries.RecordMove(std::move(move));
+  };
+  if (const auto placement = PlaceOnOtherPair(codec, entries.Locate(codec, row), entries)) {
+    TL_RETURN_IF_ERROR(record_row(codec, *placement));
+  }
   const catalog::StorageId index_id = codec.index().id;
-  const auto placement = entries.PlaceMoveRecord(entries.Locate(former_codec, row), index_id);
+  const auto placement = PlaceOnOtherPair(codec, entries.Locate(former_codec, row), entries);
   if (!placement) return OkStatus();
-  MoveRecord record{.kind = MoveRecord::Kind::kCopy,
-                    .target_partition = entries.Locate(codec, row)};
-  codec.EncodeKey(row, &record.payload);
-  return WriteRecord(std::move(record), *placement,
-                     MakeRecordKey(index_id, MoveSubject::kFormerRow, former_codec, row, entries),
-                     entries);
+  TL_RETURN_IF_ERROR(record_row(former_codec, *placement));
+  const RowMove::Address former = LocateRow(former_codec, row, entries);
+  const RowMove::Address target = LocateRow(codec, row, entries);
+  const MoveRecord record{MoveRecord::Kind::kCopy, placement->epoch, placement->timestamp,
+                          target.partition, target.key};
+  const std::string key = MakeMoveRecordKey(MakeMoveRecordPrefix(index_id, MoveSubject::kFormerRow),
+                                            former.partition, former.key);
+  return entries.Apply(placement->holder, {Mutation::Kind::kPut, key, record.Encode()}, {});
 }
 
 }  // namespace twinleaf::execution

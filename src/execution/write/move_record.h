@@ -2,18 +2,20 @@
 #define TWINLEAF_EXECUTION_WRITE_MOVE_RECORD_H_
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "execution/table_codec.h"
 #include "execution/write/entry_writer.h"
 
-// FORCE takes single partitions back to a stale copy, which would lose a row that has since moved
-// there, and repeat one that has left. So a transaction that changes the key of a row in a
-// partition with a stale copy also stores a record of that on another pair, for
-// ddl/table_repair.h. docs/storage-format.md specifies the format.
+// What a transaction stores about the rows that it moves, for the repair after FORCE
+// (ddl/table_repair.h): lineage entries (row_lineage.h), and move records for the rows that a
+// schema change copies from a partition with a stale copy. docs/storage-format.md specifies the
+// format.
 namespace twinleaf::execution {
 
 // The records of an index that stores rows have one key range for each of these.
@@ -25,6 +27,7 @@ enum class MoveSubject : uint8_t {
 // What has last happened to one key of one partition.
 struct MoveRecord {
   enum class Kind : uint8_t {
+    // Lineage entries have replaced the first three, which an earlier build can have stored.
     kArrival,    // The row `payload` has taken the key.
     kDeparture,  // The row has left the key.
     kReplayed,   // A repair has applied one of the above.
@@ -47,10 +50,15 @@ std::string MakeMoveRecordKey(std::string prefix, PartitionId partition, std::st
 // Returns the `partition` and the `key` of MakeMoveRecordKey().
 std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_key);
 
-// Each of these does nothing unless the partition of the key has a stale copy. `codec` stores rows.
-// Call the first before the entry of `row` is deleted.
-Status RecordDeparture(const IndexCodec& codec, RowView row, EntryWriter& entries);
-Status RecordArrival(const IndexCodec& codec, RowView row, EntryWriter& entries);
+// Appends the moves from `old_row` to `new_row` in those of `codecs` that store rows. `new_row` is
+// empty for a deletion. Call it before the mutations of the row, and RecordMoves() after them.
+Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView new_row,
+                    EntryWriter& entries, std::vector<RowMove>* moves);
+// Stores `moves` in reverse order.
+Status RecordMoves(std::vector<RowMove> moves, EntryWriter& entries);
+
+// Call it after a schema change has copied `row` to `codec`, which stores rows. It does nothing
+// unless the row's former or new partition has a stale copy.
 Status RecordCopy(const IndexCodec& former_codec, const IndexCodec& codec, RowView row,
                   EntryWriter& entries);
 

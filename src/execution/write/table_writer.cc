@@ -131,8 +131,10 @@ Status TableWriter::InsertRow(RowView row, bool has_generated_value, EntryWriter
 
 Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const {
   const bool is_relocated = IsRelocated(old_row, new_row);
-  const bool is_moved = IsMoved(old_row, new_row);
-  if (is_moved) TL_RETURN_IF_ERROR(RecordDepartures(old_row, entries));
+  std::vector<RowMove> moves;
+  if (IsMoved(old_row, new_row)) {
+    TL_RETURN_IF_ERROR(PrepareMoves(codecs_, old_row, new_row, entries, &moves));
+  }
   for (const IndexCodec& codec : codecs_) {
     if (!codec.is_primary()) {
       // A shadow's entry lacks this primary key, by which the row can move behind the backfill.
@@ -146,29 +148,13 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
     TL_RETURN_IF_ERROR(DeleteEntry(codec, old_row, entries));
     TL_RETURN_IF_ERROR(InsertEntry(codec, new_row, /*has_generated_value=*/false, entries));
   }
-  return is_moved ? RecordArrivals(new_row, entries) : OkStatus();
+  return RecordMoves(std::move(moves), entries);
 }
 
 bool TableWriter::IsMoved(RowView old_row, RowView new_row) const {
   return std::ranges::any_of(codecs_, [&](const IndexCodec& codec) {
     return codec.StoresRows() && HaveDifferentKeys(codec, old_row, new_row);
   });
-}
-
-Status TableWriter::RecordDepartures(RowView old_row, EntryWriter& entries) const {
-  for (const IndexCodec& codec : codecs_) {
-    if (!codec.StoresRows() || LacksShadowKey(codec.index(), old_row)) continue;
-    TL_RETURN_IF_ERROR(RecordDeparture(codec, old_row, entries));
-  }
-  return OkStatus();
-}
-
-Status TableWriter::RecordArrivals(RowView new_row, EntryWriter& entries) const {
-  for (const IndexCodec& codec : codecs_) {
-    if (!codec.StoresRows() || codec.index().state == SchemaState::kDeleteOnly) continue;
-    TL_RETURN_IF_ERROR(RecordArrival(codec, new_row, entries));
-  }
-  return OkStatus();
 }
 
 bool TableWriter::IsRelocated(RowView old_row, RowView new_row) const {

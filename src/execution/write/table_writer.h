@@ -36,9 +36,6 @@ class TableWriter {
   bool IsRelocated(RowView old_row, RowView new_row) const;
   // The same, also for the keys of the other definition in a key change.
   bool IsMoved(RowView old_row, RowView new_row) const;
-  // These write the records of such a move (move_record.h). Call the first before the deletion.
-  Status RecordDepartures(RowView old_row, EntryWriter& entries) const;
-  Status RecordArrivals(RowView new_row, EntryWriter& entries) const;
 
   // Adds the entry of `row` to `codec` unless a concurrent writer has done so.
   static Status BackfillEntry(const IndexCodec& codec, RowView row, EntryWriter& entries);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "execution/errors.h"
+#include "execution/write/move_record.h"
 #include "execution/write/transitional_columns.h"
 #include "types/comparison.h"
 #include "types/conversion.h"
@@ -179,7 +180,7 @@ Status TargetWriter::DeleteRow(RowView old_row) {
 
 Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
                                std::span<const plan::Slot> proposed_row) {
-  bool is_move = false;
+  std::vector<RowMove> moves;
   // A plain INSERT does not look for duplicates: the mutations of its unique keys are conditional.
   while (on_duplicate != OnDuplicate::kFail || is_ignore_) {
     Row existing_row;
@@ -208,15 +209,17 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
       return OkStatus();
     }
     if (table_.writer.IsMoved(existing_row, row.values)) {
-      is_move = true;
-      TL_RETURN_IF_ERROR(table_.writer.RecordDepartures(existing_row, rows_.entries()));
+      // The new row continues the first one that it replaces.
+      TL_RETURN_IF_ERROR(PrepareMoves(table_.writer.codecs(), existing_row,
+                                      moves.empty() ? RowView(row.values) : RowView(),
+                                      rows_.entries(), &moves));
     }
     TL_RETURN_IF_ERROR(rows_.WriteRow(table_, existing_row, {}));
     ++counts_.deleted;
   }
   TL_ASSIGN_OR_RETURN(const bool is_written, WriteRow({}, row.values, row.has_generated_value));
   if (!is_written) return OkStatus();
-  if (is_move) TL_RETURN_IF_ERROR(table_.writer.RecordArrivals(row.values, rows_.entries()));
+  TL_RETURN_IF_ERROR(RecordMoves(std::move(moves), rows_.entries()));
   ++counts_.inserted;
   RecordLastRow(row.values, row.number);
   if (row.has_generated_value && counts_.generated_id == 0) counts_.generated_id = counts_.last_id;

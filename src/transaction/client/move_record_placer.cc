@@ -9,13 +9,13 @@ namespace twinleaf::transaction {
 std::optional<access::MoveRecordPlacement> MoveRecordPlacer::PlaceRecord(PartitionId partition,
                                                                          uint32_t index_id) const {
   const topology::Partition& state = control_->GetMap()->GetPartition(partition);
-  if (!HasStaleCopy(state, state.epoch())) return std::nullopt;
-  const std::optional<PartitionId> holder = ChooseHolder(partition);
-  if (!holder) return std::nullopt;
-  for (const uint32_t id : {access::kMoveRecordStorageId, index_id}) {
+  const std::optional<PartitionId> holder =
+      HasStaleCopy(state, state.epoch()) ? ChooseHolder(partition) : std::nullopt;
+  for (const uint32_t id : {holder ? access::kMoveRecordStorageId : index_id, index_id}) {
     if (client_->ReadLocalMapCounter(id).value_or(1) == 0) client_->RaiseMapCounterLater(id, 1);
   }
-  return access::MoveRecordPlacement{*holder, state.epoch(), router_->clock().CreateTimestamp()};
+  return access::MoveRecordPlacement{holder.value_or(partition), state.epoch(),
+                                     router_->clock().CreateTimestamp()};
 }
 
 // All aggregators choose alike while no leaf fails, so a later record replaces an earlier one.

@@ -27,6 +27,8 @@ constexpr size_t kMaxOutputSize = size_t{64} << 20;
 constexpr size_t kEntryOverhead = 96;
 // The keys of access::kMoveRecordStorageId; see docs/storage-format.md.
 constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
+// They have an allowance of this many times a branch's limits, so that they lower none.
+constexpr size_t kMoveRecordLimitFactor = 6;
 // Per branch. Lookups among them are linear.
 constexpr size_t kMaxIncrementCount = 32;
 // After this many waits for other increments, an update queues for the exclusive lock.
@@ -443,7 +445,16 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
 
 Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
+  if (key.starts_with(kMoveRecordPrefix) && partition_.locks().FindLock(key) == nullptr)
+      [[unlikely]] {
+    RaiseSizeLimit(key.size());
+  }
   return locks_.AcquireKey(key, mode, wait);
+}
+
+void WriteRun::RaiseSizeLimit(size_t size) {
+  branch_->extra_size_limit = std::min(branch_->extra_size_limit + size + kEntryOverhead,
+                                       kMoveRecordLimitFactor * shard_.options.max_branch_size);
 }
 
 Status WriteRun::LockConditionally(std::string_view key, access::LockMode mode,
@@ -466,13 +477,10 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
   }
   const size_t size = key.size() + value.value_or("").size();
   if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
-  // A partition has room for the records about two others, so an outage lowers no limit.
   if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
-    branch_->extra_size_limit =
-        std::min(branch_->extra_size_limit + size + key.size() + 2 * kEntryOverhead,
-                 2 * shard_.options.max_branch_size);
-    branch_->extra_key_limit =
-        std::min(branch_->extra_key_limit + 1, 2 * shard_.options.max_branch_key_count);
+    RaiseSizeLimit(size);
+    branch_->extra_key_limit = std::min(
+        branch_->extra_key_limit + 1, kMoveRecordLimitFactor * shard_.options.max_branch_key_count);
   }
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&

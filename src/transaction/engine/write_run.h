@@ -65,6 +65,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
                            absl::FunctionRef<StatusOr<bool>()> should_keep) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
+  uint64_t CreateTimestamp() override { return shard_.clock.CreateTimestamp(); }
   bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
   StatusOr<access::IncrementResult> TryIncrement(
       std::string_view key, std::span<const access::Increment> increments,
@@ -99,6 +100,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
       absl::FunctionRef<bool(std::string_view)> accepts_value);
   // Sets the value of the pinned `counter`, unless it is known or the key does not exist.
   Status LoadValue(Counter& counter);
+  void RaiseSizeLimit(size_t size);
   Status Write(std::string_view key, std::optional<std::string_view> value);
 
   ShardState& shard_;

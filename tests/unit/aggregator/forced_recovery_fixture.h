@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
+#include "execution/write/row_lineage.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/unit/aggregator/cluster_fixture.h"
 
@@ -71,6 +72,25 @@ class ForcedRecoveryTest : public ClusterFixture {
                                     return simulation::CheckStoredEntries(client, *catalog);
                                   }),
               OkStatus());
+  }
+
+  size_t CountStoredEntries() {
+    size_t entry_count = 0;
+    const auto count_entries = [&](access::DataClient& client) -> Status {
+      for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+        TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
+        entry_count += entries.size() - entries.count(execution::MakeLineagePrefix());
+      }
+      return OkStatus();
+    };
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), count_entries), OkStatus());
+    return entry_count;
+  }
+
+  // Also gives the master the time to delete what has expired.
+  void AdvanceWallClocks(Duration duration) {
+    for (SimulatedNode& node : cluster_->nodes()) node.host().ShiftWallClock(duration);
+    cluster_->RunFor(std::chrono::seconds(12));
   }
 
   // Returns a query for `columns` of the table `t`, and of its side table if it has one.

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <random>
 #include <set>
 #include <string>
@@ -193,6 +194,101 @@ TEST_P(ForcedRecoveryModelTest, EachOlderRowExistsOnce) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ForcedRecoveryModelTest, testing::Range(1, kSeedCount + 1));
+
+// Clients update keys throughout, while any of the pairs lose their later writes.
+class MovedRowModelTest : public ForcedRecoveryTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    constexpr std::array<std::string_view, 3> kKeyClauses = {
+        "PRIMARY KEY (a)", "PRIMARY KEY (a, b), SHARD KEY (a)", "PRIMARY KEY (b), SHARD KEY (a)"};
+    StartWithLeaves(std::array{4, 6}[Draw(2)], GetParam());
+    Execute(fmt::format("CREATE TABLE t (tag INT, a INT, b INT, {})", kKeyClauses[Draw(3)]));
+    Execute(
+        fmt::format("INSERT INTO t SELECT n, n, n FROM numbers WHERE n <= {}", kInitialRowCount));
+  }
+
+  int Draw(size_t count) { return static_cast<int>(random_() % count); }
+
+  void MoveRowsDuring(absl::FunctionRef<void()> run) {
+    bool is_stopped = false;
+    io::FiberGroup writers(cluster_->client_environment().loop);
+    for (int index = 0; index < 3; ++index) {
+      writers.Start([&, index] {
+        for (const auto client = Connect(index); !is_stopped;) {
+          client->Query("BEGIN");
+          EXPECT_THAT(
+              client->Query(fmt::format("UPDATE t SET {} = {} WHERE tag = {}", kColumns[Draw(2)],
+                                        Draw(2 * kInitialRowCount), 1 + Draw(kInitialRowCount))),
+              testing::AnyOf(testing::StartsWith("OK"), IsError(1062), IsError(1213)));
+          io::SleepFiber(Draw(30) * 1ms);
+          client->Query("COMMIT");
+          io::SleepFiber(Draw(100) * 1ms);
+        }
+      });
+    }
+    run();
+    is_stopped = true;
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return writers.size() == 0; }));
+  }
+
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+};
+
+TEST_P(MovedRowModelTest, EachRowExistsOnce) {
+  struct Pair {
+    SimulatedNode* survivor;
+    SimulatedNode* partner;
+    std::optional<decltype(survivor->disk().CaptureImage())> old_disk;
+  };
+  std::vector<Pair> pairs;
+  for (SimulatedNode* leaf : {stale_leaf_, &FindLeafOfOtherPair()}) {
+    if (pairs.empty() || Draw(2) == 0) pairs.push_back({leaf, cluster_->FindPartner(*leaf)});
+  }
+  MoveRowsDuring([&] {
+    cluster_->RunFor(500ms);
+    for (Pair& pair : pairs) {
+      if (Draw(2) == 0) {
+        pair.old_disk = pair.survivor->disk().CaptureImage();
+      } else {
+        pair.survivor->Kill();
+      }
+      cluster_->RunFor((100 + Draw(2500)) * 1ms);
+    }
+    cluster_->RunFor(2s);
+  });
+  // An old disk must lack a record of each of its partitions.
+  Execute("CREATE REFERENCE TABLE barrier SELECT 1 AS n");
+  for (const Pair& pair : pairs) {
+    pair.partner->Kill();
+    if (pair.old_disk) {
+      pair.survivor->Kill();
+      pair.survivor->disk().RestoreImage(*pair.old_disk);
+    }
+    cluster_->StartNode(*pair.survivor);
+  }
+  cluster_->RunFor(15s);
+  for (const Pair& pair : pairs) {
+    topology::MapChange change;
+    change.mutable_node()->set_action(pair.old_disk ? topology::NodeChange::ATTACH
+                                                    : topology::NodeChange::REMOVE);
+    change.mutable_node()->add_nodes((pair.old_disk ? pair.survivor : pair.partner)->name());
+    change.mutable_node()->set_accepts_data_loss(true);
+    ASSERT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
+    cluster_->RunFor(Draw(100) * 1ms);
+  }
+  if (Draw(2) == 0) {
+    SimulatedNode& master = cluster_->GetMaster();
+    master.Kill();
+    cluster_->StartNode(master);
+  }
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }));
+  ExpectConsistentEntries();
+  EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), COUNT(DISTINCT tag) FROM ({}) AS r",
+                              SelectWithDisplacedRows("tag"))),
+            fmt::format("{0},{0}", kInitialRowCount));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MovedRowModelTest, testing::Range(1, kSeedCount / 2 + 1));
 
 }  // namespace
 }  // namespace twinleaf::aggregator

@@ -84,18 +84,81 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastUpdatesOfTheirShardKey) {
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT tag), SUM(id = tag + 3) FROM t"), "100,100,100");
 
-  // The move records are deleted once no copy is stale.
-  cluster_->RunFor(10s);
-  size_t entry_count = 0;
-  const auto count_entries = [&](access::DataClient& client) -> Status {
-    for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
-      TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
-      entry_count += entries.size();
-    }
-    return OkStatus();
-  };
-  EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), count_entries), OkStatus());
-  EXPECT_EQ(entry_count, 100);
+  AdvanceWallClocks(30h);
+  EXPECT_EQ(CountStoredEntries(), 100);
+}
+
+TEST_F(ForcedRecoveryTest, LineageOutlastsALongOutage) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  Execute("UPDATE t SET id = id + 1000");
+  AdvanceWallClocks(30h);
+  StopFirstLeaf();
+  Execute("UPDATE t SET id = id - 1000");
+  AdvanceWallClocks(100h);
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "100,100");
+}
+
+TEST_F(ForcedRecoveryTest, MovesThatTheForcedCopyHasAreNotRepeated) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
+  Execute("INSERT INTO t SELECT n, 0 FROM numbers");
+  // The first move expires, but the second still names the original keys.
+  for (int i = 0; i < 2; ++i) {
+    Execute("UPDATE t SET id = id + 1000");
+    AdvanceWallClocks(18h);
+  }
+  Execute("DELETE FROM t WHERE id > 2050");
+  Execute("UPDATE t SET tag = id");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "150,150");
+}
+
+TEST_F(ForcedRecoveryTest, KeyChangeOfAHealthyClusterStoresNoLineage) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  Execute("ALTER TABLE t MODIFY id DECIMAL(9)");
+  Execute(
+      "ALTER TABLE t ADD code CHAR(36) DEFAULT (UUID()), DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+  EXPECT_EQ(CountStoredEntries(), 100);
+}
+
+TEST_F(ForcedRecoveryTest, FormerRowsOfADroppedTableAreDeleted) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t MODIFY id DECIMAL(9)");
+  for (int i = 0; i < 110; ++i) {
+    Execute(i % 2 == 0 ? "DROP TABLE t" : "CREATE TABLE t (id INT PRIMARY KEY)");
+    cluster_->RunFor(30ms);
+  }
+  cluster_->StartNode(*stale_leaf_);
+  ExpectHealthy();
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsOutlastInsertsWithTheirFormerKey) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  bool is_stopped = false;
+  int code = 100;
+  io::FiberGroup writers(cluster_->client_environment().loop);
+  for (int index = 0; index < 10; ++index) {
+    writers.Start([&, index] {
+      for (const auto client = Connect(index % 5); !is_stopped;) {
+        ++code;
+        client->Query(fmt::format("INSERT INTO t VALUES ({}, {})", 1 + code % 100, code));
+      }
+    });
+  }
+  Execute("ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (code)");
+  is_stopped = true;
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return writers.size() == 0; }));
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*) > 100, SUM(id = code) FROM t"), "1,100");
 }
 
 TEST_F(ForcedRecoveryTest, OlderRowsOutlastAReplaceWithAnotherShardKey) {
