@@ -151,7 +151,10 @@ void SequenceCache::DiscardBlock(Sequence sequence) {
 
 void SequenceCache::DiscardAllBlocks() {
   const std::lock_guard lock(mutex_);
-  for (auto& [id, block] : blocks_) block.next = std::max(block.next, block.end);
+  for (auto& [id, block] : blocks_) {
+    block = {.next = std::max(block.next, block.end),
+             .running_claim_count = block.running_claim_count};
+  }
 }
 
 Status SequenceCache::ExtendBlock(access::DataClient& client, Sequence sequence, uint64_t floor,

@@ -55,6 +55,7 @@ class SequenceCache {
   // Drops the cached block, after one of its values turned out to have been inserted explicitly
   // through another aggregator.
   void DiscardBlock(Sequence sequence);
+  // Also forgets what the allocators know, because FORCE has taken some of them back.
   void DiscardAllBlocks();
 
  private:

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "execution/schema_change.h"
 #include "io/fiber.h"
 #include "tests/unit/execution/test_database.h"
 
@@ -68,6 +69,20 @@ TEST_F(SequenceTest, SkipsExplicitValuesInsideTheBlockOfAnotherAggregator) {
     EXPECT_EQ(first_.Run(sql), "ok 1") << sql;
   }
   EXPECT_EQ(first_.Run("SELECT v, COUNT(*) FROM t GROUP BY v ORDER BY v"), "0,80;1,4;2,4");
+}
+
+TEST_F(SequenceTest, ExplicitValuesReachAllocatorsThatHaveLostTheirState) {
+  CreateTable();
+  ASSERT_EQ(first_.Run("INSERT INTO t VALUES (500, 0)"), "ok 1");
+  const KeyRange allocators = GetStorageRange(database_.GetTable("t")->columns[0].sequence_id);
+  ASSERT_EQ(database_.RunOnFiber([&] {
+    return database_.client().FenceTable({}, {&allocators, 1});
+  }),
+            OkStatus());
+  first_.context().sequences->DiscardAllBlocks();
+  ASSERT_EQ(first_.Run("INSERT INTO t VALUES (400, 0)"), "ok 1");
+  EXPECT_GT(Generate(second_), 400);
+  EXPECT_GT(Generate(first_), 500);
 }
 
 TEST_F(SequenceTest, AgedBlockFollowsOtherAggregators) {
