@@ -81,13 +81,18 @@ bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
 class Alteration {
  public:
   Alteration(const sql::AlterTable& statement, const catalog::TablePointer& old_table,
-             bool numbers_rows, ChangeBuilder& builder)
+             std::optional<uint64_t> highest_value, ChangeBuilder& builder)
       : statement_(statement),
-        numbers_rows_(numbers_rows),
+        highest_value_(highest_value),
         builder_(builder),
         transition_{old_table, *old_table},
         old_(*old_table),
         table_(transition_.new_table) {}
+
+  void UseCurrentWeights(uint32_t position) {
+    Collation& collation = table_.columns[position].type.collation;
+    collation = GetCurrentVersion(collation);
+  }
 
   Status Plan() {
     if (statement_.actions.size() > kMaxClauseCount) {
@@ -113,6 +118,8 @@ class Alteration {
     if (moves_rows_) ReplaceIndexes();
     TL_RETURN_IF_ERROR(FinishTable(table_));
     TL_RETURN_IF_ERROR(ValidateForeignKeys());
+    TL_RETURN_IF_ERROR(CheckConversionOrder(table_));
+    for (const auto& [id, child] : children_) TL_RETURN_IF_ERROR(CheckConversionOrder(child));
     if (drops_key_column_) {
       PlanReplacement(
           transition_,
@@ -412,13 +419,6 @@ class Alteration {
     return OkStatus();
   }
 
-  bool IsIndexed(uint32_t position) const {
-    return std::ranges::count(table_.shard_key, position) != 0 ||
-           std::ranges::any_of(table_.indexes, [&](const Index& index) {
-             return std::ranges::count(index.columns, position, &IndexColumn::position) != 0;
-           });
-  }
-
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
@@ -439,20 +439,24 @@ class Alteration {
       }
       const Column& old_column = old_.columns[*old_position];
       const bool needs_numbering = NeedsNumbering(column, *old_position);
-      const bool is_numbered = needs_numbering && numbers_rows_;
+      const bool is_numbered = needs_numbering && highest_value_.has_value();
       if (needs_numbering && !is_numbered) {
         transition_.conditions.push_back(
             {std::string(catalog::kTransitionCheckName),
              fmt::format("coalesce({} <> 0, false)", sql::QuoteIdentifier(old_column.name)),
              MakeUnnumberedRowError()});
       }
+      DataType old_type = old_column.type;
+      if (IsLegacyVersionOf(old_type.collation, column.type.collation) &&
+          !DependsOnWeights(old_, *old_position) && !DependsOnWeights(table_, position)) {
+        old_type.collation = column.type.collation;
+      }
       // A writer with the old definition could not compute the key of a new member.
       const bool has_new_key_members =
-          column.type.HasMembers() && IsIndexed(position) &&
-          column.type.WithNullable(true) != old_column.type.WithNullable(true);
+          column.type.HasMembers() && IsIndexed(table_, position) &&
+          column.type.WithNullable(true) != old_type.WithNullable(true);
       if (has_new_key_members || is_numbered ||
-          !CanChangeInPlace(old_column.name, old_column.type, column.type,
-                            transition_.conditions)) {
+          !CanChangeInPlace(old_column.name, old_type, column.type, transition_.conditions)) {
         column.id = table_.next_column_id++;
         column.initial_value.clear();
         transition_.converted_columns[column.id] = old_column.id;
@@ -460,9 +464,12 @@ class Alteration {
       if (!is_numbered) continue;
       // MySQL numbers each row above those that precede it in the primary key. Starting below the
       // stored values is safe only if a unique key detects a repeated one.
-      transition_.numbering = {column.id, column.sequence_id,
-                               old_.GetPrimaryIndex().columns[0].position != *old_position ||
-                                   execution::NeedsLeases({table_, position})};
+      transition_.numbering = {column.id, column.sequence_id};
+      if (old_.GetPrimaryIndex().columns[0].position != *old_position ||
+          execution::NeedsLeases({table_, position})) {
+        table_.auto_increment_start = std::max(table_.auto_increment_start, *highest_value_ + 1);
+        transition_.numbering->max_explicit_value = table_.auto_increment_start - 1;
+      }
     }
     std::vector<uint32_t> key_positions = old_.shard_key;
     for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {
@@ -504,8 +511,28 @@ class Alteration {
     return OkStatus();
   }
 
+  // Only the job of `child` verifies that its rows keep their parents under the current weights.
+  Status CheckConversionOrder(const Table& child) const {
+    for (const ForeignKey& key : child.foreign_keys) {
+      for (size_t i = 0; key.References(table_) && i < key.columns.size(); ++i) {
+        const Column& column = child.columns[key.columns[i]];
+        const auto source = transition_.converted_columns.find(
+            table_.columns[*table_.FindColumn(key.parent_columns[i])].id);
+        if (!HasLegacyEquality(column.type) || source == transition_.converted_columns.end() ||
+            !HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type)) {
+          continue;
+        }
+        return MakeError(kIncompatibleReference,
+                         "Referencing column '{}' in foreign key constraint '{}' has the collation "
+                         "weights of release 0.2.0; convert its table '{}' first",
+                         column.name, key.name, child.name);
+      }
+    }
+    return OkStatus();
+  }
+
   const sql::AlterTable& statement_;
-  const bool numbers_rows_;
+  const std::optional<uint64_t> highest_value_;  // See PlanChangeWithNumbering().
   ChangeBuilder& builder_;
   TableTransition transition_;
   const Table& old_;
@@ -519,7 +546,8 @@ class Alteration {
   bool drops_key_column_ = false;
 };
 
-Status PlanAlteration(const sql::AlterTable& statement, bool numbers_rows, ChangeBuilder& builder) {
+Status PlanAlteration(const sql::AlterTable& statement, std::optional<uint64_t> highest_value,
+                      ChangeBuilder& builder) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
                       builder.LockExistingTable(statement.table));
   const sql::TableName name{table->database, table->name};
@@ -530,7 +558,7 @@ Status PlanAlteration(const sql::AlterTable& statement, bool numbers_rows, Chang
     TL_RETURN_IF_ERROR(builder.GetDatabase(new_name.database).status());
     if (new_name != name && builder.IsNameTaken(new_name)) return MakeTableExistsError(new_name);
   }
-  TL_RETURN_IF_ERROR(Alteration(statement, table, numbers_rows, builder).Plan());
+  TL_RETURN_IF_ERROR(Alteration(statement, table, highest_value, builder).Plan());
   // DISABLE KEYS and the like change nothing, and must not wait for open transactions.
   const auto& steps = builder.job().steps();
   if (steps.size() == 1 && steps[0].tables_size() == 1 &&
@@ -545,7 +573,15 @@ Status PlanAlteration(const sql::AlterTable& statement, bool numbers_rows, Chang
 }  // namespace
 
 Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
-  return PlanAlteration(statement, /*numbers_rows=*/false, builder);
+  return PlanAlteration(statement, std::nullopt, builder);
+}
+
+Status PlanCurrentWeights(const catalog::TablePointer& table,
+                          const std::vector<uint32_t>& positions, ChangeBuilder& builder) {
+  const sql::AlterTable statement;
+  Alteration alteration(statement, table, std::nullopt, builder);
+  for (const uint32_t position : positions) alteration.UseCurrentWeights(position);
+  return alteration.Plan();
 }
 
 bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome) {
@@ -558,8 +594,9 @@ bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome) 
   return outcome == MakeUnnumberedRowError();
 }
 
-Status PlanChangeWithNumbering(const sql::AlterTable& statement, ChangeBuilder& builder) {
-  return PlanAlteration(statement, /*numbers_rows=*/true, builder);
+Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highest_value,
+                               ChangeBuilder& builder) {
+  return PlanAlteration(statement, highest_value, builder);
 }
 
 }  // namespace twinleaf::ddl

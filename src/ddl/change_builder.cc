@@ -76,6 +76,17 @@ StatusOr<catalog::TablePointer> ChangeBuilder::LockExistingTable(const sql::Tabl
                    qualified.name);
 }
 
+Status ChangeBuilder::LockChangedTables() {
+  for (const Step& step : job_.steps()) {
+    for (const TableChange& change : step.tables()) {
+      const catalog::TablePointer table = catalog().FindTable(change.table_id());
+      if (table == nullptr || std::ranges::count(job_.locked_table_ids(), table->id) != 0) continue;
+      TL_RETURN_IF_ERROR(LockTable(*table));
+    }
+  }
+  return OkStatus();
+}
+
 void ChangeBuilder::AddParentVersions(const catalog::Table& child, Step& step) const {
   for (const catalog::ForeignKey& key : child.foreign_keys) {
     const catalog::TablePointer parent = catalog().FindTable(key.parent_database, key.parent_table);

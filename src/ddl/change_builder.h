@@ -50,6 +50,9 @@ class ChangeBuilder {
   StatusOr<catalog::TablePointer> LockTableIfExists(const sql::TableName& name);
   // Fails unless `name`, which need not be qualified, is a base table.
   StatusOr<catalog::TablePointer> LockExistingTable(const sql::TableName& name);
+  // Call it after planning. A table's owner relies on its version, which a change of a view or of a
+  // child table raises too.
+  Status LockChangedTables();
 
   // Gives the parents of the foreign keys of `child` new versions in `step`, so that no statement
   // on a parent runs without knowing the child's definition.

@@ -15,19 +15,6 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kMasterCheckInterval = 3s;
 constexpr Duration kElectionTimeout = 20s;
 
-// A table's owner relies on its version, which a change of a view or of a child table raises too.
-Status LockChangedTables(ChangeBuilder& builder) {
-  const Job& job = builder.job();
-  for (const Step& step : job.steps()) {
-    for (const TableChange& change : step.tables()) {
-      const catalog::TablePointer table = builder.catalog().FindTable(change.table_id());
-      if (table == nullptr || std::ranges::count(job.locked_table_ids(), table->id) != 0) continue;
-      TL_RETURN_IF_ERROR(builder.LockTable(*table));
-    }
-  }
-  return OkStatus();
-}
-
 }  // namespace
 
 Status JobClient::CheckInterrupt() const {
@@ -111,7 +98,7 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     JobEditor editor(*snapshot, builder.editor(), now);
     Job& job = builder.job();
     Status status = plan(builder);
-    if (status.ok()) status = LockChangedTables(builder);
+    if (status.ok()) status = builder.LockChangedTables();
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
       TL_ASSIGN_OR_RETURN(job, MakeQueuedJob(job, own_job));
       if (job.steps().empty()) {

@@ -167,26 +167,20 @@ class Batch {
         .status();
   }
 
-  template <typename Constraint>
-  const Constraint* FindAddedConstraint(const std::vector<Constraint>& constraints) const {
-    const auto found = std::ranges::find_if(constraints, [this](const Constraint& constraint) {
-      return constraint.state == catalog::SchemaState::kWriteOnly &&
-             constraint.name == task_.name();
-    });
-    return found == constraints.end() ? nullptr : &*found;
-  }
-
   Status ValidateForeignKey(const catalog::Catalog& catalog) {
-    const catalog::ForeignKey* key = FindAddedConstraint(table_->foreign_keys);
-    if (key == nullptr) return MakeMismatchError();
+    const auto key =
+        std::ranges::find(table_->foreign_keys, task_.name(), &catalog::ForeignKey::name);
+    if (key == table_->foreign_keys.end()) return MakeMismatchError();
     return execution::ValidateForeignKeyBatch(*resources_.data_client, session_, catalog, table_,
                                               *key, max_row_count_, position_)
         .status();
   }
 
   Status ValidateCheck() {
-    const catalog::CheckConstraint* check = FindAddedConstraint(table_->checks);
-    if (check == nullptr) return MakeMismatchError();
+    const auto check = std::ranges::find_if(table_->checks, [this](const auto& candidate) {
+      return candidate.state == catalog::SchemaState::kWriteOnly && candidate.name == task_.name();
+    });
+    if (check == table_->checks.end()) return MakeMismatchError();
     TL_ASSIGN_OR_RETURN(const auto violation,
                         BindStoredExpression(fmt::format("not ({})", check->expression), *table_));
     evaluation_.strict = false;

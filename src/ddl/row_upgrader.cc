@@ -4,17 +4,12 @@
 #include <utility>
 
 #include "ddl/column_definition.h"
+#include "ddl/table_editor.h"
 #include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
 
 namespace twinleaf::ddl {
 namespace {
-
-bool IsKeyColumn(const catalog::Table& table, uint32_t position) {
-  return std::ranges::count(table.shard_key, position) != 0 ||
-         std::ranges::count(table.GetPrimaryIndex().columns, position,
-                            &catalog::IndexColumn::position) != 0;
-}
 
 // Replaces `*value` by the nearest one that `column` allows.
 Status FitToColumn(const catalog::Column& column, Value* value) {

@@ -1,5 +1,7 @@
 #include "ddl/schema_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <utility>
 #include <variant>
@@ -10,23 +12,28 @@
 #include "ddl/job_client.h"
 #include "ddl/job_runner.h"
 #include "ddl/parallel.h"
+#include "ddl/row_task.h"
 #include "ddl/statements.h"
 #include "ddl/switch_completer.h"
 #include "execution/fence_probe.h"
 #include "io/await_callback.h"
+#include "sql/formatter.h"
+#include "types/conversion.h"
 
 namespace twinleaf::ddl {
 namespace {
 
-template <typename Command>
-StatusOr<StatementResult> RunJob(const Command& command, JobClient& client,
-                                 Status (*plan)(const Command&, ChangeBuilder&) = PlanChange) {
+StatusOr<StatementResult> RunPlannedJob(JobClient& client, JobClient::Planner plan) {
   StatementResult result;
-  TL_ASSIGN_OR_RETURN(
-      const uint64_t job_id,
-      client.StartJob([&](ChangeBuilder& builder) { return plan(command, builder); }, &result));
+  TL_ASSIGN_OR_RETURN(const uint64_t job_id, client.StartJob(plan, &result));
   if (job_id != 0) TL_RETURN_IF_ERROR(client.WaitForJob(job_id));
   return result;
+}
+
+template <typename Command>
+StatusOr<StatementResult> RunJob(const Command& command, JobClient& client) {
+  return RunPlannedJob(client,
+                       [&](ChangeBuilder& builder) { return PlanChange(command, builder); });
 }
 
 // No fence announces a new table, and an aggregator refuses it to the snapshots that it has taken
@@ -73,6 +80,31 @@ Status WaitForLeafOrAllAggregators(const Resources& resources, const JobClient& 
   return OkStatus();
 }
 
+// How long an interrupted BACKUP or RESTORE waits for the end of its work.
+constexpr Duration kBackupStopTimeout = std::chrono::seconds(5);
+
+// What such a statement shares with the fiber that does its work.
+struct BackupRun {
+  BackupRun(const Resources& resources, CatalogStore& store, const SessionContext& client_session)
+      : session(client_session), job(resources, store, session) {
+    if (!session.check_interrupt) return;
+    session.check_interrupt = [this, &client_session] {
+      if (is_detached) return MakeError(errors::kInterrupted, "The statement was interrupted");
+      ++session_call_count;
+      Status status = client_session.check_interrupt();
+      --session_call_count;
+      return status;
+    };
+  }
+
+  SessionContext session;
+  OwnedJob job;
+  std::optional<StatusOr<uint64_t>> row_count;
+  io::FiberEvent event;
+  int session_call_count = 0;  // The calls of the client's session that have not returned.
+  bool is_detached = false;    // The client's session may be gone.
+};
+
 struct CommandRunner {
   template <typename Command>
   StatusOr<StatementResult> operator()(const Command& command) const {
@@ -82,7 +114,13 @@ struct CommandRunner {
   StatusOr<StatementResult> operator()(const sql::AlterTable& command) const {
     StatusOr<StatementResult> result = RunJob(command, client);
     if (HasUnnumberedRows(command, result.status())) {
-      result = RunJob(command, client, PlanChangeWithNumbering);
+      uint64_t highest_value = 0;
+      TL_RETURN_IF_ERROR(
+          RetryUntilCancelled([this] { return client.CheckInterrupt(); },
+                              [&] { return ReadHighestValue(command, highest_value); }));
+      result = RunPlannedJob(client, [&](ChangeBuilder& builder) {
+        return PlanChangeWithNumbering(command, highest_value, builder);
+      });
     }
     if (!result.ok() || !command.new_name.has_value()) return result;
     const auto qualify = [this](const sql::TableName& name) {
@@ -99,6 +137,33 @@ struct CommandRunner {
     return StatementResult{};
   }
 
+  // Reads the column that `command` makes AUTO_INCREMENT.
+  Status ReadHighestValue(const sql::AlterTable& command, uint64_t& highest_value) const {
+    TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store.GetSnapshot());
+    const std::unique_ptr<access::DataSession> data = resources.data_client->CreateSession();
+    expression::EvaluationContext evaluation;
+    evaluation.strict = false;
+    execution::StatementContext context{
+        .client = resources.data_client, .session = data.get(), .evaluation = &evaluation};
+    context.check_interrupt = session.check_interrupt;
+    const sql::TableName& table = command.table;
+    for (const sql::AlterAction& action : command.actions) {
+      if (action.kind != sql::AlterAction::Kind::kChangeColumn || !action.column.is_auto_increment)
+        continue;
+      const std::string query =
+          fmt::format("SELECT COALESCE(MAX(CAST({} AS DECIMAL(30))), 0) FROM {}",
+                      sql::QuoteIdentifier(action.name), sql::QuoteIdentifier(table.name));
+      TL_ASSIGN_OR_RETURN(
+          const Value maximum,
+          QueryValue(query, *snapshot->catalog,
+                     table.database.empty() ? session.database : table.database, context));
+      highest_value = std::clamp<Int128>(ConvertToInteger(maximum), 0, UINT64_MAX - 1);
+    }
+    return OkStatus();
+  }
+
+  const Resources& resources;
+  CatalogStore& store;
   JobClient& client;
   const SessionContext& session;
 };
@@ -110,15 +175,17 @@ SchemaService::SchemaService(Resources resources, bool runs_jobs)
       store_(std::make_unique<CatalogStore>(resources_)),
       job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr),
       task_service_(std::make_unique<TaskService>(resources_, *store_)),
-      switch_completer_(std::make_unique<SwitchCompleter>(resources_, *store_)) {}
+      switch_completer_(std::make_unique<SwitchCompleter>(resources_, *store_)),
+      backup_fibers_(resources_.environment.loop) {}
 
 SchemaService::~SchemaService() = default;
 
 StatusOr<StatementResult> SchemaService::Execute(const sql::DdlStatement& statement,
                                                  const SessionContext& session) {
   JobClient client(resources_, *store_, session);
-  TL_ASSIGN_OR_RETURN(StatementResult result,
-                      std::visit(CommandRunner{client, session}, statement.command));
+  TL_ASSIGN_OR_RETURN(
+      StatementResult result,
+      std::visit(CommandRunner{resources_, *store_, client, session}, statement.command));
   if (std::holds_alternative<sql::CreateTable>(statement.command)) AnnounceNewTable(resources_);
   if (!std::holds_alternative<sql::CancelSchemaJob>(statement.command)) {
     TL_RETURN_IF_ERROR(WaitForLeafOrAllAggregators(resources_, client));
@@ -157,10 +224,30 @@ Status SchemaService::CreateFilledTable(const sql::CreateTable& statement,
 StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& statement,
                                                  const SessionContext& session) {
   TL_ASSIGN_OR_RETURN(const BackupFiles files, BackupFiles::Locate(resources_, statement.name));
-  OwnedJob job(resources_, *store_, session);
-  const auto run = statement.is_restore ? RestoreDatabase : BackUpDatabase;
-  TL_ASSIGN_OR_RETURN(const uint64_t row_count,
-                      run(statement.database, files, job, *task_service_));
+  // Nothing interrupts a call of a stalled backup directory, so the work can outlast the statement.
+  const auto run = std::make_shared<BackupRun>(resources_, *store_, session);
+  const absl::Cleanup detach = [&] { run->is_detached = true; };
+  backup_fibers_.Start([this, run, statement, files] {
+    const auto run_job = statement.is_restore ? RestoreDatabase : BackUpDatabase;
+    run->row_count = run_job(statement.database, files, run->job, *task_service_);
+    if (!run->is_detached) run->event.Notify();
+  });
+  io::Timer timer(resources_.environment.loop);
+  timer.StartPeriodic(kRetryDelay, [run] { run->event.Notify(); });
+  JobClient client(resources_, *store_, session);
+  for (Duration interrupted_time{}; !run->row_count;) {
+    run->event.Wait();
+    const Status interrupt = client.CheckInterrupt();
+    if (!interrupt.ok()) interrupted_time += kRetryDelay;
+    if (run->row_count || interrupted_time < kBackupStopTimeout || run->session_call_count != 0)
+      continue;
+    run->is_detached = true;
+    if (run->job.id() != 0) client.CancelJob(run->job.id(), interrupt).IgnoreError();
+    return MakeError(errors::kInterrupted,
+                     "{}, but its work ends only when the backup directory and the nodes answer",
+                     GetMessage(interrupt));
+  }
+  TL_ASSIGN_OR_RETURN(const uint64_t row_count, *run->row_count);
   return StatementResult{row_count};
 }
 

@@ -8,6 +8,7 @@
 #include "ddl/bulk_load.h"
 #include "ddl/context.h"
 #include "ddl/staged_load.h"
+#include "io/fiber.h"
 #include "sql/ast_ddl.h"
 
 namespace twinleaf::ddl {
@@ -58,6 +59,7 @@ class SchemaService {
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
   std::unique_ptr<SwitchCompleter> switch_completer_;
+  io::FiberGroup backup_fibers_;
 };
 
 }  // namespace twinleaf::ddl

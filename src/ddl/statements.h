@@ -41,7 +41,12 @@ Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder);
 // that the column has NULL or 0.
 bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome);
 // Like PlanChange(), but rewrites the column and generates values for those rows.
-Status PlanChangeWithNumbering(const sql::AlterTable& statement, ChangeBuilder& builder);
+// `highest_value` is below UINT64_MAX. It should be the column's, but any is safe.
+Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highest_value,
+                               ChangeBuilder& builder);
+// Replaces the legacy collations of the columns at `positions`. The job has locked `table`.
+Status PlanCurrentWeights(const catalog::TablePointer& table,
+                          const std::vector<uint32_t>& positions, ChangeBuilder& builder);
 
 // Earlier releases stored views without QualifyView(). Applies it in `step` to those that can read
 // a database, table or view with one of `names`, unless `step` already replaces or deletes them.

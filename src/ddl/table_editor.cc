@@ -38,7 +38,6 @@ constexpr ErrorCode kDuplicateForeignKey{1826, "HY000"};
 constexpr ErrorCode kSetNullOnRequiredColumn{1830, "HY000"};
 constexpr ErrorCode kJsonKey{3152, "42000"};
 constexpr ErrorCode kMissingParentColumn{3734, "HY000"};
-constexpr ErrorCode kIncompatibleReference{3780, "HY000"};
 constexpr ErrorCode kDisallowedCheckFunction{3814, "HY000"};
 constexpr ErrorCode kDuplicateCheck{3822, "HY000"};
 constexpr ErrorCode kCheckOnReferencingColumn{3823, "HY000"};
@@ -311,13 +310,13 @@ Status ValidateConstraints(const Table& table) {
   return OkStatus();
 }
 
-bool AreCompatible(const DataType& child, const DataType& parent) {
+bool AreCompatible(DataType child, DataType parent) {
+  // See execution::ParentLink::compares_both_weights.
+  child.collation = GetCurrentVersion(child.collation);
+  parent.collation = GetCurrentVersion(parent.collation);
   if (child.id == TypeId::kChar || child.id == TypeId::kVarchar) {
-    // The two versions of latin1_bin differ only in their order.
-    const bool has_same_equality = IsBinaryCollation(child.collation) &&
-                                   GetMysqlId(child.collation) == GetMysqlId(parent.collation);
     return (parent.id == TypeId::kChar || parent.id == TypeId::kVarchar) &&
-           (child.collation == parent.collation || has_same_equality);
+           child.collation == parent.collation;
   }
   return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
          child.scale == parent.scale && HaveSameKeyEncoding(child, parent);
@@ -415,6 +414,14 @@ void RemoveHiddenParts(Table& table) {
   ReplaceColumns(std::move(columns), table);
 }
 
+void RemoveDefaultQualifiers(Table& table) {
+  for (Column& column : table.columns) {
+    std::optional<std::string>& text = column.default_expression;
+    if (!text || text->find("`.`") == std::string::npos) continue;
+    text = RenameColumns(*text, std::identity()).value_or(*text);
+  }
+}
+
 void ReplaceStorage(Table& table, ChangeBuilder& builder) {
   for (Index& index : table.indexes) {
     index.id = builder.AllocateId();
@@ -454,6 +461,35 @@ bool HasIndexOn(const Table& table, std::span<const uint32_t> columns) {
   });
 }
 
+bool IsKeyColumn(const Table& table, uint32_t position) {
+  return std::ranges::count(table.shard_key, position) != 0 ||
+         std::ranges::count(table.GetPrimaryIndex().columns, position, &IndexColumn::position) != 0;
+}
+
+bool IsIndexed(const Table& table, uint32_t position) {
+  return std::ranges::count(table.shard_key, position) != 0 ||
+         std::ranges::any_of(table.indexes, [&](const Index& index) {
+           return std::ranges::count(index.columns, position, &IndexColumn::position) != 0;
+         });
+}
+
+bool DependsOnWeights(const Table& table, uint32_t position) {
+  bool is_checked = false;
+  for (const catalog::CheckConstraint& check : table.checks) {
+    const StatusOr<std::string> text = RenameColumns(check.expression, [&](const auto& name) {
+      is_checked |= table.FindColumn(name) == position;
+      return name;
+    });
+    is_checked |= !text.ok();
+  }
+  return is_checked || (!table.columns[position].type.HasMembers() && IsIndexed(table, position));
+}
+
+bool HasLegacyEquality(const DataType& type) {
+  return !type.HasMembers() &&
+         AreDifferentVersions(type.collation, GetCurrentVersion(type.collation));
+}
+
 Status ValidateReference(const Table& child, const ForeignKey& key, const Table& parent) {
   std::vector<uint32_t> positions;
   for (size_t i = 0; i < key.columns.size(); ++i) {
@@ -465,20 +501,11 @@ Status ValidateReference(const Table& child, const ForeignKey& key, const Table&
                        key.parent_columns[i], key.name, parent.name);
     }
     const Column& column = child.columns[key.columns[i]];
-    const DataType& parent_type = parent.columns[*position].type;
-    if (!AreCompatible(column.type, parent_type)) {
-      const bool has_old_weights =
-          IsLegacyVersionOf(column.type.collation, parent_type.collation) ||
-          IsLegacyVersionOf(parent_type.collation, column.type.collation);
-      return MakeError(
-          kIncompatibleReference,
-          "Referencing column '{}' and referenced column '{}' in foreign key "
-          "constraint '{}' are incompatible.{}",
-          column.name, key.parent_columns[i], key.name,
-          has_old_weights
-              ? " One has the collation weights of release 0.2.0; convert its table with "
-                "ALTER TABLE ... CONVERT TO CHARACTER SET."
-              : "");
+    if (!AreCompatible(column.type, parent.columns[*position].type)) {
+      return MakeError(kIncompatibleReference,
+                       "Referencing column '{}' and referenced column '{}' in foreign key "
+                       "constraint '{}' are incompatible.",
+                       column.name, key.parent_columns[i], key.name);
     }
     positions.push_back(*position);
   }

@@ -16,6 +16,8 @@
 // The parts of CREATE TABLE and ALTER TABLE that edit a definition in memory. Errors are MySQL's.
 namespace twinleaf::ddl {
 
+inline constexpr ErrorCode kIncompatibleReference{3780, "HY000"};
+
 inline constexpr std::string_view kPrimaryIndexName = "PRIMARY";
 inline constexpr size_t kMaxColumnCount = 1017;
 
@@ -58,6 +60,18 @@ Status ValidateReference(const catalog::Table& child, const catalog::ForeignKey&
 // Returns the stored expression `text` with each column name passed through `rename`.
 StatusOr<std::string> RenameColumns(std::string_view text,
                                     const std::function<std::string(const std::string&)>& rename);
+
+// Earlier releases stored the names of the database and of the table in defaults.
+void RemoveDefaultQualifiers(catalog::Table& table);
+
+// Returns whether the column at `position` is in the primary key or in the shard key.
+bool IsKeyColumn(const catalog::Table& table, uint32_t position);
+// The same for any index or the shard key.
+bool IsIndexed(const catalog::Table& table, uint32_t position);
+// Returns whether stored keys or checks depend on the weights of that column's collation.
+bool DependsOnWeights(const catalog::Table& table, uint32_t position);
+// Returns whether the keys of `type` are equal for other texts than in MySQL.
+bool HasLegacyEquality(const DataType& type);
 
 }  // namespace twinleaf::ddl
 

@@ -33,12 +33,7 @@ void SetTableName(const sql::TableName& name, Table& table) {
   };
   for (catalog::ForeignKey& key : table.foreign_keys) rename(key.name, "ibfk");
   for (catalog::CheckConstraint& check : table.checks) rename(check.name, "chk");
-  // Earlier releases stored the table's name in defaults.
-  for (catalog::Column& column : table.columns) {
-    std::optional<std::string>& text = column.default_expression;
-    if (!text || text->find("`.`") == std::string::npos) continue;
-    text = RenameColumns(*text, std::identity()).value_or(*text);
-  }
+  RemoveDefaultQualifiers(table);
   table.database = name.database;
   table.name = name.name;
 }
@@ -98,9 +93,7 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   Table table = *source;
   table.foreign_keys.clear();
   for (catalog::Column& column : table.columns) {
-    // The name of a legacy collation denotes its successor.
-    TL_ASSIGN_OR_RETURN(column.type.collation,
-                        FindCollation(GetCollationInfo(column.type.collation).name));
+    column.type.collation = GetCurrentVersion(column.type.collation);
   }
   table.auto_increment_start = 1;
   SetTableName(name, table);

@@ -7,7 +7,9 @@
 #include "ddl/names.h"
 #include "ddl/table_editor.h"
 #include "execution/errors.h"
+#include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
+#include "sql/parser.h"
 #include "types/errors.h"
 
 namespace twinleaf::ddl {
@@ -68,6 +70,16 @@ std::vector<std::string> ListReadableConditions(const DataType& old_type, const 
     conditions.push_back(fmt::format("microsecond({}) % 1e{} = 0", name, 6 - old_type.scale));
   }
   return conditions;
+}
+
+// Returns a condition that is false at least if `column` has its default.
+std::string FormatNondefaultCondition(const Column& column) {
+  const std::string name = sql::QuoteIdentifier(column.name);
+  if (!column.default_expression) return name + " is not null";
+  const StatusOr<sql::ExpressionPointer> value = sql::ParseExpression(*column.default_expression);
+  const bool is_comparable = value.ok() && (*value)->kind == sql::Expression::Kind::kLiteral &&
+                             (IsPlainInteger(column.type) || column.type.IsString());
+  return is_comparable ? fmt::format("not ({} <=> {})", name, *column.default_expression) : "false";
 }
 
 bool HasIndex(const Table& table, catalog::StorageId id) {
@@ -188,9 +200,28 @@ class TransitionPlanner {
     });
   }
 
+  void MarkReplacedDefaults(Table& merged) const {
+    const auto add_check = [&](std::string condition) {
+      merged.checks.push_back({std::string(execution::kReplacedDefaultCheckName),
+                               std::move(condition), true, SchemaState::kWriteOnly});
+    };
+    for (const Column& column : new_.columns) {
+      const auto source = transition_.converted_columns.find(column.id);
+      const std::optional<uint32_t> position = old_.FindColumnById(
+          source == transition_.converted_columns.end() ? column.id : source->second);
+      if (!position) continue;
+      const Column& old_column = old_.columns[*position];
+      if (old_column.default_expression != column.default_expression)
+        add_check(FormatNondefaultCondition(old_column));
+      if (old_column.sequence_id == 0 && column.sequence_id != 0)
+        add_check(sql::QuoteIdentifier(old_column.name) + " is not null");
+    }
+  }
+
   StatusOr<Table> MergeNewParts(SchemaState index_state) const {
     Table merged = MergeHiddenParts(old_, new_, index_state);
     merged.change_settings = settings_;
+    MarkReplacedDefaults(merged);
     for (const auto& [new_id, old_id] : transition_.converted_columns) {
       GetColumn(merged, new_id).generation_expression =
           sql::QuoteIdentifier(GetColumn(merged, old_id).name);
@@ -198,6 +229,7 @@ class TransitionPlanner {
     if (const std::optional<RowNumbering>& numbering = transition_.numbering) {
       GetColumn(merged, numbering->column_id).sequence_id = numbering->sequence_id;
       merged.auto_increment_start = new_.auto_increment_start;
+      LimitExplicitValues(merged);
     }
     for (const catalog::ColumnId id : transition_.computed_columns) {
       const Column& column = new_.columns[*new_.FindColumnById(id)];
@@ -222,11 +254,26 @@ class TransitionPlanner {
     return transition_.numbering && transition_.numbering->column_id == id;
   }
 
+  // Requires `transition_.numbering`.
+  void LimitExplicitValues(Table& table) const {
+    const RowNumbering& numbering = *transition_.numbering;
+    if (!numbering.max_explicit_value) return;
+    const Column& column = GetColumn(table, transition_.converted_columns.at(numbering.column_id));
+    table.checks.push_back(
+        {std::string(catalog::kTransitionCheckName),
+         fmt::format("cast({} as decimal(65)) <= {}", sql::QuoteIdentifier(column.name),
+                     *numbering.max_explicit_value),
+         true, SchemaState::kWriteOnly});
+  }
+
   void AddNumberingStartStep() {
     const std::optional<RowNumbering>& numbering = transition_.numbering;
-    if (!numbering || !numbering->starts_above_stored_values) return;
+    if (!numbering || !numbering->max_explicit_value) return;
     Step& step = *job_.add_steps();
     step.set_is_reversible(true);
+    Table limited = old_;
+    LimitExplicitValues(limited);
+    AddDefinition(limited, step);
     RowTask& task = AddTask(RowTask::ADVANCE_SEQUENCE, "", step);
     task.set_storage_id(numbering->sequence_id);
     task.add_column_ids(transition_.converted_columns.at(numbering->column_id));
@@ -286,10 +333,23 @@ class TransitionPlanner {
     return OkStatus();
   }
 
+  // Returns whether a column of `key`, which belongs to the new definition, loses a legacy
+  // collation.
+  bool ChangesWeights(const catalog::ForeignKey& key) const {
+    return std::ranges::any_of(key.columns, [this](uint32_t position) {
+      const auto source = transition_.converted_columns.find(new_.columns[position].id);
+      return source != transition_.converted_columns.end() &&
+             HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type);
+    });
+  }
+
   void AddForeignKeys(Table& merged, Step& step) const {
     if (!builder_.session().foreign_key_checks) return;
     for (catalog::ForeignKey key : new_.foreign_keys) {
-      if (!transition_.added_foreign_keys.contains(key.name)) continue;
+      if (!transition_.added_foreign_keys.contains(key.name)) {
+        if (ChangesWeights(key)) AddTask(RowTask::VALIDATE_FOREIGN_KEY, key.name, step);
+        continue;
+      }
       for (uint32_t& position : key.columns) {
         position = *merged.FindColumnById(new_.columns[position].id);
       }

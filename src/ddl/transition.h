@@ -28,7 +28,9 @@ struct RowNumbering {
   catalog::ColumnId column_id = 0;
   // That of the new column, because writers of both definitions generate values at the same time.
   catalog::StorageId sequence_id = 0;
-  bool starts_above_stored_values = false;
+  // If set, the numbers start above this and all stored values, and no write may exceed it: writers
+  // cannot see which numbers are taken.
+  std::optional<uint64_t> max_explicit_value;
 };
 
 // Columns and indexes with the same id in both definitions keep their stored data.

@@ -96,6 +96,8 @@ struct StatementContext {
   Duration timeout = Duration::max();
   Duration lock_wait_timeout = std::chrono::seconds(50);
   bool foreign_key_checks = true;
+  // Foreign key checks do what planner::PlanContext::locks_former_keys says.
+  bool locks_former_keys = false;
   bool no_auto_value_on_zero = false;
   // The client set CLIENT_FOUND_ROWS, so an unchanged row counts as affected.
   bool count_found_rows = false;

@@ -89,6 +89,19 @@ inline uint16_t GetMysqlId(Collation collation) { return static_cast<uint16_t>(c
 inline bool IsLegacyVersionOf(Collation legacy, Collation successor) {
   return legacy < successor && GetMysqlId(legacy) == GetMysqlId(successor);
 }
+// These return `collation` itself if it has no other version.
+inline Collation GetLegacyVersion(Collation collation) {
+  return static_cast<Collation>(GetMysqlId(collation));
+}
+inline Collation GetCurrentVersion(Collation collation) {
+  return FindCollationById(GetMysqlId(collation)).value_or(collation);
+}
+// Returns whether the two are versions of one collation that disagree on which texts are equal.
+// Those of latin1_bin differ only in their order.
+inline bool AreDifferentVersions(Collation left, Collation right) {
+  return left != right && GetMysqlId(left) == GetMysqlId(right) &&
+         GetLegacyVersion(left) != Collation::kLegacyLatin1Bin;
+}
 bool IsCaseSensitive(Collation collation);
 // Returns whether `collation` distinguishes all characters.
 bool IsBinaryCollation(Collation collation);

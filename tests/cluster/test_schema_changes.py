@@ -357,7 +357,6 @@ def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, clause
             )
 
 
-@known_bug("journal/bug-old-default-meets-new-condition.md")
 def test_insert_may_omit_a_column_that_gets_not_null_and_a_default(cluster, database, connection):
     def has_running_job():
         jobs = query(connection, "SHOW SCHEMA JOBS WHERE state = 'running'")
@@ -375,5 +374,4 @@ def test_insert_may_omit_a_column_that_gets_not_null_and_a_default(cluster, data
         try:
             query(connection, "INSERT INTO t (id) VALUES (2)")
         except pymysql.MySQLError as error:
-            expect_promise(error.args[0] != 3819, str(error))
             assert error.args[0] == RETRYABLE_ERROR

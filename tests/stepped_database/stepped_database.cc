@@ -98,17 +98,23 @@ Status SteppedDatabase::StartJob(std::string_view text) {
 }
 
 Status SteppedDatabase::StartJob(const sql::DdlStatement& statement) {
+  return StartJob([&](ddl::ChangeBuilder& builder) {
+    return std::visit(
+        [&]<typename Command>(const Command& command) {
+          if constexpr (std::is_same_v<Command, sql::CancelSchemaJob>) {
+            return MakeUnsupportedError("CANCEL SCHEMA JOB");
+          } else {
+            return ddl::PlanChange(command, builder);
+          }
+        },
+        statement.command);
+  });
+}
+
+Status SteppedDatabase::StartJob(absl::FunctionRef<Status(ddl::ChangeBuilder&)> plan) {
   job_id_ = 0;
   ddl::ChangeBuilder builder(snapshot_, session_, {});
-  TL_RETURN_IF_ERROR(std::visit(
-      [&]<typename Command>(const Command& command) {
-        if constexpr (std::is_same_v<Command, sql::CancelSchemaJob>) {
-          return MakeUnsupportedError("CANCEL SCHEMA JOB");
-        } else {
-          return ddl::PlanChange(command, builder);
-        }
-      },
-      statement.command));
+  TL_RETURN_IF_ERROR(plan(builder));
   if (builder.job().steps().empty()) return OkStatus();
   const StatusOr<uint64_t> id =
       ddl::JobEditor(snapshot_, builder.editor(), {}).StartJob(builder.job());

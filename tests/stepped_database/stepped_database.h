@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_TESTS_STEPPED_DATABASE_STEPPED_DATABASE_H_
 #define TWINLEAF_TESTS_STEPPED_DATABASE_STEPPED_DATABASE_H_
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <random>
 #include <string>
@@ -9,6 +11,7 @@
 
 #include "access/program.h"
 #include "base/status.h"
+#include "ddl/change_builder.h"
 #include "ddl/context.h"
 #include "ddl/job.h"
 #include "sql/ast.h"
@@ -23,6 +26,7 @@ class SteppedDatabase {
   explicit SteppedDatabase(uint32_t partition_count, access::ProgramLoader loader = nullptr);
 
   const catalog::CatalogPointer& catalog() const { return snapshot_.catalog; }
+  const topology::CatalogState& state() const { return state_; }
   simulation::SimulatedPartitions& data() { return data_; }
 
   // Runs any schema change to its end, or a planned statement against the newest catalog. Returns
@@ -38,6 +42,7 @@ class SteppedDatabase {
 
   // Publishes the first step of a schema change.
   Status StartJob(std::string_view text);
+  Status StartJob(absl::FunctionRef<Status(ddl::ChangeBuilder&)> plan);
   // Returns null once the job has ended.
   const ddl::Job* FindRunningJob() const;
   // Fences the current step, or runs one batch of its task, or publishes the next step.

@@ -80,6 +80,15 @@ StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
     const auto column = expression::MakeColumn(key_size + position, child->columns[position].type);
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
                         expression::MakeCall("=", {column, key_values.back()}));
+    // That comparison has the legacy weights. See ParentLink::compares_both_weights.
+    if (DataType type = column->type();
+        AreDifferentVersions(type.collation, key_types[slot].collation)) {
+      type.collation = GetCurrentVersion(type.collation);
+      TL_ASSIGN_OR_RETURN(
+          conditions.emplace_back(),
+          expression::MakeCall("=", {expression::MakeColumn(key_size + position, type),
+                                     expression::MakeColumn(slot, type)}));
+    }
   }
 
   plan::Scan scan{

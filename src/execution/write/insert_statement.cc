@@ -68,9 +68,11 @@ class InsertBody : public StatementBody {
       : node_(node),
         graph_(std::move(graph)),
         table_(table),
-        program_(graph_.MakeProgram(node.on_duplicate == OnDuplicate::kFail && !node.is_ignore
-                                        ? access::Program::Effect::kInsertion
-                                        : access::Program::Effect::kAny)),
+        program_(graph_.MakeProgram(
+            node.on_duplicate == OnDuplicate::kFail && !node.is_ignore &&
+                    std::ranges::none_of(table.parents, &ParentLink::MayReadParent)
+                ? access::Program::Effect::kInsertion
+                : access::Program::Effect::kAny)),
         values_(std::get_if<plan::Values>(&node.source->operation)),
         is_generated_column_(node.proposed_row.size()) {
     if (values_ != nullptr && values_->slots != node.proposed_row) values_ = nullptr;

@@ -71,6 +71,41 @@ std::optional<PartitionId> LocateParent(const ParentLink& link, const IndexCodec
   return partition == kEveryPartition ? partition : entries.ChooseReferenceCopy(partition);
 }
 
+// `parent_row` has the key of `child_row`. See ParentLink::compares_both_weights.
+bool MatchesByBothWeights(const ParentLink& link, RowView child_row, RowView parent_row) {
+  if (!link.compares_both_weights || link.parent_index == nullptr) return true;
+  const auto is_equal = [&](uint32_t child, uint32_t parent) {
+    const DataType& type = link.parent_index->table().columns[parent].type;
+    if (!type.IsString() || child_row[child] == parent_row[parent]) return true;
+    const auto compare = [&](Collation collation) {
+      return CompareStrings(child_row[child].GetString(), parent_row[parent].GetString(),
+                            collation);
+    };
+    return compare(GetLegacyVersion(type.collation)) == 0 &&
+           compare(GetCurrentVersion(type.collation)) == 0;
+  };
+  return std::ranges::equal(link.key->columns, link.parent_columns, is_equal);
+}
+
+// Shares the lock of the key that a row has in the previous definition of its table. `row` is from
+// its entry in `index`, which is locked in `partition`.
+Status ShareFormerKey(const IndexCodec& index, PartitionId partition, Row row,
+                      EntryWriter& entries) {
+  const catalog::Table& table = index.table();
+  for (const catalog::Index& other : table.indexes) {
+    const IndexCodec codec(table, other);
+    if (!codec.StoresRows() || &other == &index.index()) continue;
+    codec.EncodeKey(row, &entries.key_buffer());
+    TL_ASSIGN_OR_RETURN(
+        const bool exists,
+        entries.LockAndGet(table.is_reference ? partition : entries.Locate(codec, row),
+                           entries.key_buffer(), access::LockMode::kShared,
+                           &entries.value_buffer()));
+    if (exists) TL_RETURN_IF_ERROR(codec.DecodeValue(entries.value_buffer(), &row));
+  }
+  return OkStatus();
+}
+
 StatusOr<Value> GenerateValue(const Sequence& sequence, Frame& frame) {
   const StatementContext& statement = *frame.statement();
   TL_ASSIGN_OR_RETURN(const uint64_t number,
@@ -83,7 +118,7 @@ StatusOr<Value> GenerateValue(const Sequence& sequence, Frame& frame) {
 }  // namespace
 
 Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
-                     ParentCheck check, EntryWriter& entries) {
+                     ParentCheck check, EntryWriter& entries, bool locks_former_keys) {
   if (HasNull(link.key->columns, child_row)) return OkStatus();
   const Constraint constraint{.missing_parent_message = &link.violation_message};
   const std::optional<PartitionId> location = LocateParent(link, child_rows, child_row, entries);
@@ -93,13 +128,25 @@ Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowVi
     entries.LockRowOfEntry(*link.parent_index, partition, entries.key_buffer(),
                            access::LockMode::kShared);
   }
-  if (check != ParentCheck::kImmediate) {
+  locks_former_keys &= link.IsSwitchingKey();
+  if (check != ParentCheck::kImmediate && !link.compares_both_weights && !locks_former_keys) {
     return entries.Apply(partition, {Mutation::Kind::kRequire, entries.key_buffer()}, constraint);
   }
   TL_ASSIGN_OR_RETURN(const bool exists,
                       entries.LockAndGet(partition, entries.key_buffer(), access::LockMode::kShared,
                                          &entries.value_buffer()));
-  return exists ? OkStatus() : constraint.MakeViolationError({});
+  if (!exists) {
+    // A change of weights tolerates the orphans that foreign_key_checks = 0 has left.
+    const bool is_tolerated =
+        check == ParentCheck::kExistingChild && link.key->state == catalog::SchemaState::kPublic;
+    return is_tolerated ? OkStatus() : constraint.MakeViolationError({});
+  }
+  if (!link.compares_both_weights && !locks_former_keys) return OkStatus();
+  Row parent_row;
+  TL_RETURN_IF_ERROR(link.parent_index->DecodeValue(entries.value_buffer(), &parent_row));
+  if (!MatchesByBothWeights(link, child_row, parent_row)) return constraint.MakeViolationError({});
+  if (!locks_former_keys) return OkStatus();
+  return ShareFormerKey(*link.parent_index, partition, std::move(parent_row), entries);
 }
 
 Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView new_row,
@@ -134,18 +181,20 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
                                  ParentCheck check) {
   if (new_row.empty()) return OkStatus();
   for (const ParentLink& link : table.parents) {
-    // The validation of a new foreign key could miss a child that is being relocated.
+    // The validation of a new foreign key, or of new weights, could miss a child that is being
+    // relocated.
     if (!old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row) &&
-        (link.key->state == catalog::SchemaState::kPublic ||
+        ((link.key->state == catalog::SchemaState::kPublic && !link.compares_both_weights) ||
          !table.writer.IsRelocated(old_row, new_row))) {
       continue;
     }
     if (link.key->References(table.writer.table()) &&
-        ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row)) {
+        ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row) &&
+        MatchesByBothWeights(link, new_row, new_row)) {
       continue;
     }
-    const Status status =
-        RequireParent(link, table.writer.codecs().front(), new_row, check, entries_);
+    const Status status = RequireParent(link, table.writer.codecs().front(), new_row, check,
+                                        entries_, frame_.statement()->locks_former_keys);
     if (check == ParentCheck::kImmediate && link.key->state != catalog::SchemaState::kPublic &&
         HasErrorCode(status, kNoReferencedRow)) {
       return MakeUnfinishedChangeError(table.writer.table(), GetMessage(status));

@@ -16,9 +16,9 @@ enum class ParentCheck : uint8_t {
 };
 
 // Takes shared locks on the parent of `child_row` and on its entry, and requires that it exists,
-// unless a column of the key is NULL.
+// unless a column of the key is NULL. For `locks_former_keys`, see StatementContext.
 Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
-                     ParentCheck check, EntryWriter& entries);
+                     ParentCheck check, EntryWriter& entries, bool locks_former_keys = false);
 
 // Writes rows, and enforces the foreign keys of the WriteGraph, row by row as InnoDB does.
 //

@@ -91,6 +91,20 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
   return OkStatus();
 }
 
+// Returns `refusal`, unless the statement of the row in `slots` may succeed after the job.
+Status ExplainRefusal(const plan::WriteTarget& target, const Status& refusal,
+                      expression::EvaluationContext& context, RowView slots) {
+  for (const plan::Check& check : target.checks) {
+    Value truth;
+    if ((check.name == kReplacedDefaultCheckName || check.name == catalog::kTransitionCheckName) &&
+        check.condition->Evaluate(slots, context, &truth).ok() && !truth.is_null() &&
+        ConvertToDouble(truth) == 0) {
+      return MakeUnfinishedChangeError(*target.table, GetMessage(refusal));
+    }
+  }
+  return refusal;
+}
+
 }  // namespace
 
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
@@ -142,10 +156,13 @@ Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, boo
   if (condition_count == 0 && target.generated_columns.empty()) return OkStatus();
   expression::EvaluationContext context =
       MakeChangeContext(*target.table, session.statement_time, session.random_state);
-  TL_RETURN_IF_ERROR(ComputeTransitionalColumns(target, is_insertion, row_number, context, slots));
+  const Status status =
+      ComputeTransitionalColumns(target, is_insertion, row_number, context, slots);
   session.random_state = context.random_state;
   context.strict = false;
+  if (!status.ok()) return ExplainRefusal(target, status, context, slots);
   for (const plan::Check& check : std::span(target.checks).last(condition_count)) {
+    if (check.name == kReplacedDefaultCheckName) continue;
     Value truth;
     TL_RETURN_IF_ERROR(check.condition->Evaluate(slots, context, &truth));
     if (truth.is_null() || ConvertToDouble(truth) != 0) continue;
@@ -155,7 +172,7 @@ Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, boo
     const Status violation =
         MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name);
     return is_retryable ? MakeUnfinishedChangeError(*target.table, GetMessage(violation))
-                        : violation;
+                        : ExplainRefusal(target, violation, context, slots);
   }
   return OkStatus();
 }

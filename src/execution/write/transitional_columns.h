@@ -13,6 +13,10 @@
 // The columns that a running schema change has hidden, and that every writer maintains for it.
 namespace twinleaf::execution {
 
+// A check with this name refuses no row. It is false for a row that may have a default which the
+// job replaces, so that the same statement can be valid under the new definition.
+inline constexpr std::string_view kReplacedDefaultCheckName = "replaced default ";
+
 // Returns the strict context in which the job and all writers evaluate the expressions of the
 // schema change of `table`. `now` is the statement time only if `table` has no change settings.
 expression::EvaluationContext MakeChangeContext(const catalog::Table& table, WallTime now,
@@ -30,7 +34,7 @@ Status ConvertIntoColumn(Value source, const DataType& source_type, const catalo
 // Every changed row passes through this function. It computes `target.generated_columns` for the
 // row in `slots`, and tests the last CountChangeConditions() of `target.checks`. The job can still
 // be rolled back, so a violation always fails the statement: with errors::kRetryable if
-// `is_retryable`.
+// `is_retryable`, or if the statement may succeed after the job.
 Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, bool is_retryable,
                          uint64_t row_number, expression::EvaluationContext& session,
                          std::span<Value> slots);

@@ -1,5 +1,6 @@
 #include "execution/write/write_graph.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -62,6 +63,29 @@ const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<u
   return nullptr;
 }
 
+// Returns whether a schema job replaces the legacy collation of `column`, which is visible.
+bool IsChangingWeights(const catalog::Table& table, const catalog::Column& column) {
+  return std::ranges::any_of(table.columns, [&](const catalog::Column& other) {
+    return AreDifferentVersions(other.type.collation, column.type.collation) &&
+           other.generation_expression ==
+               fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
+  });
+}
+
+bool UsesBothWeights(const catalog::Table& child, const catalog::Table& parent,
+                     const ParentLink& link) {
+  for (size_t i = 0; i < link.parent_columns.size(); ++i) {
+    const catalog::Column& child_column = child.columns[link.key->columns[i]];
+    const catalog::Column& parent_column = parent.columns[link.parent_columns[i]];
+    if (!child_column.type.HasMembers() &&
+        (AreDifferentVersions(child_column.type.collation, parent_column.type.collation) ||
+         IsChangingWeights(child, child_column) || IsChangingWeights(parent, parent_column))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 StatusOr<const WritableTable*> WriteGraph::AddTarget(const plan::WriteTarget& written,
@@ -107,6 +131,7 @@ void WriteGraph::LinkParents(Vertex& vertex, const catalog::Catalog& catalog) {
     if (const auto parent = catalog.FindTable(key.parent_database, key.parent_table)) {
       link.parent_columns = FindParentColumns(*parent, key);
       link.parent_index = FindParentIndex(GetVertex(parent).table.writer, link.parent_columns);
+      link.compares_both_weights = UsesBothWeights(child, *parent, link);
     }
     vertex.table.parents.push_back(std::move(link));
   }

@@ -21,11 +21,20 @@ struct WritableTable;
 
 // A foreign key as its child sees it.
 struct ParentLink {
+  bool IsSwitchingKey() const {
+    return parent_index != nullptr &&
+           parent_index->table().pending_switch == catalog::PendingSwitch::kPrimaryKey;
+  }
+  bool MayReadParent() const { return compares_both_weights || IsSwitchingKey(); }
+
   const catalog::ForeignKey* key = nullptr;
   // The unique index with the referenced columns. If it is null, no row has a parent.
   const IndexCodec* parent_index = nullptr;
   std::vector<uint32_t> parent_columns;
   std::string violation_message;
+  // The tables have two versions of a collation, or one is changing its version. A child must then
+  // equal its parent under both, so that the index of either table finds the row of the other.
+  bool compares_both_weights = false;
 };
 
 // A foreign key as its parent sees it.

@@ -43,6 +43,30 @@ class ConversionTest : public testing::Test {
   test_support::SteppedDatabase database_{2};
 };
 
+TEST_F(ConversionTest, AWriteThatBothDefinitionsAcceptCanBeRetried) {
+  for (const auto& [type, clauses] : std::vector<std::pair<std::string, std::string>>{
+           {"INT", "MODIFY a INT NOT NULL DEFAULT 5"},
+           {"INT", "MODIFY a INT UNSIGNED NOT NULL DEFAULT 5"},
+           {"INT DEFAULT 500", "MODIFY a TINYINT"},
+           {"CHAR(3) DEFAULT 'n/a'", "MODIFY a INT DEFAULT 0"},
+           {"CHAR(36) DEFAULT (uuid())", "MODIFY a CHAR(3)"},
+           {"INT DEFAULT 0", "ALTER a SET DEFAULT 1, ADD CHECK (a > 0)"},
+           {"INT", "MODIFY a INT UNSIGNED AUTO_INCREMENT UNIQUE"}}) {
+    SCOPED_TRACE(clauses);
+    CreateTable(type, "1");
+    int id = 0;
+    AlterTable(clauses, [&](const catalog::Catalog&) {
+      const Status status =
+          database_.Run(fmt::format("INSERT INTO t (id) VALUES ({})", ++id)).status();
+      EXPECT_TRUE(status.ok() || HasErrorCode(status, errors::kRetryable)) << status;
+    });
+  }
+  CreateTable("INT DEFAULT 500", "1");
+  ASSERT_EQ(database_.StartJob("ALTER TABLE t MODIFY a TINYINT"), OkStatus());
+  EXPECT_EQ(GetErrorCode(database_.Run("UPDATE t SET a = DEFAULT").status()).number, 1213);
+  EXPECT_EQ(GetErrorCode(database_.Run("UPDATE t SET a = 501").status()).number, 3819);
+}
+
 TEST_F(ConversionTest, UsesTheTimeZoneOfTheAlterStatement) {
   struct Case {
     std::string type, clauses, column, expected;
