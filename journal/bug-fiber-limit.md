@@ -11,9 +11,7 @@ partition. Prepares, snapshots and client commands had no limit.
 
 **Fix.** Lock holders have a limit too, a quarter higher than that of newcomers. Above those limits, the process has one
 that follows from `vm.max_map_count`, so it refuses only what was about to abort. There a leaf refuses requests with
-error 1213, an aggregator queues commands, and parallel tasks run in sequence. Fixed shares for prepares were rejected:
-375 per thread would refuse commits in a short stall of the disk.
-
-**Cost.** A commit fails if any of its threads refuses it, so all 4,000 commits of that burst got error 1213.
+error 1213, an aggregator queues commands, and parallel tasks run in sequence. Commits
+[queue](bug-commits-refused-at-fiber-limit.md).
 
 **Test.** `FiberLimitTest` and `HeavyStatementTest.CommandsWaitAtTheFiberLimit`.

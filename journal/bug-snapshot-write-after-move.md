@@ -11,7 +11,8 @@ next plain read of that partition got error 1213.
 rollback of copied writes starts the copy again. A move cannot wait for snapshots instead: each of them pins every
 partition, so they overlap all the time.
 
-Any change of the catalog also failed all reads of a moved partition. Now only those of a table that may have changed fail.
+Any change of the catalog also failed all reads of a moved partition. Now only those of a table that has changed fail, with error 1412
+as without the move.
 
 **Cost.** Up to three more round trips for such a read, two for each further 256 KiB, and the copy's memory.
 

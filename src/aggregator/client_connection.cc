@@ -39,9 +39,16 @@ std::string GetHost(const std::string& address) {
   return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
 }
 
+// Returns whether the statement `text` waits for no lock, and can help to end those that do.
+bool CanEndWaits(std::string_view text, const SessionSettings& settings) {
+  const std::string word =
+      ToLowerAscii(sql::Lexer(text.substr(0, 1024), settings.dialect).ReadToken().text);
+  return word == "commit" || word == "rollback" || word == "kill" || word == "show";
+}
+
 }  // namespace
 
-ClientConnection::ClientConnection(SqlThread* thread, io::FiberGroup* fibers,
+ClientConnection::ClientConnection(SqlThread* thread, CommandFibers* fibers,
                                    std::unique_ptr<io::Stream> stream, uint32_t id, Task destroy)
     : thread_(thread),
       fibers_(fibers),
@@ -95,6 +102,10 @@ void ClientConnection::HandleTick() {
 void ClientConnection::Interrupt() {
   is_command_interrupted_ = true;
   if (session_) session_->Interrupt();
+  if (queue_token_ == nullptr) return;
+  thread_->environment().loop->Defer([this, token = std::weak_ptr(queue_token_)] {
+    if (!token.expired()) QueueExchange();
+  });
 }
 
 Status ClientConnection::AdmitStatement(std::string_view text) {
@@ -108,10 +119,7 @@ Status ClientConnection::AdmitStatement(std::string_view text) {
   if (status.ok()) [[likely]] {
     return status;
   }
-  const std::string word =
-      ToLowerAscii(sql::Lexer(text.substr(0, 1024), session_->settings().dialect).ReadToken().text);
-  return word == "commit" || word == "rollback" || word == "kill" || word == "show" ? OkStatus()
-                                                                                    : status;
+  return CanEndWaits(text, session_->settings()) ? OkStatus() : status;
 }
 
 std::string_view ClientConnection::GetUser() const {
@@ -133,7 +141,35 @@ void ClientConnection::Describe(Process* process) const {
 
 void ClientConnection::HandleExchange() {
   is_command_interrupted_ = false;
-  fibers_->StartOrQueue([this] { RunExchange(); });
+  if (fibers_->ordinary.CanStartAtOnce()) [[likely]] {
+    return fibers_->ordinary.Start([this] { RunExchange(); });
+  }
+  QueueExchange();
+}
+
+io::FiberGroup& ClientConnection::ChooseQueue() {
+  if (!session_) return fibers_->logins;
+  mysql::MessageReader reader(channel_.message());
+  const auto command = reader.ReadFixed<Command>();
+  if (is_command_interrupted_ || command == Command::kQuit ||
+      command == Command::kResetConnection ||
+      (command == Command::kQuery &&
+       CanEndWaits(mysql::ReadQueryText(reader.remaining(), capabilities_).value_or(""),
+                   session_->settings()))) {
+    return fibers_->urgent;
+  }
+  return session_->transaction().MayHoldLocks() || session_->user_locks().HasLocks()
+             ? fibers_->lock_holders
+             : fibers_->ordinary;
+}
+
+void ClientConnection::QueueExchange() {
+  queue_token_ = std::make_shared<const bool>();
+  ChooseQueue().StartOrQueue([this, token = std::weak_ptr(queue_token_)] {
+    if (token.expired()) return;
+    queue_token_ = nullptr;
+    RunExchange();
+  });
 }
 
 void ClientConnection::HandleDisconnect() {

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "aggregator/client_channel.h"
+#include "aggregator/command_fibers.h"
 #include "aggregator/prepared_statement_table.h"
 #include "aggregator/session.h"
 #include "mysql/handshake.h"
@@ -18,7 +19,7 @@ class ClientConnection final : private ClientChannel::Handler {
  public:
   // Sends the greeting. Once the connection has closed and no command runs, `destroy` is deferred
   // to the loop. `fibers` must be destroyed before a connection that has not closed.
-  ClientConnection(SqlThread* thread, io::FiberGroup* fibers, std::unique_ptr<io::Stream> stream,
+  ClientConnection(SqlThread* thread, CommandFibers* fibers, std::unique_ptr<io::Stream> stream,
                    uint32_t id, Task destroy);
   ~ClientConnection() override;
 
@@ -54,6 +55,8 @@ class ClientConnection final : private ClientChannel::Handler {
 
   // Closes the connection and returns true if a shutdown need not wait for it any longer.
   bool CloseIfDrained();
+  io::FiberGroup& ChooseQueue();
+  void QueueExchange();
   void RunExchange();
   // Fails after a KILL that no statement has seen, because the command was queued or between two.
   // Also fails if too many commands run, unless `text` can help to end them.
@@ -94,7 +97,9 @@ class ClientConnection final : private ClientChannel::Handler {
 
   SqlThread* thread_;
   MonotonicTime last_command_time_;
-  io::FiberGroup* fibers_;
+  CommandFibers* fibers_;
+  // Set while the exchange waits for a fiber. A queued task whose token has expired does nothing.
+  std::shared_ptr<const bool> queue_token_;
   Task destroy_;
   ClientChannel channel_;
   std::string nonce_;

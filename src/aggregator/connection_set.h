@@ -41,7 +41,7 @@ class ConnectionSet {
   // The connections are from before the aggregator had an ordinal, so their ids are not unique.
   bool has_provisional_ids_ = false;
   Task drain_callback_;
-  io::FiberGroup fibers_;
+  CommandFibers fibers_;
   WeakPointerFactory<ConnectionSet> weak_factory_{this};
 };
 

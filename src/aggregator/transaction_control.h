@@ -27,6 +27,7 @@ class TransactionControl {
 
   access::DataSession& data() const { return *data_; }
   bool IsOpen() const { return data_->IsInTransaction(); }
+  bool MayHoldLocks() const { return IsOpen() && has_accessed_data_; }
   bool IsReadOnly() const {
     return IsOpen() ? is_read_only_ : next_is_read_only_.value_or(settings_->is_read_only);
   }

@@ -266,14 +266,16 @@ FiberGroup::~FiberGroup() {
 void FiberGroup::Start(Task task) { Fiber::Start(this, std::move(task)); }
 
 void FiberGroup::StartOrQueue(Task task) {
-  if (queued_tasks_.empty() && HasCapacity()) [[likely]] {
+  if (CanStartAtOnce()) [[likely]] {
     return Start(std::move(task));
   }
   queued_tasks_.push_back(std::move(task));
 }
 
 // An empty group has no fiber whose end would start a queued task.
-bool FiberGroup::HasCapacity() const { return size_ == 0 || CanStartFibers(1); }
+bool FiberGroup::HasCapacity() const {
+  return size_ == 0 || (size_ < max_size_ && CanStartFibers(1));
+}
 
 void FiberGroup::StartQueuedTasks() {
   while (!queued_tasks_.empty() && HasCapacity()) {

@@ -2,6 +2,7 @@
 #define TWINLEAF_IO_FIBER_H_
 
 #include <cstddef>
+#include <cstdint>
 #include <list>
 #include <memory>
 
@@ -20,7 +21,9 @@ class FiberGroup {
   // Address space per fiber. Only touched pages take memory; a guard page follows.
   static constexpr size_t kStackSize = size_t{1} << 20;
 
-  explicit FiberGroup(EventLoop* loop) : loop_(loop) {}
+  // `max_size` applies only to StartOrQueue().
+  explicit FiberGroup(EventLoop* loop, size_t max_size = SIZE_MAX)
+      : loop_(loop), max_size_(max_size) {}
   FiberGroup(const FiberGroup&) = delete;
   FiberGroup& operator=(const FiberGroup&) = delete;
 
@@ -30,9 +33,10 @@ class FiberGroup {
   // Runs `task` on a new fiber at once, and returns when it has finished or first waits.
   void Start(Task task);
 
-  // Like Start(), but while the process is at its fiber limit, `task` waits in a FIFO queue for
-  // the end of another fiber of this group.
+  // Like Start(), but while the group or the process is at its limit, `task` waits in a FIFO queue
+  // for the end of another fiber of this group. A group can always have one fiber.
   void StartOrQueue(Task task);
+  bool CanStartAtOnce() const { return queued_tasks_.empty() && HasCapacity(); }
 
   size_t size() const { return size_; }
 
@@ -43,6 +47,7 @@ class FiberGroup {
   void StartQueuedTasks();
 
   EventLoop* loop_;
+  size_t max_size_;
   Fiber* first_ = nullptr;
   size_t size_ = 0;
   std::list<Task> queued_tasks_;

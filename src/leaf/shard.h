@@ -44,8 +44,9 @@ class Shard {
 
   virtual ~Shard() = default;
 
-  // Runs `callback` on the shard's loop once its reads and snapshots have ended, or after 2 s. They
-  // outlive the hand-over of their partitions, so a graceful stop waits for this. Thread-safe.
+  // Runs `callback` on the shard's loop once its reads and snapshots have ended, or after a
+  // timeout. They outlive the hand-over of their partitions, so a graceful stop waits for this.
+  // Thread-safe.
   virtual void NotifyWhenIdle(Task callback) = 0;
 };
 

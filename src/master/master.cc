@@ -297,6 +297,8 @@ std::set<NodeId> Master::HandleDownNodes(MapEditor& editor) {
       failovers_[node.id()].partition_ids.push_back(id);
     }
     fresh_times_[node.id()] = detector_.now();
+    // A stopping leaf that has handed over goes on serving its snapshots.
+    if (node.is_stopping() && detector_.IsResponsive(node.id())) entry->second = detector_.now();
     const Duration down_time = detector_.now() - entry->second;
     if (down_time >= kVoterReplacementDelay) lost_ids.insert(node.id());
     if (node.assignment() == Node::MEMBER &&

@@ -461,6 +461,9 @@ void Primary::StartDrain() {
 void Primary::CancelMove() {
   move_ = nullptr;
   next_move_time_ = context_->GetTime() + kMoveRetryDelay;
+  if (phase_ == Phase::kDraining && context_->observer->CancelDrain(log_.id())) {
+    phase_ = Phase::kServing;
+  }
   if (phase_ == Phase::kServing) return;
   phase_ = Phase::kCommittingTail;
   context_->observer->HandlePrimaryStopped(log_.id());

@@ -44,10 +44,14 @@ class PrimaryObserver {
   // waits for its end.
   virtual bool HasLargeCommit(PartitionId /*partition*/) { return false; }
 
-  // A planned move begins. The observer holds back new transactions, lets open ones end within a
-  // deadline, and then calls `drained` and appends nothing more. HandlePrimaryStopped() follows,
-  // also if the move is cancelled, and drops a pending `drained`.
+  // A planned move begins. The observer lets its transactions end, however long that takes, and
+  // then calls `drained` and appends nothing more. HandlePrimaryStopped() follows, unless
+  // CancelDrain() succeeds. Either drops a pending `drained`.
   virtual void HandleDrainRequested(PartitionId partition, Task drained) = 0;
+
+  // The move is cancelled before `drained` was called. Returns whether the observer goes on
+  // serving, with its open transactions.
+  virtual bool CancelDrain(PartitionId /*partition*/) { return false; }
 
   // Adds the observer's counters to `status`, which lists the shard's copies.
   virtual void FillStatus(topology::NodeStatus& /*status*/) const {}

@@ -12,13 +12,18 @@ namespace twinleaf::transaction {
 // Executes and answers `request`. `peer` and `request` need to be valid only until the first wait.
 void FencePartitions(ShardState& shard, Peer& peer, const Fence& request);
 
-// Waits until no request is running and no snapshot is open, or for a deadline.
+// Waits until no request is running and no snapshot is open: up to 60 s after the leaf began to
+// stop if the shard has handed over all its partitions, and otherwise for 2 s.
 void WaitForReaders(const ShardState& shard);
 
 // Waits for the open transactions, holds back new ones while the rest end, stops writing, and calls
-// `drained`. It ends open transactions only after a minute, or if the leaf is stopping.
-// Transactions that are still prepared move with the partition.
+// `drained`. It tries again until that succeeds; only a leaf that has been stopping for 45 s ends
+// open transactions. Transactions that are still prepared move with the partition.
 void DrainPartition(ShardState& shard, Partition& partition, Task drained);
+
+// Admits new transactions again, and makes DrainPartition() return. Returns false if `partition`
+// has already stopped writing. It needs no fiber.
+bool CancelPartitionDrain(Partition& partition);
 
 }  // namespace twinleaf::transaction
 

@@ -103,7 +103,8 @@ CommitParticipant::CommitParticipant(ShardState* shard)
           [this](rpc::Endpoint receiver, const Resolve& message) { SendToLeaf(receiver, message); },
           [shard](rpc::Endpoint receiver) { shard->transport->CloseLink(receiver); }),
       sweeper_(shard, &resolver_),
-      fibers_(shard->environment.loop) {}
+      fibers_(shard->environment.loop),
+      prepare_fibers_(shard->environment.loop, shard->options.max_fiber_count / 2) {}
 
 std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
                                                             WriteSet::State state,
@@ -265,13 +266,25 @@ bool CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
 }
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
-  // `peer` and `request` are valid until the first wait.
-  fibers_.Start([&] {
-    const Operation operation(shard_, peer, request.request_id);
-    const TransactionId transaction{peer.coordinator_id, request.transaction};
-    if (request.is_read_only) return ConfirmLocks(operation, transaction, Prepare(request));
-    PrepareBranches(operation, transaction, Prepare(request), /*allows_handover=*/true);
-  });
+  const TransactionId transaction{peer.coordinator_id, request.transaction};
+  if (prepare_fibers_.CanStartAtOnce()) [[likely]] {
+    // `peer` and `request` are valid until the first wait.
+    return prepare_fibers_.Start([&] {
+      ExecutePrepare(Operation(shard_, peer, request.request_id), transaction, Prepare(request));
+    });
+  }
+  // The branches stay open meanwhile, as if the network had delayed the request.
+  prepare_fibers_.StartOrQueue(
+      [this, transaction, request,
+       operation = std::make_unique<Operation>(shard_, peer, request.request_id)] {
+        ExecutePrepare(*operation, transaction, request);
+      });
+}
+
+void CommitParticipant::ExecutePrepare(const Operation& operation, TransactionId transaction,
+                                       const Prepare& request) {
+  if (request.is_read_only) return ConfirmLocks(operation, transaction, request);
+  PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
 }
 
 void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId transaction,

@@ -39,6 +39,7 @@ class CommitParticipant {
   // Returns false if their rows cannot be read, and the partition must not serve.
   bool RecoverBranches(const std::shared_ptr<Partition>& partition);
 
+  // Never refuses `request` for a lack of fibers: it then waits for the end of an earlier one.
   void HandlePrepare(Peer& peer, const Prepare& request);
   // Executes `request` on the current fiber, and answers it through `operation`. `allows_handover`
   // is for a transaction that only a failure can still abort.
@@ -78,6 +79,8 @@ class CommitParticipant {
                    std::string metadata, Partition::Urgency urgency);
   // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
   bool LoadIncrementedValues(const Branch& branch);
+  void ExecutePrepare(const Operation& operation, TransactionId transaction,
+                      const Prepare& request);
   // Answers a Prepare with `is_read_only`, on the current fiber.
   void ConfirmLocks(const Operation& operation, TransactionId transaction, const Prepare& request);
   // `metadata` has the outcome.
@@ -116,6 +119,7 @@ class CommitParticipant {
   std::deque<BranchPointer> ending_branches_;
   OutcomeSweeper sweeper_;
   io::FiberGroup fibers_;
+  io::FiberGroup prepare_fibers_;
 };
 
 }  // namespace twinleaf::transaction

@@ -43,6 +43,12 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
   shard_.control->AddMapListener([this] {
     fencing_barrier_.HandleMapChanged();
     participant_.resolver().HandleMapChanged();
+    const topology::Node* node = shard_.control->GetMap()->FindNode(shard_.control->GetNodeId());
+    if (node == nullptr || !node->is_stopping()) {
+      shard_.stop_time.reset();
+    } else if (!shard_.stop_time && node->boot_id() == shard_.transport->GetBootId()) {
+      shard_.stop_time = shard_.environment.clock->GetMonotonicTime();
+    }
   });
 }
 
@@ -100,10 +106,13 @@ void Engine::HandleDrainRequested(PartitionId id, Task drained) {
   const auto& partition = shard_.FindPartition(id);
   if (partition == nullptr) return;
   barrier_fibers_.Start([this, partition, drained = std::move(drained)]() mutable {
-    // The log is not re-entered from its own callback.
-    io::YieldFiber();
     DrainPartition(shard_, *partition, std::move(drained));
   });
+}
+
+bool Engine::CancelDrain(PartitionId id) {
+  const auto& partition = shard_.FindPartition(id);
+  return partition != nullptr && CancelPartitionDrain(*partition);
 }
 
 void Engine::HandleRequests(const rpc::Message& message) {
@@ -227,7 +236,7 @@ void Engine::Handle(Peer& peer, const Rollback& message) {
 
 void Engine::Handle(Peer& peer, const Prepare& message) {
   CountRequest(peer);
-  if (AdmitFibers(peer, message.request_id)) participant_.HandlePrepare(peer, message);
+  participant_.HandlePrepare(peer, message);
 }
 
 void Engine::Handle(Peer& peer, const Resolve& message) {

@@ -34,6 +34,7 @@ class Engine final : public replication::PrimaryObserver {
   void HandleBlockedChanged(PartitionId id, bool is_blocked) override;
   bool HasLargeCommit(PartitionId id) override;
   void HandleDrainRequested(PartitionId id, Task drained) override;
+  bool CancelDrain(PartitionId id) override;
   void FillStatus(topology::NodeStatus& status) const override;
 
  private:

@@ -42,8 +42,8 @@ struct EngineOptions {
   size_t staged_part_size = size_t{1} << 20;
   // In bytes. See Partition::AdmitWriter().
   size_t stalled_write_reserve = size_t{256} << 10;
-  // Bounds the fibers of waiting writes (a half), waiting reads and scans (a quarter each). Each
-  // takes two of the process's 65,530 memory mappings.
+  // Bounds the fibers of waiting writes and of commits (a half each), and of waiting reads and
+  // scans (a quarter each). Each takes two of the process's 65,530 memory mappings.
   size_t max_fiber_count = 16384;
   // The steps of a read on the shard's loop, about 0.4 ms. See ReadRun::step_count().
   size_t max_inline_step_count = 8192;

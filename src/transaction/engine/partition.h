@@ -154,6 +154,8 @@ class Partition {
   uint64_t request_count = 0;
   // During a drain, transactions that started after this are refused. Zero otherwise.
   Timestamp drain_timestamp = 0;
+  // A drain ends without effect when this changes.
+  uint64_t cancelled_drain_count = 0;
   // A job repeats its fence while another partition is unavailable, and each ingestion flushes.
   uint32_t last_ingested_load_id = 0;
   // False at the end of a drain.

@@ -98,13 +98,12 @@ Status CheckSnapshotFences(const Snapshot::PinnedPartition& pinned, const Cached
 Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
   for (const access::TableVersion& table : program.tables) {
     const auto fence = pinned.fences->find(table.table_id);
-    // A former primary gets no fences, so it cannot tell when such a table left its first version.
-    if (pinned.partition->is_stopped() && fence == pinned.fences->end() && table.version > 1) {
-      return pinned.partition->MakeUnavailableError(errors::kRetryable);
-    }
-    const bool is_newer = fence != pinned.fences->end()
-                              ? table.version > fence->second
-                              : pinned.partition->fences()->contains(table.table_id);
+    // A former primary gets no fences. A table without one was in its first version.
+    const bool has_later_fence = pinned.partition->is_stopped()
+                                     ? table.version > 1
+                                     : pinned.partition->fences()->contains(table.table_id);
+    const bool is_newer =
+        fence != pinned.fences->end() ? table.version > fence->second : has_later_fence;
     if (is_newer) {
       return MakeError(kTableDefinitionChanged,
                        "Table definition has changed, please retry transaction");

@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
@@ -161,6 +162,8 @@ struct ShardState : EngineDependencies {
   WriteBacklog write_backlog{environment.clock};
   RefusalLog refusals;
   RequestStatistics statistics;
+  // Since when the map says that this leaf is stopping.
+  std::optional<MonotonicTime> stop_time;
 
  private:
   void AdvanceClock(const Partition& partition);

@@ -119,6 +119,28 @@ TEST_F(HeavyStatementTest, CommandsWaitAtTheFiberLimit) {
   EXPECT_GE(*start_times.rbegin() - *start_times.begin(), 9);
 }
 
+TEST_F(HeavyStatementTest, LockHolderAndKillPassTheCommandsThatWaitForAFiber) {
+  // Each of the two threads gets two of these connections.
+  const std::array sleepers = {ConnectAs(0, "root"), ConnectAs(0, "root"), ConnectAs(0, "root"),
+                               ConnectAs(0, "root")};
+  const std::string queued_id = sleepers.back()->Query("SELECT CONNECTION_ID()");
+  ASSERT_EQ(Query("BEGIN"), "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
+  const Duration start_time = simulator_.now();
+  const simulated_io::FiberExhaustion exhaustion;
+  for (const auto& sleeper : sleepers) {
+    sleeper->SendQuery("DO SLEEP(20)");
+    simulator_.RunFor(100ms);
+  }
+  EXPECT_EQ(Query("KILL QUERY " + queued_id), "OK");
+  EXPECT_THAT(sleepers.back()->ReadAnswer(), IsError(1317));
+  for (const char* statement : {"DO 1", "COMMIT"}) {
+    const simulated_io::FiberExhaustion exhaustion_of_freed_stacks;
+    EXPECT_THAT(Query(statement), testing::StartsWith("OK"));
+  }
+  EXPECT_LT(simulator_.now() - start_time, 10s);
+}
+
 TEST_F(HeavyStatementTest, SavepointsCountAgainstTheBudget) {
   const size_t old_size = GetReservedMemory();
   ASSERT_EQ(Query("BEGIN"), "OK");

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -390,20 +389,24 @@ TEST_F(FailureTest, PlannedMoveStartsAgainIfALaterTransactionOutlastsTheDrain) {
   EXPECT_EQ(cluster.GetPrimary(0), 2);
 }
 
-TEST_F(FailureTest, PlannedMoveEndsIdleTransactionAfterDeadline) {
+TEST_F(FailureTest, PlannedMoveWaitsForAnIdleTransactionAndDelaysNoOther) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(63s);
+  for (int i = 0; i < 200; ++i) {
+    cluster.simulator().RunFor(1s);
+    ASSERT_EQ(Describe(second.Wait(second.Start({Put(0, "c", "1")}), 20ms)), "");
+  }
+  EXPECT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
   EXPECT_EQ(cluster.GetPrimary(0), 2);
-  EXPECT_EQ(Describe(first.Commit()), "error 1213");
-  EXPECT_EQ(LockBothRows(200ms), "");
+  EXPECT_EQ(LockBothRows(200ms), "a=1 b=1");
 }
 
 class OverlappingTransactionTest : public FailureTest {
  protected:
   // Moves partition 0 while two clients run transactions of `duration` there, half of that apart.
-  // Returns the number of those that fail.
-  int CountFailuresDuringMove(Duration duration) {
+  // Returns the number of those that fail. `moves_under_load` says whether the move ends first.
+  int CountFailuresDuringMove(Duration duration, bool moves_under_load) {
     bool is_stopped = false;
     int failure_count = 0;
     const auto start_client = [&](ScriptedClient& client, const std::string& key) {
@@ -423,35 +426,39 @@ class OverlappingTransactionTest : public FailureTest {
     const auto second_run = start_client(second, "b");
     cluster.StartMove(0, 2);
     cluster.simulator().RunFor(78s);
-    EXPECT_EQ(cluster.GetPrimary(0), 2);
+    EXPECT_EQ(cluster.GetPrimary(0), moves_under_load ? 2 : 0);
     is_stopped = true;
     EXPECT_EQ(first.Wait(first_run), OkStatus());
     EXPECT_EQ(second.Wait(second_run), OkStatus());
+    cluster.simulator().RunFor(100ms);
+    EXPECT_EQ(cluster.GetPrimary(0), 2);
     return failure_count;
   }
 };
 
 TEST_F(OverlappingTransactionTest, PlannedMoveSparesThoseOfFourSeconds) {
-  EXPECT_EQ(CountFailuresDuringMove(4s), 0);
+  EXPECT_EQ(CountFailuresDuringMove(4s, /*moves_under_load=*/true), 0);
 }
 
-// An expected failure: journal/bug-planned-moves-fail-statements.md.
 TEST_F(OverlappingTransactionTest, PlannedMoveSparesThoseOfTwentySeconds) {
-  const int failure_count = CountFailuresDuringMove(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_EQ(CountFailuresDuringMove(20s, /*moves_under_load=*/false), 0);
 }
 
 TEST_F(FailureTest, StatementWaitsAsLongAsAMoveHoldsItBack) {
   BeginTwoWrites();
   cluster.StartMove(0, 2);
-  cluster.simulator().RunFor(59900ms);
+  cluster.simulator().RunFor(61s);
   second.Begin();
   ASSERT_EQ(Describe(second.Run({Add(0, "c", 1)})), "c=1");
+  ASSERT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(100ms);
+  BeginTwoWrites();
+  ASSERT_EQ(Describe(second.Commit()), "ok");
   cluster.simulator().RunFor(200ms);
   ScriptedClient third(&cluster);
   const auto write = third.Start({Add(0, "d", 1)});
   EXPECT_EQ(Describe(third.Wait(write, 7s)), "unfinished");
-  EXPECT_EQ(Describe(second.Commit()), "ok");
+  EXPECT_EQ(Describe(first.Commit()), "ok");
   EXPECT_EQ(Describe(third.Wait(write, 200ms)), "d=1");
   EXPECT_EQ(cluster.GetPrimary(0), 2);
 }

@@ -25,19 +25,48 @@ TEST(FiberLimitTest, AppliesToTransactionsThatHoldLocks) {
   EXPECT_EQ(Describe(holder.Commit()), "ok");
 }
 
-TEST(FiberLimitTest, CommitAtTheLimitOfTheProcessIsRolledBack) {
+// Begins `count` transactions, each with a write on the leaves 0 and 1.
+std::deque<ScriptedClient> BeginTransactions(ScriptedCluster& cluster, int count) {
+  std::deque<ScriptedClient> clients;
+  for (int i = 0; i < count; ++i) {
+    const std::string key = std::to_string(i);
+    clients.emplace_back(&cluster).Begin();
+    EXPECT_EQ(Describe(clients.back().Run({Put(0, key, "1"), Put(1, key, "1")})), "");
+  }
+  return clients;
+}
+
+std::deque<Future<Status>> StartCommits(std::deque<ScriptedClient>& clients) {
+  std::deque<Future<Status>> commits;
+  for (ScriptedClient& client : clients) commits.push_back(client.StartCommit());
+  return commits;
+}
+
+TEST(FiberLimitTest, CommitsQueueAtTheLimitOfTheProcess) {
   ScriptedCluster cluster(1);
-  ScriptedClient client(&cluster, 0);
-  client.Begin();
-  ASSERT_EQ(Describe(client.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");
-  const auto commit = client.StartCommit();
+  auto clients = BeginTransactions(cluster, 3);
+  const auto commits = StartCommits(clients);
   {
     const simulated_io::FiberExhaustion exhaustion;
-    EXPECT_EQ(Describe(client.Wait(commit)), "error 1213");
+    for (const auto& commit : commits) EXPECT_EQ(Describe(clients[0].Wait(commit)), "ok");
   }
-  EXPECT_EQ(Describe(client.Run({Get(0, "a"), Get(1, "b")})),
-            Describe(client.Run({Get(0, "absent"), Get(1, "absent")})));
-  EXPECT_EQ(Describe(client.Run({Put(0, "a", "2"), Put(1, "b", "2")})), "");
+  EXPECT_EQ(Describe(clients[0].Run({Scan(0), Scan(1)})), "0=1 0=1 1=1 1=1 2=1 2=1");
+}
+
+TEST(FiberLimitTest, QueuedCommitsOfALostAggregatorAreAllOrNothing) {
+  ScriptedCluster cluster(1, {.max_fiber_count = 4});
+  auto clients = BeginTransactions(cluster, 4);
+  cluster.SetLogPaused(1, true);
+  StartCommits(clients);
+  cluster.simulator().RunFor(std::chrono::milliseconds(100));
+  // Leaf 0 has all four votes. Leaf 1 has appended two, and has queued the other requests.
+  ASSERT_EQ(cluster.CountMetadata(MetadataKind::kPrepared), 4);
+  cluster.Kill(ScriptedCluster::GetAggregatorId(0));
+  cluster.simulator().RunFor(std::chrono::seconds(1));
+  cluster.SetLogPaused(1, false);
+  cluster.simulator().RunFor(std::chrono::seconds(2));
+  EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPrepared), 0);
+  EXPECT_EQ(Describe(ScriptedClient(&cluster, 1).Run({Scan(0), Scan(1)})), "0=1 0=1 1=1 1=1");
 }
 
 }  // namespace

@@ -32,6 +32,7 @@ TEST_F(LostLockTest, ConfirmationLogsNothing) {
 }
 
 TEST_F(LostLockTest, CommitFailsAfterAMove) {
+  cluster.DeclareStopping(0);
   cluster.StartMove(0, 2);
   cluster.simulator().RunFor(63s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1")})), "");
@@ -40,6 +41,7 @@ TEST_F(LostLockTest, CommitFailsAfterAMove) {
 
 TEST_F(LostLockTest, LockingReadElsewhereFailsAfterAMoveThatItsAggregatorHasMissed) {
   cluster.SetMapWithheld(kHolderAggregator, true);
+  cluster.DeclareStopping(0);
   cluster.StartMove(0, 2);
   cluster.simulator().RunFor(63s);
   ASSERT_EQ(Describe(successor.Run({Put(0, "lock", "1"), Put(1, "a", "1")})), "");

@@ -31,7 +31,7 @@ bool ContainsMessage(std::string_view payload, MessageType type) {
 
 class ScriptedCluster::Control final : public topology::ControlClient {
  public:
-  NodeId GetNodeId() const override { return 0; }
+  NodeId GetNodeId() const override { return node_id; }
   const topology::ClusterMapPointer& GetMap() const override { return map; }
   void AddMapListener(Task listener) override { listeners.push_back(std::move(listener)); }
   void ReportNewerMap(NodeId, uint64_t) override {}
@@ -49,6 +49,7 @@ class ScriptedCluster::Control final : public topology::ControlClient {
   topology::ClusterMapPointer map =
       std::make_shared<topology::ClusterMap>(topology::ClusterState());
   std::vector<Task> listeners;
+  NodeId node_id = 0;
   bool is_withheld = false;
 };
 
@@ -148,6 +149,7 @@ struct ScriptedCluster::Node {
         messenger({id, cluster->simulator_.random()() | 1, 1, GetAddress(id)}),
         transport(messenger.AddShard(0, environment), &cluster->sent_count_),
         fibers(environment.loop) {
+    control.node_id = id;
     TL_CHECK(messenger.Listen(environment).ok());
   }
 
@@ -283,6 +285,12 @@ void ScriptedCluster::AnnounceFailOver(PartitionId partition, int leaf, NodeId a
     for (Task& listener : node.control.listeners) listener();
   });
   simulator_.RunFor(1000us);
+}
+
+void ScriptedCluster::DeclareStopping(int leaf) {
+  std::ranges::find(*state_.mutable_nodes(), GetLeafId(leaf), &topology::Node::id)
+      ->set_is_stopping(true);
+  PublishMap();
 }
 
 void ScriptedCluster::StartMove(PartitionId partition, int leaf) {

@@ -52,6 +52,8 @@ class ScriptedCluster {
   // Gives `aggregator_id` alone the map of a failover to `leaf` that has not happened yet.
   void AnnounceFailOver(PartitionId partition, int leaf, NodeId aggregator_id);
 
+  // Records in the map that `leaf` has begun a graceful stop.
+  void DeclareStopping(int leaf);
   // Drains the partition and then hands it to `leaf`.
   void StartMove(PartitionId partition, int leaf);
   int GetPrimary(PartitionId partition) const { return logs_[partition].primary; }

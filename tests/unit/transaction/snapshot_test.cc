@@ -248,7 +248,8 @@ TEST_F(SnapshotTest, MovedPartitionRefusesOnlyTablesThatMayHaveChanged) {
   cluster.simulator().RunFor(100ms);
   ASSERT_EQ(cluster.GetPrimary(0), 2);
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "a=1");
-  EXPECT_EQ(Describe(reader.Run({Get(0, "a")}, {.table_version = 2})), "error 1213");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")}, {.table_version = 2})), "error 1412");
+  EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "a=1");
 }
 
 TEST_F(SnapshotTest, ShortReadOfTwoLeavesTakesOneRound) {

@@ -1,0 +1,15 @@
+# Commits were refused or stuck at the fiber limit
+
+**Found by** the independent model-run test of the core, and a model-run review of the [fiber limit](bug-fiber-limit.md).
+
+**Symptom.** Of 4,000 simultaneous commits on leaves of 16 threads, 3,914 got error 1213. On an aggregator at its limit, a lock
+holder's `COMMIT` queued behind the statements that waited for its locks, and `KILL` did not end a queued command.
+
+**Cause.** Each request to prepare took a fiber at once, or was refused. The aggregator had one queue for all commands.
+
+**Fix.** A leaf thread queues such requests beyond its share of the fibers. Their branches stay open meanwhile, so to the commit
+protocol this is a delay of the network. An aggregator thread has four queues, each of which can always run one command: logins,
+commands that wait for no lock, other commands of lock holders, and the rest. `KILL` moves a command to the second.
+
+**Tests.** `FiberLimitTest.CommitsQueueAtTheLimitOfTheProcess`, `QueuedCommitsOfALostAggregatorAreAllOrNothing` and
+`HeavyStatementTest.LockHolderAndKillPassTheCommandsThatWaitForAFiber`.
