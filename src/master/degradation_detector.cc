@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "master/messages.h"
+#include "master/pairing.h"
 
 namespace twinleaf::master {
 namespace {
@@ -152,9 +153,11 @@ void DegradationDetector::UpdateNodes(MapEditor& editor, Duration now) {
   for (auto& [node_id, record] : records_) record.needs_disk_probe = false;
   const NodeHealth leaf_medians = ComputeMedians(state, Node::LEAF);
   const NodeHealth aggregator_medians = ComputeMedians(state, Node::AGGREGATOR);
+  std::map<NodeId, NodeId> partner_ids = FindActingPartners(state);
   for (Node& node : *state.mutable_nodes()) {
     const bool is_leaf = node.role() == Node::LEAF;
-    const Baseline baseline = GetBaseline(node, is_leaf ? leaf_medians : aggregator_medians);
+    const Baseline baseline =
+        GetBaseline(partner_ids[node.id()], is_leaf ? leaf_medians : aggregator_medians);
     const std::string reason = node.is_degraded() ? CheckRecovery(state, node, baseline)
                                                   : DiagnoseNode(state, node, baseline);
     if (reason.empty()) continue;
@@ -201,10 +204,10 @@ NodeHealth DegradationDetector::ComputeMedians(const ClusterState& state, Node::
 }
 
 // A latency that most nodes have is that of a shared host or disk, even if the partner is spared.
-DegradationDetector::Baseline DegradationDetector::GetBaseline(const Node& node,
+DegradationDetector::Baseline DegradationDetector::GetBaseline(NodeId partner_id,
                                                                const NodeHealth& medians) {
-  if (node.partner_id() == 0) return {medians};
-  NodeRecord& partner = records_[node.partner_id()];
+  if (partner_id == 0) return {medians};
+  NodeRecord& partner = records_[partner_id];
   NodeHealth health = partner.health;
   health.set_scheduling_delay_microseconds(
       std::max(health.scheduling_delay_microseconds(), medians.scheduling_delay_microseconds()));
@@ -265,7 +268,7 @@ std::string DegradationDetector::DiagnoseDisk(const ClusterState& state, const N
                            IsDiskSlow(health.log_sync_microseconds(), health, baseline.health) &&
                            !IsCatchingUp(state, leaf) && !IsNeeded(state, leaf);
   if (record.timers.slow_log.Update(is_log_slow, now_) >= kSlowLogTimeout) {
-    record.needs_disk_probe = records_[leaf.partner_id()].needs_disk_probe = true;
+    record.needs_disk_probe = baseline.partner->needs_disk_probe = true;
   }
   const bool is_disk_slow = is_log_slow && baseline.health.disk_probe_microseconds() != 0 &&
                             IsDiskSlow(health.disk_probe_microseconds(), health, baseline.health);

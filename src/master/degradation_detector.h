@@ -70,7 +70,7 @@ class DegradationDetector {
 
   topology::NodeHealth ComputeMedians(const topology::ClusterState& state,
                                       topology::Node::Role role);
-  Baseline GetBaseline(const topology::Node& node, const topology::NodeHealth& medians);
+  Baseline GetBaseline(NodeId partner_id, const topology::NodeHealth& medians);
   bool HasRecentReport(const NodeRecord& record) const;
   bool HasSlowLink(const topology::NodeHealth& health, const topology::NodeHealth& baseline) const;
 

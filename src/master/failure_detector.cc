@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "master/messages.h"
+#include "master/pairing.h"
 
 namespace twinleaf::master {
 namespace {
@@ -74,6 +75,7 @@ void FailureDetector::RecordLinkFailure(NodeId node_id) {
 
 std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const ClusterState& state) {
   std::erase_if(records_, [&](const auto& entry) { return !FindNode(state, entry.first); });
+  partner_ids_ = FindActingPartners(state);
   int stalled_count = 0;
   for (const Node& node : state.nodes()) {
     NodeRecord& record = GetRecord(node.id());
@@ -133,11 +135,12 @@ FailureDetector::ProbeRequests FailureDetector::PlanProbes(const ClusterState& s
     }
     if (IsResponsive(node.id())) continue;
     std::vector<NodeId> observer_ids = {state.master_id()};
-    if (IsResponsive(node.partner_id())) observer_ids.push_back(node.partner_id());
+    const NodeId partner_id = GetPartnerId(node);
+    if (IsResponsive(partner_id)) observer_ids.push_back(partner_id);
     // Starting behind the node itself spreads the probes of many nodes over many observers.
     auto observer = record;
     // Only a leaf can tell a dead leaf from one that is cut off from all aggregators.
-    bool needs_leaf = node.role() == Node::LEAF && !IsResponsive(node.partner_id());
+    bool needs_leaf = node.role() == Node::LEAF && !IsResponsive(partner_id);
     for (size_t i = 1; i < records_.size() && needs_leaf; ++i) {
       if (++observer == records_.end()) observer = records_.begin();
       const Node* other = FindNode(state, observer->first);
@@ -167,6 +170,11 @@ FailureDetector::NodeRecord& FailureDetector::GetRecord(NodeId node_id) {
   return records_.try_emplace(node_id, NodeRecord{.heartbeat_time = now_}).first->second;
 }
 
+NodeId FailureDetector::GetPartnerId(const Node& node) const {
+  const auto entry = partner_ids_.find(node.id());
+  return entry == partner_ids_.end() ? 0 : entry->second;
+}
+
 std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, const Node& node) {
   if (node.is_down()) return "sends no heartbeats";
   const NodeRecord& record = GetRecord(node.id());
@@ -184,7 +192,7 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
     if (!report.is_refused && report.silence < kObserverTimeout) continue;
     ++confirmation_count;
     if (report.silence >= kFailureTimeout) ++timeout_count;
-    is_confirmed_by_partner |= observer_id == node.partner_id();
+    is_confirmed_by_partner |= observer_id == GetPartnerId(node);
     // Refusals that began before the node's last heartbeat can be those of an earlier boot.
     if (report.is_refused && report.silence <= silence + kHeartbeatPeriod) ++refusal_count;
   }
@@ -196,7 +204,7 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
   if (now_ < quorum_loss_time_ + kFailureTimeout) return {};
   // A new master does not repeat a timeout that observers have seen before its election.
   if (!record.has_sent_heartbeat && silence >= kFirstHeartbeatTimeout && timeout_count >= 2 &&
-      IsUnreachableFrom(node.id(), node.partner_id()) && !IsReachedByObserver(record)) {
+      IsUnreachableFrom(node.id(), GetPartnerId(node)) && !IsReachedByObserver(record)) {
     return "answers no probes";
   }
   if (confirmation_count >= 2 && silence >= kFailureTimeout) return "answers no probes";
@@ -207,7 +215,7 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
                                                          const Node& leaf,
                                                          bool is_stall_widespread) {
   // A leaf that still reaches the master is demoted only for a partner that does better.
-  const Node* partner = FindNode(state, leaf.partner_id());
+  const Node* partner = FindNode(state, GetPartnerId(leaf));
   if (partner == nullptr || partner->is_down()) return {};
   if (!IsResponsive(partner->id())) return leaf.is_down() ? "waits for its partner" : "";
 
@@ -240,7 +248,7 @@ std::string_view FailureDetector::DiagnoseResponsiveLeaf(const ClusterState& sta
 
 std::string_view FailureDetector::DiagnoseAggregatorLinks(const ClusterState& state,
                                                           const Node& leaf) {
-  const Node* partner = FindNode(state, leaf.partner_id());
+  const Node* partner = FindNode(state, GetPartnerId(leaf));
   if (partner == nullptr || partner->is_down() || !IsResponsive(partner->id()) ||
       CountAggregatorsWithoutLink(state, partner->id()) > 0) {
     return {};

@@ -72,6 +72,8 @@ class FailureDetector {
                                const NodeRecord& record) const;
   static bool IsReachedByObserver(const NodeRecord& record);
   NodeRecord& GetRecord(NodeId node_id);
+  // Returns zero if `node` has no acting partner.
+  NodeId GetPartnerId(const topology::Node& node) const;
   std::string_view DiagnoseSilentNode(const topology::ClusterState& state,
                                       const topology::Node& node);
   std::string_view DiagnoseAggregatorLinks(const topology::ClusterState& state,
@@ -84,6 +86,8 @@ class FailureDetector {
   Duration now_{};
   Duration quorum_loss_time_ = Duration::min();
   std::map<NodeId, NodeRecord> records_;
+  // FindActingPartners(), as of the last FindFailedNodes().
+  std::map<NodeId, NodeId> partner_ids_;
 };
 
 }  // namespace twinleaf::master

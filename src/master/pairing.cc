@@ -119,6 +119,37 @@ bool ReplaceWithSpare(MapEditor& editor, Node& leaf) {
   return true;
 }
 
+std::map<NodeId, NodeId> FindActingPartners(const ClusterState& state) {
+  std::map<NodeId, NodeId> partner_ids;
+  // By unpaired leaf and other leaf, the partitions that they share.
+  std::map<NodeId, std::map<NodeId, int>> shared_counts;
+  for (const Node& node : state.nodes()) {
+    if (node.partner_id() != 0) {
+      partner_ids[node.id()] = node.partner_id();
+    } else if (node.role() == Node::LEAF && node.assignment() != Node::SPARE) {
+      shared_counts.try_emplace(node.id());
+    }
+  }
+  if (shared_counts.empty()) return partner_ids;
+  for (const topology::Partition& partition : state.partitions()) {
+    for (const topology::Copy& copy : partition.copies()) {
+      const auto counts = shared_counts.find(copy.node_id());
+      if (counts == shared_counts.end()) continue;
+      for (const topology::Copy& other : partition.copies()) {
+        if (&other != &copy && IsCopyAvailable(other, topology::MakeLeafLookup(state))) {
+          ++counts->second[other.node_id()];
+        }
+      }
+    }
+  }
+  for (const auto& [leaf_id, counts] : shared_counts) {
+    if (counts.empty()) continue;
+    partner_ids[leaf_id] =
+        std::ranges::max_element(counts, {}, &std::map<NodeId, int>::value_type::second)->first;
+  }
+  return partner_ids;
+}
+
 void Rebalance(MapEditor& editor) {
   const std::vector<topology::PartitionMove> moves = PlanRebalance(editor.state());
   editor.ApplyMoves(moves);

@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_MASTER_PAIRING_H_
 #define TWINLEAF_MASTER_PAIRING_H_
 
+#include <map>
+
 #include "master/map_editor.h"
 
 // Decides which leaves are partners and where each partition is at home. It moves no copy.
@@ -14,6 +16,11 @@ void ArrangePairs(MapEditor& editor, bool are_joins_paused);
 // Replaces `leaf` with a spare or an unpaired member, and makes `leaf` a spare. Returns false if
 // there is none, or if the partner of `leaf` is down too.
 bool ReplaceWithSpare(MapEditor& editor, topology::Node& leaf);
+
+// By leaf, the leaf with which the failure rules compare it. That is its partner. For an unpaired
+// leaf that still has copies, as during its removal, it is the one that is in sync for most of
+// them.
+std::map<NodeId, NodeId> FindActingPartners(const topology::ClusterState& state);
 
 // Applies topology::PlanRebalance().
 void Rebalance(MapEditor& editor);
