@@ -58,13 +58,16 @@ std::set<std::string> LockTables(JoinGroup& group, const std::vector<std::string
     const bool is_in_named_table = std::ranges::count(names, source->merged_alias) > 0;
     found_names.merge(LockTables(
         source->group, is_in_named_table ? std::vector<std::string>() : names, lock, outer_join));
-    const bool is_named = std::ranges::count(names, source->alias) > 0;
+    const bool is_named =
+        source->merged_alias.empty() && std::ranges::count(names, source->alias) > 0;
     if (!names.empty() && !is_named && !is_in_named_table) continue;
     if (is_named) found_names.insert(source->alias);
     if (is_in_named_table) found_names.insert(source->merged_alias);
     const bool skips_rows = lock.wait == plan::RowLock::Wait::kSkipLocked;
     if (skips_rows && source->is_merged && context.is_nullable) continue;
-    source->lock = lock;
+    // The clause of an inner query stays in force.
+    if (!source->lock) source->lock = lock;
+    if (lock.mode == access::LockMode::kExclusive) source->lock->mode = lock.mode;
     // A parenthesized query or a set operation has no alias. OF always locks what it names.
     LockContext inner = context;
     inner.is_in_derived_table |= !source->alias.empty() && names.empty();
@@ -76,6 +79,7 @@ std::set<std::string> LockTables(JoinGroup& group, const std::vector<std::string
     };
     if (source->query != nullptr) lock_query(*source->query);
     for (const Branch& branch : source->branches) lock_query(*branch.query);
+    for (const Branch& step : source->steps) lock_query(*step.query);
   }
   return found_names;
 }

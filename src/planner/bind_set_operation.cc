@@ -247,6 +247,7 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
   Scope scope{.parent = outer, .query = bound.get()};
   SelectAll(std::move(from), scope);
   TL_RETURN_IF_ERROR(BindOrderAndLimit(query.order_by, query.limit, scope));
+  TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *bound));
   return bound;
 }
 
