@@ -96,7 +96,7 @@ class DataSession {
   // Takes the snapshot of a kRepeatableRead transaction now instead of at its first read.
   virtual Status AcquireTransactionSnapshot() = 0;
 
-  // A savepoint names the state between two statements. Locks are kept on a rollback to it.
+  // A savepoint names the state between two calls. Locks are kept on a rollback to it.
   virtual uint64_t CreateSavepoint() = 0;
   virtual Status RollbackToSavepoint(uint64_t savepoint) = 0;
 

@@ -276,6 +276,19 @@ Status RemoteEntryWriter::LockRows(RowSearches searches, LockMode mode) {
   return OkStatus();
 }
 
+Status RemoteEntryWriter::RunOrUndo(absl::FunctionRef<Status()> write, ErrorCode code) {
+  TL_RETURN_IF_ERROR(Flush());
+  const uint64_t savepoint = channel_.session().CreateSavepoint();
+  Status status = write();
+  if (!HasErrorCode(status, code)) return status;
+  batch_.clear();
+  copy_batch_.clear();
+  batch_size_ = 0;
+  known_entries_.clear();
+  TL_RETURN_IF_ERROR(channel_.session().RollbackToSavepoint(savepoint));
+  return status;
+}
+
 Status RemoteEntryWriter::AddToPrefetch(const IndexCodec& codec, RowView row) {
   codec.EncodeKey(row, &key_buffer());
   if (known_entries_.contains(MakeAddress(Locate(codec, row), key_buffer()))) return OkStatus();

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_WRITE_ENTRY_WRITER_H_
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <limits>
@@ -95,6 +96,12 @@ class EntryWriter {
   // Returns whether a Flush() would reveal the mutations to subqueries that must not see them.
   virtual bool HoldsWrites() const { return false; }
 
+  // If CanUndo() and `write` fails with `code`, its mutations are undone. Its locks stay.
+  virtual bool CanUndo() const { return false; }
+  virtual Status RunOrUndo(absl::FunctionRef<Status()> write, ErrorCode /*code*/) {
+    return write();
+  }
+
   // Returns the address of the entry of `row`.
   PartitionId Locate(const IndexCodec& codec, RowView row) const {
     return codec.table().is_reference ? kEveryPartition : codec.GetPartition(row, partition_count_);
@@ -170,6 +177,9 @@ class RemoteEntryWriter final : public EntryWriter {
   // them before. LockAndGet() does. `charge` gets their memory, and must outlive this object.
   void HoldWrites(MemoryCharge* charge) { held_charge_ = charge; }
   bool HoldsWrites() const override { return held_charge_ != nullptr; }
+
+  bool CanUndo() const override { return !HoldsWrites(); }
+  Status RunOrUndo(absl::FunctionRef<Status()> write, ErrorCode code) override;
 
   // Flushes as the last step of the statement.
   Status Finish() { return SendAll(/*is_last=*/true); }

@@ -149,6 +149,12 @@ Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowVi
   return ShareFormerKey(*link.parent_index, partition, std::move(parent_row), entries);
 }
 
+bool HasCascade(const ChildLink& link, RowView old_row, RowView new_row) {
+  if (new_row.empty()) return IsCascading(link.key->on_delete);
+  return IsCascading(link.key->on_update) &&
+         !AreColumnsEqual(link.parent_columns, old_row, new_row);
+}
+
 Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView new_row,
                            bool has_generated_value) {
   if (old_row.empty()) {
@@ -173,8 +179,21 @@ Status RowWriter::WriteRow(const WritableTable& table, RowView old_row, RowView 
 
 Status RowWriter::CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row) {
   if (!checks_foreign_keys_) return OkStatus();
-  TL_RETURN_IF_ERROR(RequireParents(table, old_row, new_row, ParentCheck::kImmediate));
+  TL_RETURN_IF_ERROR(CheckParents(table, old_row, new_row));
   return ApplyActions(table, old_row, new_row, /*only_restricts=*/true);
+}
+
+Status RowWriter::CheckParents(const WritableTable& table, RowView old_row, RowView new_row) {
+  if (!checks_foreign_keys_) return OkStatus();
+  return RequireParents(table, old_row, new_row, ParentCheck::kImmediate);
+}
+
+Status RowWriter::WriteSkippableRow(const WritableTable& table, RowView old_row, RowView new_row) {
+  may_skip_row_ = true;
+  Status status = WriteRow(table, old_row, new_row);
+  may_skip_row_ = false;
+  cascade_depth_ = 0;
+  return status;
 }
 
 Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
@@ -214,7 +233,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
         IsCascading(new_row.empty() ? link.key->on_delete : link.key->on_update);
     const bool is_cascading = is_public && has_action;
     const auto make_error = [&] {
-      return is_public || !(has_action || only_restricts)
+      return is_public || !(has_action || only_restricts || may_skip_row_)
                  ? MakeErrorFromText(kRowIsReferenced, link.violation_message)
                  : MakeUnfinishedChangeError(link.child->writer.table(), link.violation_message);
     };

@@ -20,6 +20,9 @@ enum class ParentCheck : uint8_t {
 Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowView child_row,
                      ParentCheck check, EntryWriter& entries, bool locks_former_keys = false);
 
+// Returns whether the change of a parent's row changes its children. `new_row` may be empty.
+bool HasCascade(const ChildLink& link, RowView old_row, RowView new_row);
+
 // Writes rows, and enforces the foreign keys of the WriteGraph, row by row as InnoDB does.
 //
 // A child's writer holds a shared lock on the parent's unique entry until it commits. A parent's
@@ -38,9 +41,14 @@ class RowWriter {
   Status WriteRow(const WritableTable& table, RowView old_row, RowView new_row,
                   bool has_generated_value = false);
 
+  // Like WriteRow(), but a child's key that is not public gives errors::kRetryable.
+  Status WriteSkippableRow(const WritableTable& table, RowView old_row, RowView new_row);
+
   // Returns the foreign key error that WriteRow() would cause directly, before anything is written.
   // For a key that is not public, it is errors::kRetryable.
   Status CheckForeignKeys(const WritableTable& table, RowView old_row, RowView new_row);
+  // The same, only for the row's own keys.
+  Status CheckParents(const WritableTable& table, RowView old_row, RowView new_row);
 
  private:
   Status RequireParents(const WritableTable& table, RowView old_row, RowView new_row,
@@ -54,6 +62,7 @@ class RowWriter {
   Frame& frame_;
   EntryWriter& entries_;
   bool checks_foreign_keys_;
+  bool may_skip_row_ = false;
   int cascade_depth_ = 0;
 };
 

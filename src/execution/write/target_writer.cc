@@ -107,6 +107,12 @@ StatusOr<bool> TargetWriter::IgnoreViolation(const Status& status) {
 }
 
 StatusOr<bool> TargetWriter::WriteRow(RowView old_row, RowView new_row, bool has_generated_value) {
+  if (is_ignore_ && !old_row.empty() && rows_.entries().CanUndo() &&
+      std::ranges::any_of(table_.children, [&](const ChildLink& link) {
+        return HasCascade(link, old_row, new_row);
+      })) {
+    return WriteRowWithCascades(old_row, new_row);
+  }
   if (is_ignore_) {
     // A deferred violation of an earlier row is not this row's, and cannot be ignored any more.
     if (!table_.children.empty() && !rows_.entries().HoldsWrites())
@@ -117,6 +123,18 @@ StatusOr<bool> TargetWriter::WriteRow(RowView old_row, RowView new_row, bool has
   }
   TL_RETURN_IF_ERROR(rows_.WriteRow(table_, old_row, new_row, has_generated_value));
   return true;
+}
+
+// Only the cascades themselves show whether a key restricts the write.
+StatusOr<bool> TargetWriter::WriteRowWithCascades(RowView old_row, RowView new_row) {
+  TL_RETURN_IF_ERROR(rows_.entries().Flush());
+  TL_ASSIGN_OR_RETURN(const bool has_parents,
+                      IgnoreViolation(rows_.CheckParents(table_, old_row, new_row)));
+  if (!has_parents) return false;
+  const Status status = rows_.entries().RunOrUndo(
+      [&] { return rows_.WriteSkippableRow(table_, old_row, new_row); }, kRowIsReferenced);
+  if (!HasErrorCode(status, kRowIsReferenced)) TL_RETURN_IF_ERROR(status);
+  return IgnoreViolation(status);
 }
 
 // Transactions with the previous primary key may still be open, and lock only that key.

@@ -82,6 +82,7 @@ class TargetWriter {
   StatusOr<bool> IgnoreViolation(const Status& status);
   // Returns false if IGNORE skips the change because of a foreign key.
   StatusOr<bool> WriteRow(RowView old_row, RowView new_row, bool has_generated_value);
+  StatusOr<bool> WriteRowWithCascades(RowView old_row, RowView new_row);
 
   Status LockDuplicate(const IndexCodec& index, Row* row);
   Status LockFormerKey(RowView row);

@@ -45,6 +45,14 @@ std::vector<uint32_t> FindParentColumns(const catalog::Table& parent,
   return positions;
 }
 
+ptrdiff_t FindReferencedIndexPosition(const catalog::Table& parent,
+                                      const std::vector<uint32_t>& columns) {
+  const auto is_referenced = [&](const catalog::Index& index) {
+    return std::ranges::equal(index.columns, columns, {}, &catalog::IndexColumn::position);
+  };
+  return std::ranges::find_if(parent.indexes, is_referenced) - parent.indexes.begin();
+}
+
 // The entry must be addressable from the referenced columns alone. So a primary key that lacks the
 // shard key is found through its hidden global index.
 const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<uint32_t>& columns) {
@@ -172,6 +180,12 @@ Status WriteGraph::LinkChildren(Vertex& vertex, const catalog::Catalog& catalog,
     }
     vertex.table.children.push_back(std::move(link));
   }
+  // A cascade can remove the rows that would restrict a later key. InnoDB goes through the parent's
+  // indexes, and the keys of each by name.
+  std::ranges::stable_sort(vertex.table.children, {}, [&](const ChildLink& link) {
+    return std::pair(FindReferencedIndexPosition(parent, link.parent_columns),
+                     link.child->writer.table().database + '/' + link.key->name);
+  });
   return OkStatus();
 }
 
