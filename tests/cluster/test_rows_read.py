@@ -78,9 +78,10 @@ def cursor(cluster):
 
 
 def get_total_rows_read(cursor) -> int:
+    """Includes the row for the shapes beyond a thread's 1,000, which other tests can reach."""
     cursor.execute(
         "SELECT SUM(total_rows_read) FROM information_schema.statement_statistics "
-        "WHERE db = 'rows_read'"
+        "WHERE db = 'rows_read' OR statement IS NULL"
     )
     return int(cursor.fetchone()[0])
 
