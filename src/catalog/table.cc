@@ -73,6 +73,7 @@ void EncodeIndex(const Index& index, stored::Index& output) {
     stored_column.set_position(column.position);
     stored_column.set_prefix_length(column.prefix_length);
     stored_column.set_is_descending(column.is_descending);
+    stored_column.set_truncates_sort_key(column.truncates_sort_key);
   }
   output.set_is_unique(index.is_unique);
   output.set_is_global(index.is_global);
@@ -99,7 +100,8 @@ Index DecodeIndex(const stored::Index& input) {
               .state = static_cast<SchemaState>(input.state()),
               .comment = input.comment()};
   for (const stored::IndexColumn& column : input.columns()) {
-    index.columns.push_back({column.position(), column.prefix_length(), column.is_descending()});
+    index.columns.push_back({column.position(), column.prefix_length(), column.is_descending(),
+                             column.truncates_sort_key()});
   }
   index.has_duplicates = input.has_duplicates();
   if (!input.has_shadow()) return index;

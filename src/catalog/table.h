@@ -77,6 +77,9 @@ struct IndexColumn {
   uint32_t prefix_length = 0;
   // Only reported by SHOW statements: entries are stored ascending and scanned in either direction.
   bool is_descending = false;
+  // With a prefix of a text whose collation has expansions, the key has the first bytes of the
+  // whole text's sort key, so that equal texts have equal keys. Never set in a unique index.
+  bool truncates_sort_key = false;
 };
 
 // While a schema change replaces the primary key or the shard key, each definition has the indexes

@@ -35,6 +35,12 @@ Value TruncateValue(const Value& value, const DataType& type, uint32_t prefix_le
                                              : GetLeadingCharacters(text, prefix_length));
 }
 
+// A stored format. A Han character has 4 bytes of weights and an ASCII character 1. The cap keeps
+// keys short enough for the row cache.
+size_t GetTruncatedSortKeySize(size_t prefix_length) {
+  return std::max(prefix_length, std::min<size_t>(4 * prefix_length, 200));
+}
+
 }  // namespace
 
 std::string MakeKeyPrefix(catalog::StorageId id) {
@@ -125,12 +131,27 @@ bool IndexCodec::HasUniqueKey(RowView row) const {
           }));
 }
 
+bool IndexCodec::HasTruncatedSortKeys(const catalog::IndexColumn& part) const {
+  return part.truncates_sort_key && part.prefix_length != 0 &&
+         GetCollationInfo(table_->columns[part.position].type.collation).weighting >=
+             Weighting::kIcuRoot;
+}
+
+void IndexCodec::AppendKeyPart(const Value& value, const catalog::IndexColumn& part,
+                               std::string* key) const {
+  const catalog::Column& column = table_->columns[part.position];
+  if (HasTruncatedSortKeys(part) && !value.is_null()) {
+    AppendTruncatedKeyPart(value.GetString(), column.type.collation,
+                           GetTruncatedSortKeySize(part.prefix_length), key);
+  } else {
+    AppendIndexKeyPart(value, column, part.prefix_length, key);
+  }
+}
+
 void IndexCodec::AppendKeyParts(std::span<const catalog::IndexColumn> columns, RowView row,
                                 std::string* key) const {
-  for (const catalog::IndexColumn& column : columns) {
-    AppendIndexKeyPart(row[column.position], table_->columns[column.position], column.prefix_length,
-                       key);
-  }
+  for (const catalog::IndexColumn& column : columns)
+    AppendKeyPart(row[column.position], column, key);
 }
 
 void IndexCodec::EncodeKey(RowView row, std::string* key) const {

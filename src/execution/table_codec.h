@@ -85,6 +85,11 @@ class IndexCodec {
   // Writes every column that `entry_value` has to its position in `*row`.
   Status DecodeValue(std::string_view entry_value, Row* row) const;
 
+  // Returns whether the keys of `part` are truncated sort keys. Unlike the keys of truncated texts,
+  // those keep the order and the equalities of the values.
+  bool HasTruncatedSortKeys(const catalog::IndexColumn& part) const;
+  void AppendKeyPart(const Value& value, const catalog::IndexColumn& part, std::string* key) const;
+
   // Returns the message of error 1062 for the key of `row`.
   std::string FormatDuplicateMessage(RowView row) const;
 

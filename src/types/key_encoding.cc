@@ -9,6 +9,7 @@
 
 #include "types/coercion.h"
 #include "types/json.h"
+#include "types/weight_table.h"
 
 // A part starts with a tag, which is zero for NULL. A descending part has every bit inverted.
 //
@@ -146,6 +147,29 @@ void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, st
       AppendInteger(value.GetUint(), value.kind() != ValueKind::kUint && value.GetInt() < 0, key);
   }
   if (order == SortOrder::kDescending) InvertFrom(start, key);
+}
+
+void AppendTruncatedKeyPart(std::string_view text, Collation collation, size_t max_size,
+                            std::string* key) {
+  // Weighs only the characters that decide the result. With PAD SPACE, the bytes of a space depend
+  // on the next other weight.
+  const CollationInfo& info = GetCollationInfo(collation);
+  const WeightTable& table = WeightTable::GetLevels(info.weighting)[0];
+  size_t offset = text.size() <= max_size ? text.size() : 0;
+  for (size_t weight_size = 0; offset < text.size();) {
+    const std::string_view weight = table.ReadWeight(text, &offset);
+    weight_size += weight.size();
+    if (weight_size >= max_size && !weight.empty() &&
+        !(info.pads_with_spaces && weight == table.space_weight())) {
+      break;
+    }
+  }
+  key->push_back(kPresentTag);
+  const size_t max_end = key->size() + max_size;
+  AppendSortKey(text.substr(0, offset), collation, key);
+  if (key->size() <= max_end) return;
+  key->resize(max_end);
+  key->push_back('\0');
 }
 
 uint64_t HashShardKey(std::string_view encoded_shard_key) {

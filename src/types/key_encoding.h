@@ -21,6 +21,11 @@ enum class SortOrder : uint8_t { kAscending, kDescending };
 // grouping, DISTINCT and hash joins. All integer types share one encoding, as do all DECIMAL types.
 void AppendKeyPart(const Value& value, const DataType& type, SortOrder order, std::string* key);
 
+// Like an ascending AppendKeyPart(), with only the first `max_size` bytes of the sort key of
+// `text`. A lower text never has a higher key.
+void AppendTruncatedKeyPart(std::string_view text, Collation collation, size_t max_size,
+                            std::string* key);
+
 // Returns the XXH3 hash of the ascending key parts of a row's shard key.
 uint64_t HashShardKey(std::string_view encoded_shard_key);
 

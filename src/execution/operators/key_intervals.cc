@@ -87,8 +87,9 @@ class IntervalBuilder {
 
   bool IsNextColumnTextPrefix() const {
     const catalog::IndexColumn& column = GetNextColumn();
-    return column.prefix_length != 0 &&
-           !codec_.table().columns[column.position].type.IsBinaryString();
+    const DataType& type = codec_.table().columns[column.position].type;
+    return column.prefix_length != 0 && !type.IsBinaryString() &&
+           !codec_.HasTruncatedSortKeys(column);
   }
 
   PrefixBound MakePrefixBound() const {
@@ -211,8 +212,7 @@ class IntervalBuilder {
   }
 
   void AppendNextPart(std::string* key) const {
-    const catalog::IndexColumn& column = GetNextColumn();
-    AppendIndexKeyPart(value_, codec_.table().columns[column.position], column.prefix_length, key);
+    codec_.AppendKeyPart(value_, GetNextColumn(), key);
   }
 
   // Returns the first key with the part `value_` after `prefix`, or the first key after them all.
