@@ -83,6 +83,12 @@ OperatorPointer OperatorBuilder::BuildRepeated(const plan::NodePointer& node) {
   return result;
 }
 
+uint32_t OperatorBuilder::GetSharedState(plan::Slot slot) {
+  const auto [entry, is_new] = shared_states_.try_emplace(slot);
+  if (is_new) entry->second = AllocateState();
+  return entry->second;
+}
+
 bool OperatorBuilder::DependsOnPartition(const plan::NodePointer& node) const {
   return has_sharded_subquery_ || ScansShardedTable(node);
 }

@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_OPERATOR_BUILDER_H_
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -30,6 +31,9 @@ class OperatorBuilder {
   // See Fragment::spans_partitions.
   bool spans_partitions() const { return spans_partitions_; }
 
+  // Like AllocateState(), with the same result for each call with `slot`.
+  uint32_t GetSharedState(plan::Slot slot);
+
   // Records whether `expression` changes the session, as an assignment to a user variable does.
   void NoteSideEffects(const plan::Expression& expression) {
     has_side_effects_ = has_side_effects_ || (expression->HasAny(expression::kVolatile) &&
@@ -57,6 +61,7 @@ class OperatorBuilder {
   bool spans_partitions_;
   uint32_t repetition_depth_ = 0;
   int depth_ = 0;
+  std::map<plan::Slot, uint32_t> shared_states_;
   uint32_t call_count_ = 0;
   bool has_sharded_subquery_ = false;
   bool has_side_effects_ = false;

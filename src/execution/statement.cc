@@ -6,6 +6,8 @@
 
 #include "execution/errors.h"
 #include "execution/statement_body.h"
+#include "expression/call_cost.h"
+#include "types/key_encoding.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -78,6 +80,17 @@ StatusOr<StatementBodyPointer> MakeBody(const plan::Query& node,
   return std::make_unique<QueryBody>(node, builder);
 }
 
+// `local_time` is an element of plan::Statement::assumed_local_times.
+bool MayBeAmbiguous(const plan::Expression& local_time,
+                    const expression::EvaluationContext& evaluation) {
+  if (evaluation.time_zone.is_utc()) return false;
+  Value value;
+  Value key;
+  return local_time == nullptr || !EvaluateIfShort(*local_time, evaluation, &value).ok() ||
+         ConvertToKeyValue(value, DataType::Temporal(TypeId::kTimestamp), evaluation, &key) ==
+             KeyMatch::kUnusable;
+}
+
 class StatementRunner : public CompiledStatement {
  public:
   Status Compile(const plan::Statement& statement, const catalog::Catalog& catalog) {
@@ -86,13 +99,24 @@ class StatementRunner : public CompiledStatement {
         body_, std::visit([&](const auto& node) { return MakeBody(node, catalog, builder); },
                           statement.body));
     literal_checks_ = statement.literal_checks;
+    advance_reads_ = statement.advance_reads;
     table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
     has_side_effects_ = builder.has_side_effects();
+    if (statement.repeated_time_plan != nullptr) {
+      assumed_local_times_ = statement.assumed_local_times;
+      TL_ASSIGN_OR_RETURN(repeated_time_plan_,
+                          CompileStatement(*statement.repeated_time_plan, catalog));
+    }
     return OkStatus();
   }
 
   StatusOr<StatementResult> Execute(StatementContext& context, ResultSink* sink) const override {
+    if (std::ranges::any_of(assumed_local_times_, [&](const plan::Expression& local_time) {
+          return MayBeAmbiguous(local_time, *context.evaluation);
+        })) {
+      return repeated_time_plan_->Execute(context, sink);
+    }
     WarningList& warnings = context.evaluation->warnings;
     const WarningList earlier_warnings = warnings;
     for (const plan::Expression& check : literal_checks_) {
@@ -109,7 +133,7 @@ class StatementRunner : public CompiledStatement {
            .lock_wait_timeout = context.lock_wait_timeout},
           table_locks_);
       Frame frame(layout_, context, channel, is_single_call_);
-      StatusOr<StatementResult> result = body_->Run(frame, sink);
+      StatusOr<StatementResult> result = RunBody(frame, sink);
       Status status = result.status();
       if (attempt == kMaxAttemptCount) status = ConvertToFinalError(status);
       status = channel.Finish(std::move(status));
@@ -130,6 +154,14 @@ class StatementRunner : public CompiledStatement {
   }
 
  private:
+  StatusOr<StatementResult> RunBody(Frame& frame, ResultSink* sink) const {
+    for (const plan::Expression& subquery : advance_reads_) {
+      Value unused;
+      TL_RETURN_IF_ERROR(frame.Evaluate(subquery, &unused));
+    }
+    return body_->Run(frame, sink);
+  }
+
   static Status ConvertToFinalError(const Status& status) {
     if (HasErrorCode(status, kGeneratedValueExists)) {
       return MakeErrorFromText(errors::kDuplicateEntry, GetMessage(status));
@@ -142,6 +174,9 @@ class StatementRunner : public CompiledStatement {
   FrameLayout layout_;
   StatementBodyPointer body_;
   std::vector<plan::Expression> literal_checks_;
+  std::vector<plan::Expression> advance_reads_;
+  std::vector<plan::Expression> assumed_local_times_;
+  CompiledStatementPointer repeated_time_plan_;
   std::vector<catalog::TableLock> table_locks_;
   bool is_single_call_ = false;
   bool has_side_effects_ = false;

@@ -513,6 +513,12 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   if (name == "hex" && IsTemporal(arguments[0])) CastToText(arguments[0]);
   if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
     for (ExpressionPtr& argument : arguments) {
+      // A parameter has six fractional digits only if it is parsed from text.
+      if (IsTemporal(argument) && IsPreparedParameter(argument)) {
+        argument = MakeParameter(argument->index(), DataType::Temporal(argument->type().id));
+      } else if (IsTemporal(argument) && IsText(RemoveParameterCast(argument))) {
+        argument = argument->arguments()[0];
+      }
       if (IsJson(argument) || IsTemporal(argument)) CastToText(argument);
     }
   }

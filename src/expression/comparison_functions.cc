@@ -11,6 +11,7 @@
 #include "types/comparison.h"
 #include "types/errors.h"
 #include "types/format.h"
+#include "types/key_encoding.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {
@@ -252,6 +253,23 @@ Value ConvertDateTimeOperand(const Invocation& call) {
   return Value::FromDateTime(call.GetDateTime(0));
 }
 
+DataType InferTimestamp(const TypeInput& /*input*/) {
+  return DataType::Temporal(TypeId::kTimestamp, kMaxFractionalDigits);
+}
+
+// timestamp_operand(local_time, is_last) gives the first or last TIMESTAMP that equals
+// `local_time`, or any TIMESTAMP if none does.
+Value ConvertTimestampOperand(const Invocation& call) {
+  Value key = Value::FromDateTime({});
+  ConvertToKeyValue(call.arguments[0], DataType::Temporal(TypeId::kDateTime), call.context, &key);
+  const DateTime local = key.GetDateTime();
+  // In these years, an offset could leave the range of dates.
+  if (local.year == 0 || local.year == 9999) return Value::Timestamp(local);
+  const TimeZone zone = call.context.time_zone;
+  return Value::Timestamp(call.GetInt(1) != 0 ? zone.ConvertToLatestUtc(local)
+                                              : zone.ConvertToUtc(local));
+}
+
 DataType InferWidestDecimal(const TypeInput& /*input*/) {
   return DataType::Numeric(kMaxDecimalPrecision, kMaxDecimalScale);
 }
@@ -408,6 +426,7 @@ constexpr Function kFunctions[] = {
     // The conversions that MakeCoercedCall() adds.
     {"year_operand", "v", InferDouble, ConvertYearOperand},
     {"datetime_operand", "D", InferDateTime, ConvertDateTimeOperand},
+    {"timestamp_operand", "vi", InferTimestamp, ConvertTimestampOperand, Function::kNeverNull},
     {"decimal_operand", "N|v", InferWidestDecimal, ConvertDecimalOperand},
     {"exact_operand", "fi", InferWidestDecimal, ConvertExactOperand, Function::kNeverNull},
     {"date_text", "d", InferVarchar<26>, FormatDateOperand},

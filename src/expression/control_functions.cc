@@ -24,6 +24,11 @@ class JunctionNode final : public Expression {
   }
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
+    return Combine</*IsCondition=*/false>(row, context, scratch);
+  }
+
+  template <bool IsCondition>
+  const Value& Combine(RowView row, EvaluationContext& context, Value& scratch) const {
     if (Decisive && operands_.size() >= kMinIndexedBranchCount) [[unlikely]] {
       if (const auto match = FindTrueCondition(operands_, row, context)) {
         return match->StoreTruth(operands_.size(), scratch);
@@ -31,8 +36,10 @@ class JunctionNode final : public Expression {
     }
     bool has_null = false;
     for (const ExpressionPtr& operand : operands_) {
-      const Value& value = operand->Compute(row, context, scratch);
+      const Value& value = IsCondition ? ComputeCondition(*operand, row, context, scratch)
+                                       : operand->Compute(row, context, scratch);
       if (value.is_null()) {
+        if (IsCondition && !Decisive) return value;
         has_null = true;
       } else if (IsTrue(value) == Decisive) {
         scratch.SetInt(Decisive ? 1 : 0);
@@ -134,7 +141,7 @@ class CaseNode final : public Expression {
       if (const auto match = FindTrueCondition(conditions_, row, context)) return match->index;
     }
     for (size_t i = 0; i < conditions_.size(); ++i) {
-      const Value& value = conditions_[i]->Compute(row, context, scratch);
+      const Value& value = ComputeCondition(*conditions_[i], row, context, scratch);
       if (!value.is_null() && IsTrue(value)) return i;
     }
     if (!comparands_.empty()) {
@@ -341,6 +348,8 @@ constexpr Function kFunctions[] = {
     {"has_second_row", "v", RowCountGuardNode<false>::Bind},
     {"single_row", "vi", BindSingleRow, Function::kAcceptsNull},
     {"any_value", "v", BindIdentity},
+    // The value of an outer query's alias. It is constant during one run of the subquery.
+    {"alias_operand", "v", BindIdentity},
     {"explicit_cast", "v", BindExplicitCast},
     {"parameter_cast", "v", BindParameterCast},
     {"parameter_time_sum", "v", BindIdentity},
@@ -348,6 +357,18 @@ constexpr Function kFunctions[] = {
 };
 
 }  // namespace
+
+const Value& ComputeCondition(const Expression& condition, RowView row, EvaluationContext& context,
+                              Value& scratch) {
+  if (const Function* const function = condition.definition().function) {
+    if (function->bind == BindJunction<false>)
+      return static_cast<const JunctionNode<false>&>(condition).Combine<true>(row, context,
+                                                                              scratch);
+    if (function->bind == BindJunction<true>)
+      return static_cast<const JunctionNode<true>&>(condition).Combine<true>(row, context, scratch);
+  }
+  return condition.Compute(row, context, scratch);
+}
 
 ExpressionPtr ConvertBranches(const Expression& operand, Conversion conversion) {
   const auto* node = dynamic_cast<const CaseNode*>(&operand);

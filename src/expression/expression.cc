@@ -182,7 +182,7 @@ Status Expression::EvaluateForColumn(RowView row, const DataType& column,
 StatusOr<bool> Expression::EvaluateCondition(RowView row, EvaluationContext& context) const {
   context.CountWork(node_count_);
   Value scratch;
-  const Value* value = &Compute(row, context, scratch);
+  const Value* value = &ComputeCondition(*this, row, context, scratch);
   if (value->kind() > ValueKind::kDecimal) [[unlikely]] {
     scratch = *value;
     ApplyConversion(type(), Conversion::kNumber, context, &scratch);

@@ -145,6 +145,11 @@ Status MakeOverflowError(const Expression& node);
 const Value& StoreInteger(Int128 number, const Expression& node, EvaluationContext& context,
                           Value& scratch);
 
+// Like Compute(), for a caller to which NULL and false are the same. As in MySQL, an AND then ends
+// at its first NULL.
+const Value& ComputeCondition(const Expression& condition, RowView row, EvaluationContext& context,
+                              Value& scratch);
+
 Status MakeLikeLimitError();
 
 // Advances context.random_state.

@@ -208,6 +208,12 @@ Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionLis
     return DeriveFromTypedPeer(SelectOperands(arguments));
   }
   if (name == "nullif" && std::ranges::all_of(arguments, IsUntyped)) return OkStatus();
+  if (const auto peer = std::ranges::find_if_not(arguments, IsUntyped);
+      name == "field" && peer != arguments.end() && IsTemporal(*peer) &&
+      (*peer)->type().id != TypeId::kDate) {
+    const ParameterType context{.type = (*peer)->type(), .parsing = Parsing::kNone};
+    for (ExpressionPtr& item : arguments) TL_RETURN_IF_ERROR(DeriveFromContext(context, item));
+  }
   if (IsOneOf(name, {"=", "<>", "<", "<=", ">", ">=", "<=>", "between", "in", "nullif", "field",
                      "timediff"})) {
     return DeriveFromPeers(SelectOperands(arguments));

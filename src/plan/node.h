@@ -201,6 +201,9 @@ struct Materialize {
   std::vector<HashKey> keys;
   // The outer slots that `input` reads. The buffer is rebuilt when one of their values changes.
   Slots dependencies;
+  // All nodes with the same first slot use one buffer, although several subqueries contain them.
+  // The planner sets `slots`. Only on the aggregator, and without `keys`.
+  bool is_shared = false;
 };
 
 struct AggregateOutput {

@@ -45,6 +45,8 @@ struct WriteTarget {
   std::vector<Check> checks;
   // In an UPDATE of a join, `assignments` do not see the results of the earlier ones.
   bool reads_old_values = false;
+  // There, they see the values that are assigned to the statement's first target.
+  bool reads_first_target = false;
   // The tables with a running schema change that foreign key actions can reach from this one. Each
   // has the `generated_columns` and `checks` of its change, and column `i` in slot `i` of its own.
   std::vector<WriteTarget> cascade_targets = {};
@@ -71,6 +73,15 @@ struct Insert {
     kInitial,  // As it was before the statement.
   };
   TargetRead target_read = TargetRead::kNone;
+  // A user variable that the source assigns and the assignments read. `slot` carries the value
+  // that it has after each source row.
+  struct RowVariable {
+    std::string name;
+    Slot slot = 0;
+  };
+  std::vector<RowVariable> row_variables = {};
+  // The positions of all columns, in the order in which VALUES are evaluated. Empty if ascending.
+  std::vector<uint32_t> evaluation_order = {};
 };
 
 // UPDATE or DELETE. `source` returns rows that are locked exclusively and current, in each target's
@@ -92,6 +103,13 @@ struct Statement {
   // Evaluated first, only for their errors. An invalid literal must fail the statement even if its
   // key range is empty, so that no row is compared with it.
   std::vector<Expression> literal_checks = {};
+  // Uncorrelated subqueries that are evaluated before the first write. Later uses get that result.
+  std::vector<Expression> advance_reads = {};
+  // The plan assumes that each of these is one instant in the session's time zone. A null element
+  // stands for values that are known only while the statement runs.
+  std::vector<Expression> assumed_local_times = {};
+  // Set if there are such times. It replaces this plan unless the assumption is certain.
+  std::shared_ptr<const Statement> repeated_time_plan = {};
 };
 
 }  // namespace twinleaf::plan

@@ -326,6 +326,14 @@ bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts) {
   return ranges.size() == 1 && !ranges[0].prefix.empty();
 }
 
+bool IsUniqueKeyFixed(const catalog::Index& index, const Source& source,
+                      const ExpressionList& conjuncts) {
+  return index.is_unique && index.state == catalog::SchemaState::kPublic &&
+         std::ranges::all_of(index.columns, [&](const catalog::IndexColumn& column) {
+           return IsFixed(source.first_slot + column.position, source, conjuncts);
+         });
+}
+
 double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_slots) {
   double selectivity = 1;
   for (const Expression& conjunct : conjuncts) {

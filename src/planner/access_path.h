@@ -53,6 +53,10 @@ std::vector<plan::IndexRange> FindIndexRanges(const Source& source, uint32_t pos
 // Returns whether all rows that pass `conjuncts` are equal in `slot`.
 bool IsFixed(Slot slot, const Source& source, const ExpressionList& conjuncts);
 
+// Returns whether `index` is unique, and IsFixed() holds for each of its columns.
+bool IsUniqueKeyFixed(const catalog::Index& index, const Source& source,
+                      const ExpressionList& conjuncts);
+
 }  // namespace twinleaf::planner
 
 #endif  // TWINLEAF_PLANNER_ACCESS_PATH_H_

@@ -13,6 +13,7 @@
 #include "planner/errors.h"
 #include "planner/quotient_digits.h"
 #include "planner/type_name.h"
+#include "planner/volatile_tables.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
 #include "types/errors.h"
@@ -388,9 +389,10 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
   }
   const Expression name = MakeConstant(Value::String(node.name));
   if (node.kind == Kind::kUserVariable) {
+    state_.variable_reads.push_back(node.name);
     // A variable that this statement assigns takes the type of the assigned value from there on.
-    if (const auto assigned = assigned_variables_.find(node.name);
-        assigned != assigned_variables_.end()) {
+    if (const auto assigned = state_.assigned_variables.find(node.name);
+        assigned != state_.assigned_variables.end()) {
       return MakeCall("get_user_variable",
                       {name, MakeConstant(GetZeroValue(assigned->second), assigned->second)});
     }
@@ -402,9 +404,14 @@ StatusOr<Expression> Binder::BindVariable(const sql::Expression& node, Scope& sc
     return MakeCall("get_user_variable", {name, MakeConstant(std::move(value), std::move(type))});
   }
   state_.assigns_variables = true;
+  if (!state_.assigned_variables.contains(node.name)) {
+    TL_RETURN_IF_ERROR(state_.ChargeWork(state_.subqueries.size() / 256));
+    for (BoundSubquery& earlier : state_.subqueries)
+      earlier.is_deterministic &= !earlier.read_variables.contains(node.name);
+  }
   ++state_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, BindExpression(*node.arguments[0], scope));
-  assigned_variables_[node.name] = value->type();
+  state_.assigned_variables[node.name] = value->type();
   return MakeCall("set_user_variable", {name, std::move(value)});
 }
 
@@ -539,6 +546,15 @@ StatusOr<ExpressionList> Binder::BindRow(const sql::Expression& node, Scope& sco
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
   BoundQuery& query = *subquery.query;
   const std::vector<DataType> declared_types = KeepQuotientDigits(query, /*is_stored=*/false);
+  if (query.outputs.size() > 1 && query.limit && subquery.is_deterministic &&
+      subquery.outer_slots.empty()) {
+    // All fields must come from one run, because another one could choose a different row.
+    const SourcePointer row = MakeDerivedSource(subquery.query);
+    row->is_read_once = true;
+    subquery.query = std::make_shared<BoundQuery>(BoundQuery{.from = {.sources = {row}}});
+    for (const Output& output : query.outputs)
+      subquery.query->outputs.push_back({MakeOutputReference(output), output.slot, output.column});
+  }
   for (const Expression& field : GetOutputReferences(query)) {
     subquery.value = field;
     const DataType& type = declared_types[fields.size()];
@@ -592,9 +608,13 @@ StatusOr<BoundSubquery> Binder::BindSubquery(const sql::Query& query, Scope& sco
   Scope boundary{.parent = &scope};
 
   BoundSubquery subquery;
+  const ptrdiff_t first_read = std::ssize(state_.variable_reads);
   TL_ASSIGN_OR_RETURN(subquery.query, BindQuery(query, &boundary));
+  subquery.read_variables.insert(state_.variable_reads.begin() + first_read,
+                                 state_.variable_reads.end());
   subquery.outer_slots = std::move(boundary.outer_slots);
   subquery.is_deterministic = !subquery.query->is_volatile && !state_.assigns_variables;
+  MarkVolatileTables(subquery, state_);
   return subquery;
 }
 

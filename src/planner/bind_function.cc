@@ -191,8 +191,10 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
   TL_RETURN_IF_ERROR(derivation_.DeriveArguments(node.name, arguments));
   TL_RETURN_IF_ERROR(AddLiteralChecks(node.name, arguments));
   FoldNullVariables(node.name, arguments);
+  // Only a table's checks need JSON_VALID() to parse bytes.
+  const bool is_stored = IsStored() && (node.name != "json_valid" || view_depth_ == 0);
   TL_ASSIGN_OR_RETURN(Expression call,
-                      expression::MakeCoercedCall(node.name, std::move(arguments), IsStored()));
+                      expression::MakeCoercedCall(node.name, std::move(arguments), is_stored));
   if (call->HasAny(expression::kVolatile)) ++state_.volatile_call_count;
   state_.changes_user_locks |= node.name == "get_lock" || node.name.starts_with("release_");
   return call;
@@ -231,6 +233,8 @@ StatusOr<expression::AggregatePtr> Binder::BindAggregateCall(const sql::Expressi
     call.order_by.push_back(
         {std::move(key), item.is_descending ? SortOrder::kDescending : SortOrder::kAscending});
   }
+  if (call.distinct && (call.name == "count" || call.name == "group_concat"))
+    std::ranges::transform(call.arguments, call.arguments.begin(), MakeGroupKey);
   return expression::MakeAggregate(std::move(call));
 }
 

@@ -6,6 +6,38 @@
 #include "planner/errors.h"
 
 namespace twinleaf::planner {
+namespace {
+
+// Adds the columns that identify a row of `group`, and calls BreakWindowTies() for its queries.
+void CollectRowKeys(const JoinGroup& group, ExpressionList* keys) {
+  for (const SourcePointer& source : group.sources) {
+    if (source->is_subquery) continue;
+    CollectRowKeys(source->group, keys);
+    for (const Branch& branch : source->branches) BreakWindowTies(*branch.query);
+    if (source->kind == Source::Kind::kDerived) {
+      BreakWindowTies(*source->query);
+      for (const Output& output : source->query->outputs)
+        keys->push_back(MakeOutputReference(output));
+    } else if (source->kind == Source::Kind::kTable) {
+      for (const catalog::IndexColumn& part : source->table->GetPrimaryIndex().columns) {
+        keys->push_back(expression::MakeColumn(source->first_slot + part.position,
+                                               source->table->columns[part.position].type));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void BreakWindowTies(BoundQuery& query) {
+  ExpressionList keys;
+  CollectRowKeys(query.from, &keys);
+  for (BoundWindow& window : query.windows) {
+    // Without keys, a window numbers the rows in the order of a derived table.
+    if (window.partition_keys.empty() && window.order_keys.empty()) continue;
+    window.tie_breakers = query.is_grouped ? query.group_keys : keys;
+  }
+}
 
 SlotSet JoinGroup::GetSlots() const {
   SlotSet slots;
@@ -83,6 +115,13 @@ Status PlanningState::ChargeCopy(const Expression& value) {
     TL_RETURN_IF_ERROR(ChargeCopy(argument));
   }
   return OkStatus();
+}
+
+Expression MakeGroupKey(const Expression& value) {
+  const DataType& type = value->type();
+  return type.id == TypeId::kSet && std::ranges::count(*type.members, "") > 0
+             ? expression::MakeCast(value, DataType::Varchar(kLongTextLength, type.collation))
+             : value;
 }
 
 }  // namespace twinleaf::planner

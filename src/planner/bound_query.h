@@ -2,8 +2,10 @@
 #define TWINLEAF_PLANNER_BOUND_QUERY_H_
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -81,6 +83,7 @@ struct BoundWindow {
   ExpressionList partition_keys;
   std::vector<OrderKey> order_keys;
   std::vector<plan::WindowFunction> functions;
+  ExpressionList tie_breakers = {};  // They order the peers.
 };
 
 struct Output {
@@ -116,6 +119,9 @@ struct BoundQuery {
 // Returns the slots of the aggregates and window functions of `query`.
 SlotSet GetComputedSlots(const BoundQuery& query);
 
+// Makes the windows of `query` and of its derived tables order their peers alike in every plan.
+void BreakWindowTies(BoundQuery& query);
+
 // Returns the column by which an enclosing query reads `output`.
 Expression MakeOutputReference(const Output& output);
 
@@ -137,6 +143,8 @@ struct BoundSubquery {
   SlotSet outer_slots;         // Those that `query` reads.
   ExpressionList in_operands;  // The left side of IN, one for each output.
   bool is_deterministic = true;
+  std::set<std::string> read_variables = {};
+  bool is_read_in_advance = false;  // See plan::Statement::advance_reads.
 };
 
 // What the binder and the optimizer share while they plan one statement.
@@ -151,13 +159,22 @@ struct PlanningState {
   SlotTable slots;
   std::deque<BoundSubquery> subqueries;       // It grows while its elements are being planned.
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
+  std::map<std::string, DataType> assigned_variables;
+  std::vector<std::string> variable_reads;  // The names of user variables, in the order of binding.
   bool assigns_variables = false;
   bool changes_user_locks = false;
-  bool locks_whole_table = false;  // A table with Source::lock is read without key ranges.
+  bool locks_whole_table = false;      // A table with Source::lock is read without key ranges.
+  bool has_repeated_times = false;     // Set for plan::Statement::repeated_time_plan.
+  ExpressionList assumed_local_times;  // See plan::Statement.
+  ExpressionList advance_reads;        // The same.
   size_t volatile_call_count = 0;
   size_t work = 0;
   size_t max_work = 0;
 };
+
+// Returns what decides the group of `value`. That of a SET is its text, which can omit the member
+// ''.
+Expression MakeGroupKey(const Expression& value);
 
 // Returns the type of a value that is computed from `type`. Drivers read TINYINT(1) as a boolean.
 inline DataType RemoveBooleanWidth(const DataType& type) {

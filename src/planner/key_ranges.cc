@@ -245,8 +245,9 @@ class RangeFinder {
 }  // namespace
 
 bool MayEqualSeveralKeys(const DataType& value, const DataType& key) {
-  if (key.id == TypeId::kTimestamp) return value.id != TypeId::kTimestamp;
-  return value.IsFloatingPoint() && (key.id == TypeId::kBigInt || key.id == TypeId::kDecimal);
+  if (key.id == TypeId::kTimestamp)
+    return value.id != TypeId::kTimestamp && value.id != TypeId::kNull;
+  return value.IsFloatingPoint() && (key.id == TypeId::kBigInt || key.id == TypeId::kBit);
 }
 
 bool CanCompareByKey(const Expression& column, const Expression& value, bool is_range) {

@@ -95,8 +95,7 @@ class Optimizer {
   Stream PlanSource(const Source& source, const ExpressionList& conjuncts,
                     const OrderRequest& order);
   Stream PlanNestedSource(const Source& source, const ExpressionList& conjuncts);
-  Stream PlanTable(const Source& source, const ExpressionList& conjuncts,
-                   const OrderRequest& order);
+  Stream PlanTable(const Source& source, ExpressionList conjuncts, const OrderRequest& order);
   // Joins `rows`, which have the keys of rows of the table `source`, with those rows.
   // Unless `unique_key` is empty, `rows` are unlocked entries of the index with those columns.
   void FetchRows(const Source& source, const ExpressionList& conjuncts, const SlotSet& unique_key,
@@ -144,7 +143,8 @@ class Optimizer {
   // Earlier plans, so that trying alternatives at each level of nesting does not multiply work.
   std::map<std::pair<const BoundQuery*, bool>, Stream> planned_queries_;
   std::map<std::pair<const Source*, ExpressionList>, Stream> planned_sources_;
-  std::vector<SourcePointer> copied_sources_;  // Their addresses must not be reused.
+  std::vector<SourcePointer> copied_sources_;               // Their addresses must not be reused.
+  std::map<uint32_t, Expression> uncorrelated_subqueries_;  // As lowered for the aggregator.
   int lookup_depth_ = 0;
   Status status_;
 };

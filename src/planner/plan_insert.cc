@@ -1,10 +1,11 @@
 // Plans INSERT, REPLACE and LOAD DATA.
 
 #include <algorithm>
+#include <ranges>
 
 #include "planner/errors.h"
-#include "planner/input_requirements.h"
 #include "planner/statement_planner.h"
+#include "planner/upsert_reads.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -114,28 +115,6 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
   if (is_supported) return result;
   return MakeUnsupportedError(
       "an inserted value that depends on a later, omitted or nondeterministic column");
-}
-
-// Returns whether MySQL's optimizer reads all that `subquery` needs of `target`: a derived table of
-// one row, the row of a constant key, or the ends of indexes. Any LIMIT counts as one row, because
-// a cached plan lacks its value.
-bool IsReadInAdvance(const BoundSubquery& subquery, const catalog::Table& target) {
-  const BoundQuery& query = *subquery.query;
-  return std::ranges::all_of(query.from.sources, [&](const SourcePointer& source) {
-    if (source->kind == Source::Kind::kDerived)
-      return source->query->limit.has_value() ||
-             (source->query->is_grouped && source->query->group_keys.empty());
-    if (source->kind != Source::Kind::kTable) return false;
-    if (source->table->id != target.id) return true;
-    if (!subquery.outer_slots.empty() || query.from.sources.size() > 1) return false;
-    if (subquery.in_operands.size() == 1 && GetSlots(subquery.in_operands[0]).empty()) return true;
-    const std::vector<plan::SortKey> extrema =
-        query.group_keys.empty() ? GetExtremumOrders(query) : std::vector<plan::SortKey>();
-    return ChooseAccessPath(*source, query.from.conditions, {}).row_count <= 1 ||
-           (!extrema.empty() && std::ranges::all_of(extrema, [&](plan::SortKey key) {
-             return ChooseAccessPath(*source, query.from.conditions, {{key}, true}).is_ordered;
-           }));
-  });
 }
 
 // As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
@@ -248,8 +227,10 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
                position);
   }
   if (query != nullptr) AddSourceColumns(*query, table, scope.columns);
-  const size_t first_read = binder_.table_reads().size();
-  const size_t first_subquery = state_.subqueries.size();
+  std::map<std::string, DataType> source_variables = state_.assigned_variables;
+  const size_t first_variable_read = state_.variable_reads.size();
+  const ptrdiff_t first_read = std::ssize(binder_.table_reads());
+  const ptrdiff_t first_subquery = std::ssize(state_.subqueries);
   for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
     TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
                         FindColumn(target.from.columns, *assignment.column, "field list"));
@@ -258,16 +239,30 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
   }
-  const bool is_read_in_advance =
-      query != nullptr &&
-      std::all_of(std::next(state_.subqueries.begin(), static_cast<ptrdiff_t>(first_subquery)),
-                  state_.subqueries.end(),
-                  [&](const BoundSubquery& subquery) { return IsReadInAdvance(subquery, table); });
-  insert.target_read = PlanTargetReads(
-      std::span(binder_.table_reads()).subspan(first_read), insert.target, *context_.catalog,
-      query == nullptr && statement.rows.size() == 1, is_read_in_advance);
-  for (size_t i = first_subquery; i < state_.subqueries.size(); ++i) {
-    BoundSubquery& subquery = state_.subqueries[i];
+  for (const std::string& name : std::span(state_.variable_reads).subspan(first_variable_read)) {
+    if (const auto variable = source_variables.extract(name))
+      insert.row_variables.push_back({name, state_.slots.Add(variable.mapped(), "@" + name)});
+  }
+  std::vector reads(binder_.table_reads().begin() + first_read, binder_.table_reads().end());
+  const std::ranges::subrange subqueries(state_.subqueries.begin() + first_subquery,
+                                         state_.subqueries.end());
+  bool is_read_in_advance = query != nullptr;
+  for (BoundSubquery& subquery : subqueries) {
+    if (!HasTable(subquery.query->from, table.id)) continue;
+    if (query != nullptr) {
+      result_.is_cacheable = false;  // The plan depends on the values of LIMIT.
+      subquery.is_read_in_advance = IsReadInAdvance(subquery, table.id, context_.parameters);
+      is_read_in_advance &= subquery.is_read_in_advance;
+    }
+    const std::vector<const Source*> repeated = FindRepeatedReads(subquery, table.id);
+    for (Binder::TableRead& read : reads)
+      read.is_in_derived_table &= std::ranges::count(repeated, read.source.get()) == 0;
+  }
+  insert.target_read =
+      PlanTargetReads(reads, insert.target, *context_.catalog,
+                      query == nullptr && statement.rows.size() == 1, is_read_in_advance);
+  for (BoundSubquery& subquery : subqueries) {
+    if (insert.target_read == TargetRead::kInitial) subquery.is_read_in_advance = false;
     if (insert.target_read == TargetRead::kLatest && !subquery.outer_slots.empty())
       subquery.is_deterministic = false;
   }
@@ -346,6 +341,13 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   }
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, nullptr, statement.is_replace, statement.is_ignore));
+  if (state_.assigns_variables) {
+    insert->evaluation_order = target.columns;
+    for (uint32_t position = 0; position < target.defaults.size(); ++position) {
+      if (std::ranges::count(target.columns, position) == 0)
+        insert->evaluation_order.push_back(position);
+    }
+  }
   const bool rows_read_target = !CheckSubqueryTables(*target.source->table).ok();
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));

@@ -109,13 +109,10 @@ const Source* FindFirstSource(JoinGroup from) {
   for (const SourcePointer& source : from.sources) {
     if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
     const double row_count = EstimateRows(*source, DeriveOwnConditions(*source, from), {});
-    const auto is_fixed = [&](const catalog::IndexColumn& column) {
-      return IsFixed(source->first_slot + column.position, *source, from.conditions);
-    };
     const bool has_key_lookup =
         source->kind == Source::Kind::kTable &&
         std::ranges::any_of(source->table->indexes, [&](const catalog::Index& index) {
-          return index.is_unique && std::ranges::all_of(index.columns, is_fixed);
+          return IsUniqueKeyFixed(index, *source, from.conditions);
         });
     const std::pair rank(row_count, has_key_lookup);
     if (first == nullptr || rank < best_rank) {
@@ -138,6 +135,28 @@ size_t CountSources(const JoinGroup& group, const catalog::Table& table) {
 // unless the join reads it again. It computes the values for all other tables from the old rows.
 bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
   return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
+}
+
+// The tables after that first table in FROM read its new row. If any does, this moves the target of
+// the first table to the front. `sources` has an element for each of `targets`.
+void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
+                      std::vector<plan::WriteTarget>& targets) {
+  for (size_t first = 0; first < targets.size() && targets.size() > 1; ++first) {
+    SlotSet assigned_slots;
+    for (const plan::Assignment& assignment : targets[first].assignments)
+      assigned_slots.insert(targets[first].row[assignment.column]);
+    const auto reads_new_row = [&](const plan::WriteTarget& target) {
+      return target.row[0] > sources[first]->first_slot &&
+             std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
+               return ReadsAny(assignment.value, assigned_slots);
+             });
+    };
+    if (std::ranges::none_of(targets, reads_new_row) || !IsUpdatedDuringJoin(*sources[first], from))
+      continue;
+    for (plan::WriteTarget& target : targets) target.reads_first_target = reads_new_row(target);
+    if (first != 0) std::swap(targets[0], targets[first]);
+    return;
+  }
 }
 
 Status CheckJoinHasNoLimit(const sql::TableReference& tables,
@@ -278,6 +297,7 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
                                          !IsUpdatedDuringJoin(*sources[i], query.from);
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
+  ShareFirstTarget(sources, query.from, modify.targets);
   TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }

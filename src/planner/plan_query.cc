@@ -1,6 +1,7 @@
 // Plans the clauses above the joins, and splits them between leaves and the aggregator.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "planner/eager_aggregation.h"
@@ -35,6 +36,30 @@ StatusOr<Expression> ReuseVolatileValues(const Expression& value,
 void ListArguments(expression::AggregateCall& call, std::vector<Expression*>* values) {
   for (Expression& argument : call.arguments) values->push_back(&argument);
   for (auto& key : call.order_by) values->push_back(&key.expression);
+}
+
+// Returns whether the conditions of `query` read a user variable that its select list assigns.
+bool ReadsAssignedVariable(const BoundQuery& query) {
+  std::set<std::string_view> names;
+  for (const Output& output : query.outputs) {
+    VisitNodes(*output.value, [&](const expression::Expression& node) {
+      if (node.IsCall("set_user_variable"))
+        names.insert(node.arguments()[0]->constant().GetString());
+    });
+  }
+  bool is_read = false;
+  for (const Expression& conjunct : query.from.conditions) {
+    VisitNodes(*conjunct, [&](const expression::Expression& node) {
+      is_read |= (node.IsCall("get_user_variable") || node.IsCall("get_decimal_variable")) &&
+                 names.contains(node.arguments()[0]->constant().GetString());
+    });
+  }
+  return is_read;
+}
+
+ExpressionList MakeGroupKeys(ExpressionList values) {
+  std::ranges::transform(values, values.begin(), MakeGroupKey);
+  return values;
 }
 
 }  // namespace
@@ -73,16 +98,10 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
   Stream stream = PlanInput(query, request);
   std::vector<Computation> computed;
   if (query.is_grouped) {
-    ExpressionList keys = query.group_keys;
-    for (Expression& key : keys) {
-      // A SET groups by its text, which can omit the member ''.
-      const DataType& type = key->type();
-      if (type.id == TypeId::kSet && std::ranges::count(*type.members, "") > 0)
-        key = expression::MakeCast(key, DataType::Varchar(kLongTextLength, type.collation));
-    }
-    plan::Aggregate aggregate{.keys = ComputeSlots(keys, computed, stream),
-                              .aggregates = query.aggregates,
-                              .has_default_row = query.group_keys.empty()};
+    plan::Aggregate aggregate{
+        .keys = ComputeSlots(MakeGroupKeys(query.group_keys), computed, stream),
+        .aggregates = query.aggregates,
+        .has_default_row = query.group_keys.empty()};
     ApplyAggregate(std::move(aggregate), stream);
   }
   if (query.having != nullptr) {
@@ -96,8 +115,11 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
   for (const BoundWindow& window : query.windows) ApplyWindow(window, computed, stream);
   if (query.is_distinct) {
     ComputeOutputs(query, /*only_volatile=*/false, computed, stream);
-    SlotSet keys;
-    for (const Output& output : query.outputs) keys.insert(output.slot);
+    ExpressionList outputs;
+    for (const Output& output : query.outputs)
+      outputs.push_back(state_.slots.MakeReference(output.slot));
+    const plan::Slots slots = ComputeSlots(MakeGroupKeys(std::move(outputs)), computed, stream);
+    const SlotSet keys(slots.begin(), slots.end());
     ApplyAggregate({.keys = {keys.begin(), keys.end()}}, stream);
   }
   ApplyOrderAndLimit(ComputeSortKeys(query.order, computed, stream), query.limit, stream);
@@ -125,7 +147,8 @@ std::optional<Stream> Optimizer::PlanOrderedAssignments(const BoundQuery& query,
     });
     return has_assignment;
   };
-  if (std::ranges::none_of(query.from.conditions, assigns)) return std::nullopt;
+  if (std::ranges::none_of(query.from.conditions, assigns) && !ReadsAssignedVariable(query))
+    return std::nullopt;
   // Without its limit, such a scan would lock the rows of all other workers.
   if (std::ranges::any_of(query.from.sources, [](const SourcePointer& source) {
         return source->lock && source->lock->wait == plan::RowLock::Wait::kSkipLocked;
@@ -197,14 +220,26 @@ Stream Optimizer::PlanInput(const BoundQuery& query, const Request& request) {
 
 Stream Optimizer::PlanExtremum(const BoundQuery& query, const JoinGroup& group, plan::SortKey order,
                                const Request& request) {
-  Stream stream = PlanFilteredGroup(query, group, {{order}, /*has_limit=*/true}, request);
+  const Expression column =
+      expression::MakeColumn(order.slot, state_.slots.GetType(order.slot).WithNullable(true),
+                             state_.slots.GetName(order.slot));
+  const Expression is_null = Unwrap(expression::MakeCall("is_null", {column}));
+  const Expression has_value = Unwrap(expression::MakeCall("not", {is_null}));
+  const plan::RowLimit limit{MakeConstant(Value::Int(1))};
+  const OrderRequest first_row{{order}, /*has_limit=*/true};
+  // Otherwise each partition would lock its own extreme.
+  if (const Source* table = group.sources.size() == 1 ? group.sources[0].get() : nullptr;
+      table != nullptr && table->kind == Source::Kind::kTable && table->lock &&
+      table->lock->wait == plan::RowLock::Wait::kSkipLocked &&
+      ChooseAccessPath(*table, group.conditions, first_row).is_ordered) {
+    BoundQuery claim{.from = group, .order = {{column, order.is_descending}}, .limit = limit};
+    claim.from.conditions.push_back(has_value);
+    return PlanQuery(claim, {.run_count = request.run_count, .outer_slots = request.outer_slots});
+  }
+  Stream stream = PlanFilteredGroup(query, group, first_row, request);
   if (stream.is_ordered) {
-    const Expression column =
-        expression::MakeColumn(order.slot, state_.slots.GetType(order.slot).WithNullable(true),
-                               state_.slots.GetName(order.slot));
-    const Expression is_null = Unwrap(expression::MakeCall("is_null", {column}));
-    ApplyFilter({Unwrap(expression::MakeCall("not", {is_null}))}, stream);
-    stream.Push(plan::Limit{.limit = {MakeConstant(Value::Int(1))}});
+    ApplyFilter({has_value}, stream);
+    stream.Push(plan::Limit{.limit = limit});
   }
   return stream;
 }
@@ -336,9 +371,10 @@ void Optimizer::ApplyAggregate(plan::Aggregate aggregate, Stream& stream) {
 
 void Optimizer::ApplyWindow(const BoundWindow& window, std::vector<Computation>& computed,
                             Stream& stream) {
-  plan::Window node{.partition_keys = ComputeSlots(window.partition_keys, computed, stream),
-                    .order_keys = ComputeSortKeys(window.order_keys, computed, stream),
-                    .functions = window.functions};
+  plan::Window node{
+      .partition_keys = ComputeSlots(MakeGroupKeys(window.partition_keys), computed, stream),
+      .order_keys = ComputeSortKeys(window.order_keys, computed, stream),
+      .functions = window.functions};
   std::vector<expression::AggregateCall> calls(node.functions.size());
   std::vector<Expression*> arguments;
   for (size_t i = 0; i < calls.size(); ++i) {
@@ -352,6 +388,8 @@ void Optimizer::ApplyWindow(const BoundWindow& window, std::vector<Computation>&
   std::vector<plan::SortKey> keys;
   for (const Slot slot : node.partition_keys) keys.push_back({slot});
   keys.insert(keys.end(), node.order_keys.begin(), node.order_keys.end());
+  for (const Slot slot : ComputeSlots(window.tie_breakers, computed, stream))
+    keys.push_back({slot});
   stream.is_ordered = false;
   // The leaves sort in any case. A sort that ends on the aggregator closes the stream.
   const bool may_need_aggregator = std::ranges::any_of(arguments, [](const Expression* value) {

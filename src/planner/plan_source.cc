@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "planner/ambiguous_keys.h"
 #include "planner/input_requirements.h"
 #include "planner/key_ranges.h"
 #include "planner/optimizer.h"
 #include "planner/row_estimates.h"
+#include "planner/volatile_tables.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -110,8 +112,18 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
       ApplyFilter(links, stream);
       return stream;
     }
-    case Source::Kind::kDerived:
-      return PlanDerived(*source.query, conjuncts, {});
+    case Source::Kind::kDerived: {
+      if (!source.is_read_once && (source.alias.empty() || source.query->from.sources.empty() ||
+                                   !AssignsOuterVariable(*source.query, state_))) {
+        return PlanDerived(*source.query, conjuncts, {});
+      }
+      Stream stream = PlanDerived(*source.query, {}, {});
+      stream.Close();
+      stream.Push(plan::Materialize{.slots = {source.slots.begin(), source.slots.end()},
+                                    .is_shared = true});
+      ApplyFilter(conjuncts, stream);
+      return stream;
+    }
     case Source::Kind::kOuterJoin:
       return PlanGroup({source.group.sources, conjuncts}, {}, {});
     case Source::Kind::kAppend:
@@ -129,8 +141,11 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
   return stream;
 }
 
-Stream Optimizer::PlanTable(const Source& source, const ExpressionList& conjuncts,
+Stream Optimizer::PlanTable(const Source& source, ExpressionList conjuncts,
                             const OrderRequest& order) {
+  StatusOr<ExpressionList> expanded = ExpandAmbiguousKeys(source, conjuncts, state_);
+  status_.Update(expanded.status());
+  if (expanded.ok()) conjuncts = *std::move(expanded);
   Stream stream{
       .is_open = true, .route = FindRoute(source, conjuncts), .produced_slots = source.slots};
   for (const uint32_t position : source.table->shard_key) {

@@ -91,6 +91,7 @@ Expression Optimizer::TryLower(const Expression& value, Stream& stream) {
   if (stream.is_open) CollectSkippableSubqueries(value, /*is_skippable=*/false, &skippable_indexes);
   const Expression lowered = Unwrap(expression::Rewrite(value, [&](const Expression& node) {
     if (has_failed || !node->HasAny(properties)) return node;
+    if (stream.is_open && node->IsCall("alias_operand")) return bind_on_aggregator(node);
     const bool is_subquery = node->kind() == ExpressionKind::kSubquery;
     if (!is_subquery && !(stream.is_open && IsSessionCall(node))) return Expression();
     const bool is_fixed =
@@ -173,9 +174,19 @@ bool Optimizer::TryApplyAsJoin(const Expression& conjunct, Stream& stream) {
 Expression Optimizer::LowerSubquery(const Expression& node, Stream& stream) {
   const BoundSubquery& subquery = state_.subqueries[node->index()];
   if (!stream.is_open) {
-    return BuildSubquery(
-        node, PlanRepeatedQuery(*subquery.query, subquery.outer_slots, stream.row_count).node,
-        stream);
+    const auto build = [&] {
+      return BuildSubquery(
+          node, PlanRepeatedQuery(*subquery.query, subquery.outer_slots, stream.row_count).node,
+          stream);
+    };
+    if (!subquery.is_deterministic || !node->arguments().empty()) return build();
+    // A second run of a locking subquery could have another result.
+    Expression& lowered = uncorrelated_subqueries_[node->index()];
+    if (lowered == nullptr) {
+      lowered = build();
+      if (subquery.is_read_in_advance) state_.advance_reads.push_back(lowered);
+    }
+    return lowered;
   }
   const Stream& inner = PlanOnce(*subquery.query, {});
   if (!stream.IsColocatedWith(inner) || inner.IsSplit()) return nullptr;

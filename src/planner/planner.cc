@@ -54,16 +54,17 @@ StatusOr<StatementPlan> PlanExplain(const sql::Statement& statement, const PlanC
       .is_cacheable = false};
 }
 
-}  // namespace
-
-StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const PlanContext& context) {
-  if (const auto* explain = std::get_if<sql::ExplainStatement>(&statement.node)) {
-    return PlanExplain(*explain->statement, context);
-  }
-  std::optional<StatementPlanner> planner(std::in_place, context);
-  planner->binder().EnableNullVariableFolding();
-  Status status = PlanWith(statement, *planner);
-  if (planner->binder().HasInvalidFolding()) status = PlanWith(statement, planner.emplace(context));
+StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanContext& context,
+                                    bool has_repeated_times) {
+  std::optional<StatementPlanner> planner;
+  const auto run_planner = [&](bool folds_null_variables) {
+    planner.emplace(context);
+    if (has_repeated_times) planner->ExpectRepeatedTimes();
+    if (folds_null_variables) planner->binder().EnableNullVariableFolding();
+    return PlanWith(statement, *planner);
+  };
+  Status status = run_planner(/*folds_null_variables=*/true);
+  if (planner->binder().HasInvalidFolding()) status = run_planner(/*folds_null_variables=*/false);
   TL_RETURN_IF_ERROR(status);
   StatementPlan plan = planner->TakePlan();
   // The binder does not see the markers of an unused common table or named window.
@@ -74,6 +75,23 @@ StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const Pla
   if (context.catalog != nullptr) {
     TL_RETURN_IF_ERROR(BindCascadeTargets(*context.catalog, plan.statement));
   }
+  return plan;
+}
+
+}  // namespace
+
+StatusOr<StatementPlan> PlanStatement(const sql::Statement& statement, const PlanContext& context) {
+  if (const auto* explain = std::get_if<sql::ExplainStatement>(&statement.node)) {
+    return PlanExplain(*explain->statement, context);
+  }
+  TL_ASSIGN_OR_RETURN(StatementPlan plan,
+                      PlanVariant(statement, context, /*has_repeated_times=*/false));
+  if (plan.statement.assumed_local_times.empty()) return plan;
+  TL_ASSIGN_OR_RETURN(StatementPlan variant,
+                      PlanVariant(statement, context, /*has_repeated_times=*/true));
+  plan.work += variant.work + variant.statement.slot_types.size();
+  plan.statement.repeated_time_plan =
+      std::make_shared<const plan::Statement>(std::move(variant.statement));
   return plan;
 }
 

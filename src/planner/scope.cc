@@ -142,6 +142,10 @@ StatusOr<ScopeColumn> ResolveColumn(const sql::Expression& reference, Scope& sco
     }
     if (owner != &scope && owner->clause.allows_aggregates)
       owner->query->subquery_inputs.push_back(column->value);
+    // An assignment in the subquery does not change the alias during that run.
+    if (owner != &scope && column->value->IsCall("get_user_variable")) {
+      TL_ASSIGN_OR_RETURN(column->value, expression::MakeCall("alias_operand", {column->value}));
+    }
     return *std::move(column);
   }
   return MakeUnknownColumnError(reference, scope.clause.name);

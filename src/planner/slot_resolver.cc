@@ -150,9 +150,18 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Project& project,
   SlotSet read_slots;
   SlotSet written;
   std::vector<plan::Computation> used;
+  const auto may_have_effects = [&](const Expression& value) {
+    bool result = value->HasAny(expression::kVolatile);
+    if (!value->HasAny(expression::kUsesSubqueries)) return result;
+    VisitNodes(*value, [&](const expression::Expression& node) {
+      result |= node.kind() == ExpressionKind::kSubquery &&
+                !planned_subqueries_[node.index()].is_deterministic;
+    });
+    return result;
+  };
   for (auto item = project.computations.rbegin(); item != project.computations.rend(); ++item) {
     if (!required.contains(item->slot) && !read_slots.contains(item->slot) &&
-        !item->value->HasAny(expression::kVolatile)) {
+        !may_have_effects(item->value)) {
       continue;
     }
     ResolveExpression(item->value, &read_slots);
@@ -188,8 +197,11 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Materialize& materializ
     ResolveExpression(key.build, &build_slots);
     ResolveExpression(key.probe, &probe_slots);
   }
-  const Usage input = ResolveInput(materialize.input, required, build_slots);
-  Usage usage{Intersect(required, input.written), Unite(input.outer, probe_slots)};
+  const SlotSet saved = materialize.is_shared
+                            ? SlotSet(materialize.slots.begin(), materialize.slots.end())
+                            : required;
+  const Usage input = ResolveInput(materialize.input, saved, build_slots);
+  Usage usage{Intersect(saved, input.written), Unite(input.outer, probe_slots)};
   materialize.slots = ConvertToList(usage.written);
   materialize.dependencies = ConvertToList(input.outer);
   return usage;

@@ -141,9 +141,13 @@ Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
       resolver.ResolveExpression(assignment.value, &required);
     }
   }
+  result_.statement.advance_reads = std::move(state_.advance_reads);
+  for (Expression& read : result_.statement.advance_reads)
+    resolver.ResolveExpression(read, &required);
   *root = resolver.ResolveRoot(*root, required);
   TL_ASSIGN_OR_RETURN(result_.statement.subqueries, resolver.TakeSubqueries());
   result_.statement.slot_types = state_.slots.GetRuntimeTypes();
+  result_.statement.assumed_local_times = std::move(state_.assumed_local_times);
   result_.work = state_.work;
   return OkStatus();
 }

@@ -24,6 +24,9 @@ class StatementPlanner {
   Status Plan(const sql::UpdateStatement& update);
   Status Plan(const sql::DeleteStatement& deletion);
 
+  // Makes Plan() give a plan::Statement::repeated_time_plan.
+  void ExpectRepeatedTimes() { state_.has_repeated_times = true; }
+
   Binder& binder() { return binder_; }
   StatementPlan TakePlan() { return std::move(result_); }
   const SlotTable& slots() const { return state_.slots; }

@@ -80,7 +80,7 @@ void TruncateText(const DataType& type, Value* value) {
 void ParseValue(const ParameterType& derived, const ConversionContext& context, Value* value) {
   const DataType& type = derived.type;
   const bool is_text = value->kind() == ValueKind::kString;
-  if (!is_text && !IsNumber(value->kind())) return;
+  if (is_text ? derived.parsing == Parsing::kNone : !IsNumber(value->kind())) return;
   // MySQL would read '10:11:12' in HOUR(?) as midnight of a day in 2010.
   const bool has_date = is_text && value->GetString().find('-', 1) != std::string_view::npos;
   const bool keeps_time = derived.parsing == Parsing::kPrefersTime && !has_date;

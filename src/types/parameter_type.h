@@ -30,6 +30,7 @@ struct ParameterType {
     kDefault,
     kIntegerPrefix,  // Text gives the integer that it starts with, so '3.9' fits.
     kPrefersTime,    // '10:11:12' is a time, not a day in 2010.
+    kNone,           // Text stays text, because its reader tells it from a date or time.
   };
 
   // Returns the widest type of the family of `context`, such as DECIMAL(65,30) for any DECIMAL.

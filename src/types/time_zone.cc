@@ -143,6 +143,12 @@ DateTime TimeZone::ConvertToUtc(const DateTime& local) const {
   return FromCivil(absl::ToCivilSecond(instant, absl::UTCTimeZone()), local.microsecond);
 }
 
+DateTime TimeZone::ConvertToLatestUtc(const DateTime& local) const {
+  if (is_utc() || local.HasZeroPart()) return local;
+  const absl::Time instant = zone_->rules.At(ToCivil(local)).post;
+  return FromCivil(absl::ToCivilSecond(instant, absl::UTCTimeZone()), local.microsecond);
+}
+
 bool TimeZone::IsUnique(const DateTime& local) const {
   return is_utc() || zone_->rules.At(ToCivil(local)).kind == absl::TimeZone::TimeInfo::UNIQUE;
 }

@@ -23,6 +23,8 @@ class TimeZone {
   // A date with a zero part is returned unchanged.
   DateTime ConvertToLocal(const DateTime& utc) const;
   DateTime ConvertToUtc(const DateTime& local) const;
+  // Unlike ConvertToUtc(), gives the second instant of a repeated time.
+  DateTime ConvertToLatestUtc(const DateTime& local) const;
   // Returns false if a change of the UTC offset skips or repeats `local`.
   bool IsUnique(const DateTime& local) const;
 

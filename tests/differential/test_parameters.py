@@ -117,6 +117,14 @@ def ports(mysql_port, cluster):
         ("SELECT EXTRACT(MINUTE FROM CASE WHEN id THEN ? END) FROM t", ["23:59:58"]),
         ("UPDATE t SET quantity = COALESCE(?, 1.5)", [""]),
         ("DELETE FROM t WHERE created <= ?", ["2024-02-29 24:00:00"]),
+        (
+            "SELECT FIELD(TIMESTAMP'2024-02-29 10:00:00', ?, ?), FIELD(TIME'10:00:00', ?)",
+            [
+                Parameter("STRING", "2024-02-29 10:00:00"),
+                Parameter("DATETIME", "2024-02-29 10:00:00"),
+                Parameter("TIME", "10:00:00"),
+            ],
+        ),
         ("SELECT JSON_VALID(?)", [Parameter("BLOB", "1")]),
         ("SELECT IFNULL(JSON_EXTRACT('1', '$.a'), ?)", ["abc"]),
         ("SELECT id FROM t WHERE created >= COALESCE(?, created)", ["2024-02-01T00:00:00Z"]),

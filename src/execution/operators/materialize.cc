@@ -12,7 +12,8 @@ class MaterializeOperator : public Operator {
   MaterializeOperator(const plan::Materialize& node, OperatorBuilder& builder)
       : input_(builder.Build(node.input)),
         node_(node),
-        state_index_(builder.AllocateState()),
+        state_index_(node.is_shared && !node.slots.empty() ? builder.GetSharedState(node.slots[0])
+                                                           : builder.AllocateState()),
         depends_on_partition_(builder.DependsOnPartition(node.input)) {
     for (const plan::HashKey& key : node.keys) key_layout_.AddPart(key.type);
   }

@@ -1,5 +1,6 @@
 #include "execution/write/modification.h"
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -38,7 +39,8 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
 
   for (const plan::WriteTarget& target : node_.targets) {
     VisitExpressions(target, [&](const expression::Expression& root) {
-      assigns_before_writes_ |= target.reads_old_values || root.HasAny(expression::kUsesSubqueries);
+      assigns_before_writes_ |= target.reads_old_values || target.reads_first_target ||
+                                root.HasAny(expression::kUsesSubqueries);
     });
   }
   if (assigns_before_writes_) {
@@ -71,18 +73,8 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
   RowQueue source_rows(frame, saved_slots_);
   TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
 
-  // For each target, the assigned values of its rows.
-  std::vector<std::unique_ptr<RowBuffer>> assigned_rows;
-  if (assigns_before_writes_) {
-    for (const EarlyAssignments& early : early_assignments_) {
-      assigned_rows.push_back(std::make_unique<RowBuffer>(frame, early.slots));
-    }
-    TL_RETURN_IF_ERROR(VisitTargetRows(
-        source_rows, /*is_last_visit=*/false, [&](size_t target, size_t source_row) {
-          TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
-          return assigned_rows[target]->SaveRow();
-        }));
-  }
+  AssignedRows assigned_rows;
+  if (assigns_before_writes_) TL_RETURN_IF_ERROR(AssignAllRows(source_rows, &assigned_rows));
 
   std::vector<size_t> visited_counts(assigned_rows.size());
   return VisitTargetRows(
@@ -123,15 +115,8 @@ Status Modification::VisitTargetRows(RowQueue& source_rows, bool is_last_visit,
     if (node_.is_delete || is_last_target)
       source_rows.SeekToNextRow(is_last_visit && is_last_target);
     if (node_.has_joins) {
-      const IndexCodec& primary = tables_[target]->writer.codecs().front();
-      const plan::Slots& slots = node_.targets[target].row;
-      row.resize(slots.size());
-      for (const catalog::IndexColumn& column : primary.index().columns) {
-        row[column.position] = frame[slots[column.position]];
-      }
-      if (row[primary.index().columns.front().position].is_null()) continue;
-      std::string key;
-      primary.EncodeKey(row, &key);
+      std::string key = EncodeTargetKey(target, frame, row);
+      if (key.empty()) continue;
       ByteWriter(&key).WriteVarint(target);
       if (!visited_keys.insert(key).second) continue;
       TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
@@ -139,6 +124,45 @@ Status Modification::VisitTargetRows(RowQueue& source_rows, bool is_last_visit,
     TL_RETURN_IF_ERROR(visit(target, source_row));
   }
   return OkStatus();
+}
+
+std::string Modification::EncodeTargetKey(size_t target, Frame& frame, Row& scratch) const {
+  const IndexCodec& primary = tables_[target]->writer.codecs().front();
+  const plan::Slots& slots = node_.targets[target].row;
+  scratch.resize(slots.size());
+  for (const catalog::IndexColumn& column : primary.index().columns) {
+    scratch[column.position] = frame[slots[column.position]];
+  }
+  std::string key;
+  if (!scratch[primary.index().columns.front().position].is_null())
+    primary.EncodeKey(scratch, &key);
+  return key;
+}
+
+Status Modification::AssignAllRows(RowQueue& source_rows, AssignedRows* assigned_rows) const {
+  Frame& frame = source_rows.frame();
+  for (const EarlyAssignments& early : early_assignments_) {
+    assigned_rows->push_back(std::make_unique<RowBuffer>(frame, early.slots));
+  }
+  const bool shares_first_target =
+      std::ranges::any_of(node_.targets, &plan::WriteTarget::reads_first_target);
+  RowBuffer& first_rows = *assigned_rows->front();
+  absl::flat_hash_map<std::string, size_t> first_row_indexes;  // By primary key.
+  MemoryCharge charge(frame.memory());
+  Row scratch;
+  return VisitTargetRows(
+      source_rows, /*is_last_visit=*/false, [&](size_t target, size_t source_row) {
+        if (shares_first_target && target == 0) {
+          std::string key = EncodeTargetKey(0, frame, scratch);
+          TL_RETURN_IF_ERROR(charge.Add(key.size() + kHashEntrySize));
+          first_row_indexes.emplace(std::move(key), first_rows.size());
+        } else if (node_.targets[target].reads_first_target) {
+          const auto found = first_row_indexes.find(EncodeTargetKey(0, frame, scratch));
+          if (found != first_row_indexes.end()) first_rows.RestoreRow(found->second);
+        }
+        TL_RETURN_IF_ERROR(AssignEarly(target, source_row + 1, frame));
+        return (*assigned_rows)[target]->SaveRow();
+      });
 }
 
 Status Modification::AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const {

@@ -6,6 +6,7 @@
 #include "base/status.h"
 #include "execution/frame.h"
 #include "execution/operator_builder.h"
+#include "execution/row_buffer.h"
 #include "execution/row_queue.h"
 #include "execution/write/target_writer.h"
 #include "plan/statement.h"
@@ -32,6 +33,8 @@ class Modification {
     std::vector<plan::Assignment> assignments;
     plan::Slots slots;
   };
+  // For each target, the assigned values of its rows.
+  using AssignedRows = std::vector<std::unique_ptr<RowBuffer>>;
   using TargetRowVisitor = absl::FunctionRef<Status(size_t target, size_t source_row)>;
 
   // Orders the targets so that a table precedes those that it references, except in a cycle.
@@ -39,6 +42,9 @@ class Modification {
   // Calls `visit` once for each row of each target, with its first source row in the slots. A
   // DELETE finishes one target before the next. With `is_last_visit`, it frees `source_rows`.
   Status VisitTargetRows(RowQueue& source_rows, bool is_last_visit, TargetRowVisitor visit) const;
+  // Returns the primary key of the row in the slots, or "" after an outer join without a match.
+  std::string EncodeTargetKey(size_t target, Frame& frame, Row& scratch) const;
+  Status AssignAllRows(RowQueue& source_rows, AssignedRows* assigned_rows) const;
   Status AssignEarly(size_t target_index, uint64_t row_number, Frame& frame) const;
 
   plan::Modify node_;
