@@ -1,5 +1,6 @@
 #include "aggregator/client_connection.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "aggregator/login.h"
@@ -39,10 +40,23 @@ std::string GetHost(const std::string& address) {
   return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
 }
 
+std::string ReadFirstWord(std::string_view text, const SessionSettings& settings) {
+  return ToLowerAscii(sql::Lexer(text.substr(0, 1024), settings.dialect).ReadToken().text);
+}
+
+// Returns whether the statement `text` can be short, and has no effect if it is interrupted.
+bool CanUseReserve(std::string_view text, const SessionSettings& settings) {
+  constexpr size_t kMaxTextSize = size_t{16} << 10;
+  constexpr std::string_view kWords[] = {"(",      "begin",   "delete",  "do",        "execute",
+                                         "insert", "release", "replace", "savepoint", "select",
+                                         "set",    "start",   "update",  "use",       "with"};
+  return text.size() <= kMaxTextSize &&
+         std::ranges::count(kWords, ReadFirstWord(text, settings)) != 0;
+}
+
 // Returns whether the statement `text` waits for no lock, and can help to end those that do.
 bool CanEndWaits(std::string_view text, const SessionSettings& settings) {
-  const std::string word =
-      ToLowerAscii(sql::Lexer(text.substr(0, 1024), settings.dialect).ReadToken().text);
+  const std::string word = ReadFirstWord(text, settings);
   return word == "commit" || word == "rollback" || word == "kill" || word == "show";
 }
 
@@ -75,6 +89,7 @@ void ClientConnection::HandleTick() {
     return channel_.CloseWithError(
         MakeError(kLoginTimeout, "The login did not finish within connect_timeout"));
   }
+  if (session_) EnforceReserveTimeout();
   // An interruption does not end a wait for the client.
   if (drain_state_ == DrainState::kAwaitingStatement && channel_.is_waiting()) return Close();
   if (std::exchange(observed_progress_count_, channel_.progress_count()) !=
@@ -112,14 +127,40 @@ Status ClientConnection::AdmitStatement(std::string_view text) {
   if (is_command_interrupted_) [[unlikely]] {
     return MakeError(errors::kInterrupted, "Query execution was interrupted");
   }
-  // The running commands may all wait for such a lock, which a refusal would not release.
-  if (session_->user_locks().HasLocks()) return OkStatus();
-  Status status =
-      thread_->connection_memory().CheckCommands(fibers_->size(), session_->transaction().IsOpen());
-  if (status.ok()) [[likely]] {
-    return status;
+  if (!ExceedsCommandLimit(fibers_->size()) || CanEndWaits(text, session_->settings())) [[likely]] {
+    return OkStatus();
   }
-  return CanEndWaits(text, session_->settings()) ? OkStatus() : status;
+  if (thread_->connection_memory().IsReserveFull() || !CanUseReserve(text, session_->settings())) {
+    return MakeCommandLimitError();
+  }
+  thread_->connection_memory().AcquireReserve();
+  session_->set_uses_reserve(true);
+  reserve_tick_count_ = 0;
+  return OkStatus();
+}
+
+bool ClientConnection::ExceedsCommandLimit(size_t command_count) {
+  // The running commands may all wait for a user lock, which a refusal would not release.
+  return !thread_->connection_memory()
+              .CheckCommands(command_count, session_->transaction().IsOpen())
+              .ok() &&
+         !session_->user_locks().HasLocks();
+}
+
+Status ClientConnection::ReleaseReserve(Status status) {
+  thread_->connection_memory().ReleaseReserve();
+  session_->set_uses_reserve(false);
+  if (HasErrorCode(status, errors::kLockWaitTimeout) ||
+      (HasErrorCode(status, errors::kInterrupted) && !is_command_interrupted_)) {
+    return MakeCommandLimitError();
+  }
+  return status;
+}
+
+void ClientConnection::EnforceReserveTimeout() {
+  if (!(waits_for_reserve_ || session_->uses_reserve()) || ++reserve_tick_count_ < 2) return;
+  if (!std::exchange(waits_for_reserve_, false)) return session_->Interrupt();
+  StartExchange();
 }
 
 std::string_view ClientConnection::GetUser() const {
@@ -141,6 +182,20 @@ void ClientConnection::Describe(Process* process) const {
 
 void ClientConnection::HandleExchange() {
   is_command_interrupted_ = false;
+  if (!thread_->connection_memory().IsReserveFull() || !session_ ||
+      !ExceedsCommandLimit(fibers_->size() + 1) || &ChooseQueue() == &fibers_->urgent) [[likely]] {
+    return StartExchange();
+  }
+  waits_for_reserve_ = true;
+  reserve_tick_count_ = 0;
+  queue_token_ = std::make_shared<const bool>();
+  thread_->connection_memory().WaitForReserve([this, token = std::weak_ptr(queue_token_)] {
+    if (!token.expired()) StartExchange();
+  });
+}
+
+void ClientConnection::StartExchange() {
+  queue_token_ = nullptr;
   if (fibers_->ordinary.CanStartAtOnce()) [[likely]] {
     return fibers_->ordinary.Start([this] { RunExchange(); });
   }
@@ -189,6 +244,7 @@ bool ClientConnection::CloseIfDrained() {
 }
 
 void ClientConnection::RunExchange() {
+  waits_for_reserve_ = false;
   if (session_) [[likely]] {
     if (!CloseIfDrained()) RunCommand(channel_.message());
   } else {
@@ -369,6 +425,7 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
   Session& session = *session_;
   session.BeginStatement();
   Status status = execute();
+  if (session.uses_reserve()) status = ReleaseReserve(std::move(status));
   session.EndStatement(status, result);
   result.state_changes = session.TakeStateChanges();
   const uint16_t more_flag = remaining_text.empty() ? 0 : mysql::server_status::kMoreResults;

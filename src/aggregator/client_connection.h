@@ -56,11 +56,17 @@ class ClientConnection final : private ClientChannel::Handler {
   // Closes the connection and returns true if a shutdown need not wait for it any longer.
   bool CloseIfDrained();
   io::FiberGroup& ChooseQueue();
+  void StartExchange();
   void QueueExchange();
   void RunExchange();
   // Fails after a KILL that no statement has seen, because the command was queued or between two.
-  // Also fails if too many commands run, unless `text` can help to end them.
+  // Also fails if too many commands run, unless `text` can help to end them or gets the reserve.
   Status AdmitStatement(std::string_view text);
+  bool ExceedsCommandLimit(size_t command_count);
+  // Returns the result of the statement for the client.
+  Status ReleaseReserve(Status status);
+  // Ends the statement in the reserve, or the wait for the reserve, at its second tick.
+  void EnforceReserveTimeout();
   StatusOr<mysql::LoginRequest> ReadHandshakeResponse();
   // Closes the connection if the login fails.
   void LogIn(const StatusOr<mysql::LoginRequest>& request);
@@ -113,6 +119,8 @@ class ClientConnection final : private ClientChannel::Handler {
   uint32_t seconds_without_progress_ = 0;
   uint32_t seconds_since_connect_ = 0;
   DrainState drain_state_ = DrainState::kNone;
+  uint8_t reserve_tick_count_ = 0;
+  bool waits_for_reserve_ = false;
   bool has_tls_state_ = false;
   bool is_command_interrupted_ = false;
 };

@@ -182,6 +182,11 @@ Status Session::CheckInterrupt() {
                    "Query execution was interrupted, maximum statement execution time exceeded");
 }
 
+Duration Session::GetLockWaitTimeout() const {
+  if (uses_reserve_) return std::chrono::milliseconds(10);
+  return std::chrono::seconds(settings().lock_wait_timeout_seconds);
+}
+
 void Session::SetLastInsertId(uint64_t id) {
   last_insert_id_ = id;
   has_assigned_insert_id_ = true;
@@ -224,6 +229,7 @@ Status Session::StoreUserVariable(std::string_view name, UserVariable variable) 
 
 Status Session::Sleep(Duration duration) {
   TL_RETURN_IF_ERROR(CheckInterrupt());
+  if (uses_reserve_) return MakeCommandLimitError();
   constexpr Duration kMaxDuration = std::chrono::years(1);
   io::FiberEvent event;
   io::Timer timer(thread_->environment().loop);

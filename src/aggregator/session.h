@@ -148,6 +148,10 @@ class Session final : public expression::SessionAccess,
   void Interrupt();
   // Lets other statements run now and then. Fails after Interrupt() or the deadline.
   Status CheckInterrupt();
+  // A statement in the reserve of ConnectionMemory fails instead of sleeping or waiting for a lock.
+  bool uses_reserve() const { return uses_reserve_; }
+  void set_uses_reserve(bool uses_reserve) { uses_reserve_ = uses_reserve; }
+  Duration GetLockWaitTimeout() const;
 
   std::string_view GetDatabase() const override {
     return prepared_settings_ == nullptr ? database_ : prepared_settings_->database;
@@ -234,6 +238,7 @@ class Session final : public expression::SessionAccess,
   MonotonicTime deadline_;
   io::FiberEvent* sleep_event_ = nullptr;
   bool is_interrupted_ = false;
+  bool uses_reserve_ = false;
   bool has_converted_text_ = false;
   bool has_assigned_insert_id_ = false;
 };

@@ -94,7 +94,7 @@ class SqlThread {
   MetadataPointer metadata_;
   MonotonicTime cluster_contact_expiry_time_ = MonotonicTime::min();  // See ReachesCluster().
   StatementCache statements_{server_->threads.size()};
-  ConnectionMemory connection_memory_{server_->threads.size()};
+  ConnectionMemory connection_memory_{server_->threads.size(), resources_.environment.loop};
   io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;
   UserLockTable user_locks_;

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import resource
+import signal
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +14,6 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
-from tests.known_bugs import expect_promise, known_bug
 
 
 def require_descriptors(connection_count):
@@ -240,22 +240,28 @@ def test_waiting_statements_keep_to_the_limit(start_cluster, count, depth):
     assert max(peaks.values()) <= 1, peaks
 
 
-@known_bug("journal/bug-connection-memory.md", is_deterministic=False)
-def test_point_read_is_admitted_beside_waiting_statements(start_cluster):
+def test_short_statements_are_admitted_beside_waiting_ones(start_cluster):
     require_descriptors(8000)
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
-    with contextlib.ExitStack() as stack:
-        reader, *clients = [stack.enter_context(cluster.connect()) for _ in range(8000)]
-        create_wide_table(reader, 1)
-        for client in clients:
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        holder, other, *clients = [stack.enter_context(cluster.connect()) for _ in range(8000)]
+        create_wide_table(holder, 1)
+        query(holder, "BEGIN")
+        query(holder, "INSERT INTO shop.items VALUES (2, 0)")
+        for client in clients[:6000]:
             client._execute_command(COMMAND.COM_QUERY, "SELECT SLEEP(600)")
-        with pytest.raises(pymysql.MySQLError, match="--memory-limit"):
-            clients[-1]._read_query_result()
-        try:
-            assert query(reader, "SELECT * FROM shop.items WHERE id = 1") == []
-        except pymysql.MySQLError as error:
-            expect_promise("--memory-limit" not in str(error), str(error))
-            raise
+        with pytest.raises(pymysql.MySQLError, match=r"1213.*--memory-limit"):
+            client._read_query_result()
+        query(other, "INSERT INTO shop.items VALUES (1, 7)")
+        with pytest.raises(pymysql.MySQLError, match=r"1213.*--memory-limit"):
+            query(other, "DELETE FROM shop.items WHERE id = 2")
+        # More arrive together than the reserve holds.
+        cluster.signal_node("aggregator-0", signal.SIGSTOP)
+        for client in clients[-300:]:
+            client._execute_command(COMMAND.COM_QUERY, "SELECT c0 FROM shop.items WHERE id = 1")
+        cluster.signal_node("aggregator-0", signal.SIGCONT)
+        assert all(client._read_query_result() == 1 for client in clients[-300:])
+    assert max(peaks.values()) <= 1, peaks
 
 
 def test_incomplete_logins_keep_to_the_limit(start_cluster):

@@ -295,7 +295,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.check_interrupt = [&session] { return session.CheckInterrupt(); };
   context.undo_side_effects = [&session] { return session.UndoSideEffects(); };
   context.long_work = &session.thread().long_work();
-  context.lock_wait_timeout = std::chrono::seconds(settings.lock_wait_timeout_seconds);
+  context.lock_wait_timeout = session.GetLockWaitTimeout();
   context.foreign_key_checks = settings.checks_foreign_keys;
   context.no_auto_value_on_zero = !settings.generates_id_for_zero;
   context.count_found_rows = request.result.capabilities() & mysql::capability::kFoundRows;
