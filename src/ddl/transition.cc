@@ -494,10 +494,15 @@ class TransitionPlanner {
     RestrictToReadableValues(merged);
     merged.pending_switch = GetSwitch();
     Step* step = job_.add_steps();
+    AddSequenceTask(*step);
+    if (!step->tasks().empty() && !transition_.numbering &&
+        execution::NeedsLeases({new_, *new_.FindAutoIncrementColumn()})) {
+      merged.checks.push_back({std::string(execution::kPendingSequenceCheckName), "true", true,
+                               SchemaState::kWriteOnly});
+    }
     AddDefinition(merged, *step);
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
     AddParentVersions(*step);
-    AddSequenceTask(*step);
     if (merged.pending_switch != catalog::PendingSwitch::kNone && !step->tasks().empty()) {
       // Writers need all partitions during a switch, so it must not last for a pass over the rows.
       Step* next_step = job_.add_steps();

@@ -11,6 +11,7 @@
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
 #include "execution/write/leaf_write.h"
+#include "execution/write/transitional_columns.h"
 #include "types/row_encoding.h"
 
 namespace twinleaf::execution {
@@ -288,6 +289,10 @@ class InsertBody : public StatementBody {
       size_t end = row;
       while (end < rows.size() && needs_value(end)) ++end;
       if (end == row) break;
+      if (!column.is_hidden && std::ranges::count(table.checks, kPendingSequenceCheckName,
+                                                  &catalog::CheckConstraint::name) != 0) {
+        return MakeUnfinishedChangeError(table, "the next AUTO_INCREMENT value is not known yet");
+      }
       TL_ASSIGN_OR_RETURN(uint64_t next, context.sequences->Generate(*context.client,
                                                                      {table, position}, end - row));
       for (; row < end; ++row) {

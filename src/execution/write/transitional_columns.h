@@ -16,6 +16,9 @@ namespace twinleaf::execution {
 // A check with this name refuses no row. It is false for a row that may have a default which the
 // job replaces, so that the same statement can be valid under the new definition.
 inline constexpr std::string_view kReplacedDefaultCheckName = "replaced default ";
+// A table with a check of this name generates no AUTO_INCREMENT value, because its new sequence may
+// be below those that writers with the previous definition have stored.
+inline constexpr std::string_view kPendingSequenceCheckName = "pending sequence ";
 
 // Returns the strict context in which the job and all writers evaluate the expressions of the
 // schema change of `table`. `now` is the statement time only if `table` has no change settings.

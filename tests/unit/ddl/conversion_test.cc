@@ -5,6 +5,8 @@
 #include <gtest/gtest.h>
 
 #include "base/errors.h"
+#include "ddl/statements.h"
+#include "sql/parser.h"
 #include "tests/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
@@ -40,6 +42,18 @@ class ConversionTest : public testing::Test {
     ASSERT_EQ(database_.GetJobOutcome(), OkStatus());
   }
 
+  // The highest value of the column is 1.
+  void StartNumbering() {
+    const sql::Statement statement =
+        *sql::ParseStatement("ALTER TABLE t MODIFY a INT AUTO_INCREMENT, ADD KEY (a)");
+    const auto& change =
+        std::get<sql::AlterTable>(std::get<sql::DdlStatement>(statement.node).command);
+    ASSERT_EQ(database_.StartJob([&](ChangeBuilder& builder) {
+      return PlanChangeWithNumbering(change, 1, builder);
+    }),
+              OkStatus());
+  }
+
   test_support::SteppedDatabase database_{2};
 };
 
@@ -65,6 +79,35 @@ TEST_F(ConversionTest, AWriteThatBothDefinitionsAcceptCanBeRetried) {
   ASSERT_EQ(database_.StartJob("ALTER TABLE t MODIFY a TINYINT"), OkStatus());
   EXPECT_EQ(GetErrorCode(database_.Run("UPDATE t SET a = DEFAULT").status()).number, 1213);
   EXPECT_EQ(GetErrorCode(database_.Run("UPDATE t SET a = 501").status()).number, 3819);
+}
+
+TEST_F(ConversionTest, ANewSequenceRepeatsNoValueOfAWriterWithThePreviousDefinition) {
+  CreateTable("INT", "1");
+  int id = 0;
+  AlterTable("MODIFY a INT AUTO_INCREMENT, ADD KEY (a)", [&](const catalog::Catalog& previous) {
+    const std::string next_value = Execute("SELECT MAX(a) + 1 FROM t").at(0);
+    database_.RunWith(previous, fmt::format("INSERT INTO t VALUES ({}, {}, 0)", ++id, next_value))
+        .IgnoreError();
+    if (IsReversible(*database_.FindRunningJob())) return;
+    const Status status =
+        database_.Run(fmt::format("INSERT INTO t (id) VALUES ({})", ++id)).status();
+    EXPECT_TRUE(status.ok() || HasErrorCode(status, errors::kRetryable)) << status;
+  });
+  Execute("INSERT INTO t (id) VALUES (-1)");
+  EXPECT_THAT(Execute("SELECT COUNT(*) - COUNT(DISTINCT a), COUNT(*) > 2 FROM t"),
+              ElementsAre("0,1"));
+}
+
+TEST_F(ConversionTest, NumberingStartsAboveARowThatMovesBehindTheJob) {
+  for (int first_key = 100; first_key <= 1600; first_key += 100) {
+    CreateTable("INT", "0");
+    Execute(fmt::format("INSERT INTO t (id, a) VALUES ({}, 1)", first_key));
+    StartNumbering();
+    for (; database_.FindRunningJob() != nullptr; database_.AdvanceJob()) {
+      Execute("UPDATE t SET id = id + 1 WHERE id > 0");
+    }
+    EXPECT_THAT(Execute("SELECT a FROM t ORDER BY id"), ElementsAre("2", "1"));
+  }
 }
 
 TEST_F(ConversionTest, UsesTheTimeZoneOfTheAlterStatement) {
