@@ -9,6 +9,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "ddl/names.h"
+#include "execution/fence_probe.h"
 #include "introspection/definition_text.h"
 #include "sql/parser.h"
 #include "types/collation.h"
@@ -89,6 +90,23 @@ Status FillTable(const sql::InsertStatement& insert, const Request& request) {
   return status;
 }
 
+// A leaf confirms the table or view, because this aggregator may have missed its removal.
+StatusOr<bool> IsNameTaken(const sql::TableName& name, Session& session) {
+  session.SynchronizeMetadata();
+  bool is_taken = false;
+  TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
+    const catalog::Catalog& catalog = *session.metadata().catalog;
+    const catalog::TablePointer table = catalog.FindTable(name.database, name.name);
+    is_taken = table != nullptr || catalog.FindView(name.database, name.name) != nullptr;
+    if (!is_taken) return OkStatus();
+    return execution::ProbeFences(
+        session.thread().data_client(),
+        {table != nullptr ? access::TableVersion{table->id, table->version}
+                          : access::TableVersion{execution::kViewFenceId, catalog.version()}});
+  }));
+  return is_taken;
+}
+
 }  // namespace
 
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
@@ -96,10 +114,8 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   TL_ASSIGN_OR_RETURN(create.table.database, session.ResolveDatabase(create.table.database));
   const sql::TableName name = create.table;
-  session.SynchronizeMetadata();
-  const catalog::Catalog& catalog = *session.metadata().catalog;
-  if (catalog.FindTable(name.database, name.name) != nullptr ||
-      catalog.FindView(name.database, name.name) != nullptr) {
+  TL_ASSIGN_OR_RETURN(const bool is_taken, IsNameTaken(name, session));
+  if (is_taken) {
     Status problem = MakeError(kTableExists, "Table '{}' already exists", name.name);
     if (!create.if_not_exists) return problem;
     session.evaluation().warnings.Add(problem, Warning::Level::kNote);

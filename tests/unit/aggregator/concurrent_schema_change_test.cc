@@ -225,6 +225,15 @@ TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorAppliesNoReplacedDefinition) 
   }
 }
 
+TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorReportsNoDroppedTableAsExisting) {
+  ASSERT_EQ(Query("CREATE VIEW rate AS SELECT 1"), "OK");
+  for (const auto& [kind, name] : {std::pair("TABLE", "ledger"), std::pair("VIEW", "rate")}) {
+    ChangeSchemaUnnoticed(fmt::format("DROP {} {}", kind, name));
+    EXPECT_THAT(other_->Query(fmt::format("CREATE TABLE IF NOT EXISTS {} SELECT 1 AS a", name)),
+                testing::StartsWith("ERROR 1290"));
+  }
+}
+
 TEST_F(ConcurrentSchemaChangeTest, AQueryThatHasSentRowsFinishes) {
   ASSERT_EQ(Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
   ASSERT_EQ(Query("INSERT INTO ledger VALUES (1, 5, 7)"), "OK 1");
