@@ -1,5 +1,6 @@
 """BACKUP DATABASE and RESTORE DATABASE on real processes."""
 
+import contextlib
 import fcntl
 import json
 import random
@@ -386,6 +387,32 @@ def test_restore_fits_the_minimum_memory_limit(start_cluster, tmp_path):
         assert query(connection, "SELECT COUNT(*) FROM e.t") == [(row_count,)]
 
 
+@contextlib.contextmanager
+def stall_manifest(cluster, name):
+    """A lease blocks each open() of the manifest until the file is closed, or for 45 s."""
+    with (get_backup_path(cluster, 0, name) / "manifest").open() as manifest:
+        fcntl.fcntl(manifest, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield
+
+
+def test_kill_ends_a_restore_from_a_stalled_directory(cluster, database, connection):
+    query(connection, f"BACKUP DATABASE {database} TO '{database}'")
+    with (
+        cluster.connect() as restorer,
+        ThreadPoolExecutor() as pool,
+        stall_manifest(cluster, database),
+    ):
+        [(restorer_id,)] = query(restorer, "SELECT CONNECTION_ID()")
+        restore = pool.submit(
+            query, restorer, f"RESTORE DATABASE {database}_copy FROM '{database}'"
+        )
+        wait_until(lambda: "RESTORE" in str(query(connection, "SHOW PROCESSLIST")), "the restore")
+        query(connection, f"KILL QUERY {restorer_id}")
+        with pytest.raises(pymysql.OperationalError, match="interrupted.*backup directory"):
+            restore.result()
+
+
 def test_stalled_backup_directory_delays_no_failover(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2)
     # The failover then needs the aggregator's vote.
@@ -403,10 +430,7 @@ def test_stalled_backup_directory_delays_no_failover(start_cluster):
         def count_restores():
             return sum("RESTORE" in str(row) for row in query(connection, "SHOW PROCESSLIST"))
 
-        # The lease blocks each open() of the manifest until the file is closed, or for 45 s.
-        with (get_backup_path(cluster, 0, "d") / "manifest").open() as manifest:
-            fcntl.fcntl(manifest, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(manifest, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        with stall_manifest(cluster, "d"):
             restores = [pool.submit(restore, index) for index in range(restore_count)]
             wait_until(lambda: count_restores() == restore_count, "the restores to start")
             cluster.kill_node("leaf-0")

@@ -62,6 +62,31 @@ TEST_F(JobTerminationTest, ALargeLoadWaitsForAnElection) {
   EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("LOAD DATA"));
 }
 
+TEST_F(JobTerminationTest, ALargeLoadStoresEachLineOnceIfTheMasterIsKilled) {
+  std::string file;
+  for (int id = 1; id <= 17; ++id) file += fmt::format("{: >{}}\n", id, 1 << 20);
+  // The kill precedes the job, or falls in the middle of the file.
+  for (const Duration delay : {0ms, 1000ms}) {
+    simulation::SimulatedNode& master = cluster_->GetMaster();
+    client_ = Connect(&master == &cluster_->GetAggregator(2) ? 1 : 2);
+    Execute("TRUNCATE t");
+    client_->SetLocalFile(file);
+    std::string answer;
+    io::FiberGroup fibers(cluster_->client_environment().loop);
+    fibers.Start([&] {
+      answer = Query("LOAD DATA LOCAL INFILE 'file' INTO TABLE t (id) SET payload = SLEEP(0.2)");
+    });
+    cluster_->RunFor(delay);
+    master.Kill();
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return fibers.size() == 0; }));
+    EXPECT_EQ(answer, "OK 17");
+    EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "17");
+    EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("LOAD DATA"));
+    cluster_->StartNode(master);
+    ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+  }
+}
+
 TEST_F(JobTerminationTest, ATableThatNoMasterCouldRenameIsDropped) {
   Execute("SET GLOBAL auto_master_election = OFF");
   client_->SendQuery("CREATE TABLE report SELECT SLEEP(2) AS x");
