@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/weak_pointer.h"
 #include "ddl/catalog_store.h"
+#include "ddl/collation_upgrader.h"
 #include "ddl/context.h"
 #include "ddl/load_commit.h"
 #include "ddl/loss_repairer.h"
@@ -50,6 +51,7 @@ class JobRunner {
   bool was_master_ = false;  // In the previous map.
   LoadWatcher load_watcher_{resources_, store_};
   LossRepairer loss_repairer_{resources_, store_};
+  CollationUpgrader collation_upgrader_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
   io::FiberGroup fibers_;
 };

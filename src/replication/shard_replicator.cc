@@ -479,6 +479,9 @@ void ShardReplicator::FillStatus(topology::NodeStatus& status) const {
     }
     if (copy.replica) copy.replica->FillStatus(entry);
   }
+  topology::DiskUsage* disk = status.add_shard_disks();
+  disk->set_stored_bytes(context_.store->GetStoredSize());
+  disk->set_free_bytes(context_.store->GetFreeDiskSize());
   context_.observer->FillStatus(status);
 }
 

@@ -148,10 +148,19 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   }
 
   Status GetBackgroundError() const override {
-    return compaction_monitor_.GetCompactionError(environment_.clock->GetMonotonicTime(), [this] {
-      uint64_t size = 0;
-      return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : 0;
-    });
+    return compaction_monitor_.GetCompactionError(environment_.clock->GetMonotonicTime(),
+                                                  [this] { return GetFreeDiskSize(); });
+  }
+
+  uint64_t GetStoredSize() const override {
+    uint64_t size = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+    return size;
+  }
+
+  uint64_t GetFreeDiskSize() const override {
+    uint64_t size = 0;
+    return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : 0;
   }
 
  private:

@@ -39,6 +39,13 @@ ClusterStatus ClusterStatus::Create(ClusterMapPointer map, const std::vector<Nod
         (*sum.mutable_refusal_counts())[cause] += count;
       }
     }
+    for (const DiskUsage& shard : report.shard_disks()) {
+      const auto [entry, is_first] = status.disk_usages.try_emplace(report.node_id(), shard);
+      if (is_first) continue;
+      DiskUsage& sum = entry->second;
+      sum.set_stored_bytes(sum.stored_bytes() + shard.stored_bytes());
+      sum.set_free_bytes(std::min(sum.free_bytes(), shard.free_bytes()));
+    }
     for (const CopyStatus& copy : report.copies()) {
       if (copy.partition_id() >= map->partition_count()) continue;
       AddCopyReport(map->GetPartition(copy.partition_id()), report.node_id(), copy,

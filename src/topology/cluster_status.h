@@ -39,6 +39,8 @@ struct ClusterStatus {
   std::map<NodeId, uint64_t> map_versions;
   // The sums over the shards of each leaf that answered.
   std::map<NodeId, RequestLoad> loads;
+  // The same, with the least free space that a shard has reported.
+  std::map<NodeId, DiskUsage> disk_usages;
   // Of each node that answered.
   std::map<NodeId, NodeHealth> health_reports;
   // Indexed by partition id.

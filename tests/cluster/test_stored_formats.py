@@ -131,17 +131,31 @@ def test_release_data_opens(archive_path):
         assert versions == {(4).to_bytes(4, "little")}
 
 
-def test_legacy_collations_keep_their_weights_until_they_are_converted():
-    list_columns = (
-        "SELECT column_name FROM information_schema.LEGACY_COLLATION_COLUMNS "
-        "WHERE table_name = 'tags'"
+def list_legacy_columns(connection):
+    sql = "SELECT table_name, column_name FROM information_schema.LEGACY_COLLATION_COLUMNS"
+    return query(connection, sql)
+
+
+def wait_for_collation_upgrade(connection):
+    """The primary key of tags has two emoji, which are equal in MySQL."""
+    wait_until(
+        lambda: (
+            list_legacy_columns(connection) == [("tags", "name")]
+            and query(connection, "SHOW SCHEMA JOBS WHERE state = 'failed'")
+        ),
+        "the upgrade of the collations",
     )
+
+
+def test_legacy_collations_are_converted_unless_keys_would_collide():
     convert = "ALTER TABLE tags CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci"
     with (
-        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, directory),
         cluster.connect(database="shop") as connection,
     ):
-        assert sorted(query(connection, list_columns)) == [("alias",), ("label",), ("name",)]
+        wait_for_collation_upgrade(connection)
+        expected_answers = json.loads((directory / "answers.json").read_text())
+        assert read_answers(cluster, expected_answers) == expected_answers
         assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]
         for statement in ("REPLACE", "INSERT IGNORE"):
             with pytest.raises(pymysql.NotSupportedError, match="CONVERT TO"):
@@ -156,7 +170,7 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
         assert query(connection, "SELECT COUNT(*) FROM tags") == [(3,)]
         query(connection, "DELETE FROM tags WHERE name = '🍣'")
         query(connection, convert)
-        assert query(connection, list_columns) == []
+        assert list_legacy_columns(connection) == []
         query(connection, "INSERT INTO tags (name) VALUES ('sol')")
         assert query(connection, "SELECT label FROM tags WHERE name = 'SØL'") == [("₿",)]
         assert query(connection, "SELECT label FROM tags WHERE name = '🍣'") == [("pizza",)]
@@ -167,7 +181,7 @@ def test_legacy_collations_keep_their_weights_until_they_are_converted():
     "table",
     [
         "copied_tags",
-        pytest.param("tags", marks=known_bug("Columns of 0.2.0 keep other weights than MySQL's")),
+        pytest.param("tags", marks=known_bug("A key of 0.2.0 has values that MySQL merges")),
     ],
 )
 def test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade(table):
