@@ -63,7 +63,10 @@ class FragmentProgram : public access::LoadedProgram {
     const auto max_recursion_depth = static_cast<uint32_t>(arguments.ReadVarint());
     expression::EvaluationContext evaluation;
     evaluation.ReadSettings(arguments);
-    evaluation.random_state += context.GetPartition(0).GetPartitionId();
+    const PartitionId first_partition = context.GetPartition(0).GetPartitionId();
+    evaluation.uuid_time_offset = (evaluation.random_state >> 32 & 0xfff) + first_partition;
+    evaluation.uuid_time_stride = partition_count;
+    evaluation.random_state += first_partition;
     absl::InlinedVector<Value, 8> parameters(
         parameter_indexes_.empty() ? 0 : parameter_indexes_.back() + 1);
     for (const uint32_t index : parameter_indexes_) ReadValue(arguments, &parameters[index]);

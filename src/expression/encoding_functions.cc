@@ -280,12 +280,13 @@ Value ConvertBinaryToUuid(const Invocation& call) {
 }
 
 // A version 1 UUID: the statement's time, and a random clock sequence and node, because nodes share
-// no counter. The 12 low bits of the time are random too, which gives 73 random bits.
+// no counter. Those are 61 random bits. The time rises with each call, since applications cut
+// codes from its digits.
 Value GenerateUuid(const Invocation& call) {
   constexpr uint64_t kIntervalsFrom1582To1970 = 0x01b21dd213814000;
-  const uint64_t time =
-      (call.context.statement_time.time_since_epoch().count() / 100 + kIntervalsFrom1582To1970) ^
-      (DrawRandom(call.context) & 0xfff);
+  const uint64_t time = call.context.statement_time.time_since_epoch().count() / 100 +
+                        kIntervalsFrom1582To1970 + call.context.uuid_time_offset;
+  call.context.uuid_time_offset += call.context.uuid_time_stride;
   std::string bytes;
   ByteWriter writer(&bytes);
   writer.WriteBigEndian(static_cast<uint32_t>(time));

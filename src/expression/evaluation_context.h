@@ -97,6 +97,9 @@ struct EvaluationContext : ConversionContext {
   // The state of RAND() and UUID(). Seed it for each statement, and add the partition number on a
   // leaf so that partitions draw different numbers.
   uint64_t random_state = 0;
+  // What the next UUID() adds to the statement's time. The partitions of a call interleave theirs.
+  uint32_t uuid_time_offset = 0;
+  uint32_t uuid_time_stride = 1;
   uint64_t group_concat_max_length = 1024;
   // The rows that the OFFSET of the outermost query has skipped.
   uint64_t skipped_row_count = 0;

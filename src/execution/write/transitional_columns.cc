@@ -140,6 +140,8 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
   context.allow_zero_dates = !settings.refuses_zero_dates;
   context.allow_zero_date_parts = !settings.refuses_zero_date_parts;
   context.random_state = random_state;
+  // All contexts of a change have the same time.
+  context.uuid_time_offset = static_cast<uint32_t>(random_state);
   return context;
 }
 
