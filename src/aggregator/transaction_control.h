@@ -34,6 +34,10 @@ class TransactionControl {
   // Returns whether the next statement is part of a SERIALIZABLE transaction. One that commits by
   // itself is serializable on a snapshot.
   bool LocksAllReads() const;
+  // Returns whether the transaction of the next statement continues after it, and may write.
+  bool CanWriteAfterStatement() const {
+    return (IsOpen() || !settings_->autocommit) && !IsReadOnly();
+  }
 
   // Call it before a statement that uses tables. Starts a transaction if autocommit is off, and
   // refuses a write in a read-only one.

@@ -96,6 +96,7 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
     bound->limit.swap(bound->counting_limit);
   }
   state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
+  result_.has_locking_read |= context_.locks_all_reads;
   auto& body = result_.statement.body.emplace<plan::Query>();
   body.root = optimizer_.PlanRoot(*bound);
   for (const Output& output : bound->outputs) {

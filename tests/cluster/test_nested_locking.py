@@ -1,4 +1,4 @@
-"""Locking clauses of derived tables, common tables and views."""
+"""The locks of subqueries, derived tables, common tables and views."""
 
 import pytest
 
@@ -47,3 +47,11 @@ def test_alias_does_not_name_a_table_inside_a_view(transactions):
     first, second = transactions
     query(first, "SELECT * FROM queues AS jobs JOIN all_jobs USING (id) FOR UPDATE OF jobs")
     assert get_error_number(second, "SELECT id FROM jobs FOR UPDATE NOWAIT") == 0
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("WRITE", LOCK_NOT_AVAILABLE), ("ONLY", 0)])
+def test_subquery_of_an_assignment_locks_in_a_writing_transaction(transactions, mode, expected):
+    first, second = transactions
+    query(first, f"START TRANSACTION READ {mode}")
+    query(first, "SET @queue = (SELECT queue FROM jobs WHERE id = 1)")
+    assert get_error_number(second, "SELECT id FROM jobs FOR UPDATE NOWAIT") == expected

@@ -147,7 +147,7 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
                                                         Session& session,
                                                         execution::StatementContext& context,
                                                         execution::ResultSink* sink) {
-  if (!plan.is_query || plan.has_locking_read || session.transaction().LocksAllReads()) {
+  if (LocksRows(plan)) {
     TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
         *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert));
   }
@@ -380,8 +380,11 @@ StatusOr<Row> EvaluateExpressions(sql::ExpressionList expressions, const Request
                                  static_cast<uint32_t>(request.parameters.size())};
   Row values;
   TL_RETURN_IF_ERROR(request.session.RunWithCurrentMetadata([&]() -> Status {
+    planner::PlanContext context = MakePlanContext(request);
+    // As in MySQL, only SELECT reads a snapshot. The locks matter only if a write can follow.
+    context.locks_all_reads |= request.session.transaction().CanWriteAfterStatement();
     TL_ASSIGN_OR_RETURN(const PlanPointer plan,
-                        request.session.compiler().Plan(statement, MakePlanContext(request)));
+                        request.session.compiler().Plan(statement, context));
     TL_ASSIGN_OR_RETURN(values, FetchSingleRow(*plan, request));
     if (types != nullptr) *types = plan->columns.types();
     return OkStatus();
