@@ -84,17 +84,23 @@ void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
   }
 }
 
+// Adds the slots of `group` and of its derived tables. Those of enclosing queries are constant.
+void CollectOwnSlots(const JoinGroup& group, SlotSet* slots) {
+  AddAll(group.GetSlots(), slots);
+  for (const SourcePointer& source : group.sources) {
+    CollectOwnSlots(source->group, slots);
+    if (source->query == nullptr) continue;
+    CollectOwnSlots(source->query->from, slots);
+    AddAll(GetComputedSlots(*source->query), slots);
+  }
+}
+
 // Returns the slots of the FROM clause that can differ within a group.
 SlotSet FindVaryingSlots(const BoundQuery& query, bool has_rollup) {
   std::vector<Dependency> dependencies;
   CollectDependencies(query.from, nullptr, &dependencies);
-  SlotSet varying = query.from.GetSlots();
-  for (const Dependency& dependency : dependencies) AddAll(dependency.dependents, &varying);
-  for (const SourcePointer& source : query.from.sources) {
-    if (source->query == nullptr) continue;
-    AddAll(source->query->from.GetSlots(), &varying);
-    AddAll(GetComputedSlots(*source->query), &varying);
-  }
+  SlotSet varying;
+  CollectOwnSlots(query.from, &varying);
   for (const Expression& key : query.group_keys) {
     if (IsColumn(key)) varying.erase(key->index());
   }

@@ -11,6 +11,14 @@
 namespace twinleaf::execution {
 namespace {
 
+// Returns a type with the key encoding of `type` that has the values which `type` lacks.
+DataType GetComplementaryKeyType(DataType type) {
+  if (type.IsInteger()) type.is_unsigned = !type.is_unsigned;
+  if (type.id == TypeId::kDecimal) type.scale = kMaxDecimalScale;
+  if (type.id == TypeId::kDate) type.id = TypeId::kDateTime;
+  return type;
+}
+
 // Returns false if the keys do not restrict the partitions.
 StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* targets) {
   std::string shard_key;
@@ -29,7 +37,16 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
             FormatType(route.key_types[i])));
       }
       can_match = match == KeyMatch::kExact || match == KeyMatch::kNull;
-      AppendKeyPart(value, route.key_types[i], SortOrder::kAscending, &shard_key);
+      if (can_match || route.keys.size() > 1) {
+        AppendKeyPart(value, route.key_types[i], SortOrder::kAscending, &shard_key);
+        continue;
+      }
+      // A subquery beside an aggregate can still find the value in a co-located table.
+      const DataType other_type = GetComplementaryKeyType(route.key_types[i]);
+      TL_ASSIGN_OR_RETURN(const KeyMatch other_match,
+                          EvaluateKeyValue(key[i], other_type, frame, &value));
+      can_match = other_match == KeyMatch::kExact;
+      if (can_match) AppendKeyPart(value, other_type, SortOrder::kAscending, &shard_key);
     }
     if (can_match) {
       targets->push_back({GetPartitionOfHash(HashShardKey(shard_key), frame.partition_count())});
