@@ -209,6 +209,11 @@ const Index* Table::FindIndex(std::string_view index_name) const {
   return nullptr;
 }
 
+bool Table::ReferencesItself() const {
+  return std::ranges::any_of(foreign_keys,
+                             [this](const ForeignKey& key) { return key.References(*this); });
+}
+
 std::optional<uint32_t> Table::FindAutoIncrementColumn() const {
   for (uint32_t i = 0; i < columns.size(); ++i) {
     if (!columns[i].is_hidden && columns[i].sequence_id != 0) return i;

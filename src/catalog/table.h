@@ -179,6 +179,7 @@ struct Table {
   const Index* FindIndex(std::string_view index_name) const;
   // Returns the AUTO_INCREMENT column, which is never the hidden key.
   std::optional<uint32_t> FindAutoIncrementColumn() const;
+  bool ReferencesItself() const;
 
   const Index& GetPrimaryIndex() const { return indexes.front(); }
   bool HasHiddenKey() const { return columns[GetPrimaryIndex().columns[0].position].is_hidden; }

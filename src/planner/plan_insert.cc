@@ -63,6 +63,18 @@ void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Nam
   }
 }
 
+// A parent must precede its children. Gives an unordered query the order of a single server's scan.
+void OrderByPrimaryKey(const SlotTable& slots, BoundQuery& query) {
+  if (!query.order.empty() || query.is_grouped || query.is_distinct || !query.windows.empty() ||
+      query.from.sources.empty() || query.from.sources[0]->kind != Source::Kind::kTable) {
+    return;
+  }
+  const Source& source = *query.from.sources[0];
+  for (const catalog::IndexColumn& column : source.table->GetPrimaryIndex().columns) {
+    query.order.push_back({slots.MakeReference(source.first_slot + column.position)});
+  }
+}
+
 bool ReadsVariable(const sql::Expression& node, std::string_view name) {
   return (node.kind == sql::Expression::Kind::kUserVariable &&
           catalog::AreNamesEqual(node.name, name)) ||
@@ -309,6 +321,7 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
   binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
+  if (target.source->table->ReferencesItself()) OrderByPrimaryKey(state_.slots, *query);
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];

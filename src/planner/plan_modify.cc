@@ -23,8 +23,9 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
 }
 
 // Unique keys are checked row by row, so the result of an UPDATE of one depends on the order of its
-// rows. Returns the order in which a single server would find them: that of the changed key if only
-// that key is searched, or else that of the primary key. Returns none if no order matters.
+// rows. So does a DELETE from a table that references itself. Returns the order in which a single
+// server would find them: that of the changed key if only that key is searched, or else that of the
+// primary key. Returns none if no order matters.
 std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
                                             const plan::WriteTarget& target) {
   const auto source = std::ranges::find_if(from.sources, [&](const SourcePointer& item) {
@@ -52,6 +53,7 @@ std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
       ordering_index = is_searched(i) && !is_searched(0) ? i : 0;
     }
   }
+  if (target.assignments.empty() && table.ReferencesItself()) ordering_index = 0;
   std::vector<plan::SortKey> keys;
   if (!ordering_index) return keys;
   for (const catalog::IndexColumn& column : table.indexes[*ordering_index].columns) {

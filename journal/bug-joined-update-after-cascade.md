@@ -1,0 +1,11 @@
+# A joined UPDATE skipped a row that its own cascade had moved
+
+**Found by** the independent model-run test of clients and application SQL.
+
+**Symptom.** `SET p.sku = 'new', c.quantity = 9` left the quantity unchanged, without an error.
+
+**Cause.** The cascade changed the child's primary key, and a row that was no longer found counted as deleted.
+
+**Fix.** A target whose cascades can reach another is written after all others, unless those assign a cascading key.
+
+**Test.** `tests/sql/answers/foreign_key_order.test`.
