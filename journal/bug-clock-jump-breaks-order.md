@@ -12,7 +12,7 @@ requests. The logged ceilings kept it across restarts.
 exchanged messages stay in step. The rate is 7/8: the lead then shrinks, and a fast monotonic clock cannot
 drive the cluster further ahead. Refusing a high timestamp was rejected, because a node cannot tell which
 clock is wrong. That alone left idle leaves behind, so
-an aggregator thread whose timestamps lead by over 5 ms also sends them to all leaf threads, at most once a
-second.
+an aggregator thread whose timestamps lead by over 5 ms also sends them to all leaf threads, once a
+second. It does so at once after a further jump, as when restarted leaves continue from different ceilings.
 
 **Test:** `ClockJumpTest`.

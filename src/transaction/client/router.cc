@@ -473,12 +473,19 @@ void Router::SuspectLink(Link& link) {
 
 void Router::AnnounceClock() {
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
-  if (clock_announcement_time_ > now - kClockAnnouncementPeriod) return;
+  // Restarted leaves continue from different timestamps, so the clock can jump again at once.
+  if (clock_announcement_time_ > now - kClockAnnouncementPeriod &&
+      std::chrono::microseconds(clock_.latest() - announced_timestamp_) <=
+          std::chrono::ceil<std::chrono::microseconds>((now - clock_announcement_time_) * 9 / 8 +
+                                                       kMaxUnannouncedLead)) {
+    return;
+  }
   clock_announcement_time_ = now;
+  announced_timestamp_ = clock_.CreateTimestamp();
   // As an answer, it gets none.
   const Ping ping{.is_answer = true,
                   .map_version = control_->GetMap()->version(),
-                  .clock = clock_.CreateTimestamp()};
+                  .clock = announced_timestamp_};
   for (const auto& link : links_) {
     if (link->primary_count > 0 && !link->is_suspected) link->channel.Send(ping);
   }

@@ -227,6 +227,7 @@ class Router {
   const uint64_t coordinator_id_;
   HybridClock clock_;
   MonotonicTime clock_announcement_time_ = kNever;
+  Timestamp announced_timestamp_ = 0;
   replication::AcknowledgementTracker acknowledgements_;
   Resolver resolver_;
   ScanAdmission scan_admission_;

@@ -446,6 +446,18 @@ TEST_F(ClockJumpTest, CommitsKeepTheirRealTimeOrder) {
   EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
 }
 
+TEST_F(ClockJumpTest, SecondJumpWithinASecondKeepsTheOrder) {
+  cluster.GetHost(kReader).ShiftWallClock(1h);
+  ASSERT_EQ(Describe(reader.Run({Get(0, "a"), Get(1, "b")})), "");
+  cluster.GetHost(kReader).ShiftWallClock(-1h);
+  ScriptedClient first_writer(&cluster, 0);
+  for (ScriptedClient* client : {&reader, &writer, &first_writer}) {
+    ASSERT_EQ(Describe(client->Run({Put(0, "c", "1")})), "");
+  }
+  ReadDuringJump({Get(0, "a"), Get(1, "b")});
+  EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
+}
+
 TEST_F(ClockJumpTest, LeafWithoutRequestsKeepsTheOrder) {
   ReadDuringJump({Get(0, "a"), Get(1, "b")});
   EXPECT_EQ(ReadAcrossTwoCommits(), "a=1 b=1");
