@@ -1,13 +1,22 @@
 #include "membership/link_monitor.h"
 
 #include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "master/messages.h"
 
 namespace twinleaf::membership {
 
 void LinkMonitor::AddRoundTrip(NodeId node_id, Duration round_trip) {
-  Duration& minimum = min_round_trips_.try_emplace(node_id, round_trip).first->second;
-  minimum = std::min(minimum, round_trip);
-  delays_[sample_count_++ % delays_.size()] = round_trip - minimum;
+  constexpr size_t kWindowSampleCount = std::chrono::minutes(10) / master::kHeartbeatPeriod;
+  Minimum& minimum = min_round_trips_[node_id];
+  if (++minimum.sample_count % kWindowSampleCount == 0) {
+    minimum.previous = std::exchange(minimum.current, Duration::max());
+  }
+  minimum.current = std::min(minimum.current, round_trip);
+  delays_[sample_count_++ % delays_.size()] =
+      round_trip - std::min(minimum.previous, minimum.current);
 }
 
 Duration LinkMonitor::GetDelay() const {

@@ -10,8 +10,8 @@
 
 namespace twinleaf::membership {
 
-// Measures by how much recent round trips exceed the shortest one ever seen to the same node. So
-// the result does not include the distance between two sites.
+// Measures by how much recent round trips exceed the shortest one to the same node in the last 10
+// to 20 minutes of heartbeats. So the result does not include the distance between two sites.
 class LinkMonitor {
  public:
   void AddRoundTrip(NodeId node_id, Duration round_trip);
@@ -21,7 +21,14 @@ class LinkMonitor {
   Duration GetDelay() const;
 
  private:
-  std::map<NodeId, Duration> min_round_trips_;
+  // The shortest round trips of two consecutive windows of samples.
+  struct Minimum {
+    Duration previous = Duration::max();
+    Duration current = Duration::max();
+    size_t sample_count = 0;
+  };
+
+  std::map<NodeId, Minimum> min_round_trips_;
   std::array<Duration, 20> delays_{};
   size_t sample_count_ = 0;
 };

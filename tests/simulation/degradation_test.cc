@@ -2,6 +2,7 @@
 #include <functional>
 #include <optional>
 
+#include "membership/link_monitor.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
 #include "tests/simulation/harness/fault_injector.h"
@@ -121,6 +122,17 @@ TEST_F(DegradationTest, DemotesAndReadmitsALeafWithASlowLink) {
   ExpectDemotion("slow link");
   are_links_slow_ = false;
   ExpectHealthy();
+}
+
+TEST(LinkMonitorTest, LastingDelayBecomesDistance) {
+  membership::LinkMonitor monitor;
+  const auto measure_delay = [&](Duration round_trip, Duration duration) {
+    for (Duration time{}; time < duration; time += 100ms) monitor.AddRoundTrip(1, round_trip);
+    return monitor.GetDelay();
+  };
+  EXPECT_EQ(measure_delay(1ms, 7min), 0ms);
+  EXPECT_EQ(measure_delay(61ms, 10min), 60ms);
+  EXPECT_EQ(measure_delay(61ms, 10min), 0ms);
 }
 
 TEST_F(DegradationTest, DemotesALeafForRepeatedRetransmissionsButNotForOneInterruption) {
