@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <string>
 #include <utility>
 
@@ -60,6 +61,17 @@ class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
 
   const char* Name() const override { return "ReservingFileSystem"; }
 
+  void RunWithReducedReserve(const std::string& path, absl::FunctionRef<void()> run) {
+    const std::lock_guard lock(reduction_mutex_);
+    const uint64_t full_size = reserved_size_;
+    uint64_t free_size = 0;
+    if (target()->GetFreeSpace(path, {}, &free_size, nullptr).ok()) {
+      reserved_size_ = std::min(full_size, free_size / 2);
+    }
+    run();
+    reserved_size_ = full_size;
+  }
+
   IOStatus NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* result,
                            IODebugContext* context) override {
@@ -73,12 +85,13 @@ class ReservingFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus GetFreeSpace(const std::string& path, const IOOptions& options, uint64_t* free_size,
                         IODebugContext* context) override {
     IOStatus status = target()->GetFreeSpace(path, options, free_size, context);
-    if (status.ok()) *free_size -= std::min(*free_size, reserved_size_);
+    if (status.ok()) *free_size -= std::min(*free_size, reserved_size_.load());
     return status;
   }
 
  private:
-  const uint64_t reserved_size_;
+  std::mutex reduction_mutex_;
+  std::atomic<uint64_t> reserved_size_;
   std::atomic<uint64_t> unchecked_size_ = 0;
 };
 
@@ -88,6 +101,12 @@ std::unique_ptr<rocksdb::Env> CreateEnvironmentWithReserve(rocksdb::Env* base,
                                                            uint64_t reserved_size) {
   return rocksdb::NewCompositeEnv(
       std::make_shared<ReservingFileSystem>(base->GetFileSystem(), reserved_size));
+}
+
+void RunWithReducedReserve(rocksdb::Env& environment, const std::string& path,
+                           absl::FunctionRef<void()> run) {
+  auto* const file_system = dynamic_cast<ReservingFileSystem*>(environment.GetFileSystem().get());
+  file_system != nullptr ? file_system->RunWithReducedReserve(path, run) : run();
 }
 
 }  // namespace twinleaf::storage

@@ -1,10 +1,12 @@
 #ifndef TWINLEAF_STORAGE_DISK_RESERVE_H_
 #define TWINLEAF_STORAGE_DISK_RESERVE_H_
 
+#include <absl/functional/function_ref.h>
 #include <rocksdb/env.h>
 
 #include <cstdint>
 #include <memory>
+#include <string>
 
 namespace twinleaf::storage {
 
@@ -13,6 +15,11 @@ namespace twinleaf::storage {
 // is for the log and for flushes, whose failure stops the node. GetFreeSpace() excludes it.
 std::unique_ptr<rocksdb::Env> CreateEnvironmentWithReserve(rocksdb::Env* base,
                                                            uint64_t reserved_size);
+
+// While `run` runs, the reserve of `environment`, if it has one, is at most half of the space that
+// is now free at `path`. That is for compactions which free more than they write. Calls take turns.
+void RunWithReducedReserve(rocksdb::Env& environment, const std::string& path,
+                           absl::FunctionRef<void()> run);
 
 }  // namespace twinleaf::storage
 

@@ -87,7 +87,8 @@ class RocksDbIngester::Load {
       if (!has_marker) return MakeError(errors::kRetryable, "the copy lacks the load's marker");
     }
     if (is_ingested_) return entry_count_;
-    Status status = is_built_ ? OkStatus() : BuildFiles(rows);
+    // Without a marker, a committed record needs the files, and an error stops the node.
+    Status status = is_built_ ? OkStatus() : BuildFiles(rows, /*may_use_reserve=*/!needs_marker);
     // An ingestion is durable at once, so the partition's state must reach the disk before it.
     if (status.ok() && !is_built_) status = owner_.FlushWrites(sequence);
     if (status.ok() && stage == access::LoadStage::kIngest) status = IngestFiles(sequence);
@@ -98,7 +99,7 @@ class RocksDbIngester::Load {
   }
 
  private:
-  Status BuildFiles(RocksDbReader& rows) {
+  Status BuildFiles(RocksDbReader& rows, bool may_use_reserve) {
     const KeyRange blocks = access::GetBlockRange(id_);
     access::RunMerger entries(rows.ScanEncodedRange(
         {EncodeRocksDbKey(partition_, blocks.begin), EncodeRocksDbKey(partition_, blocks.end)},
@@ -106,15 +107,15 @@ class RocksDbIngester::Load {
     entry_count_ = 0;
     bool has_entry = entries.Next();
     while (has_entry) {
-      TL_ASSIGN_OR_RETURN(has_entry, BuildFile(entries));
+      TL_ASSIGN_OR_RETURN(has_entry, BuildFile(entries, may_use_reserve));
     }
     return entries.status();
   }
 
   // Writes the current entry and some that follow. A file normally has entries of one index, so
   // that its range covers no other keys. Returns whether `entries` is at a further entry.
-  StatusOr<bool> BuildFile(Cursor& entries) {
-    const auto writer = CreateTableWriter(owner_.database_->GetOptions());
+  StatusOr<bool> BuildFile(Cursor& entries, bool may_use_reserve) {
+    const auto writer = CreateTableWriter(owner_.database_->GetOptions(), may_use_reserve);
     paths_.push_back(path_prefix_ + std::to_string(paths_.size()));
     TL_RETURN_IF_ERROR(ConvertStatus(writer->Open(paths_.back())));
     const std::string index_prefix(entries.key().substr(0, access::kIndexPrefixSize));

@@ -115,10 +115,12 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
   return options;
 }
 
-std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options) {
-  return std::make_unique<rocksdb::SstFileWriter>(rocksdb::EnvOptions(), options, nullptr,
-                                                  /*invalidate_page_cache=*/false,
-                                                  rocksdb::Env::IO_LOW, /*skip_filters=*/true);
+std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options,
+                                                          bool may_use_reserve) {
+  return std::make_unique<rocksdb::SstFileWriter>(
+      rocksdb::EnvOptions(), options, nullptr,
+      /*invalidate_page_cache=*/false,
+      may_use_reserve ? rocksdb::Env::IO_HIGH : rocksdb::Env::IO_LOW, /*skip_filters=*/true);
 }
 
 }  // namespace twinleaf::storage

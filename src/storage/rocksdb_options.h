@@ -26,7 +26,8 @@ rocksdb::Options MakeRocksDbOptions(size_t write_buffer_size,
                                     rocksdb::Env* environment, io::WorkerPool* workers);
 
 // Returns a writer of files for ingestion. They belong in the last level, so they get no filters.
-std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options);
+std::unique_ptr<rocksdb::SstFileWriter> CreateTableWriter(const rocksdb::Options& options,
+                                                          bool may_use_reserve = false);
 
 }  // namespace twinleaf::storage
 

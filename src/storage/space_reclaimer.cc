@@ -6,6 +6,8 @@
 #include <future>
 #include <utility>
 
+#include "base/errors.h"
+#include "storage/disk_reserve.h"
 #include "storage/rocksdb_reader.h"
 
 namespace twinleaf::storage {
@@ -13,7 +15,7 @@ namespace {
 
 // Less is not worth a flush and the rewriting of the files that it shares with other rows.
 constexpr uint64_t kMinReclaimedSize = 1 << 20;
-constexpr auto kSnapshotPollPeriod = std::chrono::milliseconds(200);
+constexpr auto kPollPeriod = std::chrono::milliseconds(200);
 // Flushes wait while files are deleted, and writes stall once too many memtables are full.
 constexpr auto kMaxPauseDuration = std::chrono::milliseconds(250);
 
@@ -111,7 +113,29 @@ Status SpaceReclaimer::ReclaimPendingRanges() {
   std::erase_if(ranges, [this](const KeyRange& range) {
     return EstimateRangeSize(database_, range) < kMinReclaimedSize;
   });
-  return ranges.empty() ? OkStatus() : FreeFiles(ranges);
+  Status status = ranges.empty() ? OkStatus() : FreeFiles(ranges);
+  if (!HasErrorCode(status, errors::kIo)) return status;
+  if (failed_ranges_.empty()) {
+    thread_.Submit(
+        [this, size = 2 * GetFreeSize() + kMinReclaimedSize] { RetryFailedRanges(size); });
+  }
+  failed_ranges_.insert(failed_ranges_.end(), ranges.begin(), ranges.end());
+  return status;
+}
+
+void SpaceReclaimer::RetryFailedRanges(uint64_t min_free_size) {
+  if (GetFreeSize() >= min_free_size) {
+    for (KeyRange& range : std::exchange(failed_ranges_, {})) ReclaimRange(std::move(range));
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  if (stop_condition_.wait_for(lock, kPollPeriod, [this] { return is_stopped_; })) return;
+  thread_.Submit([this, min_free_size] { RetryFailedRanges(min_free_size); });
+}
+
+uint64_t SpaceReclaimer::GetFreeSize() const {
+  uint64_t size = 0;
+  return database_.GetEnv()->GetFreeSpace(database_.GetName(), &size).ok() ? size : 0;
 }
 
 Status SpaceReclaimer::FreeFiles(const std::vector<KeyRange>& ranges) {
@@ -131,7 +155,14 @@ Status SpaceReclaimer::FreeFiles(const std::vector<KeyRange>& ranges) {
     if (!file.shares_last_key) file_names.push_back(file.name);
   }
   if (!file_names.empty()) TL_RETURN_IF_ERROR(DeleteFiles(file_names));
-  for (const KeyRange& range : ranges) TL_RETURN_IF_ERROR(CompactKeyRange(range));
+  for (const KeyRange& range : ranges) {
+    Status status = CompactKeyRange(range);
+    if (HasErrorCode(status, errors::kIo)) {
+      RunWithReducedReserve(*database_.GetEnv(), database_.GetName(),
+                            [&] { status = CompactKeyRange(range); });
+    }
+    TL_RETURN_IF_ERROR(status);
+  }
   return OkStatus();
 }
 
@@ -163,7 +194,7 @@ bool SpaceReclaimer::WaitForSnapshots(rocksdb::SequenceNumber sequence) {
     database_.GetIntProperty(rocksdb::DB::Properties::kNumSnapshots, &snapshot_count);
     if (snapshot_count == 0 || oldest_sequence >= sequence) return true;
     std::unique_lock lock(mutex_);
-    if (stop_condition_.wait_for(lock, kSnapshotPollPeriod, [this] { return is_stopped_; })) {
+    if (stop_condition_.wait_for(lock, kPollPeriod, [this] { return is_stopped_; })) {
       return false;
     }
   }

@@ -39,6 +39,9 @@ class SpaceReclaimer {
 
  private:
   Status ReclaimPendingRanges();
+  // Reclaims `failed_ranges_` again once the disk has `min_free_size` bytes beyond its reserve.
+  void RetryFailedRanges(uint64_t min_free_size);
+  uint64_t GetFreeSize() const;
   // Frees the files that overlap `ranges`.
   Status FreeFiles(const std::vector<KeyRange>& ranges);
   // Deletes those of the files that RocksDB permits, while no compaction runs.
@@ -53,6 +56,7 @@ class SpaceReclaimer {
   std::condition_variable stop_condition_;
   bool is_stopped_ = false;
   std::vector<KeyRange> pending_ranges_;
+  std::vector<KeyRange> failed_ranges_;  // Only `thread_` uses them.
   io::ThreadPool thread_{1};
 };
 

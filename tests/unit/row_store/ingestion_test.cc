@@ -46,9 +46,9 @@ class IngestionTest : public testing::Test {
   }
 
   // Loses everything since the last flush, as a crash does.
-  void Reopen() {
+  void Reopen(size_t shard_count = 32) {
     store.reset();
-    store = RocksDbStoreFactory(8 << 20, 32).OpenStore(directory, environment).value();
+    store = RocksDbStoreFactory(8 << 20, shard_count).OpenStore(directory, environment).value();
   }
 
   // Applies `log[lsn - 1]` as replication does, and returns whether it had to wait.
@@ -126,6 +126,17 @@ TEST_F(IngestionTest, ReportsOnlyTheEntriesThatItHasMerged) {
   AppendRun({{"idx1b", "2"}});
   ASSERT_EQ(Advance(LoadStage::kBuild), OkStatus());
   EXPECT_EQ(entry_count, 2);
+}
+
+TEST_F(IngestionTest, OnlyACommittedLoadUsesTheDiskReserve) {
+  Reopen(/*shard_count=*/1 << 30);  // Their reserve exceeds any disk.
+  std::string value(2 << 20, '\0');
+  std::ranges::generate(
+      value, [random = std::mt19937()]() mutable { return static_cast<char>(random()); });
+  AppendRun({{"idx1a", value}, {"idx1b", value}});
+  EXPECT_TRUE(HasErrorCode(Advance(LoadStage::kBuild), errors::kIo));
+  Append(MakeRangeBatch(Mutation::Kind::kIngest));
+  EXPECT_TRUE(ReadRows() == Rows({{"idx1a", value}, {"idx1b", value}}));
 }
 
 TEST_F(IngestionTest, ManySmallIndexesShareFiles) {

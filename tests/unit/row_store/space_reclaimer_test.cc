@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+#include <rocksdb/file_system.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <future>
 #include <thread>
 
 #include "storage/block_load_monitor.h"
+#include "storage/compaction_monitor.h"
+#include "storage/disk_reserve.h"
 #include "storage/rocksdb_reader.h"
 
 namespace twinleaf::storage {
@@ -17,11 +21,29 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr uint64_t kReservedSize = 32 << 20;
+
+struct SizedFileSystem final : rocksdb::FileSystemWrapper {
+  SizedFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "SizedFileSystem"; }
+
+  rocksdb::IOStatus GetFreeSpace(const std::string& /*path*/, const rocksdb::IOOptions& /*options*/,
+                                 uint64_t* size, rocksdb::IODebugContext* /*context*/) override {
+    *size = free_size;
+    return rocksdb::IOStatus::OK();
+  }
+
+  std::atomic<uint64_t> free_size = 2 * kReservedSize;
+};
+
 class SpaceReclaimerTest : public testing::Test {
  protected:
   void SetUp() override {
     rocksdb::Options options;
     options.create_if_missing = true;
+    options.env = environment.get();
+    options.listeners = {std::make_shared<CompactionMonitor>(kReservedSize)};
     options.statistics = CreateBlockLoadMonitor();
     options.compression = rocksdb::kNoCompression;
     options.target_file_size_base = 2 << 20;
@@ -50,9 +72,40 @@ class SpaceReclaimerTest : public testing::Test {
     return false;
   }
 
+  // Returns a deleted range of 10 MB that shares its file with 2 MB of other rows.
+  KeyRange DeleteMostRows() {
+    for (size_t i = 0; i < 120; ++i) {
+      EXPECT_TRUE(database->Put({}, MakeKey(i), std::string(100'000, 'v')).ok());
+    }
+    EXPECT_TRUE(FlushMemtables(*database).ok());
+    KeyRange range{MakeKey(0), MakeKey(100)};
+    EXPECT_TRUE(
+        database->DeleteRange({}, database->DefaultColumnFamily(), range.begin, range.end).ok());
+    return range;
+  }
+
+  const std::shared_ptr<SizedFileSystem> file_system = std::make_shared<SizedFileSystem>();
+  const std::unique_ptr<rocksdb::Env> environment =
+      CreateEnvironmentWithReserve(rocksdb::NewCompositeEnv(file_system).get(), kReservedSize);
   const std::string directory = "space_reclaimer_test_" + std::to_string(getpid());
   std::unique_ptr<rocksdb::DB> database;
 };
+
+TEST_F(SpaceReclaimerTest, FreesADiskThatHasOnlyReservedSpace) {
+  SpaceReclaimer reclaimer(database.get());
+  file_system->free_size = kReservedSize / 2;
+  reclaimer.ReclaimRange(DeleteMostRows());
+  EXPECT_TRUE(WaitForFileSize(3 << 20));
+}
+
+TEST_F(SpaceReclaimerTest, ContinuesOnceTheDiskHasRoom) {
+  SpaceReclaimer reclaimer(database.get());
+  file_system->free_size = 0;
+  reclaimer.ReclaimRange(DeleteMostRows());
+  reclaimer.WaitForPendingRanges(60s);
+  file_system->free_size = 2 * kReservedSize;
+  EXPECT_TRUE(WaitForFileSize(3 << 20));
+}
 
 TEST_F(SpaceReclaimerTest, KeepsADeletionWhoseRowIsInTheNextFile) {
   constexpr size_t kRowCount = 1200;
