@@ -25,6 +25,8 @@ namespace {
 
 // More would displace the other events from the cluster's history.
 constexpr size_t kMaxWarningCount = 200;
+constexpr size_t kConcurrentTableCount = 8;
+constexpr Duration kProgressPeriod = std::chrono::milliseconds(500);
 constexpr Duration kLineageTimerPeriod = std::chrono::seconds(10);
 
 int64_t GetLineagePeriodIndex(const io::Clock& clock) {
@@ -158,22 +160,38 @@ Status LossRepairer::RepairTables() {
 
   // A table that needs a lost pair does not delay the others.
   Status first_error;
-  const io::Clock& clock = *resources_.environment.clock;
-  MonotonicTime submission_time = clock.GetMonotonicTime();
+  std::vector<catalog::TablePointer> tables;
   for (const auto& [id, table] : snapshot->catalog->tables()) {
-    if (table_ids.contains(id)) continue;
-    const Status status = RepairCurrentTable(id, map->state());
+    if (!table_ids.contains(id)) tables.push_back(table);
+  }
+  const auto repair_table = [&](size_t index) -> Status {
+    const catalog::Table& table = *tables[index];
+    const Status status = RepairCurrentTable(table.id, map->state());
     TL_RETURN_IF_ERROR(CheckRepair(map->state()));
     if (status.ok()) {
-      table_ids.insert(id);
+      table_ids.insert(table.id);
     } else {
-      first_error.Update(MakeError(GetErrorCode(status), "table '{}.{}': {}", table->database,
-                                   table->name, GetMessage(status)));
+      first_error.Update(MakeError(GetErrorCode(status), "table '{}.{}': {}", table.database,
+                                   table.name, GetMessage(status)));
     }
-    if (clock.GetMonotonicTime() - submission_time < kCheckpointInterval) continue;
-    TL_RETURN_IF_ERROR(submit_progress());
-    submission_time = clock.GetMonotonicTime();
+    return OkStatus();
+  };
+  io::EventLoop* const loop = resources_.environment.loop;
+  std::optional<Status> result;
+  size_t submitted_count = table_ids.size();
+  io::FiberEvent event;
+  io::Timer timer(loop);
+  timer.StartPeriodic(kProgressPeriod, [&event] { event.Notify(); });
+  io::FiberGroup fibers(loop);
+  fibers.Start([&] {
+    result = RunInParallel(loop, tables.size(), kConcurrentTableCount, repair_table);
+    event.Notify();
+  });
+  for (event.Wait(); !result; event.Wait()) {
+    if (std::exchange(submitted_count, table_ids.size()) == table_ids.size()) continue;
+    first_error.Update(submit_progress());
   }
+  TL_RETURN_IF_ERROR(*result);
   progress.set_is_complete(first_error.ok());
   TL_RETURN_IF_ERROR(submit_progress());
   return first_error;
@@ -218,8 +236,10 @@ Status LossRepairer::SubmitProgress(topology::RepairProgress progress) {
   progress.mutable_warnings()->Assign(warnings.begin(), warnings.end());
   topology::MapChange change;
   *change.mutable_repair() = std::move(progress);
-  return io::AwaitCallback<Status>(
+  const auto status = io::AwaitCallback<Status>(
       [&](auto callback) { resources_.control_client->SubmitChange(change, callback); });
+  if (!status.ok()) warnings_.insert(warnings_.begin(), warnings.begin(), warnings.end());
+  return status;
 }
 
 Status LossRepairer::CheckRepair(const topology::ClusterState& state) const {
@@ -268,7 +288,7 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
   }
   TL_ASSIGN_OR_RETURN(const RepairResult result,
                       RepairTable(resources_, store_, state, snapshot->jobs, *table,
-                                  [&] { return CheckRepair(state); }));
+                                  &large_scan_count_, [&] { return CheckRepair(state); }));
   // Another FORCE starts the repair again, also in the partitions in which the table is open by
   // then.
   for (const auto& [job_id, job] : snapshot->jobs) {

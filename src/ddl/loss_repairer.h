@@ -62,6 +62,7 @@ class LossRepairer {
   // Of the latest map.
   uint64_t loss_epoch_sum_ = 0;
   std::vector<std::string> warnings_;
+  size_t large_scan_count_ = 0;  // See RepairTable().
   bool is_running_ = false;
   bool has_unused_storage_ = false;
   // Each period of the wall clock begins one pass over the lineage entries.

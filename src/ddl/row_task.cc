@@ -13,6 +13,7 @@
 #include "ddl/job.h"
 #include "execution/schema_change.h"
 #include "execution/statement.h"
+#include "execution/write/row_lineage.h"
 #include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
 #include "io/long_work.h"
@@ -254,6 +255,7 @@ Status FenceTable(const TableChange& change, access::DataClient& client) {
   std::vector<KeyRange> ranges;
   for (const catalog::StorageId id : change.obsolete_storage_ids()) {
     ranges.push_back(execution::GetStorageRange(id));
+    ranges.push_back(MakePrefixRange(execution::MakeLineagePrefix(id)));
   }
   for (const access::LoadId id : change.obsolete_load_ids())
     ranges.push_back(access::GetLoadRange(id));

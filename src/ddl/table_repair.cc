@@ -1,5 +1,7 @@
 #include "ddl/table_repair.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <functional>
 #include <map>
@@ -19,6 +21,7 @@
 #include "execution/schema_change.h"
 #include "execution/sequence_allocators.h"
 #include "io/fiber.h"
+#include "sql/formatter.h"
 #include "types/conversion.h"
 
 namespace twinleaf::ddl {
@@ -36,6 +39,8 @@ using Values = std::vector<std::optional<std::string>>;
 
 constexpr uint32_t kMaxBatchEntryCount = 1024;
 constexpr size_t kConcurrentPartitionCount = 8;
+constexpr size_t kConcurrentSmallPartitionCount = 32;
+constexpr Duration kScanPollPeriod = std::chrono::milliseconds(10);
 constexpr uint64_t kClaimedNumberCount = 16;
 
 StatusOr<Value> GenerateNoNumber(const catalog::Column& /*column*/) { return Value::Null(); }
@@ -53,13 +58,15 @@ catalog::Table AddFormerKeyColumns(catalog::Table table, const catalog::Table& f
 class TableRepair {
  public:
   TableRepair(const Resources& resources, CatalogStore& store, const topology::ClusterState& state,
-              const catalog::Table& table, absl::FunctionRef<Status()> check_cancellation)
+              const catalog::Table& table, size_t* large_scan_count,
+              absl::FunctionRef<Status()> check_cancellation)
       : environment_(resources.environment),
         client_(*resources.data_client),
         control_(*resources.control_client),
         store_(store),
         state_(state),
         table_(table),
+        large_scan_count_(*large_scan_count),
         check_cancellation_(check_cancellation),
         primary_(table, table.GetPrimaryIndex()) {
     for (PartitionId id = 0; id < client_.GetPartitionCount(); ++id) {
@@ -73,6 +80,9 @@ class TableRepair {
     TL_RETURN_IF_ERROR(ReplayMoves());
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       if (table_.columns[position].sequence_id != 0) TL_RETURN_IF_ERROR(RaiseSequence(position));
+    }
+    for (auto& [id, numbering] : numberings_) {
+      if (!FindSequenceColumn(numbering)) TL_RETURN_IF_ERROR(FindUnusedNumbers(numbering));
     }
     for (size_t i = 0; i < key_changes_.size(); ++i) {
       TL_RETURN_IF_ERROR(FindMissingPartitions(key_changes_[i]));
@@ -107,6 +117,13 @@ class TableRepair {
     std::set<PartitionId> missing_partitions;  // They may lack rows of the new index.
   };
 
+  // A column to which a rewrite has given generated values.
+  struct Numbering {
+    // It and the columns into which later rewrites have converted it, with their definitions.
+    std::vector<std::pair<catalog::TablePointer, catalog::ColumnId>> columns;
+    execution::ValueRange unused_numbers;
+  };
+
   Epoch GetUnrepairedEpoch(PartitionId id) const {
     return state_.partitions(static_cast<int>(id)).unrepaired_epoch();
   }
@@ -135,34 +152,58 @@ class TableRepair {
     return VisitRange(partitions, execution::GetStorageRange(id), visit);
   }
 
-  Status VisitRange(std::span<const PartitionId> partitions, const KeyRange& whole_range,
+  Status VisitRange(std::span<const PartitionId> partitions, const KeyRange& range,
                     BatchVisitor visit) const {
-    return RunInParallel(
-        environment_.loop, partitions.size(), kConcurrentPartitionCount,
-        [&](size_t index) -> Status {
-          KeyRange range = whole_range;
-          for (uint32_t max_count = kMaxBatchEntryCount; range.begin != range.end;) {
-            TL_RETURN_IF_ERROR(check_cancellation_());
-            Status status = VisitBatch(partitions[index], max_count, visit, range);
-            if (status.ok()) {
-              max_count = std::min(2 * max_count, kMaxBatchEntryCount);
-              continue;
-            }
-            if (HasErrorCode(status, errors::kRetryable) &&
-                !AreAllPartitionsServing(control_.GetMap()->state()))
-              return status;
-            // Large rows can exceed a limit of the transaction.
-            if (HasErrorCode(status, errors::kStaleSchema) ||
-                (!IsTransient(status) && max_count == 1))
-              return status;
-            max_count = std::max(max_count / 4, 1U);
-            // The random part keeps two batches that need one key from timing out together again.
-            io::SleepFiber(kRetryDelay +
-                           Duration((*environment_.random)() %
-                                    (kConcurrentPartitionCount * kRetryDelay.count())));
-          }
-          return OkStatus();
-        });
+    if (partitions.empty()) return OkStatus();
+    std::vector<PartitionId> small_ids;
+    std::vector<PartitionId> large_ids;
+    for (bool is_measured = false; !is_measured;) {
+      TL_RETURN_IF_ERROR(check_cancellation_());
+      RepairTransaction scan(client_, table_);
+      const auto found = scan.FindPartitionsWithEntries(partitions, range);
+      const Status status = scan.Finish(found.status());
+      is_measured = status.ok();
+      if (is_measured) {
+        for (const auto& [id, is_small] : *found) (is_small ? small_ids : large_ids).push_back(id);
+      } else {
+        TL_RETURN_IF_ERROR(WaitBeforeRetry(status, /*can_shrink=*/false));
+      }
+    }
+    TL_RETURN_IF_ERROR(RunInParallel(
+        environment_.loop, small_ids.size(), kConcurrentSmallPartitionCount,
+        [&](size_t index) { return VisitPartition(small_ids[index], range, visit); }));
+    return RunInParallel(environment_.loop, large_ids.size(), kConcurrentPartitionCount,
+                         [&](size_t index) {
+                           while (large_scan_count_ >= kConcurrentPartitionCount)
+                             io::SleepFiber(kScanPollPeriod);
+                           ++large_scan_count_;
+                           const absl::Cleanup end_scan = [this] { --large_scan_count_; };
+                           return VisitPartition(large_ids[index], range, visit);
+                         });
+  }
+
+  Status VisitPartition(PartitionId partition, KeyRange range, BatchVisitor visit) const {
+    for (uint32_t max_count = kMaxBatchEntryCount; range.begin != range.end;) {
+      TL_RETURN_IF_ERROR(check_cancellation_());
+      const Status status = VisitBatch(partition, max_count, visit, range);
+      if (!status.ok()) TL_RETURN_IF_ERROR(WaitBeforeRetry(status, max_count > 1));
+      max_count = std::clamp(status.ok() ? 2 * max_count : max_count / 4, 1U, kMaxBatchEntryCount);
+    }
+    return OkStatus();
+  }
+
+  // Returns `error` if a retry cannot end it.
+  Status WaitBeforeRetry(const Status& error, bool can_shrink) const {
+    if (HasErrorCode(error, errors::kRetryable) &&
+        !AreAllPartitionsServing(control_.GetMap()->state()))
+      return error;
+    // Large rows can exceed a limit of the transaction.
+    if (HasErrorCode(error, errors::kStaleSchema) || (!IsTransient(error) && !can_shrink))
+      return error;
+    // The random part keeps two batches that need one key from timing out together again.
+    io::SleepFiber(kRetryDelay + Duration((*environment_.random)() %
+                                          (kConcurrentPartitionCount * kRetryDelay.count())));
+    return OkStatus();
   }
 
   Status VisitBatch(PartitionId partition, uint32_t max_count, BatchVisitor visit,
@@ -184,27 +225,32 @@ class TableRepair {
     return OkStatus();
   }
 
-  // Returns the column that now generates the values of `numbered`, if there still is one.
-  std::optional<uint32_t> FindSequenceColumn(const catalog::Column& numbered) const {
-    std::optional<uint32_t> position = table_.FindColumnById(numbered.id);
-    // A later conversion may have replaced the column.
-    if (!position) position = table_.FindAutoIncrementColumn();
-    if (!position) return std::nullopt;
-    const catalog::Column& column = table_.columns[*position];
-    return column.sequence_id != 0 && column.id >= numbered.id ? position : std::nullopt;
+  // Returns the position of the column that now generates the values, if there still is one.
+  std::optional<uint32_t> FindSequenceColumn(const Numbering& numbering) const {
+    const std::optional<uint32_t> position = table_.FindColumnById(numbering.columns.back().second);
+    return position && table_.columns[*position].sequence_id != 0 ? position : std::nullopt;
   }
 
-  Status AddRewrite(const RowTask& task, const catalog::TablePointer& definition) {
-    Rewrite rewrite;
-    for (const catalog::ColumnId id : task.column_ids()) {
+  Status AddRewrite(const Rewrite& rewrite, const catalog::TablePointer& definition) {
+    // A row that gets no number keeps its NULL.
+    const auto nullable = std::make_shared<catalog::Table>(*definition);
+    for (const catalog::ColumnId id : rewrite.task().column_ids()) {
       const catalog::Column& column = definition->columns[*definition->FindColumnById(id)];
-      // Without its sequence, the column can have a NULL that a client has stored.
-      if (column.sequence_id != 0 && !FindSequenceColumn(column)) continue;
-      rewrite.mutable_task()->add_column_ids(id);
+      for (auto& [first_id, numbering] : numberings_) {
+        const auto source = definition->FindColumnById(numbering.columns.back().second);
+        if (source && column.generation_mode != catalog::GenerationMode::kInsertion &&
+            column.generation_expression ==
+                sql::QuoteIdentifier(definition->columns[*source].name)) {
+          numbering.columns.emplace_back(definition, id);
+        }
+      }
+      if (column.sequence_id == 0) continue;
+      numberings_[id].columns = {{definition, id}};
+      nullable->columns[*definition->FindColumnById(id)].type.nullable = true;
     }
     // One without new columns would only erase dropped ones, which an earlier key can still have.
     if (rewrite.task().column_ids().empty()) return OkStatus();
-    return upgrader_.AddRewrite(rewrite, definition, environment_);
+    return upgrader_.AddRewrite(rewrite, nullable, environment_);
   }
 
   Status LoadRewrites(const JobMap& jobs) {
@@ -219,7 +265,7 @@ class TableRepair {
       if (job.table_id() != table_.id || !job.has_rewrite() || IsReversible(job)) continue;
       TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                           catalog::DecodeTable(job.rewrite().definition()));
-      TL_RETURN_IF_ERROR(AddRewrite(job.rewrite().task(), definition));
+      TL_RETURN_IF_ERROR(AddRewrite(job.rewrite(), definition));
       if (FindNewPrimaryIndex(*definition) == nullptr) continue;
       continue_key_changes(*definition);
       key_changes_.push_back({&job.rewrite(), definition,
@@ -274,6 +320,60 @@ class TableRepair {
     return OkStatus();
   }
 
+  Status VisitPresentAndFormerRows(BatchVisitor visit) const {
+    for (const KeyChange& change : key_changes_) {
+      TL_RETURN_IF_ERROR(
+          VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, visit));
+    }
+    return VisitEntries(all_partitions_, primary_.index().id, visit);
+  }
+
+  // Without its sequence, a nullable column can have a NULL that a client has stored.
+  bool MayLackNumber(const StoredEntry& row, const Numbering& numbering) const {
+    const std::optional<uint32_t> position = table_.FindColumnById(numbering.columns.back().second);
+    if (!position) return !key_changes_.empty();
+    const catalog::Column& column = table_.columns[*position];
+    return column.sequence_id != 0 || !column.type.nullable ||
+           execution::CountStoredColumns(row.value) <= numbering.columns.front().second;
+  }
+
+  // Replaces the sequence that a later schema change has dropped.
+  Status FindUnusedNumbers(Numbering& numbering) {
+    // Only a table that needs numbers may wait for a lost pair.
+    bool needs_numbers = !key_changes_.empty();
+    const auto test_rows = [&](const Entries& rows, RepairTransaction&) -> Status {
+      for (const StoredEntry& row : rows) {
+        const auto note_request = [&](const catalog::Column& column) -> StatusOr<Value> {
+          needs_numbers |=
+              column.id == numbering.columns.front().second && MayLackNumber(row, numbering);
+          return Value::Null();
+        };
+        TL_RETURN_IF_ERROR(upgrader_.UpgradeRow(row.value, primary_, note_request).status());
+      }
+      return OkStatus();
+    };
+    TL_RETURN_IF_ERROR(VisitEntries(unrepaired_partitions_, primary_.index().id, test_rows));
+    if (!needs_numbers) return OkStatus();
+    Int128 maximum = 0;
+    TL_RETURN_IF_ERROR(
+        VisitPresentAndFormerRows([&](const Entries& rows, RepairTransaction&) -> Status {
+          for (const auto& [definition, id] : numbering.columns) {
+            const IndexCodec codec(*definition, definition->GetPrimaryIndex());
+            const uint32_t position = *definition->FindColumnById(id);
+            for (const StoredEntry& stored : rows) {
+              Row row;
+              TL_RETURN_IF_ERROR(codec.DecodeValue(stored.value, &row));
+              if (!row[position].is_null())
+                maximum = std::max(maximum, ConvertToInteger(row[position]));
+            }
+          }
+          return OkStatus();
+        }));
+    numbering.unused_numbers = {static_cast<uint64_t>(std::min<Int128>(maximum, INT64_MAX)) + 1,
+                                UINT64_MAX};
+    return OkStatus();
+  }
+
   Status RaiseSequence(uint32_t position) {
     Int128 maximum = 0;
     const auto update_maximum = [&](const Entries& entries, RepairTransaction&) -> Status {
@@ -284,11 +384,7 @@ class TableRepair {
       }
       return OkStatus();
     };
-    TL_RETURN_IF_ERROR(VisitEntries(all_partitions_, primary_.index().id, update_maximum));
-    for (const KeyChange& change : key_changes_) {
-      TL_RETURN_IF_ERROR(
-          VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, update_maximum));
-    }
+    TL_RETURN_IF_ERROR(VisitPresentAndFormerRows(update_maximum));
     const auto floor =
         static_cast<uint64_t>(std::min<Int128>(maximum, execution::kMaxSequenceValue)) + 1;
     return execution::SequenceAllocators(client_, {table_, position})
@@ -297,11 +393,12 @@ class TableRepair {
 
   StatusOr<Row> UpgradeRow(const StoredEntry& entry, const IndexCodec& codec) {
     return upgrader_.UpgradeRow(
-        entry.value, codec, [this](const catalog::Column& column) -> StatusOr<Value> {
-          const std::optional<uint32_t> position = FindSequenceColumn(column);
-          if (!position) return Value::Null();
-          execution::ValueRange& numbers = claimed_numbers_[column.id];
-          if (numbers.begin == numbers.end) {
+        entry.value, codec, [&](const catalog::Column& column) -> StatusOr<Value> {
+          Numbering& numbering = numberings_.at(column.id);
+          if (!MayLackNumber(entry, numbering)) return Value::Null();
+          execution::ValueRange& numbers = numbering.unused_numbers;
+          if (const auto position = FindSequenceColumn(numbering);
+              position && numbers.begin == numbers.end) {
             TL_ASSIGN_OR_RETURN(numbers, execution::SequenceAllocators(client_, {table_, *position})
                                              .ClaimForRepair(kClaimedNumberCount));
           }
@@ -605,6 +702,18 @@ class TableRepair {
           "Older rows of table '{0}.{1}' repeat its primary key, and are now in '{0}.{2}'",
           table_.database, table_.name, side_table->name));
     }
+    const auto lacks_former_rows = [this](const KeyChange& change) {
+      return change.has_reached_all_copies && !change.missing_partitions.empty() &&
+             change.missing_partitions.size() < all_partitions_.size() && !table_.is_reference &&
+             FindNewPrimaryIndex(*change.definition)->shadow->shard_key !=
+                 change.definition->shard_key;
+    };
+    if (std::ranges::any_of(key_changes_, lacks_former_rows)) {
+      warnings.push_back(
+          fmt::format("Table '{}.{}' lacks the rows that ALTER TABLE has moved to an old disk's "
+                      "partitions; copy them from a backup",
+                      table_.database, table_.name));
+    }
     if (has_oversized_key_) {
       warnings.push_back(fmt::format(
           "Older rows of table '{}.{}' have keys that exceed their columns' types; widen those",
@@ -619,6 +728,7 @@ class TableRepair {
   CatalogStore& store_;
   const topology::ClusterState& state_;
   const catalog::Table& table_;
+  size_t& large_scan_count_;
   const absl::FunctionRef<Status()> check_cancellation_;
   const IndexCodec primary_;
   std::vector<PartitionId> all_partitions_;
@@ -631,7 +741,7 @@ class TableRepair {
   // Former primary indexes that an unrepaired partition may still have. No later repair may read
   // them.
   std::vector<KeyRange> obsolete_ranges_;
-  std::map<catalog::ColumnId, execution::ValueRange> claimed_numbers_;
+  std::map<catalog::ColumnId, Numbering> numberings_;
   std::set<StorageId> violated_index_ids_;
   catalog::TablePointer side_table_;
   bool has_oversized_key_ = false;
@@ -647,9 +757,10 @@ bool AreAllPartitionsServing(const topology::ClusterState& state) {
 
 StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
                                    const topology::ClusterState& state, const JobMap& jobs,
-                                   const catalog::Table& table,
+                                   const catalog::Table& table, size_t* large_scan_count,
                                    absl::FunctionRef<Status()> check_cancellation) {
-  return TableRepair(resources, store, state, table, check_cancellation).Run(jobs);
+  return TableRepair(resources, store, state, table, large_scan_count, check_cancellation)
+      .Run(jobs);
 }
 
 }  // namespace twinleaf::ddl

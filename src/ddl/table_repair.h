@@ -28,10 +28,11 @@ bool AreAllPartitionsServing(const topology::ClusterState& state);
 // changes an entry that depends on them. Repeating any part is harmless.
 //
 // Waits for unavailable partitions and for locks, until `check_cancellation` fails or the table
-// changes. Must be called on a fiber.
+// changes. Must be called on a fiber. Concurrent calls share `*large_scan_count`, which bounds
+// their memory.
 StatusOr<RepairResult> RepairTable(const Resources& resources, CatalogStore& store,
                                    const topology::ClusterState& state, const JobMap& jobs,
-                                   const catalog::Table& table,
+                                   const catalog::Table& table, size_t* large_scan_count,
                                    absl::FunctionRef<Status()> check_cancellation);
 
 }  // namespace twinleaf::ddl

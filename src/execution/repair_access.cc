@@ -12,6 +12,8 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr size_t kMaxScanSize = size_t{1} << 20;
+constexpr size_t kMaxSmallRangeSize = 32 << 10;
+constexpr size_t kEntryOverhead = 128;
 // With such a short lock wait, no client is the victim of a deadlock with the repair.
 constexpr access::StatementOptions kRepairOptions{
     .is_repair = true, .lock_wait_timeout = std::chrono::milliseconds(100)};
@@ -26,10 +28,15 @@ void AppendOperation(Operation operation, std::string_view key, std::string_view
   writer.WriteString(operand);
 }
 
-// Its output is the partition, the key and the value of each entry that it has read.
+// Its output is the partition, the key and the value of each entry that it has read. Only
+// FindPartitionsWithEntries() passes shared arguments.
 class RepairProgram : public access::LoadedProgram {
  public:
   Status Run(access::ProgramContext& context) const override {
+    if (ByteReader range(context.GetSharedArguments()); !range.empty()) {
+      return MeasureRange({std::string(range.ReadString()), std::string(range.remaining())},
+                          context);
+    }
     for (ByteReader arguments(context.GetPartitionArguments(0)); !arguments.empty();) {
       TL_RETURN_IF_ERROR(RunOperation(arguments, context));
     }
@@ -72,6 +79,23 @@ class RepairProgram : public access::LoadedProgram {
     return cursor->status();
   }
 
+  static Status MeasureRange(const KeyRange& range, access::ProgramContext& context) {
+    for (size_t i = 0; i < context.GetPartitionCount(); ++i) {
+      access::PartitionAccess& partition = context.GetPartition(i);
+      const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+      size_t size = 0;
+      while (size <= kMaxSmallRangeSize && cursor->Next()) {
+        size += cursor->key().size() + cursor->value().size() + kEntryOverhead;
+      }
+      TL_RETURN_IF_ERROR(cursor->status());
+      if (size == 0) continue;
+      ByteWriter writer(&context.GetOutput());
+      writer.WriteVarint(partition.GetPartitionId());
+      writer.WriteBool(size <= kMaxSmallRangeSize);
+    }
+    return OkStatus();
+  }
+
   static Status WriteEntry(std::string_view key, std::string_view value,
                            access::ProgramContext& context) {
     ByteWriter writer(&context.GetOutput());
@@ -112,6 +136,26 @@ StatusOr<std::vector<StoredEntry>> RepairTransaction::ScanEntries(PartitionId pa
     return OkStatus();
   }));
   return entries;
+}
+
+StatusOr<std::map<PartitionId, bool>> RepairTransaction::FindPartitionsWithEntries(
+    std::span<const PartitionId> partitions, const KeyRange& range) {
+  std::string arguments;
+  ByteWriter(&arguments).WriteString(range.begin);
+  arguments += range.end;
+  std::vector<access::Target> targets;
+  targets.reserve(partitions.size());
+  for (const PartitionId id : partitions) targets.push_back({id});
+  const ProgramPointer program = MakeProgram(access::Program::Kind::kScan);
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                      channel_.Call(program, arguments, targets, /*is_last=*/true));
+  std::map<PartitionId, bool> is_small;
+  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) {
+    const auto id = static_cast<PartitionId>(reader.ReadVarint());
+    is_small[id] = reader.ReadBool();
+    return OkStatus();
+  }));
+  return is_small;
 }
 
 StatusOr<std::vector<std::optional<std::string>>> RepairTransaction::ReadValues(

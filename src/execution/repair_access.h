@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_REPAIR_ACCESS_H_
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -32,6 +33,11 @@ class RepairTransaction {
   // Only Finish() may follow.
   StatusOr<std::vector<StoredEntry>> ScanEntries(PartitionId partition, const KeyRange& range,
                                                  uint32_t max_count);
+
+  // Returns those of `partitions` that have entries in `range`, and for each whether it has only a
+  // few small ones. It takes one call, which only Finish() may follow.
+  StatusOr<std::map<PartitionId, bool>> FindPartitionsWithEntries(
+      std::span<const PartitionId> partitions, const KeyRange& range);
 
   // Locks the keys of `entries`, and returns their present values.
   StatusOr<std::vector<std::optional<std::string>>> ReadValues(

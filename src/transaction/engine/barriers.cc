@@ -207,7 +207,7 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
       shard.RefuseRequest(*present_peer, request_id, partition.id());
     }
   };
-  for (const auto& partition : partitions) partition->RaiseFence(minimum, request.change_log);
+  for (const auto& partition : partitions) partition->RaiseFence(minimum, request);
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
       for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, awaited);

@@ -25,6 +25,13 @@ void ChangeLogs::EndLog(TableId id, std::string* metadata_batch) {
   DeleteMetadata(MetadataKey(MetadataKind::kChangeLog, id), metadata_batch);
 }
 
+void ChangeLogs::EndLogsInRange(const Fence::Range& range, std::string* metadata_batch) {
+  for (auto next = logs_.begin(); next != logs_.end();) {
+    const auto& [id, log] = *next++;
+    if (range.begin <= log.key_prefix && log.key_prefix < range.end) EndLog(id, metadata_batch);
+  }
+}
+
 void ChangeLogs::AddLog(TableId id, const Fence::ChangeLog& definition) {
   Log& log = logs_[id];
   log.key_prefix = definition.key_prefix;

@@ -19,6 +19,7 @@ class ChangeLogs {
   // These append the mutations that make them durable to `metadata_batch`.
   void StartLog(TableId id, const Fence::ChangeLog& definition, std::string* metadata_batch);
   void EndLog(TableId id, std::string* metadata_batch);
+  void EndLogsInRange(const Fence::Range& range, std::string* metadata_batch);
 
   // Appends the entries for the mutations of `batch` to it. The batch of every write set passes
   // through here, so that the entries commit, and become visible, together with their keys.

@@ -58,13 +58,17 @@ Status Partition::CheckFences(std::span<const access::TableVersion> tables) cons
   return OkStatus();
 }
 
-void Partition::RaiseFence(access::TableVersion minimum, const Fence::ChangeLog& change_log) {
+void Partition::RaiseFence(access::TableVersion minimum, const Fence& request) {
   auto fences = std::make_shared<Fences>(*fences_);
   uint64_t& version = (*fences)[minimum.table_id];
   std::string metadata;
   if (minimum.version > version) change_logs_.EndLog(minimum.table_id, &metadata);
-  if (minimum.version >= version && !change_log.key_prefix.empty()) {
-    change_logs_.StartLog(minimum.table_id, change_log, &metadata);
+  if (minimum.version >= version && !request.change_log.key_prefix.empty()) {
+    change_logs_.StartLog(minimum.table_id, request.change_log, &metadata);
+  }
+  // A forced copy can have missed the end of a log.
+  for (const Fence::Range& range : request.obsolete_ranges) {
+    change_logs_.EndLogsInRange(range, &metadata);
   }
   version = std::max(version, minimum.version);
   PutMetadata(MetadataKey(MetadataKind::kFence, minimum.table_id), version, &metadata);

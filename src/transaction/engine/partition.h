@@ -61,7 +61,7 @@ class Partition {
   Status CheckFences(std::span<const access::TableVersion> tables) const;
   // Ends the change log of an older version of the table, and starts `change_log` if it has a key
   // prefix and `minimum` has not been fenced.
-  void RaiseFence(access::TableVersion minimum, const Fence::ChangeLog& change_log);
+  void RaiseFence(access::TableVersion minimum, const Fence& request);
 
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);

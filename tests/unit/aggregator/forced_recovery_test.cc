@@ -9,6 +9,10 @@
 #include "catalog/catalog.h"
 #include "catalog/entry_format.h"
 #include "ddl/job.h"
+#include "execution/backup_scan.h"
+#include "execution/bulk_load.h"
+#include "execution/repair_access.h"
+#include "execution/write/move_record.h"
 #include "io/fiber.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/unit/aggregator/forced_recovery_fixture.h"
@@ -137,6 +141,66 @@ TEST_F(ForcedRecoveryTest, FormerRowsOfADroppedTableAreDeleted) {
   cluster_->StartNode(*stale_leaf_);
   ExpectHealthy();
   ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, DroppedTableLeavesNoLineage) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  Execute("UPDATE t SET id = id + 1000");
+  Execute("DROP TABLE t");
+  EXPECT_EQ(CountStoredEntries(), 0);
+}
+
+TEST_F(ForcedRecoveryTest, ForcedCopyKeepsNoChangeLogAndNoRuns) {
+  Execute("CREATE TABLE dropped (id INT PRIMARY KEY)");
+  Execute("CREATE TABLE t LIKE dropped");
+  const catalog::CatalogPointer catalog = catalog::Catalog::Decode(GetState().catalog()).value();
+  const catalog::TablePointer table = catalog->FindTable("shop", "t");
+  const uint32_t id = catalog->FindTable("shop", "dropped")->GetPrimaryIndex().id;
+  Execute("DROP TABLE dropped");
+  const auto start_backup_and_load = [&](access::DataClient& client) -> Status {
+    TL_RETURN_IF_ERROR(client.StartChangeLog(
+        {id, 1},
+        {execution::MakeKeyPrefix(id), {execution::MakeKeyPrefix(table->GetPrimaryIndex().id)}}));
+    return execution::StoreLoadMarker(client, *table, 0, id, access::LoadStage::kBuild);
+  };
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), start_backup_and_load), OkStatus());
+  StopFirstLeaf();
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4),
+                                [&](access::DataClient& client) {
+                                  return execution::EndBackupChangeLog(client, id);
+                                }),
+            OkStatus());
+  ForceStaleLeaf();
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, MoveRecordsOfAnEarlierBuildAreReplayed) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  StopFirstLeaf();
+  const auto table = catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t");
+  const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
+  int id = 0;
+  while (codec.GetPartition(Row{Value::Int(id)}, cluster_->GetMap().partition_count()) != 0) ++id;
+  const auto store_record = [&](access::DataClient& client) {
+    const auto placement = client.CreateSession()
+                               ->PlaceMoveRecord(0, codec.index().id)
+                               .value_or(access::MoveRecordPlacement());
+    execution::MoveRecord record{execution::MoveRecord::Kind::kArrival, placement.epoch};
+    codec.EncodeValue(Row{Value::Int(id)}, &record.payload);
+    std::string key;
+    codec.EncodeKey(Row{Value::Int(id)}, &key);
+    const std::string prefix =
+        MakeMoveRecordPrefix(codec.index().id, execution::MoveSubject::kEntry);
+    execution::RepairTransaction transaction(client, *table);
+    transaction.PutEntry(
+        {placement.holder, execution::MakeMoveRecordKey(prefix, 0, key), record.Encode()});
+    return transaction.Finish(OkStatus());
+  };
+  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), store_record), OkStatus());
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT id FROM t"), std::to_string(id));
 }
 
 TEST_F(ForcedRecoveryTest, OlderRowsOutlastInsertsWithTheirFormerKey) {
@@ -434,7 +498,9 @@ TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
   Execute("INSERT INTO t SELECT n, n + 100 FROM numbers");
   // Their repair takes long enough for the master to open the first table meanwhile.
-  for (int i = 0; i < 20; ++i) Execute(fmt::format("CREATE TABLE slow{} (n INT)", i));
+  for (int i = 0; i < 160; ++i) Execute(fmt::format("CREATE TABLE slow{} (n INT)", i));
+  const TableId id =
+      catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t")->id;
   StopFirstLeaf();
   SimulatedNode& other = FindLeafOfOtherPair();
   SimulatedNode& other_partner = *cluster_->FindPartner(other);
@@ -444,7 +510,8 @@ TEST_F(ForcedRecoveryTest, SecondForceDoesNotRepeatAKeyChangeOnAnOpenedTable) {
   LoseSecondLeaf();
   stale_leaf_->disk().SetExtraLatency(100ms);
   SubmitForce();
-  ASSERT_TRUE(cluster_->WaitUntil([&] { return !GetState().repaired_table_ids().empty(); }));
+  ASSERT_TRUE(cluster_->WaitUntil(
+      [&] { return std::ranges::count(GetState().repaired_table_ids(), id) != 0; }));
   stale_leaf_->disk().SetExtraLatency(0ms);
 
   stale_leaf_ = &other;
@@ -522,6 +589,51 @@ TEST_F(ForcedRecoveryTest, NumberingIsNotRepeatedForAColumnThatHasLostItsSequenc
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(ticket + 0) FROM nullable"), "0");
   Execute("INSERT INTO dropped VALUES (NULL)");
+}
+
+TEST_F(ForcedRecoveryTest, OlderRowsGetNumbersAlthoughTheSequenceIsDroppedAgain) {
+  for (const int leaf_count : {2, 4}) {
+    StartWithLeaves(leaf_count);
+    Execute("CREATE TABLE t (tenant INT, id INT PRIMARY KEY, SHARD KEY (tenant))");
+    Execute("INSERT INTO t SELECT n % 5, IF(n = 1, 0, n + 1000) FROM numbers");
+    StopFirstLeaf();
+    for (const char* change :
+         {"MODIFY id INT AUTO_INCREMENT", "MODIFY id BIGINT", "ADD code INT AUTO_INCREMENT UNIQUE",
+          "MODIFY code DECIMAL(9)", "DROP PRIMARY KEY",
+          "MODIFY tenant DECIMAL(9), ADD PRIMARY KEY (tenant, id)"}) {
+      Execute(fmt::format("ALTER TABLE t {}", change));
+    }
+    ForceStaleLeaf();
+    EXPECT_EQ(Query("SHOW WARNINGS"), "");
+    EXPECT_EQ(Query("SELECT COUNT(*), COUNT(DISTINCT code), SUM(id BETWEEN 1002 AND 1100) FROM t"),
+              "100,100,99");
+    ExpectConsistentEntries();
+  }
+}
+
+TEST_F(ForcedRecoveryTest, NumbersWithoutASequenceExceedThoseOfOtherPartitions) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t ADD code INT AUTO_INCREMENT UNIQUE");
+  Execute("ALTER TABLE t MODIFY code DECIMAL(9) NOT NULL");
+  Execute("UPDATE t SET code = code + 1 ORDER BY code DESC");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(DISTINCT code) FROM t"), "100");
+}
+
+TEST_F(ForcedRecoveryTest, SmallTablesOfManyPartitionsOpenQuickly) {
+  StartSqlCluster({.aggregator_count = 5, .partition_count = 512});
+  lost_leaf_ = &cluster_->GetPrimary(0);
+  stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
+  for (int i = 0; i < 20; ++i) {
+    Execute(fmt::format("CREATE TABLE t{} (id INT AUTO_INCREMENT PRIMARY KEY, a INT UNIQUE)", i));
+    Execute(fmt::format("INSERT INTO t{} VALUES (NULL, 1)", i));
+  }
+  StopFirstLeaf();
+  LoseSecondLeaf();
+  SubmitForce();
+  EXPECT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }, 1s));
 }
 
 TEST_F(ForcedRecoveryTest, DefaultThatFailsOnAnOlderValueGivesNull) {
