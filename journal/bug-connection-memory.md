@@ -14,10 +14,14 @@ counted when its fiber waits or ends, which costs a comparison of one page at ea
 KiB.
 
 An independent model-run test of the fix showed that 5,500 lock waiters got the holder's `COMMIT` refused. So `COMMIT`,
-`ROLLBACK`, `KILL` and `SHOW` are exempt, as are the holders of user locks. **Open:** short reads and writes are still
-refused, so `test_point_read_is_admitted_beside_waiting_statements` is expected to fail.
+`ROLLBACK`, `KILL` and `SHOW` are exempt, as are the holders of user locks.
+
+Short reads and writes were still refused. Whether a statement is short shows only while it runs, so 128 per thread now run
+beyond the limit, and get error 1213 as soon as they would wait. Because they end soon, others can queue for their turn
+without a stack. If clients that read no results hold all 128, a queued statement is refused after 1 to 2 s.
 
 **Not counted:** 16 KiB of an incomplete message of a client that has logged in, and the ordinary stacks of a leaf.
 
-**Test.** `test_tls_connections_keep_to_the_memory_limit`, `test_waiting_statements_keep_to_the_limit` and
+**Test.** `test_short_statements_are_admitted_beside_waiting_ones`,
+`test_tls_connections_keep_to_the_memory_limit`, `test_waiting_statements_keep_to_the_limit` and
 `test_incomplete_logins_keep_to_the_limit`.

@@ -14,9 +14,11 @@ the poll also yields. A task that has run for 0.2 s no longer counts towards the
 such tasks. Jobs use these threads, and the planner gives up on a long constant. `JSON_CONTAINS` and the character sets
 of a pattern keep their limits (errors 3699 and 3700).
 
-**Open.** Within one match attempt, ICU polls every 10,000 steps. A repeated lookahead, as in `^(?:(?=[ac]*)a)*b`, can
-scan the whole text in each, so on megabytes it ends tens of seconds late. Polling from a custom `UText` would slow
-every match, and was not tried. By reading, two other evaluations do not poll: the `SET` clause of a large load, and a
-default that the repair after `FORCE` computes again.
+Within one match attempt, ICU polls only every 10,000 steps, and a repeated lookahead, as in `^(?:(?=[ac]*)a)*b`, scans the
+whole text in each. Such patterns now read a long text in chunks, whose accessor polls and unwinds. The first version did so
+for all patterns, and a comparison of 1,500 random calls with the old binary showed new errors 3699: ICU takes up to twice
+the steps in a chunked text. So that path has twice the limit. A large load also polls in its `SET` clause, checks and defaults.
 
-**Test.** `tests/cluster/test_function_limits.py`, where `test_timeout_ends_a_repeated_lookahead` is expected to fail.
+By reading, a default that the repair after `FORCE` computes again does not poll. Nothing can cancel that repair anyway.
+
+**Test.** `tests/cluster/test_function_limits.py`.
