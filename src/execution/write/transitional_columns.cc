@@ -83,6 +83,12 @@ Status ComputeTransitionalColumns(const plan::WriteTarget& target, bool is_inser
       TL_RETURN_IF_ERROR(assignment.value->Evaluate(slots, context, &source));
       TL_RETURN_IF_ERROR(ConvertIntoColumn(std::move(source), assignment.value->type(), column,
                                            {column.name, row_number}, context, &value));
+      // A value below the start of the numbering is an explicit one, which the row must not keep.
+      if (column.sequence_id != 0 && !value.is_null() &&
+          ConvertToInteger(value) < target.table->auto_increment_start &&
+          ConvertToDouble(slots[assignment.value->index()]) == 0) {
+        return MakeUnfinishedChangeError(*target.table, "the row needs a new number");
+      }
       continue;
     }
     TL_RETURN_IF_ERROR(assignment.value->EvaluateForColumn(

@@ -110,6 +110,14 @@ TEST_F(ConversionTest, NumberingStartsAboveARowThatMovesBehindTheJob) {
   }
 }
 
+TEST_F(ConversionTest, NumberingRestoresNoValueThatAnUpdateHasRemoved) {
+  CreateTable("INT", "1");
+  StartNumbering();
+  while (database_.catalog()->FindTable("test", "t")->columns.size() == 3) database_.AdvanceJob();
+  Execute("UPDATE t SET b = 1");
+  EXPECT_TRUE(HasErrorCode(database_.Run("UPDATE t SET a = NULL").status(), errors::kRetryable));
+}
+
 TEST_F(ConversionTest, UsesTheTimeZoneOfTheAlterStatement) {
   struct Case {
     std::string type, clauses, column, expected;
