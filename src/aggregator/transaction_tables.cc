@@ -98,6 +98,8 @@ bool HasReferencedColumns(std::string_view expression, const Table& earlier, con
 
 // Returns `later` with the defaults of `earlier`, or null if that changes nothing.
 catalog::TablePointer CopyWithDefaults(const Table& earlier, const Table& later) {
+  // A default can read only the columns before it, and Check() ends such a transaction.
+  if (!HaveSameColumnOrder(earlier, later)) return nullptr;
   std::shared_ptr<Table> copy;
   for (const catalog::Column& column : earlier.columns) {
     const std::optional<uint32_t> position = later.FindColumnById(column.id);

@@ -102,6 +102,15 @@ TEST_F(ConcurrentSchemaChangeTest, ATransactionKeepsTheDefaultsOfItsFirstWrite) 
   }
 }
 
+TEST_F(ConcurrentSchemaChangeTest, ATransactionCanBeRetriedIfItsDefaultNeedsTheOldColumnOrder) {
+  ASSERT_EQ(Query("ALTER TABLE ledger MODIFY credit INT DEFAULT (debit + 1)"), "OK");
+  ASSERT_EQ(other_->Query("BEGIN"), "OK");
+  ASSERT_EQ(other_->Query("INSERT INTO ledger (id) VALUES (1)"), "OK 1");
+  client_->SendQuery("ALTER TABLE ledger MODIFY credit INT DEFAULT 0 AFTER id");
+  simulator_.RunFor(100ms);
+  EXPECT_THAT(other_->Query("INSERT INTO ledger (id) VALUES (2)"), IsError(1213));
+}
+
 TEST_F(ConcurrentSchemaChangeTest, AChangeOfSeveralTablesIsNotOvertakenUntilItIsKilled) {
   const auto waiter = ConnectAs(1, "root");
   const auto later = ConnectAs(0, "root");
