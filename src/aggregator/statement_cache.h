@@ -45,6 +45,7 @@ struct ExecutablePlan {
   bool sets_found_rows =
       false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
   bool has_locking_read = false;
+  bool locks_former_keys = false;  // See planner::PlanContext.
   bool is_unrestricted_write = false;
   bool has_exclusive_read = false;
 };

@@ -60,8 +60,8 @@ Status RestartSequence(const Resources& resources, const catalog::Catalog& catal
 
 Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
                                          std::span<const catalog::TablePointer> tables,
-                                         std::span<const TableId> write_only_ids,
-                                         bool is_insertion) {
+                                         std::span<const TableId> write_only_ids, bool is_insertion,
+                                         bool locks_former_keys) {
   if (settled_version_ == catalog.version()) return OkStatus();
   if (std::ranges::all_of(catalog.tables(), [](const auto& entry) {
         return entry.second->pending_switch == PendingSwitch::kNone;
@@ -82,11 +82,34 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
     if (!changes_key && !id_column) continue;
     const bool locks_unwritten_rows =
         parent_ids.contains(id) || (is_named && std::ranges::count(write_only_ids, id) == 0);
-    const bool is_required = (changes_key && locks_unwritten_rows) ||
-                             (id_column && execution::NeedsLeases({*table, *id_column}));
-    TL_RETURN_IF_ERROR(WaitForSwitch(table, is_required));
+    bool is_required = id_column && execution::NeedsLeases({*table, *id_column});
+    if (is_required) {
+      TL_ASSIGN_OR_RETURN(is_required, RestartsSequence(id));
+    }
+    Status status = WaitForSwitch(table, is_required);
+    if (status.ok()) continue;
+    if (is_required) return status;
+    if (changes_key && locks_unwritten_rows && !locks_former_keys) {
+      return MakeErrorFromText(catalog::kTableIsLoading, GetMessage(status));
+    }
   }
   return OkStatus();
+}
+
+bool SwitchCompleter::HasOverdueSwitch() const {
+  return std::ranges::any_of(attempts_, [](const auto& entry) {
+    return entry.second->is_overdue && entry.second->result != OkStatus();
+  });
+}
+
+// The job keeps that task until the sequence has passed all stored values.
+StatusOr<bool> SwitchCompleter::RestartsSequence(TableId table_id) {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  return std::ranges::any_of(snapshot->jobs, [table_id](const auto& entry) {
+    const Job& job = entry.second;
+    return !HasEnded(job) && job.table_id() == table_id &&
+           std::ranges::count(job.steps(0).tasks(), RowTask::RESTART_SEQUENCE, &RowTask::kind) != 0;
+  });
 }
 
 Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool is_required) {
@@ -103,7 +126,6 @@ Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool i
     io::SleepFiber(kPollPeriod);
   }
   attempt->is_overdue |= !attempt->result;
-  if (!is_required) return OkStatus();
   Status status = attempt->result.value_or(
       MakeError(errors::kRetryable, "transactions with the previous definition are still open"));
   if (!IsTransient(status) || HasErrorCode(status, errors::kStaleSchema)) return status;

@@ -30,13 +30,16 @@ class SwitchCompleter {
       : resources_(resources), store_(store), fibers_(resources.environment.loop) {}
 
   // Call it on a fiber, before a statement locks or writes rows of `tables`, which belong to
-  // `catalog`. Fails with errors::kRetryable if a partition is unavailable, or if older
-  // transactions delay the fence for seconds, unless the statement is safe beside the previous
-  // version. That holds if it locks only rows that it writes, because a write locks both keys of
-  // its row, and if a unique key detects a repeated id.
+  // `catalog`. A switch is overdue if a partition is unavailable, or if older transactions delay
+  // the fence for seconds. The statement then goes on if it is safe beside the previous version. A
+  // write locks both keys of its row, but other locks need `locks_former_keys` of
+  // planner::PlanContext, or else this fails with catalog::kTableIsLoading. If no unique key would
+  // detect a value that a restarted sequence repeats, it fails with errors::kRetryable.
   Status CompleteSwitches(const catalog::Catalog& catalog,
                           std::span<const catalog::TablePointer> tables,
-                          std::span<const TableId> write_only_ids, bool is_insertion);
+                          std::span<const TableId> write_only_ids, bool is_insertion,
+                          bool locks_former_keys);
+  bool HasOverdueSwitch() const;
 
  private:
   struct Attempt {
@@ -45,8 +48,9 @@ class SwitchCompleter {
     std::optional<Status> result;
   };
 
-  // Without `is_required`, it does not wait for an overdue switch, and does not fail.
+  // Without `is_required`, it does not wait for an overdue switch.
   Status WaitForSwitch(const catalog::TablePointer& table, bool is_required);
+  StatusOr<bool> RestartsSequence(TableId table_id);
   Status RunSwitch(const catalog::TablePointer& table);
 
   const Resources& resources_;

@@ -57,6 +57,7 @@ struct Source {
   catalog::TablePointer table;
   Slot first_slot = 0;                // Column `i` of `table` is in slot `first_slot + i`.
   std::optional<plan::RowLock> lock;  // Of a locking clause, or of a table that is changed.
+  bool is_written = false;            // It is a target of UPDATE or DELETE.
   // For the passes of plan_locking.cc. See plan::RowLock::is_acquired and plan::Scan.
   bool acquires_locks = true;
   std::optional<Slot> key_slot;
@@ -170,6 +171,7 @@ struct PlanningState {
   size_t volatile_call_count = 0;
   size_t work = 0;
   size_t max_work = 0;
+  bool locks_former_keys = false;  // See PlanContext.
 };
 
 // Returns what decides the group of `value`. That of a SET is its text, which can omit the member

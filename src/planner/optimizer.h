@@ -90,6 +90,8 @@ class Optimizer {
   JoinGroup ChangeTables(JoinGroup group,
                          absl::FunctionRef<void(Source& table, bool is_nullable)> change,
                          bool is_nullable = false);
+  // Does what PlanContext::locks_former_keys asks for. `rows` are those of `table`.
+  Stream LockFormerKeys(const Source& table, Stream rows);
 
   // plan_source.cc. Conjuncts that must wait are left in the stream's `residual`.
   Stream PlanSource(const Source& source, const ExpressionList& conjuncts,

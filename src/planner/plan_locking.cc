@@ -3,6 +3,7 @@
 // plans first find the rows without locks. See journal/range-locks.md.
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "planner/optimizer.h"
@@ -92,6 +93,34 @@ void ReplaceByPasses(std::vector<plan::NodePointer> passes, const GroupSummary& 
   stream.Close();
   stream.node = MakeNode(plan::Append{std::move(passes)});
   stream.Push(plan::Aggregate{.keys = summary.primary_key_slots});
+}
+
+// Returns a source with slots of its own that reads the primary index of `table`.
+Source CopyForLookup(const Source& table, SlotTable& slots) {
+  Source copy = table;
+  copy.usable_indexes = {0};
+  copy.slots.clear();
+  for (const catalog::Column& column : table.table->columns) {
+    copy.slots.insert(slots.Add(column.type, "copy." + column.name));
+  }
+  copy.first_slot = *copy.slots.begin();
+  copy.key_slot.reset();
+  copy.last_key = nullptr;
+  return copy;
+}
+
+// Returns `table` with the primary index of its previous definition as its only index.
+catalog::TablePointer MakeFormerTable(const catalog::Table& table) {
+  auto former = std::make_shared<catalog::Table>(table);
+  for (const catalog::Index& index : table.indexes) {
+    if (!index.shadow || !index.shadow->stores_rows) continue;
+    former->shard_key = index.shadow->shard_key;
+    former->indexes = {
+        {.id = index.id, .name = index.name, .columns = index.columns, .is_unique = true}};
+    for (const catalog::IndexColumn& column : index.columns)
+      former->columns[column.position].type.nullable = false;
+  }
+  return former;
 }
 
 }  // namespace
@@ -247,14 +276,8 @@ Stream Optimizer::PlanSkippingLocks(const BoundQuery& query, const JoinGroup& gr
 }
 
 plan::Join Optimizer::PlanLockedCopyFilter(const Source& table, bool acquires_locks) {
-  Source copy = table;
+  Source copy = CopyForLookup(table, state_.slots);
   copy.acquires_locks = acquires_locks;
-  copy.usable_indexes = {0};
-  copy.slots.clear();
-  for (const catalog::Column& column : table.table->columns) {
-    copy.slots.insert(state_.slots.Add(column.type, "copy." + column.name));
-  }
-  copy.first_slot = *copy.slots.begin();
 
   ExpressionList conditions;
   Expression key_part;  // NULL in the unmatched rows of an outer join.
@@ -276,6 +299,41 @@ plan::Join Optimizer::PlanLockedCopyFilter(const Source& table, bool acquires_lo
           .right = std::move(skipping.node),
           .condition = Unwrap(
               expression::MakeCall("not", {Unwrap(expression::MakeCall("is_null", {key_part}))}))};
+}
+
+Stream Optimizer::LockFormerKeys(const Source& table, Stream rows) {
+  std::optional<plan::RowLock> lock = table.lock ? table.lock : state_.default_lock;
+  // A write locks both keys of its row by itself.
+  if (!state_.locks_former_keys || !lock || !table.acquires_locks || table.is_written ||
+      table.table->pending_switch != catalog::PendingSwitch::kPrimaryKey) {
+    return rows;
+  }
+  // A writer with the next version stores no such entry, which would look like a skipped one.
+  if (lock->wait == plan::RowLock::Wait::kSkipLocked) lock->wait = plan::RowLock::Wait::kWait;
+  Source former = table;
+  former.table = MakeFormerTable(*table.table);
+  former.lock = lock;
+  former = CopyForLookup(former, state_.slots);
+
+  std::set<uint32_t> positions(former.table->shard_key.begin(), former.table->shard_key.end());
+  for (const catalog::IndexColumn& column : former.table->GetPrimaryIndex().columns)
+    positions.insert(column.position);
+  ExpressionList conditions;
+  for (const uint32_t position : positions) {
+    const Expression column = state_.slots.MakeReference(former.first_slot + position);
+    conditions.push_back(Unwrap(
+        expression::MakeCall(column->type().nullable ? "<=>" : "=",
+                             {column, state_.slots.MakeReference(table.first_slot + position)})));
+  }
+  Stream lookup = PlanTable(former, conditions, {});
+  lookup.Close();
+  rows.Close();
+  plan::Join join{.kind = plan::Join::Kind::kLeftOuter,
+                  .left = std::move(rows.node),
+                  .right = std::move(lookup.node)};
+  join.batched_left_slots.emplace();
+  rows.node = MakeNode(std::move(join));
+  return rows;
 }
 
 }  // namespace twinleaf::planner

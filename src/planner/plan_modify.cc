@@ -234,6 +234,7 @@ Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const
 Status StatementPlanner::AddModifyTarget(Source& source, TableOperation operation,
                                          plan::Modify& modify) {
   source.lock.emplace();
+  source.is_written = true;
   binder_.RecordTableUse({source.table->database, source.table->name}, operation);
   return BindRowRules(source, modify.targets.emplace_back());
 }

@@ -74,7 +74,7 @@ Stream Optimizer::PlanSource(const Source& source, const ExpressionList& conjunc
                              const OrderRequest& order) {
   if (!ChargeWork(4 + conjuncts.size() / 16)) return Stream::MakeSingleRow();
   if (source.kind == Source::Kind::kTable && !source.is_read_once)
-    return PlanTable(source, conjuncts, order);
+    return LockFormerKeys(source, PlanTable(source, conjuncts, order));
   std::pair key(&source, conjuncts);
   const auto found = planned_sources_.find(key);
   if (found != planned_sources_.end()) return found->second;
@@ -103,7 +103,7 @@ Stream Optimizer::PlanNestedSource(const Source& source, const ExpressionList& c
         (slots.empty() ? own_conjuncts : links).push_back(conjunct);
         AddAll(slots, &outer_slots);
       }
-      Stream stream = PlanTable(source, own_conjuncts, {});
+      Stream stream = LockFormerKeys(source, PlanTable(source, own_conjuncts, {}));
       ApplyResidual(stream);
       stream.Close();
       stream.Push(plan::Materialize{.keys = FindHashKeys(links, source.slots, outer_slots)});

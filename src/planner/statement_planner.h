@@ -76,7 +76,8 @@ class StatementPlanner {
   Status AddFoundRowCount(sql::Query query, plan::Query& body);
 
   const PlanContext& context_;
-  PlanningState state_{.max_work = context_.max_work};
+  PlanningState state_{.max_work = context_.max_work,
+                       .locks_former_keys = context_.locks_former_keys};
   StatementPlan result_;
   Binder binder_;
   Optimizer optimizer_;

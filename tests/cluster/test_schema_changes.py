@@ -297,18 +297,27 @@ def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
 
 
 @pytest.mark.parametrize(
-    ("clauses", "statement"),
+    ("key", "clauses", "statement"),
     [
-        pytest.param(["AUTO_INCREMENT = 1"], "INSERT INTO {} VALUES ()", id="insert"),
         pytest.param(
+            "PRIMARY KEY", ["AUTO_INCREMENT = 1"], "INSERT INTO {} VALUES ()", id="insert"
+        ),
+        pytest.param(
+            "PRIMARY KEY",
             ["MODIFY id INT UNSIGNED", "MODIFY id INT"],
             "SELECT * FROM {} WHERE id = {} FOR UPDATE",
             id="locking-read",
+        ),
+        pytest.param(
+            "KEY",
+            ["AUTO_INCREMENT = 1"],
+            "INSERT INTO {} VALUES ()",
+            id="insert-without-unique-key",
             marks=known_bug("journal/bug-lost-pair-during-switch.md", is_deterministic=False),
         ),
     ],
 )
-def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, clauses, statement):
+def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, key, clauses, statement):
     cluster = start_cluster(partitions=4)
     tables = [f"shop.t{index}" for index in range(8)]
     is_finished = threading.Event()
@@ -336,7 +345,7 @@ def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, clause
     with cluster.connect(1) as connection, ThreadPoolExecutor(len(tables)) as executor:
         query(connection, "CREATE DATABASE shop")
         for table in tables:
-            query(connection, f"CREATE TABLE {table} (id INT AUTO_INCREMENT PRIMARY KEY)")
+            query(connection, f"CREATE TABLE {table} (id INT AUTO_INCREMENT, {key} (id))")
         [pair] = query(connection, "SELECT name, partner FROM information_schema.leaves LIMIT 1")
         process_ids = [cluster.get_pid(name) for name in pair]
         try:

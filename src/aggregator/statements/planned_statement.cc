@@ -149,7 +149,8 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
                                                         execution::ResultSink* sink) {
   if (LocksRows(plan)) {
     TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
-        *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert));
+        *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert,
+        plan.locks_former_keys));
   }
   const auto probe_fences = [&] {
     std::vector<access::TableVersion> versions;
@@ -188,16 +189,18 @@ Status CheckTableUse(const planner::TableUse& use, const Account& account) {
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
-  return {.catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
-          .database = session.GetDatabase(),
-          .settings = session.GetPlanSettings(),
-          .select_limit = session.settings().select_limit,
-          .parameters = parameters,
-          .partition_count = session.thread().control().GetMap()->partition_count(),
-          .variables = &session,
-          .find_virtual_table = introspection::FindVirtualTable,
-          .visibility = &session,
-          .locks_all_reads = session.transaction().LocksAllReads()};
+  return {
+      .catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
+      .database = session.GetDatabase(),
+      .settings = session.GetPlanSettings(),
+      .select_limit = session.settings().select_limit,
+      .parameters = parameters,
+      .partition_count = session.thread().control().GetMap()->partition_count(),
+      .variables = &session,
+      .find_virtual_table = introspection::FindVirtualTable,
+      .visibility = &session,
+      .locks_all_reads = session.transaction().LocksAllReads(),
+      .locks_former_keys = session.thread().schema_service().switch_completer().HasOverdueSwitch()};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {
@@ -233,6 +236,7 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   plan->table_uses = std::move(planned.table_uses);
   plan->parameter_types = std::move(planned.parameter_types);
   plan->is_cacheable = planned.is_cacheable;
+  plan->locks_former_keys = context.locks_former_keys;
   plan->has_locking_read = planned.has_locking_read;
   plan->has_exclusive_read = planned.has_exclusive_read;
   plan->is_unrestricted_write = planned.is_unrestricted_write;
@@ -297,6 +301,7 @@ execution::StatementContext MakeStatementContext(const ExecutablePlan& plan,
   context.long_work = &session.thread().long_work();
   context.lock_wait_timeout = session.GetLockWaitTimeout();
   context.foreign_key_checks = settings.checks_foreign_keys;
+  context.locks_former_keys = plan.locks_former_keys;
   context.no_auto_value_on_zero = !settings.generates_id_for_zero;
   context.count_found_rows = request.result.capabilities() & mysql::capability::kFoundRows;
   context.max_recursion_depth = std::min<uint64_t>(settings.max_recursion_depth, UINT32_MAX);

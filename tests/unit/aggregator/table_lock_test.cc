@@ -293,9 +293,34 @@ TEST(PrimaryKeyChangeTest, WritesContinueIfAPairIsLostBeforeTheFence) {
     if (test.client->Query(fmt::format("INSERT INTO t (id) VALUES ({})", id)) != "OK 1") continue;
     ++inserted_count;
     EXPECT_EQ(test.client->Query(fmt::format("UPDATE t SET value = 1 WHERE id = {}", id)), "OK 1");
-    EXPECT_THAT(test.client->Query(fmt::format("SELECT 1 FROM t WHERE id = {} FOR UPDATE", id)),
-                testing::StartsWith("ERROR 1213"));
+    for (const char* clause :
+         {"FOR UPDATE", "LIMIT 1 FOR SHARE NOWAIT", "LIMIT 1 FOR UPDATE SKIP LOCKED"}) {
+      EXPECT_EQ(test.client->Query(fmt::format("SELECT value FROM t WHERE id = {} {}", id, clause)),
+                "1");
+    }
     EXPECT_EQ(test.client->Query(fmt::format("DELETE FROM t WHERE id = {}", id)), "OK 1");
+  }
+  EXPECT_GE(inserted_count, 4);
+}
+
+TEST(PrimaryKeyChangeTest, ChecksAndIdsContinueIfAPairIsLostBeforeTheFence) {
+  TableCluster test;
+  for (const char* sql :
+       {"ALTER TABLE t ADD UNIQUE (value), ADD ticket INT AUTO_INCREMENT, ADD KEY (ticket)",
+        "CREATE TABLE child (value INT PRIMARY KEY REFERENCES t (value))"}) {
+    ASSERT_EQ(test.client->Query(sql), "OK");
+  }
+  const std::unique_ptr<TestClient> administrator = test.Connect(0);
+  LosePairDuringSwitch(test, *administrator, kKeyChange);
+  int inserted_count = 0;
+  for (int id = 1; id <= 32; ++id) {
+    if (test.client->Query(fmt::format("INSERT INTO t (id, value) VALUES ({0}, {0})", id)) !=
+        "OK 1")
+      continue;
+    ++inserted_count;
+    EXPECT_EQ(
+        test.client->Query(fmt::format("INSERT INTO child SELECT value FROM t WHERE id = {}", id)),
+        "OK 1");
   }
   EXPECT_GE(inserted_count, 4);
 }
@@ -307,6 +332,9 @@ TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBefor
   const std::unique_ptr<TestClient> stale = test.Connect(2);
   const std::unique_ptr<TestClient> administrator = test.Connect(0);
   ASSERT_EQ(test.client->Query("INSERT INTO t VALUES (1, 0, '')"), "OK 1");
+  ASSERT_EQ(test.client->Query("ALTER TABLE t ADD UNIQUE (value)"), "OK");
+  ASSERT_EQ(test.client->Query("CREATE TABLE child (value INT PRIMARY KEY REFERENCES t (value))"),
+            "OK");
   administrator->SendQuery(kKeyChange);
   ASSERT_EQ(test.client->Query("BEGIN"), "OK");
   test.WaitForTableLock();
@@ -335,8 +363,14 @@ TEST(PrimaryKeyChangeTest, LockingReadsExcludeEachOtherIfTheJobLosesItsLockBefor
   ASSERT_EQ(stale->Query("BEGIN"), "OK");
   ASSERT_EQ(stale->Query(kLockingRead), "1");
   cluster.fabric().Heal();
-  EXPECT_THAT(test.client->Query(kLockingRead), testing::StartsWith("ERROR 1213"));
   ASSERT_EQ(test.client->Query("SET innodb_lock_wait_timeout = 1"), "OK");
+  EXPECT_THAT(test.client->Query(kLockingRead), testing::StartsWith("ERROR 1205"));
+  for (const char* read :
+       {"SELECT 1 FROM t WHERE value = 0 FOR SHARE",
+        "SELECT 1 FROM t ORDER BY id LIMIT 1 FOR UPDATE", "SELECT 1 FROM t FOR UPDATE SKIP LOCKED",
+        "INSERT INTO child VALUES (0)"}) {
+    EXPECT_THAT(test.client->Query(read), testing::StartsWith("ERROR 1205")) << read;
+  }
   for (const char* write :
        {"UPDATE t SET value = value WHERE id = 1", "UPDATE t SET value = value + 1 WHERE id = 1",
         "REPLACE INTO t VALUES (1, 0, '')", "DELETE FROM t WHERE id = 1"}) {
