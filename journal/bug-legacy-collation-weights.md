@@ -1,4 +1,4 @@
-# Columns of release 0.2.0 merge keys that MySQL distinguishes
+# Columns of release 0.2.0 merge keys that MySQL distinguishes (partly open)
 
 **Found by** the comparison of all collation weights with MySQL, and confirmed by the independent model-run test of
 values.
@@ -7,18 +7,21 @@ values.
 
 **Cause.** Release 0.2.0 took its weights from ICU, and stored keys and partitions depend on them.
 
-**Fix.** A copy now gets the current weights. An upsert, `REPLACE` or `IGNORE` that would merge two such keys gets error
-1235, since the index cannot hold both. Comparisons still treat them as equal.
-**The original columns remain open** until `ALTER TABLE ... CONVERT TO`
-rewrites them. An automatic conversion cannot be complete: the two sets of weights differ in both directions, so stored
-keys such as two emoji collide under MySQL's, and only their owner can say which row to keep. It would also need twice
-each table's disk space without notice.
+**Fix.** A copy gets the current weights, and the master converts the original columns by online jobs. Until then, an
+upsert, `REPLACE` or `IGNORE` that would merge two such keys gets error 1235.
 
-No migration can keep all rows and give MySQL's equality: the archive of 0.2.0 has the primary keys `🍕` and `🍣`, which
-are one key in MySQL's `utf8mb4_unicode_ci`. `test_legacy_collations_keep_their_weights_until_they_are_converted` shows
-that. Comparing by the new weights over the old keys fails too, because a lookup of one emoji goes to one partition and
-misses the other, which a scan finds. Converting only the tables without collisions was not built: tables with a text
-foreign key must change together, which no schema job can do.
+- A column without an index or check needs no work on rows. Each other column has a job of its own, apart from those of
+  the primary and shard key, so that one collision keeps few columns back. That costs one rewrite for each.
+- A full disk stops a leaf, so a rewrite starts only if each has twice its data free.
+- No job can change two tables at once. So a foreign key between the two versions requires equality under both, which
+  lets either index find the other table's rows. The child is converted first, and its job validates that. Meanwhile,
+  each check of that key takes a round trip of its own.
 
-**Test.** `test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade`, which is expected to fail for the original
-table.
+**Open.** No migration can keep all rows and give MySQL's equality: the archive of 0.2.0 has the primary keys `🍕` and
+`🍣`, which are one key in MySQL's `utf8mb4_unicode_ci`, and only their owner can say which row to keep. The same holds
+for a child `søl` of the parent `sol`. Such a column keeps its weights. Comparing by the new weights over the old keys
+fails too, because a lookup of one emoji goes to one partition and misses the other, which a scan finds.
+
+**Tests.** `CollationUpgradeTest`, `StoredDefinitionTest.ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable` and
+`test_legacy_collations_are_converted_unless_keys_would_collide`.
+`test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade` is expected to fail for the table with the collision.

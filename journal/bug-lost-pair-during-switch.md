@@ -7,16 +7,17 @@
 
 **Cause.** They first fence the previous version in all partitions.
 
-**Fix.** Writers go on if that fence fails or takes 2 s. A write locks both keys of its row, now also if it changes
-nothing. The job starts the new sequence above the highest id before it publishes it, and a unique key detects an id
-that a writer of the old version has added since.
+**Fix.** They go on if that fence fails or takes 2 s. A write locks both keys of its row, also if it changes nothing.
+A locking read is planned again, with a lookup of each row's former key, and a foreign key check locks that key too.
+Such a plan cannot apply a `LIMIT` on the leaves, so it is used only after the fence has failed. The job starts a new
+sequence above the highest id before it publishes it, and a unique key detects an id that a writer of the old version
+has added since.
 
-**Open.** Statements that lock a row without writing it still get 1213, and so do inserts into an AUTO_INCREMENT column
-without a unique key of its own. A lost pair cannot be told from one that still serves an aggregator with the old
-definition, so going on could give a row two lock holders, or repeat an id. Locking reads could take both keys as
-writes do, which would need a second lock call in every locking plan. That was not attempted.
+**Open.** While the value of an AUTO_INCREMENT column without a unique key of its own is being lowered, its inserts
+still get 1213. A lost pair cannot be told from one that still serves an aggregator with the old definition, and nothing
+would detect that the new sequence repeats an id which that aggregator has stored.
 
-**Tests.** `PrimaryKeyChangeTest.WritesContinueIfAPairIsLostBeforeTheFence`,
+**Tests.** `PrimaryKeyChangeTest.WritesContinueIfAPairIsLostBeforeTheFence`, `ChecksAndIdsContinueIfAPairIsLostBeforeTheFence`,
 `LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence` and
-`SequenceRestartTest.InsertsContinueIfAPairIsLostBeforeTheFence`. The case `locking-read` of
+`SequenceRestartTest.InsertsContinueIfAPairIsLostBeforeTheFence`. The case `insert-without-unique-key` of
 `test_table_is_usable_if_a_pair_is_lost_during_a_switch` is expected to fail.

@@ -1,13 +1,15 @@
-# An INSERT is refused while its omitted column gets NOT NULL and a default (open)
+# An INSERT was refused while its omitted column got NOT NULL and a default
 
 **Found by** the independent model-run test of the fixes of recovery and schema changes.
 
-**Symptom.** During `MODIFY c INT NOT NULL DEFAULT 5`, an INSERT that omits `c` gets error 3819, although both
-definitions accept it.
+**Symptom.** During `MODIFY c INT NOT NULL DEFAULT 5`, an INSERT that omitted `c` got error 3819, although both
+definitions accept it. With a conversion, also to AUTO_INCREMENT, it got 1048.
 
-**Cause.** The row gets the old default, NULL, which the job's condition already refuses.
+**Cause.** The row gets the old default, which the job's conditions already refuse.
 
-**Open.** The new default cannot be stored while the job can still be rolled back, so the error should be the retryable
-1213. The writer would have to know that the value came from a default. That was not attempted.
+**Fix.** The new default cannot be stored while the job can still be rolled back, so the error is the retryable 1213.
+The job publishes a condition that recognizes a replaced default, and a writer tests it after a refusal. If that default
+is not a plain literal, every refusal by the job is retryable.
 
-**Test.** `test_insert_may_omit_a_column_that_gets_not_null_and_a_default` is expected to fail.
+**Test.** `ConversionTest.AWriteThatBothDefinitionsAcceptCanBeRetried` and
+`test_insert_may_omit_a_column_that_gets_not_null_and_a_default`.

@@ -23,9 +23,9 @@ ASCII text as small as before, and keeps the comparison's fast path.
 
 ## Columns of 0.2.0
 
-Their keys and partitions depend on the old weights, so those stay, under the old stored ids. Converting
-at the upgrade was ruled out: it rewrites whole tables, and can fail on duplicates that only the owner can
-resolve. The existing online conversion needed no change. A legacy collation shows the name of its
+Their keys and partitions depend on the old weights, so those stay, under the old stored ids, until an
+[online job has converted them](bug-legacy-collation-weights.md). That rewrites whole tables, and can fail on duplicates
+that only the owner can resolve. A legacy collation shows the name of its
 successor, so that dumps load anywhere and ORMs see no difference in the schema.
 
 ## What the new differential test found
