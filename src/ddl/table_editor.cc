@@ -121,7 +121,8 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
                        part.column, part.prefix_length);
     }
     if (definition.kind == sql::IndexDefinition::Kind::kPrimary) type.nullable = false;
-    index.columns.push_back({position, part.prefix_length, part.is_descending});
+    index.columns.push_back({position, part.prefix_length, part.is_descending,
+                             /*truncates_sort_key=*/part.prefix_length != 0 && !index.is_unique});
   }
   TL_RETURN_IF_ERROR(ChooseIndexName(definition, table, index));
   table.indexes.push_back(std::move(index));

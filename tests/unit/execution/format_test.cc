@@ -33,6 +33,23 @@ TEST(FormatTest, RowEncodingIsStable) {
   EXPECT_FALSE(codec.DecodeValue(bytes, &decoded).ok());
 }
 
+TEST(FormatTest, BothKindsOfPrefixKeysAreStable) {
+  catalog::Table table = TableBuilder("t")
+                             .AddColumn("id")
+                             .AddColumn("name", DataType::Varchar(9))
+                             .SetPrimaryKey({"id"})
+                             .table();
+  const IndexCodec codec(table, table.indexes[0]);
+  const auto encode = [&](std::string_view text, const catalog::IndexColumn& part) {
+    std::string key;
+    codec.AppendKeyPart(Value::String(text), part, &key);
+    return key;
+  };
+  EXPECT_EQ(encode("ßabcd", {.position = 1, .prefix_length = 1}), encode("ss", {.position = 1}));
+  EXPECT_EQ(encode("ßabcd", {.position = 1, .prefix_length = 1, .truncates_sort_key = true}),
+            encode("ssab", {.position = 1}));
+}
+
 constexpr std::string_view kStatements[] = {
     "SELECT k, COUNT(*), MAX(name) FROM t WHERE id IN (1, 2, 3) OR id > 7 GROUP BY k",
     "SELECT RANK() OVER w, LAG(name) OVER w, SUM(id) OVER (w RANGE 2 PRECEDING) FROM t "
