@@ -42,6 +42,11 @@ Status CheckComparedList(std::string_view name, Operands operands) {
       (any_of(operands, IsTime) || any_of(operands, IsNumber))) {
     return MakeMixError("text IN a list that has both a date and a time or number");
   }
+  if (name == "between" && IsColumn(operands[0]) && IsTime(operands[0]) &&
+      any_of(operands, IsText) &&
+      any_of(operands, [](const auto& item) { return IsJson(item) && IsConstant(item); })) {
+    return MakeMixError("a TIME column BETWEEN a text and a JSON constant");
+  }
   if (any_of(operands, IsNumber) || any_of(operands, IsJson)) return OkStatus();
   return DeriveCollation(operands, name).conflict;
 }

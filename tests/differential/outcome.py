@@ -52,6 +52,8 @@ class Statement:
     is_projection: bool = False
     # Set for "SELECT id FROM t WHERE condition" if MySQL's optimizer can round its constant.
     has_folded_condition: bool = False
+    # Set for "c IN (a, b)" or "c BETWEEN a AND b" if MySQL may convert only one of the items.
+    has_partly_converted_list: bool = False
     # Set if the statement is prepared.
     parameters: Sequence[Parameter] | None = None
 

@@ -48,6 +48,13 @@ def move_condition_to_select_list(sql: str) -> str:
     return f"SELECT id FROM ({rows} LIMIT 1000000) AS materialized WHERE is_match"
 
 
+def compare_with_each_item(sql: str) -> str:
+    """Replaces IN or BETWEEN by the two comparisons that define it."""
+    item = r"((?:'[^']*'|[^',])+)"
+    sql = re.sub(rf"c IN \({item}, {item}\) /\*", r"c = \1 OR c = \2 /*", sql)
+    return re.sub(r"c BETWEEN (.+) AND ", r"c >= \1 AND c <= ", sql)
+
+
 def run_workload(
     name: str,
     seed: int,
@@ -105,6 +112,10 @@ def run_workload(
                     and find_difference(statement, expected, actual)
                 ):
                     expected = execute(mysql, move_condition_to_select_list(sql), parameters)
+                if statement.has_partly_converted_list and find_difference(
+                    statement, expected, actual
+                ):
+                    expected = execute(mysql, compare_with_each_item(sql), parameters)
                 if difference := find_difference(statement, expected, actual):
                     has_difference = True
                     values = f" USING {list(parameters)}" if parameters else ""

@@ -14,7 +14,7 @@ MAX_REFUSAL_COUNTS = {
     "coercions": (24, 25),
     "temporal_texts": (0, 0),
     "assignments": (0, 1),
-    "keys": (18, 16),
+    "keys": (31, 27),
 }
 
 

@@ -4,7 +4,11 @@ import pytest
 
 from tests.differential.binary_protocol import Parameter
 from tests.differential.outcome import Statement, connect, execute
-from tests.differential.runner import execute_for_each_row, move_condition_to_select_list
+from tests.differential.runner import (
+    compare_with_each_item,
+    execute_for_each_row,
+    move_condition_to_select_list,
+)
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +40,12 @@ def test_where_returns_a_row_for_which_its_condition_is_false(mysql):
 
 def test_a_partly_converted_range_ignores_its_upper_bound(mysql):
     assert len(execute(mysql, "SELECT id FROM t WHERE day BETWEEN 1 AND '2024-01-01'").rows) == 3
+
+
+def test_a_partly_converted_list_misses_its_valid_item(mysql):
+    sql = "SELECT c FROM (SELECT day c FROM t) t WHERE c IN (1, 20240101) /* DATE */"
+    assert execute(mysql, sql).rows == []
+    assert execute(mysql, compare_with_each_item(sql)).rows == [(b"2024-01-01",)]
 
 
 def test_a_time_parameter_loses_its_sign_as_a_number(mysql):

@@ -102,13 +102,13 @@ def generate_key_lookups(generator: random.Random) -> Iterator[Statement]:
                 generator.choice(generator.choice([literals, column_type.values])) for _ in range(2)
             )
             relation = generator.choice(CHOICES["relation"])
-            conditions = [f"{relation} {first}"]
-            if not is_partly_converted(column_type, [first, second]):
-                conditions += [f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"]
-            condition = generator.choice(conditions)
+            lists = [f"IN ({first}, {second})", f"BETWEEN {first} AND {second}"]
+            condition = generator.choice([f"{relation} {first}", *lists])
             yield Statement(
                 f"SELECT id FROM {table.name} WHERE c {condition} /* {column_type.definition} */",
                 has_folded_condition=column_type.definition in ("BIGINT", "DECIMAL(5,0) UNSIGNED"),
+                has_partly_converted_list=condition in lists
+                and is_partly_converted(column_type, [first, second]),
             )
     for left, right in itertools.product(tables, repeat=2):
         types = [table.columns[0].type.definition for table in (left, right)]
