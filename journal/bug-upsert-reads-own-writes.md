@@ -1,24 +1,23 @@
-# A subquery of an upsert read the wrong version of its table (partly open)
+# A subquery of an upsert read the wrong version of its table
 
-**Found by:** the search for other instances of [the same bug in UPDATE](bug-update-reads-own-writes.md).
+**Found by** the search for other instances of [the same bug in UPDATE](bug-update-reads-own-writes.md).
 
-**Symptom:** From row 257 on, a correlated subquery of the target table in `ON DUPLICATE KEY UPDATE` saw the
-changes of earlier rows. In MySQL the table itself always has them, and a derived table keeps the rows of its first use.
+**Symptom.** From row 257 on, a correlated subquery of the target table in `ON DUPLICATE KEY UPDATE` saw the changes of
+earlier rows.
 
-**Cause:** The subquery saw whatever mutations a lookup of duplicates had sent.
+**Cause.** The subquery saw whatever mutations a lookup of duplicates had sent.
 
-**Fix:** For a subquery of the table itself, each duplicate first sends the earlier writes. For a derived table, the
-statement keeps its writes on the aggregator from the first duplicate on. That is impossible if it also reads the table
-itself, or assigns a unique key of a referenced table, since foreign key actions need the writes on the leaves. Then the
-aggregator keeps the derived table's rows instead. Either counts against the statement's memory.
+**Fix.** Each subquery reads at the time that `docs/sql.md` gives. For the latest rows, each duplicate first sends the
+earlier writes. For older rows, the statement keeps its writes on the aggregator. That is impossible if it needs both,
+or assigns a unique key of a referenced table, since foreign key actions need the writes on the leaves. Then the
+aggregator evaluates a subquery in advance, or keeps a derived table's rows. Held writes and kept rows count against the
+statement's memory.
 
-The first fix held the writes for both kinds of subquery, which stored other values than MySQL, and still sent them for
-foreign keys and `IGNORE`. An independent test of the second found that MySQL reads constant keys, the ends of an index
-and derived tables of one row in advance. Those statements hold their writes from the start.
+The first fix held the writes for all subqueries. Two independent tests then found that MySQL reads some in advance, and
+that the prediction of those ignored residual conditions, correlation and the value of `LIMIT`.
 
-**Open:** MySQL's plan decides when it reads, and the prediction of it is incomplete. Values can still differ for `MAX`
-with a condition outside its index, `IN` of a column without a key, and derived tables that are correlated, merged or have a
-large `LIMIT`.
+Of 49 compared forms, three still store another value: `MAX(key)` beside `COUNT(*)`, a key that is constant only through
+a join, and `column IN (SELECT key ...)`. In those, MySQL's read time comes from its use of an index.
 
-**Test:** `upsert_sources.test` and `upsert_subqueries.test` in `tests/sql/answers`.
-`test_filtered_maximum_of_an_upsert_includes_its_earlier_rows` is expected to fail.
+**Test.** `upsert_sources.test`, `upsert_subqueries.test` and `upsert_read_times.test` in `tests/sql/answers`.
+`tests/differential/test_plan_dependence.py` shows two answers of MySQL.

@@ -54,6 +54,18 @@ bool CanMerge(const BoundQuery& query, bool is_nullable) {
   });
 }
 
+// Returns a query with the rows of the only run of `shared`, which has a limit, in new slots.
+BoundQueryPointer ReadSharedRows(const BoundQueryPointer& shared, SlotTable& slots) {
+  auto query = std::make_shared<BoundQuery>();
+  query->from.sources.emplace_back(MakeDerivedSource(shared))->is_read_once = true;
+  query->limit = {shared->limit->count};  // It keeps the query from being merged.
+  for (const Output& output : shared->outputs) {
+    query->outputs.push_back({MakeOutputReference(output),
+                              slots.Add(output.column.type, output.column.name), output.column});
+  }
+  return query;
+}
+
 std::vector<std::string> FindCommonNames(const Namespace& left, const Namespace& right) {
   std::vector<std::string> names;
   for (const ScopeColumn& column : left.unqualified) {
@@ -256,6 +268,19 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
       !tables.used_volatile_tables_.insert(index).second) {
     return MakeUnsupportedError(
         "several references to a common table with RAND(), UUID() or another volatile function");
+  }
+  BoundQueryPointer& first_use = tables.first_uses_[index];
+  if (first_use == nullptr) {
+    // BindDerived() empties a query that it merges.
+    first_use = IsMaterialized(*query) ? query : std::make_shared<BoundQuery>(*query);
+  } else {
+    BreakWindowTies(*first_use);
+    BreakWindowTies(*query);
+  }
+  // A second run could skip other rows.
+  if (table.query->locking.wait == sql::LockingClause::Wait::kSkipLocked && query->limit &&
+      boundary.outer_slots.empty()) {
+    query = ReadSharedRows(first_use, state_.slots);
   }
   tables.visible_count_ = visible_count;
   common_tables_ = current_tables;

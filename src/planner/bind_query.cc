@@ -135,6 +135,7 @@ StatusOr<BoundQueryPointer> Binder::BindQueryBlock(const sql::Query& query, Scop
   if (has_rollup) {
     TL_RETURN_IF_ERROR(ExpandRollup(scope.grouping_calls, state_, *bound));
   }
+  InheritOrder(*bound);
   bound->is_volatile = state_.volatile_call_count != volatile_call_count;
   --depth_;
   return bound;
@@ -157,6 +158,27 @@ Status Binder::BindBody(const sql::Query& query, Scope& scope) {
   }
   SelectAll(std::move(from), scope);
   return OkStatus();
+}
+
+void Binder::InheritOrder(BoundQuery& query) {
+  const std::vector<SourcePointer>& sources = query.from.sources;
+  if (sources.size() < 2 || sources[0]->kind != Source::Kind::kDerived || sources[0]->is_subquery ||
+      !std::ranges::all_of(std::span(sources).subspan(1), &Source::is_subquery) ||
+      !query.order.empty() || query.is_grouped || query.is_distinct || !query.windows.empty()) {
+    return;
+  }
+  BoundQuery& inner = *sources[0]->query;
+  for (const OrderKey& key : inner.order) {
+    auto output = std::ranges::find_if(
+        inner.outputs, [&](const Output& item) { return IsSameValue(item.value, key.value); });
+    if (output == inner.outputs.end()) {
+      if (inner.is_distinct) break;
+      AddOutput(key.value, {.name = "order"}, inner.from.GetSlots(), inner);
+      output = std::prev(inner.outputs.end());
+      sources[0]->slots.insert(output->slot);
+    }
+    query.order.push_back({MakeOutputReference(*output), key.is_descending});
+  }
 }
 
 void Binder::SelectAll(BoundFrom from, Scope& scope) {
@@ -306,6 +328,18 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + query.order.size() / 64));
     TL_ASSIGN_OR_RETURN(Expression key,
                         BindSortKey(*item.expression, scope, /*prefers_alias=*/true));
+    // The select list assigns the variable, after the sort and the limit.
+    if (key->IsCall("set_user_variable") && !query.is_distinct &&
+        std::ranges::count(query.outputs, key, &Output::value) > 0) {
+      const Expression operand = key->arguments()[1];
+      if (!operand->HasAny(expression::kVolatile | expression::kNeedsSession |
+                           expression::kUsesSubqueries) &&
+          std::ranges::count(query.group_keys, key) == 0) {
+        const bool has_other_order =
+            operand->type().HasMembers() || operand->type().id == TypeId::kJson;
+        key = has_other_order ? ConvertTo(operand, key->type()) : operand;
+      }
+    }
     // Only a column of an ENUM or SET is ordered by its numbers.
     if (key->type().HasMembers() && (!IsColumn(key) || ReadsAny(key, GetComputedSlots(query)))) {
       key = ConvertTo(key, MergeTypes(key->type(), DataType::Null()));

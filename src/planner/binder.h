@@ -43,6 +43,7 @@ class Binder {
     Scope* outer_;
     size_t visible_count_;
     std::set<size_t> used_volatile_tables_;  // Indexes into `with_`.
+    std::map<size_t, BoundQueryPointer> first_uses_;
   };
 
   // Records table uses and the other properties of the statement in `result`.
@@ -142,6 +143,8 @@ class Binder {
   Status BindGroupBy(const sql::Select& select, Scope& scope);
   StatusOr<Expression> BindSortKey(const sql::Expression& node, Scope& scope, bool prefers_alias);
   void SelectAll(BoundFrom from, Scope& scope);
+  // Gives `query` the order of its only derived table, which a join with a subquery could lose.
+  void InheritOrder(BoundQuery& query);
   Status ApplyLocking(const sql::LockingClause& locking, BoundQuery& query);
 
   // bind_set_operation.cc
@@ -233,7 +236,6 @@ class Binder {
   // By alias, the tables and views that the current query block names, and the last completed one.
   std::multimap<std::string, sql::TableName> block_tables_;
   std::multimap<std::string, sql::TableName> last_block_tables_;
-  std::map<std::string, DataType> assigned_variables_;
   std::map<std::string, Expression> substituted_variables_;
   bool allows_implicit_defaults_ = !context_.settings.is_strict;
   bool folds_null_variables_ = false;

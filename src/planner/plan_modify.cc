@@ -139,22 +139,34 @@ bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
   return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
 }
 
-// The tables after that first table in FROM read its new row. If any does, this moves the target of
-// the first table to the front. `sources` has an element for each of `targets`.
+// The tables after that first table in FROM read its new row. A wrong guess of that table would
+// lose the amount of a transfer, so this applies only if a constant key selects its row, and its
+// assignments precede their readers. Its target then moves to the front. `sources` has an element
+// for each of `targets`, and `early_reads` has the slots that are read before their assignment.
 void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
-                      std::vector<plan::WriteTarget>& targets) {
+                      const SlotSet& early_reads, std::vector<plan::WriteTarget>& targets) {
   for (size_t first = 0; first < targets.size() && targets.size() > 1; ++first) {
+    const Source& source = *sources[first];
     SlotSet assigned_slots;
     for (const plan::Assignment& assignment : targets[first].assignments)
       assigned_slots.insert(targets[first].row[assignment.column]);
     const auto reads_new_row = [&](const plan::WriteTarget& target) {
-      return target.row[0] > sources[first]->first_slot &&
+      return target.row[0] > source.first_slot &&
              std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
                return ReadsAny(assignment.value, assigned_slots);
              });
     };
-    if (std::ranges::none_of(targets, reads_new_row) || !IsUpdatedDuringJoin(*sources[first], from))
+    const ExpressionList own_conditions =
+        FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
+    const auto is_constant_key = [&](const catalog::Index& index) {
+      return IsUniqueKeyFixed(index, source, own_conditions);
+    };
+    if (std::ranges::none_of(targets, reads_new_row) ||
+        !Intersect(early_reads, source.slots).empty() ||
+        std::ranges::none_of(source.table->indexes, is_constant_key) ||
+        !IsUpdatedDuringJoin(source, from)) {
       continue;
+    }
     for (plan::WriteTarget& target : targets) target.reads_first_target = reads_new_row(target);
     if (first != 0) std::swap(targets[0], targets[first]);
     return;
@@ -278,6 +290,8 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
   Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_ignore = update.is_ignore};
   std::vector<Source*> sources;
+  SlotSet foreign_reads;  // By the assignments so far, of other tables than their own.
+  SlotSet early_reads;
   for (const sql::Assignment& assignment : update.assignments) {
     TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*assignment.column, scope));
     TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
@@ -292,6 +306,10 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
     }
     TL_ASSIGN_OR_RETURN(modify.targets[index].assignments.emplace_back(),
                         BindAssignment(*source, column.position, *assignment.value, scope));
+    const Slot slot = source->first_slot + column.position;
+    if (foreign_reads.contains(slot)) early_reads.insert(slot);
+    AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
+           &foreign_reads);
   }
   TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
   for (size_t i = 0; i < sources.size(); ++i) {
@@ -300,7 +318,7 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
                                          !IsUpdatedDuringJoin(*sources[i], query.from);
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  ShareFirstTarget(sources, query.from, modify.targets);
+  ShareFirstTarget(sources, query.from, early_reads, modify.targets);
   TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }

@@ -57,6 +57,22 @@ bool ReadsAssignedVariable(const BoundQuery& query) {
   return is_read;
 }
 
+// As in MySQL, windows without keys get their rows in the query's order, if that matters to them.
+bool SortsBeforeWindows(const BoundQuery& query) {
+  bool depends_on_order = false;
+  SlotSet window_slots;
+  for (const BoundWindow& window : query.windows) {
+    if (!window.partition_keys.empty() || !window.order_keys.empty()) return false;
+    for (const plan::WindowFunction& function : window.functions) {
+      depends_on_order |= function.aggregate == nullptr || !function.is_range_frame;
+      window_slots.insert(function.slot);
+    }
+  }
+  return depends_on_order && std::ranges::none_of(query.order, [&](const OrderKey& key) {
+           return ReadsAny(key.value, window_slots);
+         });
+}
+
 ExpressionList MakeGroupKeys(ExpressionList values) {
   std::ranges::transform(values, values.begin(), MakeGroupKey);
   return values;
@@ -112,6 +128,8 @@ Stream Optimizer::PlanQuery(const BoundQuery& query, const Request& request) {
         expression::SplitConjunction(Unwrap(ReuseVolatileValues(query.having, computed)));
     ApplyResidual(stream);
   }
+  if (SortsBeforeWindows(query))
+    ApplyOrderAndLimit(ComputeSortKeys(query.order, computed, stream), std::nullopt, stream);
   for (const BoundWindow& window : query.windows) ApplyWindow(window, computed, stream);
   if (query.is_distinct) {
     ComputeOutputs(query, /*only_volatile=*/false, computed, stream);

@@ -53,6 +53,7 @@ struct NewRows {
   std::vector<Value> values;
   uint64_t source_row_count = 0;
   RowBuffer source_rows;  // Empty unless the assignments read columns of the source.
+  Row restored_variables;
 };
 
 // Rows of a NewRows, without `end`.
@@ -101,6 +102,8 @@ class InsertBody : public StatementBody {
       read_slots.merge(CollectSlots(*item.value));
     for (const plan::Slot slot : node.target.row) read_slots.erase(slot);
     for (const plan::Slot slot : node.proposed_row) read_slots.erase(slot);
+    for (const plan::Insert::RowVariable& variable : node.row_variables)
+      read_slots.insert(variable.slot);
     source_slots_.assign(read_slots.begin(), read_slots.end());
     if (ShouldRunOnLeaf()) {
       leaf_call_.emplace(Fragment{.action = Fragment::Action::kInsert,
@@ -211,8 +214,8 @@ class InsertBody : public StatementBody {
   Status AddRow(const std::vector<plan::Expression>* expressions, Frame& frame,
                 TargetWriter& writer, NewRows& rows) const {
     const uint64_t row_number = frame.statement()->first_row_number + rows.source_row_count++;
-    if (!source_slots_.empty()) TL_RETURN_IF_ERROR(rows.source_rows.SaveRow());
-    for (uint32_t column = 0; column < rows.width; ++column) {
+    for (uint32_t i = 0; i < rows.width; ++i) {
+      const uint32_t column = node_.evaluation_order.empty() ? i : node_.evaluation_order[i];
       const plan::Slot proposed = node_.proposed_row[column];
       const AssignmentTarget target{GetColumn(column).name, row_number};
       Value& value = frame[node_.target.row[column]];
@@ -226,6 +229,9 @@ class InsertBody : public StatementBody {
       }
       if (value.is_null()) TL_RETURN_IF_ERROR(AssignNull(column, target, frame, &value));
     }
+    for (const plan::Insert::RowVariable& variable : node_.row_variables)
+      frame[variable.slot] = frame.evaluation().session->GetUserVariable(variable.name);
+    if (!source_slots_.empty()) TL_RETURN_IF_ERROR(rows.source_rows.SaveRow());
     if (!defers_completion_) {
       TL_ASSIGN_OR_RETURN(const bool is_valid, writer.CompleteRow(row_number));
       if (!is_valid) return OkStatus();
@@ -390,6 +396,7 @@ class InsertBody : public StatementBody {
       }
       if (!source_slots_.empty()) {
         rows.source_rows.RestoreRow(rows.headers[row].number - frame.statement()->first_row_number);
+        TL_RETURN_IF_ERROR(RestoreVariables(frame, rows.restored_variables));
       }
       const uint64_t inserted_count = counts.inserted;
       TL_RETURN_IF_ERROR(
@@ -399,6 +406,21 @@ class InsertBody : public StatementBody {
                                 counts.last_id == ConvertToSequenceValue(spare_ids[used_count]);
       if (counts.inserted == inserted_count && !is_id_stored) continue;
       used_count = has_generated_value ? used_count + 1 : spare_ids.size();
+    }
+    return OkStatus();
+  }
+
+  // Repeats the changes of user variables by the source row in the slots. `previous` has their
+  // values after the preceding source row. The others keep what the assignments gave them.
+  Status RestoreVariables(Frame& frame, Row& previous) const {
+    const bool is_first_row = previous.empty();
+    previous.resize(node_.row_variables.size());
+    for (size_t i = 0; i < previous.size(); ++i) {
+      const auto& [name, slot] = node_.row_variables[i];
+      if (!is_first_row && previous[i] == frame[slot]) continue;
+      previous[i] = frame[slot];
+      TL_RETURN_IF_ERROR(
+          frame.evaluation().session->SetUserVariable(name, frame[slot], frame.GetType(slot)));
     }
     return OkStatus();
   }
