@@ -7,7 +7,8 @@
 **Cause.** The partitions of the missing partner refuse service only once the master has given up on it, 10 s later. The
 repair of the forced ones then waited for them.
 
-**Fix.** While the statement waits, it also forces later refusals of the same boot of that leaf, if its partner is down.
+**Fix.** While the statement waits, it also forces later refusals of the same boot of that leaf, unless another
+complete copy is up. At first it needed the partner to be down, which missed one that had returned with an empty disk.
 Forcing them at once could have replaced a primary that still serves.
 
-**Test.** `ForcedRecoveryTest.AttachCoversThePartitionsThatRefuseServiceLater`.
+**Test.** `ForcedRecoveryTest.AttachCoversThePartitionsThatRefuseServiceLater` and the next one.

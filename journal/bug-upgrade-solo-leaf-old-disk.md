@@ -16,15 +16,18 @@ plain upgrade needed `FORCE`. The refusal now needs a partner that had failed. F
 | The log lacks the epoch in which the map saw it start, or more than the last epoch | The disk is old, for all such copies of the shard |
 | The log lacks only the last epoch, which may be that of the drop | It waits for the partner's log |
 | The saved map lacks a version that the leaf outlived by 10 s under one master | The disk is old. The refusal outlasts a restart, which finds a newer map |
+| An event shows the leaf as up an hour after its partner stopped | That is no shutdown, so the disk needs confirmation |
 | The events are gone, but the map shows the partner as down and not stopping | The partner had failed |
 
 Twenty-two upgrades with random orders and delays of the stops and starts needed no `FORCE`.
 
-**One case cannot be decided:** the partner stopped with SIGTERM, or there is none, and the disk was copied after that and
+**One case cannot be decided:** the partner stopped with SIGTERM and no event is an hour later, or there is none. And the disk was copied after that and
 after the last change of the map that the leaf outlived. Compare a run with writes after the copy to one without. The
 writes reach only that leaf and the aggregators' memory, so all other disks are the same. And 0.2.0 stores nothing when it
 stops: in the second run, the copy equalled the stopped leaf's directory byte for byte. So the new release sees the same
-files in both runs, and the second is the plain upgrade. The partner's own map adds nothing to the voters'.
+files in both runs, and the second is the plain upgrade. The partner's own map adds nothing to the voters'. File times
+do not help either: a block snapshot keeps them, and moving a current directory changes them. Stopping the aggregators
+first avoids the case, because no write can then follow the first leaf's stop.
 
 **Test.** `UpgradeEvidenceTest`, `test_unwitnessed_disk_from_before_a_failover_serves_only_with_force` and
 `test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`. The last case is the expected

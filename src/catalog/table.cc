@@ -235,9 +235,8 @@ Status Table::CheckUniqueKeys() const {
     return MakeError(
         errors::kCorruption,
         "Table '{0}.{1}' cannot be written or backed up, because FORCE has brought back rows that "
-        "repeat "
-        "values of its unique key '{2}'. Drop that key with ALTER TABLE, correct the rows, and add "
-        "the key again",
+        "repeat values of its unique key '{2}'. Drop that key with ALTER TABLE, after any foreign "
+        "key that needs it, correct the rows, and add the keys again",
         database, name, index.name);
   }
   return OkStatus();

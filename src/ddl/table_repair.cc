@@ -361,8 +361,8 @@ class TableRepair {
             const IndexCodec codec(*definition, definition->GetPrimaryIndex());
             const uint32_t position = *definition->FindColumnById(id);
             for (const StoredEntry& stored : rows) {
-              Row row;
-              TL_RETURN_IF_ERROR(codec.DecodeValue(stored.value, &row));
+              TL_ASSIGN_OR_RETURN(const Row row,
+                                  upgrader_.UpgradeRow(stored.value, codec, GenerateNoNumber));
               if (!row[position].is_null())
                 maximum = std::max(maximum, ConvertToInteger(row[position]));
             }

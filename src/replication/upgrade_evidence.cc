@@ -15,10 +15,17 @@ using topology::Partition;
 
 // A node saves a map within 1 s, and the master notices within about as long that it cannot.
 constexpr std::chrono::microseconds kMaxMapSaveDelay = std::chrono::seconds(10);
+// A leaf that outlives its partner for longer has served alone, and is not part of a shutdown.
+constexpr std::chrono::microseconds kMaxShutdownDuration = std::chrono::hours(1);
 
 bool IsAfterUpgrade(const ClusterState& state, const ClusterEvent& event) {
   return !state.term_starts().empty() &&
          event.map_version() >= state.term_starts(0).first_version();
+}
+
+bool IsFailure(const ClusterEvent& event) {
+  const std::string& kind = event.kind();
+  return kind == "leaf_failed" || kind == "node_stopped" || kind == "leaf_detached";
 }
 
 // Returns whether `leaf` has no pair, or its partner was last stopped with SIGTERM before the
@@ -39,6 +46,30 @@ bool HasPartnerStoppedInOrder(const ClusterState& state, const Node& leaf) {
   return has_stopped;
 }
 
+// Returns whether an event of release 0.2.0 shows `leaf` as up long after its partner's last stop.
+// An election can follow a time in which no node ran, so the count starts again there.
+bool HasLongServedAlone(const ClusterState& state, const Node& leaf) {
+  const Node* partner = FindNode(state, leaf.partner_id());
+  const ClusterEvent* start = nullptr;
+  bool has_served_alone = false;
+  for (const ClusterEvent& event : state.events()) {
+    if (partner == nullptr || IsAfterUpgrade(state, event)) break;
+    if (start != nullptr) {
+      if (event.kind().starts_with("master_")) start = &event;
+      has_served_alone |=
+          event.time_microseconds() - start->time_microseconds() > kMaxShutdownDuration.count();
+    }
+    if (event.kind() == "failover_completed") continue;
+    if (event.node_name() == partner->name()) {
+      start = event.kind() == "node_stopped" ? &event : nullptr;
+      has_served_alone = false;
+    } else if (event.node_name() == leaf.name() && IsFailure(event)) {
+      start = nullptr;
+    }
+  }
+  return has_served_alone;
+}
+
 // Returns whether `leaf` was up, under one master, for long after a version above `saved_version`.
 bool HasOutlivedSavedMap(const ClusterState& state, const Node& leaf, uint64_t saved_version) {
   bool is_up = !leaf.is_down();
@@ -52,8 +83,7 @@ bool HasOutlivedSavedMap(const ClusterState& state, const Node& leaf, uint64_t s
     }
     const std::string& kind = event->kind();
     const bool is_return = kind == "node_recovered" || kind == "node_joined";
-    const bool is_failure =
-        kind == "leaf_failed" || kind == "node_stopped" || kind == "leaf_detached";
+    const bool is_failure = IsFailure(*event);
     if (event->node_name() == leaf.name() && (is_return || is_failure)) {
       is_up = is_failure;
       end = nullptr;
@@ -92,8 +122,9 @@ Partition::Refusal CheckUnwitnessedDisk(const ClusterState& state, rpc::Endpoint
   if (disk.map_version != 0 && HasOutlivedSavedMap(state, leaf, disk.map_version)) {
     return Partition::OLD_DISK;
   }
-  return HasPartnerStoppedInOrder(state, leaf) ? Partition::NO_REFUSAL
-                                               : Partition::UNWITNESSED_COPY;
+  return HasPartnerStoppedInOrder(state, leaf) && !HasLongServedAlone(state, leaf)
+             ? Partition::NO_REFUSAL
+             : Partition::UNWITNESSED_COPY;
 }
 
 }  // namespace twinleaf::replication

@@ -40,6 +40,7 @@ constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
 constexpr size_t kReservedLogSize = 32 * kMebibyte;
 constexpr char kSalvageSuffix[] = ".salvaged";
 constexpr size_t kMaxStagedSize = 8 << 10;
+constexpr Duration kSpaceCheckPeriod = std::chrono::milliseconds(2);
 constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
 
 // Returns what the stores of a leaf may take together. The rest is for statements and messages.
@@ -163,6 +164,15 @@ class RocksDbRowStore final : public CheckpointingRowStore {
     return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : 0;
   }
 
+  bool IsDiskNearlyFull() const override {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    if (now < next_space_check_time_) return false;
+    uint64_t size = 0;
+    if (file_environment_->GetFreeSpace(load_directory_, &size).ok() && size == 0) return true;
+    next_space_check_time_ = now + kSpaceCheckPeriod;
+    return false;
+  }
+
  private:
   uint64_t CountImmutableMemtables() const {
     const MonotonicTime now = environment_.clock->GetMonotonicTime();
@@ -264,6 +274,7 @@ class RocksDbRowStore final : public CheckpointingRowStore {
   Status staged_status_;  // The first error of a write, which all later calls return.
   uint64_t loader_count_ = 0;
   mutable MonotonicTime next_stall_check_time_;
+  mutable MonotonicTime next_space_check_time_;
   mutable uint64_t immutable_count_ = 0;
 };
 

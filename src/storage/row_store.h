@@ -144,6 +144,9 @@ class RowStore : public RowReader {
   // Returns why compactions fail, as when the disk has no room for one.
   virtual Status GetBackgroundError() const { return OkStatus(); }
 
+  // Returns whether the disk has only the space that is reserved for the log and for flushes.
+  virtual bool IsDiskNearlyFull() const { return false; }
+
   // Return the bytes of the store's files, and those by which they can grow on their disk.
   virtual uint64_t GetStoredSize() const { return 0; }
   virtual uint64_t GetFreeDiskSize() const { return UINT64_MAX; }

@@ -156,4 +156,6 @@ def test_moved_rows_outlast_a_forced_old_disk(pairs, shop):
 def test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key(pairs, shop):
     change = "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)"
     tags = read_tags_after_forced_old_disk(pairs, shop, change)
+    events = query(shop, "SELECT detail FROM information_schema.cluster_events")
+    assert "'shop.t' lacks the rows that ALTER TABLE has moved" in str(events)
     expect_promise(tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}")

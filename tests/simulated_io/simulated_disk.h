@@ -60,6 +60,8 @@ class SimulatedDisk final : public io::Disk {
   // Simulated row stores report a write stall while this is set.
   void SetCompactionBlocked(bool is_blocked) { is_compaction_blocked_ = is_blocked; }
   bool is_compaction_blocked() const { return is_compaction_blocked_; }
+  void SetNearlyFull(bool is_nearly_full) { is_nearly_full_ = is_nearly_full; }
+  bool is_nearly_full() const { return is_nearly_full_; }
 
   // Simulated row stores finish no stage of a load while this is set.
   void SetIngestionBlocked(bool is_blocked) { is_ingestion_blocked_ = is_blocked; }
@@ -95,6 +97,7 @@ class SimulatedDisk final : public io::Disk {
   Duration extra_latency_{};
   Duration read_latency_{};
   bool is_compaction_blocked_ = false;
+  bool is_nearly_full_ = false;
   bool is_ingestion_blocked_ = false;
   Status compaction_error_;
   bool is_sync_ignored_ = false;

@@ -153,6 +153,10 @@ class MemoryRowStore final : public CheckpointingRowStore {
     return FindDisk() != nullptr && FindDisk()->is_compaction_blocked();
   }
 
+  bool IsDiskNearlyFull() const override {
+    return FindDisk() != nullptr && FindDisk()->is_nearly_full();
+  }
+
   Status GetBackgroundError() const override {
     return FindDisk() != nullptr ? FindDisk()->compaction_error() : OkStatus();
   }

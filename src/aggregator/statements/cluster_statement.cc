@@ -86,9 +86,12 @@ void ForceLaterRefusals(const sql::ClusterStatement& statement, const topology::
         !before.HasBoot(leaf->id(), leaf->boot_id())) {
       continue;
     }
-    // A partner that has returned can end the refusal without a loss.
-    const topology::Node* partner = map->FindNode(leaf->partner_id());
-    if (partner == nullptr || !partner->is_down()) continue;
+    // A partner that has returned with its disk can end the refusal without a loss.
+    const auto has_returned = [&](const topology::Copy& copy) {
+      const topology::Node* node = map->FindNode(copy.node_id());
+      return node != nullptr && node != leaf && !node->is_down() && copy.boot_id() != 0;
+    };
+    if (std::ranges::any_of(partition.copies(), has_returned)) continue;
     topology::MapChange change;
     change.mutable_node()->set_action(topology::NodeChange::ATTACH);
     change.mutable_node()->add_nodes(leaf->address());

@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "access/sorted_run.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "transaction/engine/locking_cursor.h"
@@ -476,6 +477,14 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
   const size_t size = key.size() + value.value_or("").size();
+  // The runs of a load would fill the disks of both leaves, and could not be merged anyway.
+  if (key[0] == access::kLoadKeyPrefix && size > key.size() && shard_.store->IsDiskNearlyFull())
+      [[unlikely]] {
+    return MakeError(errors::kIo,
+                     "No space left on device: the leaf of partition {} has only the space that is "
+                     "reserved for its log",
+                     partition_.id());
+  }
   if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
   if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
     RaiseSizeLimit(size);

@@ -347,6 +347,11 @@ TEST_F(ForcedRecoveryTest, KeyThatExceedsItsNarrowedColumnIsReported) {
   Execute("ALTER TABLE t MODIFY id TINYINT");
   ForceStaleLeaf();
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("'shop.t' have keys that exceed"));
+  const std::string id = Query("SELECT MAX(id) FROM t");
+  EXPECT_EQ(Query("SELECT id FROM t WHERE id = " + id), id);
+  Execute("ALTER TABLE t MODIFY id INT");
+  EXPECT_EQ(Query("SELECT id FROM t WHERE id = " + id), id);
+  ExpectConsistentEntries();
 }
 
 TEST_F(ForcedRecoveryTest, OnlyTheMasterOpensATable) {
@@ -622,6 +627,17 @@ TEST_F(ForcedRecoveryTest, NumbersWithoutASequenceExceedThoseOfOtherPartitions) 
   EXPECT_EQ(Query("SELECT COUNT(DISTINCT code) FROM t"), "100");
 }
 
+TEST_F(ForcedRecoveryTest, NumbersWithoutASequenceExceedUnconvertedValues) {
+  StartWithLeaves(2);
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT, KEY (code))");
+  Execute("INSERT INTO t SELECT n, IF(n <= 50, n, NULL) FROM numbers");
+  StopFirstLeaf();
+  Execute("ALTER TABLE t MODIFY code INT AUTO_INCREMENT");
+  Execute("ALTER TABLE t MODIFY code BIGINT");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(DISTINCT code) FROM t"), "100");
+}
+
 TEST_F(ForcedRecoveryTest, SmallTablesOfManyPartitionsOpenQuickly) {
   StartSqlCluster({.aggregator_count = 5, .partition_count = 512});
   lost_leaf_ = &cluster_->GetPrimary(0);
@@ -675,6 +691,18 @@ TEST_F(ForcedRecoveryTest, AttachCoversThePartitionsThatRefuseServiceLater) {
   for (SimulatedNode& node : cluster_->nodes()) {
     if (&node != lost_leaf_) cluster_->StartNode(node);
   }
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("service_refused") != 0; }));
+  client_ = Connect(4);
+  Execute(fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name()));
+  EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "100");
+}
+
+TEST_F(ForcedRecoveryTest, AttachCoversLaterRefusalsIfThePartnerReturnsWithAnEmptyDisk) {
+  Execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY)");
+  Execute("INSERT INTO t SELECT n FROM numbers");
+  for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+  lost_leaf_->disk().RestoreImage({});
+  for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
   ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("service_refused") != 0; }));
   client_ = Connect(4);
   Execute(fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name()));
@@ -746,6 +774,22 @@ TEST_F(ForcedRecoveryTest, TableWithRepeatedUniqueValuesRefusesWritesUntilTheKey
   Execute("UPDATE t SET code = id");
   Execute("ALTER TABLE t ADD UNIQUE KEY by_code (code)");
   ExpectConsistentEntries();
+}
+
+TEST_F(ForcedRecoveryTest, RemedyForRepeatedUniqueValuesCoversAReferencedKey) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT, UNIQUE KEY by_code (code))");
+  Execute("CREATE TABLE child (code INT, CONSTRAINT link FOREIGN KEY (code) REFERENCES t (code))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  StopFirstLeaf();
+  Execute("UPDATE t SET code = NULL");
+  Execute("UPDATE t SET code = 101 - id");
+  ForceStaleLeaf();
+  EXPECT_THAT(Query("DELETE FROM t"), HasSubstr("after any foreign key that needs it"));
+  Execute("ALTER TABLE child DROP FOREIGN KEY link");
+  Execute("ALTER TABLE t DROP KEY by_code");
+  Execute("UPDATE t SET code = id");
+  Execute("ALTER TABLE t ADD UNIQUE KEY by_code (code)");
+  Execute("ALTER TABLE child ADD FOREIGN KEY (code) REFERENCES t (code)");
 }
 
 TEST_F(ForcedRecoveryTest, GeneratedValuesDoNotRepeat) {

@@ -78,6 +78,18 @@ TEST_F(UpgradeEvidenceTest, TimeWithoutTheLeafOrAMasterDoesNotCount) {
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
 }
 
+TEST_F(UpgradeEvidenceTest, LeafThatHasServedAloneForHoursNeedsConfirmation) {
+  AddEvent(7200, "node_stopped", "leaf");
+  EXPECT_EQ(CheckDisk(), Partition::UNWITNESSED_COPY);
+}
+
+TEST_F(UpgradeEvidenceTest, SlowShutdownOfTheOtherNodesNeedsNoConfirmation) {
+  AddEvent(600, "node_stopped", "leaf");
+  AddEvent(7200, "node_stopped", "aggregator");
+  AddEvent(7300, "node_recovered", "leaf");
+  EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
+}
+
 TEST_F(UpgradeEvidenceTest, RefusalLastsUntilTheDiskIsReplaced) {
   state_.mutable_partitions(0)->set_refusal(Partition::OLD_DISK);
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
