@@ -33,6 +33,11 @@ constexpr Duration kStallTimeout = milliseconds(700);
 constexpr Duration kWidespreadStallTimeout = milliseconds(5000);
 // Leaves that have stalled together do not resume at the same instant.
 constexpr Duration kStallRecoveryTime = milliseconds(500);
+// A running leaf that fails this soon after its recovery then stays down for a backoff, which
+// doubles.
+constexpr Duration kRelapseInterval = milliseconds(3000);
+constexpr Duration kInitialBackoff = milliseconds(2000);
+constexpr int kMaxBackoffExponent = 7;
 constexpr size_t kObserverCount = 3;
 
 bool IsUpAggregator(const Node& node) { return node.role() == Node::AGGREGATOR && !node.is_down(); }
@@ -88,9 +93,13 @@ std::map<NodeId, std::string_view> FailureDetector::FindFailedNodes(const Cluste
   std::map<NodeId, std::string_view> failed_nodes;
   for (const Node& node : state.nodes()) {
     if (node.id() == state.master_id()) continue;
-    const std::string_view reason = IsResponsive(node.id())
-                                        ? DiagnoseResponsiveLeaf(state, node, is_stall_widespread)
-                                        : DiagnoseSilentNode(state, node);
+    const bool is_responsive = IsResponsive(node.id());
+    std::string_view reason = is_responsive
+                                  ? DiagnoseResponsiveLeaf(state, node, is_stall_widespread)
+                                  : DiagnoseSilentNode(state, node);
+    if (is_responsive && node.role() == Node::LEAF && UpdateBackoff(state, node, !reason.empty())) {
+      reason = "has failed repeatedly";
+    }
     if (!reason.empty()) failed_nodes[node.id()] = reason;
   }
   return failed_nodes;
@@ -257,6 +266,33 @@ std::string_view FailureDetector::DiagnoseAggregatorLinks(const ClusterState& st
   return 2 * unlinked_count > std::ranges::count_if(state.nodes(), IsUpAggregator)
              ? "has no link to most aggregators"
              : "";
+}
+
+bool FailureDetector::UpdateBackoff(const ClusterState& state, const Node& leaf, bool has_fault) {
+  NodeRecord& record = GetRecord(leaf.id());
+  if (std::exchange(record.boot_id, leaf.boot_id()) != leaf.boot_id()) {
+    record.relapse_count = 0;
+    record.down_time = Duration::min();
+    record.is_failed = false;
+  }
+  if (has_fault) {
+    if (!std::exchange(record.is_failed, true)) {
+      record.relapse_count =
+          record.down_time > now_ - kRelapseInterval ? record.relapse_count + 1 : 0;
+    }
+    record.fault_time = now_;
+  }
+  if (!record.is_failed) return false;
+  if (leaf.is_down()) record.down_time = now_;
+  if (has_fault) return false;
+  const Node* partner = FindNode(state, GetPartnerId(leaf));
+  record.is_failed =
+      record.relapse_count > 0 && leaf.is_down() &&
+      now_ - record.fault_time <
+          kInitialBackoff * (1 << std::min(record.relapse_count - 1, kMaxBackoffExponent)) &&
+      partner != nullptr && !partner->is_down() && !partner->is_stopping() &&
+      partner->assignment() == Node::MEMBER && CountSoleCopies(state, leaf.id()) == 0;
+  return record.is_failed;
 }
 
 bool FailureDetector::IsUnreachableFrom(NodeId node_id, NodeId observer_id) {

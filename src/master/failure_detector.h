@@ -63,6 +63,14 @@ class FailureDetector {
     Duration stall{};
     // Until then the node counts as recently stalled.
     Duration recovery_time{};
+    // For UpdateBackoff(). The first is set during a fault and the backoff after it. The times are
+    // the last ones at which the leaf was down for either, and had the fault.
+    bool is_failed = false;
+    Duration down_time = Duration::min();
+    Duration fault_time{};
+    // Of this boot, the consecutive failures that followed soon after a recovery.
+    int relapse_count = 0;
+    BootId boot_id = 0;
     // By observer.
     std::map<NodeId, ObserverReport> reports;
   };
@@ -80,6 +88,10 @@ class FailureDetector {
                                            const topology::Node& leaf);
   std::string_view DiagnoseResponsiveLeaf(const topology::ClusterState& state,
                                           const topology::Node& leaf, bool is_stall_widespread);
+  // Notes whether the responsive `leaf` `has_fault`. Returns whether it should stay down without
+  // one, because it has failed again and again.
+  bool UpdateBackoff(const topology::ClusterState& state, const topology::Node& leaf,
+                     bool has_fault);
   bool IsUnreachableFrom(NodeId node_id, NodeId observer_id);
   int CountAggregatorsWithoutLink(const topology::ClusterState& state, NodeId leaf_id);
 

@@ -11,6 +11,10 @@ namespace {
 constexpr int kSuspicionTickCount = 5;
 // The first failure can be that of a link to an earlier boot.
 constexpr int kRefusalFailureCount = 2;
+// A node that answers probes and still stays suspected for this long may lose only large packets.
+// Its probes then exceed a jumbo frame.
+constexpr int kPaddingTickCount = 15;
+constexpr size_t kPaddingSize = 9216;
 
 }  // namespace
 
@@ -24,6 +28,7 @@ void Prober::HandleTick() {
   std::erase_if(targets_, [](const auto& entry) { return entry.second.remaining_tick_count == 0; });
   for (auto& [node_id, target] : targets_) {
     --target.remaining_tick_count;
+    if (target.is_probe_answered) ++target.answered_tick_count;
     if (!target.is_probe_answered && ++target.silent_tick_count % kReconnectTickCount == 0) {
       transport_->CloseLink({node_id, kControlShard});
     }
@@ -36,6 +41,7 @@ void Prober::HandleProbeReply(NodeId node_id, bool is_boot_in_map) {
   const auto entry = targets_.find(node_id);
   if (entry == targets_.end()) return;
   entry->second = {.remaining_tick_count = entry->second.remaining_tick_count,
+                   .answered_tick_count = entry->second.answered_tick_count,
                    .is_probe_answered = true,
                    .has_answered = is_boot_in_map};
 }
@@ -62,6 +68,9 @@ void Prober::AddProbeResults(master::Heartbeat& heartbeat) const {
 void Prober::SendProbe(NodeId node_id) {
   MembershipMessage message;
   message.set_probe(true);
+  if (targets_.at(node_id).answered_tick_count >= kPaddingTickCount) {
+    message.mutable_padding()->resize(kPaddingSize);
+  }
   SendMessage(*transport_, node_id, message);
 }
 

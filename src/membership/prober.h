@@ -32,6 +32,7 @@ class Prober {
  private:
   struct Target {
     int remaining_tick_count = 0;
+    int answered_tick_count = 0;
     // Both since the last reply.
     int silent_tick_count = 0;
     int link_failure_count = 0;

@@ -273,6 +273,9 @@ void Fabric::ScheduleTransmission(const std::shared_ptr<Pipe>& pipe) {
 }
 
 void Fabric::Transmit(const std::shared_ptr<Pipe>& pipe) {
+  pipe->is_stalled |=
+      pipe->in_flight.size() > 1500 && (small_packet_hosts_.contains(pipe->source_host) ||
+                                        small_packet_hosts_.contains(pipe->target_host));
   if (pipe->is_stalled) return;
   const bool is_connecting = pipe->unaccepted_reverse != nullptr;
   if (!IsReachable(pipe->source_host, pipe->target_host) ||

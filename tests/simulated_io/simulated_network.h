@@ -24,6 +24,9 @@ class Fabric {
   void SetBlocked(const std::string& source_host, const std::string& target_host, bool is_blocked);
   // Holds back all traffic between `host` and other hosts.
   void SetIsolated(const std::string& host, bool is_isolated);
+  // From now on, a connection of `host` stalls for good at its first transmission of over 1,500
+  // bytes.
+  void DropLargePackets(const std::string& host) { small_packet_hosts_.insert(host); }
   // Ends all blocks and isolations.
   void Heal();
 
@@ -62,6 +65,7 @@ class Fabric {
   std::map<std::string, PipeListener*> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;
+  std::set<std::string> small_packet_hosts_;
   std::set<std::string> unpowered_hosts_;
   std::vector<std::shared_ptr<Pipe>> held_pipes_;
   std::map<std::string, size_t> transmitted_sizes_;

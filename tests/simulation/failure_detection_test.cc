@@ -3,6 +3,7 @@
 
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
+#include "tests/support/key_value_program.h"
 
 namespace twinleaf::simulation {
 namespace {
@@ -46,6 +47,35 @@ TEST_F(FailureDetectionTest, FrozenLeafIsDetectedBySilence) {
 TEST_F(FailureDetectionTest, LeafWithStalledDiskReportsItself) {
   ExpectFailover([](SimulatedNode& leaf) { leaf.disk().SetStalled(true); }, milliseconds(1300),
                  seconds(2));
+}
+
+TEST_F(FailureDetectionTest, LeafThatStallsAgainAndAgainStaysDownLongerEachTime) {
+  StartCluster();
+  const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(1));
+  cluster_->GetLeaf(0).disk().SetExtraLatency(seconds(1));
+  cluster_->RunFor(seconds(40));
+  EXPECT_LE(CountEvents("leaf_failed"), 6);
+  cluster_->GetLeaf(0).disk().SetExtraLatency({});
+  ExpectHealthy();
+}
+
+TEST_F(FailureDetectionTest, GivesUpLeafThatLosesOnlyLargePackets) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    StartCluster({.seed = seed});
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(2));
+    cluster_->fabric().DropLargePackets(cluster_->GetPrimary(0).name());
+    const Duration start_time = cluster_->now();
+    const auto write_large_row = [](access::DataClient& client) {
+      const test_support::Step step{test_support::Step::Kind::kPut, 0, "key",
+                                    std::string(3000, 'x')};
+      while (!test_support::RunScript(*client.CreateSession(), {step}).ok()) {
+        io::SleepFiber(milliseconds(20));
+      }
+      return OkStatus();
+    };
+    EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(1), write_large_row), OkStatus());
+    EXPECT_LE((cluster_->now() - start_time) / milliseconds(1), 10'000) << seed;
+  }
 }
 
 TEST_F(FailureDetectionTest, OutageIsShortIfTheMasterFreezesDuringThePromotion) {
