@@ -292,7 +292,7 @@ bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
   const int retry_count = counts.for_metadata++;
   if (code != errors::kStaleSchema) {
     if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
-    const StatusOr<bool> has_changed = thread_->SynchronizeMetadata(metadata_->version());
+    const StatusOr<bool> has_changed = thread_->ConfirmMetadata(metadata_->version());
     PinMetadata();
     if (Status status = transaction_.CheckWrittenTables(*metadata_->catalog); !status.ok()) {
       *error = std::move(status);
@@ -301,8 +301,8 @@ bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
     if (has_changed.ok()) return *has_changed;
     // A master may have acknowledged a change just before it failed.
     *error = MakeError(errors::kRetryable,
-                       "{} in this aggregator's schema, and no master can confirm that it is the "
-                       "newest; try restarting transaction",
+                       "{} in this aggregator's schema, and neither a master nor the voters "
+                       "confirm that it is the newest; try restarting transaction",
                        GetMessage(*error));
     return false;
   }

@@ -53,6 +53,15 @@ StatusOr<bool> SqlThread::SynchronizeMetadata(uint64_t known_version) {
   return MakeError(errors::kNoMaster, "No master has confirmed catalog version {}", known_version);
 }
 
+StatusOr<bool> SqlThread::ConfirmMetadata(uint64_t known_version) {
+  if (StatusOr<bool> has_changed = SynchronizeMetadata(known_version); has_changed.ok()) {
+    return has_changed;
+  }
+  TL_RETURN_IF_ERROR(io::AwaitCallback<Status>(
+      [&](auto callback) { control().SynchronizeMapWithVoters(callback); }));
+  return GetMetadata()->version() > known_version;
+}
+
 bool SqlThread::ReachesCluster() {
   // A poll waits for silent nodes, so the logins of this period share its result.
   constexpr Duration kContactLifetime = std::chrono::seconds(5);

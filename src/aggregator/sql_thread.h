@@ -68,6 +68,8 @@ class SqlThread {
   // Catches up with the master. Returns whether the metadata is then newer than `known_version`, or
   // an error if it is not and no master has confirmed that.
   StatusOr<bool> SynchronizeMetadata(uint64_t known_version);
+  // The same, but a quorum of the voters can stand in for the master.
+  StatusOr<bool> ConfirmMetadata(uint64_t known_version);
 
   // Unless a master has just confirmed the map, fetches the newest map of the nodes that answer.
   // Returns false if those include neither a majority of the voters nor a leaf.

@@ -235,7 +235,7 @@ class Agent final : public ControlAgent {
     } else if (message.has_status_reply()) {
       collector_.HandleReply(sender_id, std::move(*message.mutable_status_reply()));
     } else if (message.has_version_query_id()) {
-      version_poller_.HandleQuery(sender_id, message.version_query_id());
+      version_poller_.HandleQuery(sender_id, message.version_query_id(), host_.acceptor());
     } else if (message.has_version_reply()) {
       version_poller_.HandleReply(sender_id, message.version_reply());
     } else if (message.has_epoch_query()) {

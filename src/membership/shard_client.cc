@@ -3,6 +3,8 @@
 #include <chrono>
 #include <utility>
 
+#include "base/errors.h"
+
 namespace twinleaf::membership {
 namespace {
 
@@ -42,7 +44,21 @@ void ShardClient::SynchronizeMap(StatusCallback callback) {
 
 void ShardClient::FetchMapFromPeers(VersionCallback callback) {
   services_.loop->Post([this, callback = BindToShard(std::move(callback))]() mutable {
-    services_.version_poller->FetchNewestMap(std::move(callback));
+    services_.version_poller->FetchNewestMap(
+        [callback = std::move(callback)](VersionPoller::Result result) mutable {
+          callback(result.majority_version);
+        });
+  });
+}
+
+void ShardClient::SynchronizeMapWithVoters(StatusCallback callback) {
+  services_.loop->Post([this, callback = BindToShard(std::move(callback))]() mutable {
+    services_.version_poller->FetchNewestMap(
+        [callback = std::move(callback)](VersionPoller::Result result) mutable {
+          callback(result.is_map_newest
+                       ? OkStatus()
+                       : MakeError(errors::kNoMaster, "No quorum of the voters confirms the map"));
+        });
   });
 }
 

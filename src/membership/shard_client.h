@@ -47,6 +47,7 @@ class ShardClient final : public topology::ControlClient {
   void ReportNewerMap(NodeId node_id, uint64_t version) override;
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(VersionCallback callback) override;
+  void SynchronizeMapWithVoters(StatusCallback callback) override;
   void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override;

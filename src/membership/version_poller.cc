@@ -27,10 +27,14 @@ void VersionPoller::FetchNewestMap(Callback callback) {
   if (callbacks_.empty()) StartPoll();
 }
 
-void VersionPoller::HandleQuery(NodeId node_id, uint64_t query_id) {
+void VersionPoller::HandleQuery(NodeId node_id, uint64_t query_id,
+                                const consensus::Acceptor& acceptor) {
   MembershipMessage message;
   message.mutable_version_reply()->set_query_id(query_id);
   message.mutable_version_reply()->set_map_version(distributor_->map()->version());
+  *message.mutable_version_reply()->mutable_accepted() =
+      consensus::CopyWithoutPayload(acceptor.accepted());
+  message.mutable_version_reply()->set_is_verified(acceptor.is_verified());
   SendMessage(*transport_, node_id, message);
 }
 
@@ -43,6 +47,8 @@ void VersionPoller::HandleReply(NodeId node_id, const VersionReply& reply) {
   if (reply.query_id() == query_id_) {
     awaited_ids_.erase(node_id);
     reported_versions_[node_id] = reply.map_version();
+    votes_[node_id] = reply.is_verified();
+    if (consensus::IsNewer(reply.accepted(), newest_value_)) newest_value_ = reply.accepted();
   }
   AdvancePoll();
 }
@@ -57,6 +63,8 @@ void VersionPoller::StartPoll() {
   callbacks_ = std::exchange(next_callbacks_, {});
   newest_version_ = 0;
   reported_versions_.clear();
+  votes_.clear();
+  newest_value_.Clear();
   tick_count_ = 0;
   tick_timer_.StartPeriodic(kTickPeriod, [this] { HandleTick(); });
   MembershipMessage message;
@@ -104,8 +112,10 @@ uint64_t VersionPoller::GetMajorityVersion() const {
 
 void VersionPoller::FinishPoll() {
   tick_timer_.Cancel();
-  const uint64_t version = GetMajorityVersion();
-  for (Callback& callback : std::exchange(callbacks_, {})) callback(version);
+  const Result result{GetMajorityVersion(),
+                      newest_value_.index() == distributor_->map()->version() &&
+                          consensus::IsReadQuorum(newest_value_, votes_)};
+  for (Callback& callback : std::exchange(callbacks_, {})) callback(result);
   if (!next_callbacks_.empty() && callbacks_.empty()) StartPoll();
 }
 

@@ -8,6 +8,8 @@
 
 #include "base/identifiers.h"
 #include "base/task.h"
+#include "consensus/acceptor.h"
+#include "consensus/protocol.h"
 #include "io/environment.h"
 #include "membership/map_distributor.h"
 #include "rpc/transport.h"
@@ -19,15 +21,19 @@ namespace twinleaf::membership {
 // Concurrent calls share one poll.
 class VersionPoller {
  public:
-  using Callback = topology::ControlClient::VersionCallback;
+  struct Result {
+    uint64_t majority_version = 0;  // See ControlClient::FetchMapFromPeers().
+    bool is_map_newest = false;     // See ControlClient::SynchronizeMapWithVoters().
+  };
+  using Callback = absl::AnyInvocable<void(Result)>;
 
   VersionPoller(const io::Environment& environment, rpc::Transport* transport,
                 MapDistributor* distributor);
 
-  // As ControlClient::FetchMapFromPeers().
   void FetchNewestMap(Callback callback);
 
-  void HandleQuery(NodeId node_id, uint64_t query_id);
+  // `acceptor` is this node's.
+  void HandleQuery(NodeId node_id, uint64_t query_id, const consensus::Acceptor& acceptor);
   void HandleReply(NodeId node_id, const VersionReply& reply);
   void HandleLinkFailure(NodeId node_id);
   void HandleMapChange();
@@ -48,7 +54,11 @@ class VersionPoller {
   std::set<NodeId> awaited_ids_;
   // These have not answered an earlier poll, so later polls ask them but do not wait for them.
   std::set<NodeId> silent_ids_;
-  std::map<NodeId, uint64_t> reported_versions_;  // In this poll.
+  // From the replies to this poll.
+  std::map<NodeId, uint64_t> reported_versions_;
+  consensus::Votes votes_;
+  consensus::Value newest_value_;
+
   uint64_t newest_version_ = 0;
   NodeId newest_node_id_ = 0;
   int tick_count_ = 0;

@@ -64,6 +64,10 @@ class ControlClient {
   // Its argument is the newest version that a majority of the voters has reported, or zero.
   virtual void FetchMapFromPeers(VersionCallback callback) = 0;
 
+  // Like SynchronizeMap(), but it needs no master. Instead, a quorum of the voters must have
+  // accepted no version after the newest one that a node has.
+  virtual void SynchronizeMapWithVoters(StatusCallback callback) = 0;
+
   // Runs `callback` with an epoch for each partition id that is no lower than any that was
   // committed before this node started. Waits until a master or a quorum of the voters answers.
   virtual void QueryEpochs(EpochCallback callback) = 0;

@@ -86,6 +86,30 @@ TEST_F(MasterFailureTest, AggregatorFetchesAcknowledgedCatalogFromPeersWithoutMa
   }
 }
 
+// The change is acknowledged just before the master fails.
+TEST_F(MasterFailureTest, VotersConfirmNoMapThatLacksAnAcknowledgedChange) {
+  for (const bool is_distributed : {false, true}) {
+    StartCluster({.aggregator_count = 8});
+    SetElectionManual(true);
+    SimulatedNode& master = cluster_->GetMaster();
+    topology::MapChange change;
+    change.mutable_catalog()->set_expected_version(GetState().catalog().version());
+    (*change.mutable_catalog()->mutable_puts())["table"] = "value";
+    master.control().SubmitChange(change, [&](const Status& status) {
+      EXPECT_EQ(status, OkStatus());
+      if (!is_distributed) cluster_->fabric().SetIsolated(master.name(), true);
+    });
+    cluster_->RunFor(milliseconds(1000));
+    master.Kill();
+    topology::ControlClient& control = cluster_->GetAggregator(7).control();
+    std::optional<bool> is_confirmed;
+    control.SynchronizeMapWithVoters([&](const Status& status) { is_confirmed = status.ok(); });
+    cluster_->RunFor(milliseconds(1000));
+    EXPECT_EQ(control.GetMap()->state().catalog().entries().contains("table"), is_distributed);
+    EXPECT_EQ(is_confirmed, is_distributed);
+  }
+}
+
 TEST_F(MasterFailureTest, MapCounterIsReadWithoutMasterOnlyFromAMajorityOfTheVoters) {
   StartCluster({.aggregator_count = 8});
   SetElectionManual(true);

@@ -40,6 +40,9 @@ class DelayingControlClient final : public topology::ControlClient {
       })(OkStatus());
     });
   }
+  void SynchronizeMapWithVoters(StatusCallback callback) override {
+    client_->SynchronizeMapWithVoters(Delay(std::move(callback)));
+  }
   void QueryEpochs(EpochCallback callback) override { client_->QueryEpochs(std::move(callback)); }
   void SubmitChange(topology::MapChange change, StatusCallback callback) override {
     client_->SubmitChange(std::move(change), Delay(std::move(callback)));

@@ -52,6 +52,8 @@ TEST_F(SessionTest, ListsTheSchemaWithoutAMaster) {
   const auto other = ConnectAs(1, "root");
   aggregators_.cluster().GetMaster().Kill();
   EXPECT_EQ(other->Query("SHOW TABLES"), "items");
+  EXPECT_THAT(other->Query("SELECT * FROM absent"), IsError(1146));
+  EXPECT_THAT(other->Query("SELECT price FROM items"), IsError(1054));
 }
 
 TEST_F(SessionTest, FollowsMysqlsTransactionBoundaries) {

@@ -8,7 +8,15 @@ using TransactionControlTest = ServerFixture;
 TEST_F(TransactionControlTest, RetryableErrorOfAnyCommandRollsBack) {
   ASSERT_EQ(Query("SET GLOBAL auto_master_election = OFF"), "OK");
   const auto client = ConnectAs(1, "root");
-  aggregators_.cluster().GetMaster().Kill();
+  // The voters cannot confirm a schema while they have a version that only the master has
+  // published.
+  auto& master = aggregators_.cluster().GetMaster();
+  topology::MapChange change;
+  change.mutable_settings()->set_spare_delay_seconds(11);
+  master.control().SubmitChange(
+      change, [&](const Status&) { simulator_.fabric().SetIsolated(master.name(), true); });
+  simulator_.RunFor(std::chrono::seconds(1));
+  master.Kill();
   simulator_.RunFor(std::chrono::seconds(3));
   // COM_STMT_PREPARE, COM_INIT_DB and COM_FIELD_LIST.
   for (const std::string& command : {std::string("\x16SELECT 1 FROM missing"),

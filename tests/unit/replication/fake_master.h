@@ -81,6 +81,7 @@ class FakeControlClient final : public topology::ControlClient {
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback callback) override;
   void FetchMapFromPeers(VersionCallback) override {}
+  void SynchronizeMapWithVoters(StatusCallback) override {}
   void QueryEpochs(EpochCallback callback) override;
   void SubmitChange(topology::MapChange change, StatusCallback callback) override;
   void ReportUnresponsiveNode(NodeId node_id) override { reported_node_ids.insert(node_id); }

@@ -37,6 +37,7 @@ class ScriptedCluster::Control final : public topology::ControlClient {
   void ReportNewerMap(NodeId, uint64_t) override {}
   void SynchronizeMap(StatusCallback) override {}
   void FetchMapFromPeers(VersionCallback) override {}
+  void SynchronizeMapWithVoters(StatusCallback) override {}
   void QueryEpochs(EpochCallback) override {}
   void SubmitChange(topology::MapChange, StatusCallback) override {}
   void ReportUnresponsiveNode(NodeId) override {}
