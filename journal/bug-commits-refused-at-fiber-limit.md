@@ -7,9 +7,13 @@ holder's `COMMIT` queued behind the statements that waited for its locks, and `K
 
 **Cause.** Each request to prepare took a fiber at once, or was refused. The aggregator had one queue for all commands.
 
-**Fix.** A leaf thread queues such requests beyond its share of the fibers. Their branches stay open meanwhile, so to the commit
+**Fix.** A leaf thread queues such requests beyond 256, or beyond 512 branches. Their branches stay open meanwhile, so to the commit
 protocol this is a delay of the network. An aggregator thread has four queues, each of which can always run one command: logins,
 commands that wait for no lock, other commands of lock holders, and the rest. `KILL` moves a command to the second.
 
-**Tests.** `FiberLimitTest.CommitsQueueAtTheLimitOfTheProcess`, `QueuedCommitsOfALostAggregatorAreAllOrNothing` and
+At a load average of 100 on 32 cores, the queue alone let 3 of the 4,000 commit: each sync brought so much work to one turn of the
+loop that the leaves seemed stalled. Limiting the prepares of a turn did not help either (0 and 22). With the limit on those in flight, all
+committed in 3.7 s.
+
+**Tests.** `FiberLimitTest.LeafPreparesABurstOfCommitsInPortions`, `CommitsQueueAtTheLimitOfTheProcess`, `QueuedCommitsOfALostAggregatorAreAllOrNothing` and
 `HeavyStatementTest.LockHolderAndKillPassTheCommandsThatWaitForAFiber`.

@@ -2,14 +2,18 @@
 
 **Found by:** the independent model-run test of transactions and constraints.
 
-**Symptom:** One inserted two children of the row, the other updated it in between, and the first got error
-1213.
+**Symptom:** One inserted two children of the row, or locked it through two joins. The other updated it in between, and one of them
+got error 1213.
 
-**Cause:** Each check locked the copy beside its child, and the waiting writer already had the other copies.
+**Cause:** Each check or join locked the copy beside its sharded row, and the waiting writer already had the other copies.
 
 **Fix:** A transaction uses one copy for its checks and `FOR SHARE` reads. Using partition 0 for all would
-make every child depend on one pair. A locking join that runs beside sharded rows still locks their copies.
+make every child depend on one pair. A join must lock the copies beside its rows, so there the writer gives way: as the victim, its
+statement gives up its own locks and runs again, and first waits for the reader's copy. Its earlier statements keep their locks.
 
-**Test:** `test_waiting_update_of_a_parent_does_not_block_further_children` in
-`tests/cluster/test_locking.py`.
-`test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` is expected to fail.
+**Cost:** A real deadlock of such a statement is reported only after nine more attempts.
+
+**Limit:** A statement that assigns a user variable is never run again, so it can still get error 1213.
+
+**Tests:** `test_waiting_update_of_a_parent_does_not_block_further_children` and
+`test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` in `tests/cluster/test_locking.py`; `RevocableLockTest`.

@@ -56,6 +56,10 @@ struct StatementOptions {
   // If the statement is the victim of a deadlock, and no earlier one has taken locks, a call
   // releases the locks and fails with errors::kRestartStatement. The transaction stays open.
   bool restarts_after_deadlock = false;
+  // It locks rows of a reference table exclusively, copy by copy, and so can deadlock with a reader
+  // of several copies. `restarts_after_deadlock` then also applies after earlier statements have
+  // taken locks, and EndStatement() releases only the statement's own.
+  bool locks_all_copies = false;
   // If it is false, an autocommit write of one partition does not wait for a failover. It fails
   // with errors::kOutcomeUnknown as soon as its leaf is suspected.
   bool needs_outcome = true;

@@ -46,6 +46,10 @@ class OperatorBuilder {
   }
   bool has_side_effects() const { return has_side_effects_; }
 
+  // See access::StatementOptions::locks_all_copies.
+  void NoteLockOfAllCopies() { locks_all_copies_ = true; }
+  bool locks_all_copies() const { return locks_all_copies_; }
+
   // Records that an operator makes one call in each run, or with `is_repeated` several.
   void CountCall(bool is_repeated) { call_count_ += is_repeated || repetition_depth_ > 0 ? 2 : 1; }
   // Describes the operators that have been built so far.
@@ -65,6 +69,7 @@ class OperatorBuilder {
   uint32_t call_count_ = 0;
   bool has_sharded_subquery_ = false;
   bool has_side_effects_ = false;
+  bool locks_all_copies_ = false;
   bool needs_session_ = false;
 };
 

@@ -91,6 +91,17 @@ bool MayBeAmbiguous(const plan::Expression& local_time,
              KeyMatch::kUnusable;
 }
 
+bool WritesReferenceTable(const plan::Statement& statement) {
+  const auto is_reference = [](const plan::WriteTarget& target) {
+    return target.table->is_reference;
+  };
+  if (const auto* insert = std::get_if<plan::Insert>(&statement.body)) {
+    return is_reference(insert->target);
+  }
+  const auto* modify = std::get_if<plan::Modify>(&statement.body);
+  return modify != nullptr && std::ranges::any_of(modify->targets, is_reference);
+}
+
 class StatementRunner : public CompiledStatement {
  public:
   Status Compile(const plan::Statement& statement, const catalog::Catalog& catalog) {
@@ -103,6 +114,7 @@ class StatementRunner : public CompiledStatement {
     table_locks_ = catalog.table_locks();
     is_single_call_ = builder.MakesSingleCall();
     has_side_effects_ = builder.has_side_effects();
+    locks_all_copies_ = builder.locks_all_copies() || WritesReferenceTable(statement);
     if (statement.repeated_time_plan != nullptr) {
       assumed_local_times_ = statement.assumed_local_times;
       TL_ASSIGN_OR_RETURN(repeated_time_plan_,
@@ -129,6 +141,7 @@ class StatementRunner : public CompiledStatement {
           context.session, context.client->GetPartitionCount(),
           {.is_restartable = attempt == 1 && !has_side_effects_,
            .restarts_after_deadlock = attempt < kMaxAttemptCount && !has_side_effects_,
+           .locks_all_copies = locks_all_copies_,
            .timeout = context.timeout,
            .lock_wait_timeout = context.lock_wait_timeout},
           table_locks_);
@@ -180,6 +193,7 @@ class StatementRunner : public CompiledStatement {
   std::vector<catalog::TableLock> table_locks_;
   bool is_single_call_ = false;
   bool has_side_effects_ = false;
+  bool locks_all_copies_ = false;
 };
 
 }  // namespace

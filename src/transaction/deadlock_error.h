@@ -12,6 +12,11 @@ inline Status MakeDeadlockError() {
                    "Deadlock found when trying to get lock; try restarting transaction");
 }
 
+// The error of a victim whose statement runs again.
+inline Status MakeDeadlockRestartError() {
+  return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
+}
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TRANSACTION_DEADLOCK_ERROR_H_

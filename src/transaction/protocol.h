@@ -168,6 +168,9 @@ struct Call {
     kRestartsAfterDeadlock = 512,
     // The statement has been such a victim, and this is its last attempt.
     kIsLastAttempt = 1024,
+    // As the victim of a deadlock, the call fails with errors::kRestartStatement and keeps its
+    // branches. Rollback::releases_locks can then release what it has locked.
+    kHasRevocableLocks = 2048,
   };
   bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
   size_t GetArgumentSize() const {
@@ -267,6 +270,7 @@ struct Reply {
   // chunks have been acknowledged.
   uint64_t split_chunk_size = 0;
   // For a write, its targets if it was started, so that they have branches, even if it failed.
+  // The target that has failed is then the first.
   List<Partition> partitions;
   // For a read, its targets. It may reveal a write whose own reply has reached no aggregator.
   List<Partition> read_positions;
@@ -357,7 +361,9 @@ struct Rollback {
   static constexpr MessageType kType = MessageType::kRollback;
   Timestamp transaction = 0;
   uint64_t first_call_number = 0;
-  TL_ENCODED_FIELDS(transaction, first_call_number)
+  // Applies to the calls with Call::kHasRevocableLocks. No client may have seen their results.
+  bool releases_locks = false;
+  TL_ENCODED_FIELDS(transaction, first_call_number, releases_locks)
 };
 
 // Logs the branches on `partitions`; each record is a vote. The transaction is committed once all

@@ -8,7 +8,6 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
-from tests.known_bugs import expect_promise, known_bug
 
 LOCK_NOT_AVAILABLE = 3572
 # Long enough for a statement that is not blocked to finish. A slow machine cannot fail a test.
@@ -534,19 +533,27 @@ def test_locking_read_counts_the_latest_rows(sessions):
     assert query(reader, "SELECT FOUND_ROWS()") == [(2,)]
 
 
-@known_bug("A locking join takes shared locks on several copies of a reference row")
-def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(sessions, executor):
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("UPDATE owner SET size = 0 WHERE id = -1", "UPDATE rate SET factor = factor + 1"),
+        ("SELECT * FROM rate FOR SHARE", "UPDATE rate SET factor = factor + 1 WHERE id = 0"),
+        ("SELECT * FROM rate WHERE id = 0 FOR SHARE", "REPLACE INTO rate VALUES (0, 2)"),
+        ("UPDATE owner SET size = 0 WHERE id = -1", "SELECT * FROM rate WHERE id = 0 FOR UPDATE"),
+    ],
+)
+def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(
+    sessions, executor, first, second
+):
     reader, updater, *_ = sessions
     create_jobs(reader, 20)
     query(reader, "CREATE REFERENCE TABLE rate (id INT PRIMARY KEY, factor INT)")
     query(reader, "INSERT INTO rate VALUES (0, 1)")
     join = "UPDATE job STRAIGHT_JOIN rate ON rate.id = state SET owner_id = factor WHERE job.id"
-    for key in range(1, 5):
+    for key in range(1, 4):
         run_statements(reader, "BEGIN", f"{join} = {key}")
-        run_statements(updater, "BEGIN", "UPDATE owner SET size = 0 WHERE id = -1")
-        result = executor.submit(
-            get_error_number, updater, "UPDATE rate SET factor = factor + 1 WHERE id = 0", "COMMIT"
-        )
-        wait([result], 20 * BLOCKING_SECONDS)
-        errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
-        expect_promise(errors == (0, 0), f"the two transactions of one row got errors {errors}")
+        run_statements(updater, "BEGIN", first)
+        result = executor.submit(get_error_number, updater, second, "COMMIT")
+        assert not wait([result], 2 * BLOCKING_SECONDS).done
+        joins = [f"{join} = {other_key}" for other_key in range(1, 21)] + [f"{join} > 0"]
+        assert (get_error_number(reader, *joins, "COMMIT"), result.result()) == (0, 0)

@@ -122,6 +122,7 @@ class RemoteOperator : public Operator {
 }  // namespace
 
 OperatorPointer MakeOperator(const plan::Remote& node, OperatorBuilder& builder) {
+  if (node.route.locks_all_copies) builder.NoteLockOfAllCopies();
   return std::make_unique<RemoteOperator>(node, builder);
 }
 

@@ -103,13 +103,13 @@ uint64_t OpenTransaction::GetLastCallNumber() const {
   return call_number;
 }
 
-void OpenTransaction::UndoCalls(uint64_t first_call_number) {
+void OpenTransaction::UndoCalls(uint64_t first_call_number, bool releases_locks) {
   absl::erase_if(copy_positions,
                  [&](const auto& entry) { return entry.second.call_number >= first_call_number; });
   for (const UsedLink& used : links_) {
-    if (used.last_call_number >= first_call_number) {
-      router_->Defer(*used.link, Rollback{start_timestamp_, first_call_number});
-    }
+    if (used.last_call_number < first_call_number) continue;
+    const Rollback message{start_timestamp_, first_call_number, releases_locks};
+    releases_locks ? used.link->channel.Send(message) : router_->Defer(*used.link, message);
   }
 }
 

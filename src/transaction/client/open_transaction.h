@@ -45,7 +45,8 @@ class OpenTransaction {
   // Returns the lowest partition with a branch. There must be one.
   PartitionId GetAnchor() const { return branch_links_.begin()->first; }
 
-  void UndoCalls(uint64_t first_call_number);
+  // See Rollback.
+  void UndoCalls(uint64_t first_call_number, bool releases_locks = false);
 
   // Returns once each leaf shard has rolled back, or is suspected.
   void RollbackAndWait(StatementWaiter* waiter);

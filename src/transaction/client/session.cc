@@ -82,7 +82,11 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
   if (options.restarts_after_deadlock && state_.transaction == nullptr) {
     deadlock_flag_ = Call::kRestartsAfterDeadlock;
+  } else if (options.restarts_after_deadlock && options.locks_all_copies) {
+    deadlock_flag_ = Call::kHasRevocableLocks;
+    earlier_lock_program_count_ = state_.transaction->lock_program_ids.size();
   }
+  locks_all_copies_ = options.locks_all_copies;
   is_admitted_ = false;
   lock_wait_timeout_ = options.lock_wait_timeout;
   first_statement_call_number_ = last_call_number_ + 1;
@@ -140,7 +144,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     }
     state_.transaction = nullptr;
     has_lost_deadlock_ = true;
-    return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
+    return MakeDeadlockRestartError();
   }
   for (const access::Target& target : targets) router_->NoteSuccess(target.partition);
   if (program->kind == access::Program::Kind::kWrite && !targets.empty() &&
@@ -156,6 +160,8 @@ Status Session::EndStatement(Status status) {
   state_.waiter.interruption = OkStatus();
   reads_.EndStatement();
   status = state_.NoteFailure(std::move(status));
+  const bool will_restart = HasErrorCode(status, errors::kRestartStatement);
+  if (!will_restart) contended_copy_.reset();
   // The answer, or the error, may depend on a write that a lost lock would have excluded.
   if (is_in_transaction_ && state_.transaction != nullptr) {
     state_.NoteFailure(state_.transaction->CheckLocks(confirmed_partition_, &state_.waiter))
@@ -171,7 +177,9 @@ Status Session::EndStatement(Status status) {
     if (status.ok()) return Commit();
     RollbackAndWait();
   } else if (!status.ok()) {
-    state_.transaction->UndoCalls(first_statement_call_number_);
+    const bool releases_locks = will_restart && deadlock_flag_ == Call::kHasRevocableLocks;
+    state_.transaction->UndoCalls(first_statement_call_number_, releases_locks);
+    if (releases_locks) state_.transaction->lock_program_ids.resize(earlier_lock_program_count_);
   }
   return status;
 }

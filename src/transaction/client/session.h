@@ -89,8 +89,13 @@ class Session final : public access::DataSession {
   bool is_restartable_ = false;
   bool has_chosen_partition_ = false;  // ChooseAvailablePartition() has routed the next call.
   bool needs_outcome_ = true;
-  uint16_t deadlock_flag_ = 0;      // Call::kRestartsAfterDeadlock, Call::kIsLastAttempt or zero.
-  bool has_lost_deadlock_ = false;  // In the previous attempt of the statement.
+  // Call::kRestartsAfterDeadlock, Call::kHasRevocableLocks, Call::kIsLastAttempt or zero.
+  uint16_t deadlock_flag_ = 0;
+  bool locks_all_copies_ = false;
+  // Where an attempt of such a statement has lost a deadlock. The next one locks that copy first.
+  std::optional<PartitionId> contended_copy_;
+  size_t earlier_lock_program_count_ = 0;  // Of the transaction, before the statement.
+  bool has_lost_deadlock_ = false;         // In the previous attempt of the statement.
   bool is_admitted_ = false;
   Duration lock_wait_timeout_{};
   uint64_t last_call_number_ = 0;

@@ -5,6 +5,7 @@
 #include "base/errors.h"
 #include "transaction/client/commit_decision.h"
 #include "transaction/client/session.h"
+#include "transaction/deadlock_error.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -56,10 +57,20 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   write.write_flags = ChooseSharingFlags(invocation);
   Status status;
   if (target_count > 1 && target_count == router_->partition_count()) {
+    const auto run_alone = [&](uint32_t index) {
+      if (status.ok()) status = RunWrites(write, {index}, result->outputs());
+      indexes.erase(indexes.begin() + index);
+    };
+    // While it waits for the reader of that copy, it holds no other.
+    const auto contended = std::ranges::find(
+        invocation.targets, contended_copy_.value_or(invocation.targets[0].partition),
+        &access::Target::partition);
+    if (contended != invocation.targets.begin() && contended != invocation.targets.end()) {
+      run_alone(contended - invocation.targets.begin());
+    }
     // Two writers of one row of a reference table would each lock some copies and deadlock. This
     // way they queue on the first copy.
-    status = RunWrites(write, {0}, result->outputs());
-    indexes.erase(indexes.begin());
+    run_alone(0);
   }
   if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
   if (status.ok() && is_lock_only) {
@@ -75,7 +86,8 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
 
 uint8_t Session::ChooseSharingFlags(const Invocation& invocation) const {
   const Effect effect = invocation.program.effect;
-  if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1)
+  if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1 ||
+      locks_all_copies_)
     return 0;
   return Call::kAllowsHandover | (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
 }
@@ -172,6 +184,10 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
         target_indexes.insert(target_indexes.end(), request.target_indexes.begin(),
                               request.target_indexes.end());
         continue;
+      }
+      if (locks_all_copies_ && (HasErrorCode(request.status, errors::kRestartStatement) ||
+                                request.status == MakeDeadlockError())) {
+        contended_copy_ = invocation.GetRefusedPartition(request);
       }
       if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
       if (HasErrorCode(request.status, kInDoubt) ||

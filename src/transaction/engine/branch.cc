@@ -136,6 +136,15 @@ void Branch::UndoCalls(uint64_t first_call_number) {
   }
 }
 
+void Branch::RevokeLocks(uint64_t first_call_number) {
+  std::optional<LockSavepoint> savepoint;
+  for (; !lock_savepoints.empty() && lock_savepoints.back().first >= first_call_number;
+       lock_savepoints.pop_back()) {
+    savepoint = lock_savepoints.back().second;
+  }
+  if (savepoint && state_ == State::kIdle) partition->locks().RollBackLocks(*this, *savepoint);
+}
+
 Branch::CallWrites Branch::CopyCallWrites(uint64_t call_number) const {
   CallWrites call{call_number, {}};
   for (auto entry = undo_log.rbegin();

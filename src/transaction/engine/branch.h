@@ -70,6 +70,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // Like Write(), for a call that later ones have followed. Undoing only those keeps the write.
   void WriteForEarlierCall(std::string_view key, std::string_view value, uint64_t call_number);
   void UndoCalls(uint64_t first_call_number);
+  // See Rollback::releases_locks. The calls must have been undone.
+  void RevokeLocks(uint64_t first_call_number);
 
   // Copies or replaces the writes of the last call, which must have made no increments.
   CallWrites CopyCallWrites(uint64_t call_number) const;
@@ -104,6 +106,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;
   std::vector<UndoEntry> undo_log;
+  // For each call with Call::kHasRevocableLocks, its number and the locks before it.
+  std::vector<std::pair<uint64_t, LockSavepoint>> lock_savepoints;
 
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
   // known. The branch runs nothing else and is not prepared before that.

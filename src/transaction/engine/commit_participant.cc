@@ -25,6 +25,10 @@ constexpr int kSilenceTickCount = CountTicks(600ms);
 // How long it waits if the coordinator may be gone, and between two attempts at a resolution.
 constexpr int kRetryTickCount = CountTicks(100ms);
 constexpr Duration kResolutionTimeout = 10s;
+// The requests to prepare that run at once, and their branches. This bounds the work that one sync
+// brings to a turn of the loop, on both copies: a long turn looks like a failure of the leaf.
+constexpr size_t kMaxRunningPrepareCount = 256;
+constexpr size_t kMaxPreparingBranchCount = 512;
 
 void ScheduleNextAttempt(Branch& branch) { branch.ticks_until_resolution = kRetryTickCount; }
 
@@ -104,7 +108,8 @@ CommitParticipant::CommitParticipant(ShardState* shard)
           [shard](rpc::Endpoint receiver) { shard->transport->CloseLink(receiver); }),
       sweeper_(shard, &resolver_),
       fibers_(shard->environment.loop),
-      prepare_fibers_(shard->environment.loop, shard->options.max_fiber_count / 2) {}
+      prepare_fibers_(shard->environment.loop,
+                      std::min(shard->options.max_fiber_count / 2, kMaxRunningPrepareCount)) {}
 
 std::shared_ptr<WriteSet> CommitParticipant::CreateWriteSet(const Branch& branch,
                                                             WriteSet::State state,
@@ -267,24 +272,44 @@ bool CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   const TransactionId transaction{peer.coordinator_id, request.transaction};
-  if (prepare_fibers_.CanStartAtOnce()) [[likely]] {
+  // A confirmation of locks waits for no sync, and staging paces itself.
+  io::FiberGroup& fibers = request.is_read_only || request.only_stages ? fibers_ : prepare_fibers_;
+  if (fibers.CanStartAtOnce()) [[likely]] {
     // `peer` and `request` are valid until the first wait.
-    return prepare_fibers_.Start([&] {
+    return fibers.Start([&] {
       ExecutePrepare(Operation(shard_, peer, request.request_id), transaction, Prepare(request));
     });
   }
   // The branches stay open meanwhile, as if the network had delayed the request.
-  prepare_fibers_.StartOrQueue(
-      [this, transaction, request,
-       operation = std::make_unique<Operation>(shard_, peer, request.request_id)] {
-        ExecutePrepare(*operation, transaction, request);
-      });
+  fibers.StartOrQueue([this, transaction, request,
+                       operation = std::make_unique<Operation>(shard_, peer, request.request_id)] {
+    ExecutePrepare(*operation, transaction, request);
+  });
 }
 
 void CommitParticipant::ExecutePrepare(const Operation& operation, TransactionId transaction,
                                        const Prepare& request) {
   if (request.is_read_only) return ConfirmLocks(operation, transaction, request);
+  if (request.only_stages) {
+    return PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
+  }
+  // No single request, which may be a long one, keeps out all others.
+  const size_t branch_count = std::min(request.partitions.size(), kMaxPreparingBranchCount / 8);
+  if (preparing_branch_count_ < kMaxPreparingBranchCount) [[likely]] {
+    preparing_branch_count_ += branch_count;
+  } else {
+    io::FiberEvent event;
+    waiting_prepares_.emplace_back(&event, branch_count);
+    event.Wait();
+  }
   PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
+  preparing_branch_count_ -= branch_count;
+  for (; !waiting_prepares_.empty() && preparing_branch_count_ < kMaxPreparingBranchCount;
+       waiting_prepares_.pop_front()) {
+    const auto [event, count] = waiting_prepares_.front();
+    preparing_branch_count_ += count;
+    event->Notify();
+  }
 }
 
 void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId transaction,
@@ -521,6 +546,7 @@ void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request
       AbortBranch(branch);
     } else {
       shard_->branches.UndoCalls(*branch, request.first_call_number);
+      if (request.releases_locks) branch->RevokeLocks(request.first_call_number);
     }
   }
 }

@@ -117,6 +117,10 @@ class CommitParticipant {
   // By coordinator, the highest start timestamp of an unknown transaction that was asked about.
   absl::flat_hash_map<uint64_t, Timestamp> refusal_timestamps_;
   std::deque<BranchPointer> ending_branches_;
+  // The branches of the running Prepare requests, and the waiting requests with their branch
+  // counts.
+  size_t preparing_branch_count_ = 0;
+  std::deque<std::pair<io::FiberEvent*, size_t>> waiting_prepares_;
   OutcomeSweeper sweeper_;
   io::FiberGroup fibers_;
   io::FiberGroup prepare_fibers_;

@@ -54,6 +54,11 @@ void SendProbeToHolders(ShardState& shard, const Branch& waiter, DeadlockProbe p
   }
 }
 
+void AbortVictim(ShardState& shard, Branch& victim) {
+  if (victim.has_revocable_locks) return victim.Interrupt(MakeDeadlockRestartError());
+  shard.branches.EndBranch(victim, MakeDeadlockError());
+}
+
 }  // namespace
 
 void StartDeadlockProbe(ShardState& shard, const Branch& waiter) {
@@ -69,7 +74,7 @@ void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter) {
   const bool is_victim = waiter.victim_rank == other.victim_rank
                              ? GetYounger(waiter.id, other.id) == waiter.id
                              : waiter.victim_rank > other.victim_rank;
-  shard.branches.EndBranch(is_victim ? waiter : other, MakeDeadlockError());
+  AbortVictim(shard, is_victim ? waiter : other);
 }
 
 void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
@@ -79,7 +84,7 @@ void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
   for (const BranchPointer& branch : shard.branches.ListTransaction(probe.target)) {
     if (branch->awaited_lock == nullptr || branch->has_short_lock_wait) continue;
     if (has_returned && probe.target == probe.youngest) {
-      shard.branches.EndBranch(*branch, MakeDeadlockError());
+      AbortVictim(shard, *branch);
     } else {
       SendProbeToHolders(shard, *branch, probe);
     }

@@ -39,7 +39,8 @@ Status MakeLockNotAvailableError() {
 
 uint8_t GetVictimRank(const Call& call) {
   if (call.HasFlag(Call::kIsLastAttempt)) return 0;
-  return call.HasFlag(Call::kRestartsAfterDeadlock) ? 2 : 1;
+  return call.HasFlag(Call::kRestartsAfterDeadlock) || call.HasFlag(Call::kHasRevocableLocks) ? 2
+                                                                                              : 1;
 }
 
 bool MayHaveEnded(const LockOwner* owner) {
@@ -204,6 +205,7 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
   branch_.victim_rank = GetVictimRank(call_);
+  branch_.has_revocable_locks = call_.HasFlag(Call::kHasRevocableLocks);
   const bool can_be_in_cycle = !branch_.has_short_lock_wait && MayHoldLocks();
   if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch_);
   const auto is_over = [&] {

@@ -37,8 +37,12 @@ bool IsCompatible(const Lock& lock, const LockOwner& owner, LockMode mode) {
 }
 
 void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
+  const bool is_upgrade = lock.mode == LockMode::kShared && mode != lock.mode;
   lock.mode = lock.holders.empty() || lock.mode == mode ? mode : LockMode::kExclusive;
-  if (lock.HasHolder(owner)) return;
+  if (lock.HasHolder(owner)) {
+    if (is_upgrade) owner.upgraded_locks.push_back(&lock);
+    return;
+  }
   lock.holders.push_back(&owner);
   owner.held_locks.push_back(&lock);
   TL_CHECK(lock.mode != LockMode::kExclusive || lock.holders.size() == 1 ||
@@ -187,7 +191,7 @@ LockOwner* LockTable::FindKeyBlocker(const LockOwner& owner, const KeyRange& ran
     for (LockOwner* holder : std::views::reverse(lock.holders)) {
       if (holder != &owner) return holder;
     }
-    lock.mode = LockMode::kExclusive;
+    Grant(lock, *lock.holders[0], LockMode::kExclusive);
   }
   return nullptr;
 }
@@ -255,6 +259,7 @@ void LockTable::ReleaseAll(LockOwner& owner) {
   owner.held_ranges.clear();
   for (Lock* lock : owner.held_locks) Release(*lock, owner);
   owner.held_locks.clear();
+  owner.upgraded_locks.clear();
   WakeBlockedRequests(owner);
 }
 
@@ -269,7 +274,36 @@ void LockTable::ReleaseKey(LockOwner& owner, size_t held_index) {
   // Its waiters would get a key of that range.
   if (HasRangeLock(owner, lock.key)) return;
   owner.held_locks.erase(owner.held_locks.begin() + held_index);
+  if (!owner.upgraded_locks.empty() && owner.upgraded_locks.back() == &lock) {
+    owner.upgraded_locks.pop_back();
+  }
   Release(lock, owner);
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::RollBackLocks(LockOwner& owner, const LockSavepoint& savepoint) {
+  TL_CHECK(owner.awaited_lock == nullptr);
+  if (owner.held_ranges.size() > savepoint.range_count) {
+    // Overlapping ranges share their claims.
+    for (const auto& [keys, mode] : owner.held_ranges)
+      held_ranges_.RemoveClaim(keys, {&owner, mode});
+    owner.held_ranges.resize(savepoint.range_count);
+    for (const auto& [keys, mode] : owner.held_ranges) held_ranges_.AddClaim(keys, {&owner, mode});
+  }
+  for (; owner.upgraded_locks.size() > savepoint.upgrade_count; owner.upgraded_locks.pop_back()) {
+    owner.upgraded_locks.back()->mode = LockMode::kShared;
+    AdvanceQueue(*owner.upgraded_locks.back());
+  }
+  for (size_t i = owner.held_locks.size(); i-- > savepoint.key_count;) {
+    Lock& lock = *owner.held_locks[i];
+    if (!HasRangeLock(owner, lock.key)) {
+      ReleaseKey(owner, i);
+      continue;
+    }
+    // Its waiters have passed the range lock, which is a shared one: else the key would have none.
+    lock.mode = LockMode::kShared;
+    AdvanceQueue(lock);
+  }
   WakeBlockedRequests(owner);
 }
 

@@ -31,13 +31,24 @@ struct BlockedRequest : LockedRange {
   uint64_t sequence_number = 0;
 };
 
+// The sizes of a LockOwner's lists at some time.
+struct LockSavepoint {
+  size_t key_count = 0;
+  size_t range_count = 0;
+  size_t upgrade_count = 0;
+};
+
 // Holds locks of one LockTable and waits for at most one.
 struct LockOwner
     : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
   bool HoldsLocks() const { return !held_locks.empty() || !held_ranges.empty(); }
+  LockSavepoint CreateLockSavepoint() const {
+    return {held_locks.size(), held_ranges.size(), upgraded_locks.size()};
+  }
 
   absl::InlinedVector<Lock*, 2> held_locks;
   std::vector<LockedRange> held_ranges;
+  std::vector<Lock*> upgraded_locks;  // Those of `held_locks` that it first held as kShared.
   std::unique_ptr<BlockedRequest> blocked_request;
   // What a blocked request waits for if this owner is in its way. It is never granted: its waiters
   // try again when the owner releases a lock or withdraws a request. Created on demand.
@@ -48,6 +59,8 @@ struct LockOwner
   bool has_short_lock_wait = false;
   // A deadlock aborts the youngest of its waiters with the highest rank.
   uint8_t victim_rank = 0;
+  // As the victim of a deadlock, it can give up only the locks of its statement.
+  bool has_revocable_locks = false;
   // It waits ahead of the owners without priority.
   bool has_priority = false;
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
@@ -121,6 +134,10 @@ class LockTable {
 
   // Releases `owner.held_locks[held_index]`. The owner must not have written its key.
   void ReleaseKey(LockOwner& owner, size_t held_index);
+
+  // Gives `owner` exactly the locks that it had at `savepoint`. It must not be waiting, and must
+  // have undone its later writes.
+  void RollBackLocks(LockOwner& owner, const LockSavepoint& savepoint);
 
   // Returns null if nobody holds `key`.
   Lock* FindLock(std::string_view key) const;

@@ -50,6 +50,9 @@ class WriteExecutor::Write final : public Operation {
       branch->is_autocommit = call.HasFlag(Call::kAutocommit);
       branch->SetState(Branch::State::kRunning);
       NoteTables(*branch, *program_);
+      if (call.HasFlag(Call::kHasRevocableLocks)) {
+        branch->lock_savepoints.emplace_back(call.call_number, branch->CreateLockSavepoint());
+      }
       runs_.push_back({std::move(branch)});
     }
   }
@@ -71,6 +74,7 @@ class WriteExecutor::Write final : public Operation {
   void RunTarget(size_t index) {
     if (const Status status = RunAndWait(index); !status.ok() && status_.ok()) {
       status_ = status;
+      failed_index_ = index;
       if (unfinished_count_ > 1) InterruptRuns();
     }
     if (--unfinished_count_ > 0) return;
@@ -92,6 +96,7 @@ class WriteExecutor::Write final : public Operation {
     }
     if (!reply.status.ok()) {
       reply.write_conflicts = {};
+      std::swap(reply.partitions[0], reply.partitions[failed_index_]);
       for (Reply::Partition& partition : reply.partitions) partition.output = {};
     } else if (reply_size > kMaxUnsplitChunkSize &&
                !(reply.has_writes && call_->HasFlag(Call::kAutocommit))) [[unlikely]] {
@@ -198,6 +203,7 @@ class WriteExecutor::Write final : public Operation {
   std::string write_conflicts_;
   size_t unfinished_count_;
   Status status_;
+  size_t failed_index_ = 0;  // The target that has set `status_`.
 };
 
 Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call::Target& target,

@@ -53,6 +53,20 @@ TEST(FiberLimitTest, CommitsQueueAtTheLimitOfTheProcess) {
   EXPECT_EQ(Describe(clients[0].Run({Scan(0), Scan(1)})), "0=1 0=1 1=1 1=1 2=1 2=1");
 }
 
+TEST(FiberLimitTest, LeafPreparesABurstOfCommitsInPortions) {
+  ScriptedCluster cluster(1);
+  auto clients = BeginTransactions(cluster, 600);
+  for (const PartitionId id : {0, 1}) cluster.SetLogPaused(id, true);
+  const auto commits = StartCommits(clients);
+  cluster.simulator().RunFor(std::chrono::milliseconds(100));
+  cluster.SetLogPaused(0, false);
+  ASSERT_TRUE(cluster.simulator().RunUntil(
+      [&] { return cluster.CountMetadata(MetadataKind::kPrepared) > 0; }, std::chrono::seconds(1)));
+  EXPECT_LT(cluster.CountMetadata(MetadataKind::kPrepared), 300);
+  cluster.SetLogPaused(1, false);
+  for (const auto& commit : commits) ASSERT_EQ(Describe(clients[0].Wait(commit)), "ok");
+}
+
 TEST(FiberLimitTest, QueuedCommitsOfALostAggregatorAreAllOrNothing) {
   ScriptedCluster cluster(1, {.max_fiber_count = 4});
   auto clients = BeginTransactions(cluster, 4);
