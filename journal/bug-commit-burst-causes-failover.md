@@ -12,7 +12,8 @@ of its own, and those queries took half of the leaf's time.
 got error 1213. So a commit also waits before its first request while a link has 2,048 prepares in flight. A limit for the whole
 aggregator would let a failed leaf delay the commits of others.
 
-All 2,000 then committed within 3 s in two runs. In a third, whose leaf threads got a fifth of a core, 1,697 got error 1213, without a failover.
+All 2,000 then committed within 3 s in two runs. In a third, whose leaf threads got a fifth of a core, 1,697 got error 1213, without a failover, until
+the leaves [limited their prepares in flight](bug-commits-refused-at-fiber-limit.md) too.
 
 **Cost.** If only the link between an aggregator and one participant fails, the transaction's rows can stay locked for about 3 s
 instead of 1 s.

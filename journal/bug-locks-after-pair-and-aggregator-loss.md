@@ -16,4 +16,7 @@ voters adds a round and a sync to every commit of several partitions, and stops 
 breaks promise 6. Storing it on every participant adds the same round, and only moves the doubt: A cannot tell a lost
 B from one that is cut off, has the decision, and has shown it to readers. B would have to hide it for a third round. Neither was attempted.
 
+**Reads of those rows** must fail as well: the old value is stale in the first run, and the new one was refused in the second. Not even the
+keys that the transaction has only locked can be freed: a late vote of B could order it after the transaction that takes them.
+
 **Test.** `test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator` is expected to fail.

@@ -19,8 +19,10 @@ error. Scripted tests show this; that the recorded failure had the same cause is
 
 Waiting for all outcomes at the pin was rejected on paper: every snapshot would wait for the failover.
 
-**Limit:** The error remains if the transaction's aggregator is silent too, and the commit is above the timestamp.
-Then only failed nodes know whether it was acknowledged, and a guess could hide an acknowledged write.
+**Limit:** The error remains if the transaction's aggregator is silent too, and the commit is above the timestamp. For that, the
+missing leaf's clock must have been ahead, or it must have voted after the pin. The survivors get the same messages in both cases. In the
+first, the commit may have been acknowledged before the snapshot began, so hiding it is wrong. Showing it is wrong if the snapshot lacks
+a write that preceded it, as it can in the second. Only waiting at the pin avoids that choice, and the wait has no bound if the pair is lost.
 
 **Cost:** One more round for a snapshot that meets a failure. A silent coordinator delays snapshots once, by 150 ms.
 
