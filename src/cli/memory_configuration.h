@@ -4,6 +4,7 @@
 #include <cstddef>
 
 #include "io/event_loop.h"
+#include "transaction/engine/options.h"
 
 namespace twinleaf::cli {
 
@@ -14,6 +15,9 @@ size_t GetAggregatorMemoryBudget(size_t memory_limit);
 
 // Makes the allocator return freed pages at once if `memory_limit` has no room for keeping them.
 void ConfigureAllocator(size_t memory_limit);
+
+// Shortens the turns of large transactions under such a limit, where each copy gets new pages.
+void FitTurnsToAllocator(size_t memory_limit, transaction::EngineOptions& options);
 
 // Sets the budget, and lets `workers` return what statements have released to the system.
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers);
