@@ -16,8 +16,8 @@ of a pattern keep their limits (errors 3699 and 3700).
 
 Within one match attempt, ICU polls only every 10,000 steps, and a repeated lookahead, as in `^(?:(?=[ac]*)a)*b`, scans the
 whole text in each. Such patterns now read a long text in chunks, whose accessor polls and unwinds. The first version did so
-for all patterns, and a comparison of 1,500 random calls with the old binary showed new errors 3699: ICU takes up to twice
-the steps in a chunked text. So that path has twice the limit. A large load also polls in its `SET` clause, checks and defaults.
+for all patterns, and a comparison of 1,500 random calls with the old binary showed new errors 3699: ICU takes about twice
+the steps in a chunked text. So that path has four times the limit. A large load also polls in its `SET` clause, checks and defaults.
 
 By reading, a default that the repair after `FORCE` computes again does not poll. Nothing can cancel that repair anyway.
 

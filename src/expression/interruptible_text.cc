@@ -56,6 +56,8 @@ void InterruptibleText::Attach(const icu::UnicodeString& string, icu::RegexMatch
   text->p = &is_searching_;
   AccessChunk(text.getAlias(), 0, 1);
   matcher.reset(text.getAlias());
+  // In a text of several chunks, ICU repeats attempts, and takes twice the steps or more.
+  matcher.setTimeLimit(4 * matcher.getTimeLimit(), error);
 }
 
 bool InterruptibleText::RunSearch(absl::FunctionRef<UBool()> find, UErrorCode& error) {

@@ -63,12 +63,26 @@ StatusOr<uint32_t> ParseFlags(const Invocation& call, size_t flags_index) {
   return flags;
 }
 
+// Returns whether one counted step can read much of the text: in a lookaround, an atomic group, a
+// possessive quantifier, a back reference or a long literal.
+bool MayHaveLongSteps(std::string_view pattern) {
+  constexpr size_t kMaxShortPatternSize = 16 << 10;
+  const auto starts_long_step = [](char first, char second) {
+    return (first == '(' && second == '?') ||
+           (second == '+' && std::string_view("*+?}").find(first) != std::string_view::npos) ||
+           (first == '\\' && (second == 'k' || (second >= '1' && second <= '9')));
+  };
+  return pattern.size() > kMaxShortPatternSize ||
+         std::ranges::adjacent_find(pattern, starts_long_step) != pattern.end();
+}
+
 // A search of argument 0 for the pattern in argument 1.
 class Search {
  public:
   // The optional position and occurrence are the arguments `position_index` and the next.
   Search(const Invocation& call, size_t position_index, size_t flags_index)
       : is_binary_(call.collation == Collation::kBinary),
+        has_long_steps_(MayHaveLongSteps(call.GetString(1))),
         text_(ToUnicode(call.GetString(0))),
         position_(call.size() > position_index ? call.GetInt(position_index) : 1),
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
@@ -85,7 +99,7 @@ class Search {
       matcher_->reset(text_.remove(0, start));
       hidden_length_ = position_ - 1;
     }
-    interruptible_text_.Attach(text_, *matcher_, error_);
+    if (has_long_steps_) interruptible_text_.Attach(text_, *matcher_, error_);
     bool found = interruptible_text_.RunSearch(
         [&] { return matcher_->find(hides_prefix ? 0 : start, error_); }, error_);
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
@@ -191,6 +205,7 @@ class Search {
   }
 
   bool is_binary_;
+  bool has_long_steps_;
   icu::UnicodeString text_;
   int64_t position_;
   int64_t occurrence_;

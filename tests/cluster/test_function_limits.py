@@ -232,12 +232,14 @@ def test_timeout_ends_a_repeated_lookahead(start_cluster):
 def test_pattern_matches_across_the_chunks_of_a_long_text(connection):
     text = "".join(f"{index}😀é " for index in range(40_000))
     for pattern, replacement in [
-        (r"(\d+)(.)", "$2$1"),
+        (r"(\d++)(.)", "$2$1"),
         ("(?<=7😀)é", "e"),
-        ("^(.*) (.+)$", "$2$1"),
+        ("^(.*) (.++)$", "$2$1"),
     ]:
         expected = re.sub(pattern, replacement.replace("$", "\\"), text)
         sql = "SELECT REGEXP_REPLACE(%s, %s, %s)"
         assert query(connection, sql, (text, pattern, replacement)) == [(expected,)], pattern
     position = text.index("39999") + 1
-    assert query(connection, "SELECT REGEXP_INSTR(%s, '39{4}', 9)", (text,)) == [(position,)]
+    assert query(connection, "SELECT REGEXP_INSTR(%s, '3(?=9{4})', 9)", (text,)) == [(position,)]
+    # This takes most of the permitted steps.
+    assert query(connection, "SELECT REPEAT('b', 300000) REGEXP '[bc]c(?=e)'") == [(0,)]

@@ -306,20 +306,20 @@ def test_long_chain_of_named_windows_is_refused(connection):
     ("kind", "definition"),
     [
         ("VIEW", f"AS SELECT '{'a' * 200_000}' AS a"),
-        ("TABLE", f"({','.join(f'c{index} INT' for index in range(1000))})"),
+        ("TABLE", "LIKE shop.items"),
     ],
     ids=["views", "tables"],
 )
 def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
-        create_wide_table(connection, 1)
+        create_wide_table(connection, 1000)
         with pytest.raises(pymysql.MySQLError, match=r"1041.*catalog.*--memory-limit"):
             for index in range(100):
                 query(connection, f"CREATE {kind} shop.large{index} {definition}")
         assert index >= 20
         query(connection, "CREATE TABLE IF NOT EXISTS shop.items (id INT)")
-        query(connection, "INSERT INTO shop.items VALUES (1, 1)")
+        query(connection, "INSERT INTO shop.items (id) VALUES (1)")
         query(connection, f"DROP {kind} shop.large0")
         query(connection, f"CREATE {kind} shop.large0 {definition}")
     assert max(peaks.values()) <= 1, peaks
