@@ -16,6 +16,8 @@ upsert, `REPLACE` or `IGNORE` that would merge two such keys gets error 1235.
 - No job can change two tables at once. So a foreign key between the two versions requires equality under both, which
   lets either index find the other table's rows. The child is converted first, and its job validates that. Meanwhile,
   each check of that key takes a round trip of its own.
+- A join from a legacy column uses the index of a converted one, and so omits the matches that MySQL does not have.
+  Otherwise it would scan, and lock, that whole table until its own turn.
 
 **Open.** No migration can keep all rows and give MySQL's equality: the archive of 0.2.0 has the primary keys `🍕` and
 `🍣`, which are one key in MySQL's `utf8mb4_unicode_ci`, and only their owner can say which row to keep. The same holds

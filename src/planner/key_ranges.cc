@@ -90,6 +90,16 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
   return Constraint{.lower = {{lower}}, .upper = {{upper}}};
 }
 
+// Returns whether `column` is compared with `value` by the legacy version of its own collation. Its
+// index then omits only matches that MySQL does not have either, and a join must not become a scan
+// while the tables are converted one after the other.
+bool HasLegacyOperand(const Expression& column, const Expression& value) {
+  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *value);
+  return column->type().IsString() &&
+         CanUseKey(column->type(), value->type(), /*is_range=*/false) && comparison.ok() &&
+         IsLegacyVersionOf(comparison->collation, column->type().collation);
+}
+
 class RangeFinder {
  public:
   RangeFinder(const plan::Slots& key, const SlotSet& own_slots, unsigned excluded_properties)
@@ -226,7 +236,9 @@ class RangeFinder {
   bool IsUsable(const Expression& column, const Expression& value, bool is_range) const {
     return FindPosition(column) < key_.size() &&
            !value->HasAny(excluded_properties_ | expression::kVolatile) &&
-           !ReadsAny(value, own_slots_) && CanCompareByKey(column, value, is_range);
+           !ReadsAny(value, own_slots_) &&
+           (CanCompareByKey(column, value, is_range) ||
+            (!is_range && HasLegacyOperand(column, value)));
   }
 
   Boxes MakeBoxes(const Expression& column, Constraint constraint) const {

@@ -135,6 +135,15 @@ TEST_F(CollationUpgradeTest, CascadesFromALegacyParentOnlyToItsOwnChildren) {
   EXPECT_EQ(GetErrorNumber("INSERT INTO child VALUES (3, '🍕')"), 1452);
 }
 
+TEST_F(CollationUpgradeTest, AJoinFromALegacyColumnUsesAConvertedIndex) {
+  CreateLegacyTable("a", "id INT PRIMARY KEY, name VARCHAR(9)");
+  Execute("CREATE TABLE b (name VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_unicode_ci");
+  Execute("INSERT INTO a VALUES (1, 'SØL')");
+  Execute("INSERT INTO b VALUES ('sol'), ('søl')");
+  // A scan of b would match both rows.
+  EXPECT_THAT(Execute("SELECT b.name FROM a JOIN b USING (name) WHERE id = 1"), ElementsAre("søl"));
+}
+
 TEST_F(CollationUpgradeTest, ConvertsATableThatReferencesItself) {
   CreateLegacyTable(
       "t", "name CHAR(9) PRIMARY KEY, boss CHAR(9), FOREIGN KEY (boss) REFERENCES t (name)");
