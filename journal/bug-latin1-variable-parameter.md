@@ -1,12 +1,13 @@
-# EXECUTE stores a latin1 variable in a BLOB as UTF-8 (open)
+# A latin1 connection stored other bytes than MySQL
 
-**Found by** the independent model-run test of connectors.
+**Found by** the independent model-run test of connectors, and the search for its cause.
 
-**Symptom.** With `é` in a variable of a latin1 connection, `EXECUTE ... USING` stores the bytes C3 A9 in a binary
-column. MySQL stores E9.
+**Symptom.** With `é` in a user variable, `EXECUTE ... USING` stored the bytes C3 A9 in a binary column, not E9.
+`_latin1 x'e9'` became `?`.
 
-**Cause.** latin1 text is held as UTF-8, and a parameter has no character set of its own.
+**Cause.** latin1 text is held as UTF-8. The parameter was not encoded, and the literal counted as decoded with its
+statement.
 
-**Fix.** Not attempted. `CAST(... AS BINARY)` in the assignment of the variable avoids it.
+**Fix.** `EXECUTE` encodes the parameters whose derived type is binary. The parser keeps the literal hexadecimal.
 
-**Test.** A case of `test_write_stores_the_value_of_mysql` is expected to fail.
+**Test.** `tests/sql/answers/rare_conversions.test`.

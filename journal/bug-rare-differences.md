@@ -17,12 +17,12 @@ Two suspected differences depend on MySQL's plan: an `ENUM` after a `UNION` has 
 into the operands, and an index rounds a parameter to its column. MySQL accepts a foreign key between different scales,
 but then refused the matching children.
 
-**Open.** About 1 in 1,000 random expressions with operands of unrelated types still differs in its value, type or
-error. Most have a parameter, such as `NULLIF(?, 1.5)` with `'abc'`.
-[Refusing such mixes](bug-refused-operand-mixes.md) broke 30 statements for each one that it caught. In a view,
-`JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect. `DISTINCT` tells two `SET` values
-apart that differ only in the member `''`. An `UPDATE` that violates both a unique and a foreign key gets error 1062, not
-1451.
+**Open.** Of 72,000 random expressions on new seeds, half with operands of unrelated types and half prepared, 34 differed
+in their value or type and 15 in an error. For commit fbb7d93, those were 213 and 67. The most frequent are inaccuracies
+of MySQL: 8 bits of a `YEAR` beside a `TINYINT`, and `STRCMP` as a JSON boolean. Another is `NULLIF(?, 1.5)` with
+`'abc'`. [Refusing such mixes](bug-refused-operand-mixes.md) broke 30 statements for each one that it caught. In a
+check, `JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect. An `UPDATE` that violates
+both a unique and a foreign key gets error 1062, not 1451.
 
 **Test.** `tests/sql/answers/rare_conversions.test` and `tests/differential/test_parameters.py`.
 `test_known_differences.py` is expected to fail.

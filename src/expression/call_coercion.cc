@@ -423,7 +423,8 @@ Status CoerceDateArguments(std::string_view name, Operands arguments) {
   }
   if (name == "extract" && !IsDateUnit(first->constant().GetString()) &&
       !first->constant().GetString().starts_with("day_") && IsChoice(arguments[1]) &&
-      HasDate(arguments[1]) && HasPreparedParameter(arguments[1])) {
+      (IsText(arguments[1]) ? std::ranges::any_of(arguments[1]->arguments(), HasDate)
+                            : HasDate(arguments[1]) && HasPreparedParameter(arguments[1]))) {
     arguments[1] = MakeCast(arguments[1], DataType::Temporal(TypeId::kTime, kMaxFractionalDigits));
   }
   // For DAY_HOUR and its relatives, most functions give only their time of day.

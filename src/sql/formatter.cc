@@ -111,6 +111,7 @@ class Formatter {
       case LiteralKind::kBinaryString:
         return Write("_binary X'", absl::BytesToHexString(node.text), "'");
       case LiteralKind::kHexadecimal:
+        if (!node.name.empty()) Write("_", node.name, " ");
         return Write("X'", absl::BytesToHexString(node.text), "'");
       case LiteralKind::kDate:
         return Write("DATE", QuoteString(node.text));

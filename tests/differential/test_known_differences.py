@@ -73,17 +73,6 @@ def make_write_case(slug: str, statements: list[str], expected: bytes):
             ],
             b"12",
         ),
-        make_write_case(
-            "latin1-variable-parameter",
-            [
-                "CREATE TABLE u (value BLOB)",
-                "SET @text = _latin1 x'e9'",
-                "SET NAMES latin1",
-                "PREPARE insertion FROM 'INSERT INTO u VALUES (?)'",
-                "EXECUTE insertion USING @text",
-            ],
-            b"\xe9",
-        ),
     ],
 )
 def test_write_stores_the_value_of_mysql(statements, expected, connection):

@@ -32,6 +32,9 @@ ExpressionPointer AcceptPrefixedString(TokenStream& tokens) {
   tokens.RefuseAny({"_UCS2", "_UTF16", "_UTF32", "_GBK", "_CP1251", "_SJIS"}, "the introducer ");
   Expression literal{.literal_kind = LiteralKind::kString};
   if (tokens.IsAny({"_UTF8MB4", "_UTF8MB3", "_UTF8", "_ASCII", "_LATIN1"})) {
+    // On a latin1 connection, only quoted text has been decoded.
+    if (value.kind == TokenKind::kHexadecimal && tokens.IsAny({"_LATIN1"}))
+      literal.literal_kind = LiteralKind::kHexadecimal;
     literal.name = tokens.ReadLowerCaseName().substr(1);
   } else if (value.text.data() != tokens.Peek().text.data() + 1 || !tokens.Accept("N")) {
     return nullptr;
