@@ -6,6 +6,6 @@
 
 **Cause.** The alias made the assignment a sort key.
 
-**Fix.** The sort key is the assigned operand, unless that has variables, subqueries or volatile functions.
+**Fix.** The sort key is the assigned operand, unless a key has variables, subqueries or volatile functions.
 
 **Test.** `tests/sql/answers/evaluation_order.test`.

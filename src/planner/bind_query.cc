@@ -84,6 +84,26 @@ std::set<std::string> LockTables(JoinGroup& group, const std::vector<std::string
   return found_names;
 }
 
+// Sorts by the operands of the select list's assignments, so that those run after the sort and the
+// limit. Changes nothing if a sort key may read a variable.
+void RemoveAssignmentsFromOrder(BoundQuery& query) {
+  if (query.is_distinct) return;
+  std::vector<OrderKey> order = query.order;
+  for (auto& [key, is_descending] : order) {
+    if (key->IsCall("set_user_variable") && std::ranges::count(query.group_keys, key) == 0 &&
+        std::ranges::count(query.outputs, key, &Output::value) > 0) {
+      const Expression operand = key->arguments()[1];
+      const bool has_other_order =
+          operand->type().HasMembers() || operand->type().id == TypeId::kJson;
+      key = has_other_order ? ConvertTo(operand, key->type()) : operand;
+    }
+    if (key->HasAny(expression::kVolatile | expression::kNeedsSession |
+                    expression::kUsesSubqueries))
+      return;
+  }
+  query.order = std::move(order);
+}
+
 }  // namespace
 
 Status Binder::EnterLevels(int level_count) {
@@ -328,18 +348,6 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + query.order.size() / 64));
     TL_ASSIGN_OR_RETURN(Expression key,
                         BindSortKey(*item.expression, scope, /*prefers_alias=*/true));
-    // The select list assigns the variable, after the sort and the limit.
-    if (key->IsCall("set_user_variable") && !query.is_distinct &&
-        std::ranges::count(query.outputs, key, &Output::value) > 0) {
-      const Expression operand = key->arguments()[1];
-      if (!operand->HasAny(expression::kVolatile | expression::kNeedsSession |
-                           expression::kUsesSubqueries) &&
-          std::ranges::count(query.group_keys, key) == 0) {
-        const bool has_other_order =
-            operand->type().HasMembers() || operand->type().id == TypeId::kJson;
-        key = has_other_order ? ConvertTo(operand, key->type()) : operand;
-      }
-    }
     // Only a column of an ENUM or SET is ordered by its numbers.
     if (key->type().HasMembers() && (!IsColumn(key) || ReadsAny(key, GetComputedSlots(query)))) {
       key = ConvertTo(key, MergeTypes(key->type(), DataType::Null()));
@@ -349,6 +357,7 @@ Status Binder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order, const
           {expression::ConvertComputedTimestamp(std::move(key)), item.is_descending});
     }
   }
+  if (state_.assigns_variables) RemoveAssignmentsFromOrder(query);
   if (limit.count == nullptr) return OkStatus();
   plan::RowLimit& bound = query.limit.emplace();
   const ParameterType count_type{DataType::BigInt(/*is_unsigned=*/true),

@@ -29,11 +29,18 @@ void CollectRowKeys(const JoinGroup& group, ExpressionList* keys) {
 
 }  // namespace
 
+bool JoinGroup::HasOrderedSource() const {
+  return std::ranges::any_of(sources, [](const SourcePointer& source) {
+    return source->query != nullptr && !source->is_subquery && !source->query->order.empty();
+  });
+}
+
 void BreakWindowTies(BoundQuery& query) {
   ExpressionList keys;
   CollectRowKeys(query.from, &keys);
+  if (query.from.HasOrderedSource()) return;  // The peers keep that order.
   for (BoundWindow& window : query.windows) {
-    // Without keys, a window numbers the rows in the order of a derived table.
+    // No condition is pushed below a window without keys, so its plans are equal.
     if (window.partition_keys.empty() && window.order_keys.empty()) continue;
     window.tie_breakers = query.is_grouped ? query.group_keys : keys;
   }

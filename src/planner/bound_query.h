@@ -27,6 +27,8 @@ using SourcePointer = std::shared_ptr<Source>;
 struct JoinGroup {
   SlotSet GetSlots() const;
   void Append(JoinGroup other);
+  // Returns whether a derived table among `sources` has an ORDER BY.
+  bool HasOrderedSource() const;
 
   std::vector<SourcePointer> sources;
   ExpressionList conditions;  // Conjuncts.

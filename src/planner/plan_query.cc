@@ -59,6 +59,7 @@ bool ReadsAssignedVariable(const BoundQuery& query) {
 
 // As in MySQL, windows without keys get their rows in the query's order, if that matters to them.
 bool SortsBeforeWindows(const BoundQuery& query) {
+  if (query.from.sources.size() > 1 && query.from.HasOrderedSource()) return false;
   bool depends_on_order = false;
   SlotSet window_slots;
   for (const BoundWindow& window : query.windows) {
