@@ -139,6 +139,11 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
       return MakeError(errors::kRestartStatement, "the chosen partition {} is unavailable",
                        targets[0].partition);
     }
+    // The locks of a refused first statement protect nothing, and would keep the scarce memory.
+    if (deadlock_flag_ == Call::kRestartsAfterDeadlock && is_in_transaction_ &&
+        HasErrorCode(result.status(), errors::kTransactionTooLarge)) {
+      state_.transaction = nullptr;
+    }
     if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
       return state_.NoteFailure(result.status());
     }

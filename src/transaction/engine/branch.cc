@@ -23,6 +23,11 @@ constexpr Duration kMemoryPollPeriod = std::chrono::milliseconds(20);
 
 size_t GetReservationStep() { return GetMemoryBudget() / 1024; }
 
+// The other half is for transactions whose branches on the shard are short together.
+bool IsReserveHalfUsed() {
+  return GetReservedMemory() > GetMemoryBudget() + GetMemoryBudget() / 16;
+}
+
 std::string EncodeWrites(const WriteBuffer& writes) {
   using Kind = storage::Mutation::Kind;
   constexpr size_t kFramingSize = 6;
@@ -171,6 +176,12 @@ std::shared_ptr<WriteSet> EncodeWriteSet(TransactionId id, const WriteBuffer* wr
   return write_set;
 }
 
+size_t SumBranchSizes(const BranchTable::BranchList& branches) {
+  size_t size = 0;
+  for (const BranchPointer& branch : branches) size += branch->size;
+  return size;
+}
+
 BranchPointer BranchTable::FindBranch(TransactionId id, PartitionId partition) const {
   const auto entry = branches_.find({id, partition});
   return entry == branches_.end() ? nullptr : entry->second;
@@ -218,7 +229,9 @@ Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
                      "the transaction needs more than {} bytes in partition {}",
                      options_->max_branch_size, branch.partition->id());
   }
-  const bool is_short = branch.size + size + branch.argument_size <= kMaxShortBranchSize;
+  const bool is_short =
+      branch.size + size + branch.argument_size <= kMaxShortBranchSize &&
+      (!IsReserveHalfUsed() || SumBranchSizes(ListTransaction(branch.id)) <= kMaxShortBranchSize);
   const MemoryPriority priority = is_short ? MemoryPriority::kShort : MemoryPriority::kLong;
   const auto has_room = [&] {
     // The limit on fibers bounds the autocommit branches.

@@ -193,6 +193,8 @@ class BranchTable {
   MemoryReservation reservation_;
 };
 
+size_t SumBranchSizes(const BranchTable::BranchList& branches);
+
 }  // namespace twinleaf::transaction
 
 #endif  // TWINLEAF_TRANSACTION_ENGINE_BRANCH_H_

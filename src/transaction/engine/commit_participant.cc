@@ -351,8 +351,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
                  ? shard_->SettlePreviousWriter(*branch)
                  : MakeUndecidedRowError();
   }
-  size_t total_size = 0;
-  for (const BranchPointer& branch : branches) total_size += branch->size;
+  const size_t total_size = SumBranchSizes(branches);
   for (const BranchPointer& branch : branches) {
     if (status.ok() && total_size > shard_->options.max_unstaged_size &&
         branch->size > shard_->options.max_small_branch_size && !branch->is_decided()) {
@@ -479,6 +478,10 @@ void CommitParticipant::ScheduleEnd(const BranchPointer& branch) {
     return fibers_.Start([this, branch] { ApplyAndEnd(*branch); });
   }
   if (branch->size <= shard_->options.max_small_branch_size) return LogOutcomeAndEnd(*branch);
+  QueueEnd(branch);
+}
+
+void CommitParticipant::QueueEnd(const BranchPointer& branch) {
   ending_branches_.push_back(branch);
   if (ending_branches_.size() == 1) fibers_.Start([this] { EndQueuedBranches(); });
 }
@@ -540,15 +543,31 @@ void CommitParticipant::LogOutcomeAndEnd(Branch& branch) {
 }
 
 void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request) {
-  for (const BranchPointer& branch :
-       shard_->branches.ListTransaction({peer.coordinator_id, request.transaction})) {
-    if (request.first_call_number == 0) {
+  const auto branches =
+      shard_->branches.ListTransaction({peer.coordinator_id, request.transaction});
+  const bool ends_later =
+      request.first_call_number == 0 && !AdmitRollback(SumBranchSizes(branches));
+  for (const BranchPointer& branch : branches) {
+    if (ends_later && branch->state() == State::kIdle) {
+      branch->SetState(State::kEndPending);
+      QueueEnd(branch);
+    } else if (request.first_call_number == 0) {
       AbortBranch(branch);
     } else {
       shard_->branches.UndoCalls(*branch, request.first_call_number);
       if (request.releases_locks) branch->RevokeLocks(request.first_call_number);
     }
   }
+}
+
+bool CommitParticipant::AdmitRollback(size_t size) {
+  if (size <= shard_->options.max_small_branch_size) return true;
+  if (rollback_turn_size_ >= shard_->options.max_turn_size) return false;
+  if (rollback_turn_size_ == 0) {
+    shard_->environment.loop->DeferFlush([this] { rollback_turn_size_ = 0; });
+  }
+  rollback_turn_size_ += size;
+  return true;
 }
 
 void CommitParticipant::HandleForget(const Peer& peer, const Forget& request) {

@@ -95,6 +95,9 @@ class CommitParticipant {
 
   // Logs the outcome that has been set and ends the branch: at once if it is small, else in turn.
   void ScheduleEnd(const BranchPointer& branch);
+  void QueueEnd(const BranchPointer& branch);
+  // Returns whether this turn has room for the rollback of a transaction of `size`.
+  bool AdmitRollback(size_t size);
   void EndQueuedBranches();
   // For a committed branch that is staged, on the current fiber.
   void ApplyAndEnd(Branch& branch);
@@ -117,6 +120,7 @@ class CommitParticipant {
   // By coordinator, the highest start timestamp of an unknown transaction that was asked about.
   absl::flat_hash_map<uint64_t, Timestamp> refusal_timestamps_;
   std::deque<BranchPointer> ending_branches_;
+  size_t rollback_turn_size_ = 0;
   // The branches of the running Prepare requests, and the waiting requests with their branch
   // counts.
   size_t preparing_branch_count_ = 0;

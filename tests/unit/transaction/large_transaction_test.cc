@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -207,6 +208,46 @@ TEST(LargeTransactionTest, IdleTransactionsLeaveRoomForShortOnes) {
   EXPECT_EQ(Describe(client.Run({Put(0, "a", "1")})), "");
   EXPECT_EQ(Describe(client.Run({Put(0, "b", "1"), Put(1, "b", "1")})), "");
   EXPECT_EQ(Describe(idle.Commit()), "ok");
+}
+
+TEST(LargeTransactionTest, TransactionsOfManySmallBranchesLeaveRoomForShortOnes) {
+  SetMemoryBudget(size_t{8} << 20);
+  const absl::Cleanup restore_budget = [] { SetMemoryBudget(kDefaultMemoryBudget); };
+  ScriptedCluster cluster;
+  std::deque<ScriptedClient> idle_clients;
+  std::string result;
+  for (int i = 0; i < 300; ++i) {
+    ScriptedClient::Steps writes;
+    // Partitions 0 and 3 are on one leaf.
+    for (int row = 0; row < 400; ++row) {
+      writes.push_back(Put(row % 2 * 3, fmt::format("{}/{}", i, row), "1"));
+    }
+    idle_clients.emplace_back(&cluster).Begin();
+    result =
+        Describe(idle_clients.back().Run(writes, {.statement = {.restarts_after_deadlock = true}}));
+  }
+  EXPECT_EQ(result, "error 1197");
+  ScriptedClient& client = idle_clients.back();
+  EXPECT_EQ(Describe(client.Run({Put(0, "a", std::string(10'000, 'x'))})), "");
+  EXPECT_EQ(Describe(client.Commit()), "ok");
+  EXPECT_EQ(Describe(client.Run({Scan(0, "299/"), Scan(3, "299/")})), "");
+}
+
+TEST(LargeTransactionTest, SimultaneousRollbacksEndInSeveralTurns) {
+  ScriptedCluster cluster(1, {.max_small_branch_size = 15'000, .max_turn_size = 20'000});
+  std::deque<ScriptedClient> clients;
+  const std::string value(10'000, 'x');
+  for (int i = 0; i < 20; ++i) {
+    const std::string key = std::to_string(i);
+    clients.emplace_back(&cluster).Begin();
+    ASSERT_EQ(Describe(clients.back().Run({Put(0, key, value), Put(3, key, value)})), "");
+  }
+  for (ScriptedClient& client : clients) client.session().Rollback();
+  // This request arrives with the rollbacks, and does not wait for the last of them.
+  EXPECT_EQ(Describe(clients[0].Run({Put(0, "19", "1")}, {.statement = {.lock_wait_timeout = 0s}})),
+            "error 1205");
+  EXPECT_EQ(Describe(clients[0].Run({Put(0, "19", "1")})), "");
+  EXPECT_EQ(Describe(clients[0].Run({Scan(0), Scan(3)})), "19=1");
 }
 
 }  // namespace
