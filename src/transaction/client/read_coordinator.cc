@@ -82,15 +82,18 @@ size_t MeasureStreams(const List<Request>& requests, uint32_t chunk_window) {
   const size_t stream_size = GetStreamSize(chunk_window);
   bool has_streams = false;
   size_t total_size = 0;
+  size_t excess_size = 0;
   for (const Request& request : requests) {
     size_t size = 0;
     for (const std::string& chunk : request.outputs) size += chunk.size();
     // One chunk can exceed the window. If it is split, it accounts for itself.
-    size = std::min(size, std::max(stream_size, kMaxUnsplitChunkSize));
+    excess_size += std::max(std::min(size, kMaxUnsplitChunkSize), stream_size) - stream_size;
     const bool is_stream = request.is_in_flight() && request.has_reply;
     has_streams |= is_stream;
-    total_size += is_stream ? std::max(size, stream_size) : size;
+    total_size += is_stream ? stream_size : std::min(size, stream_size);
   }
+  // The excess has arrived already. It keeps other results out, but does not refuse a single one.
+  total_size = std::clamp(GetMemoryBudget() / 3, total_size, total_size + excess_size);
   return has_streams || total_size > kMaxUncountedOutputSize ? total_size : 0;
 }
 
