@@ -12,5 +12,5 @@ numbers, and NULL kept any earlier hidden value.
 of a higher id gets error 1213, as does one that replaces an explicit id by NULL or 0. Advancing the sequence instead
 would not help, because the id that a client writes next is usually taken already.
 
-**Test.** `RowNumberingTest.NoRowGetsAValueThatIsInsertedMeanwhile`,
+**Test.** `ConversionTest.NumberingRepeatsNoValueThatIsInsertedMeanwhile`,
 `ConversionTest.NumberingStartsAboveARowThatMovesBehindTheJob` and `NumberingRestoresNoValueThatAnUpdateHasRemoved`.

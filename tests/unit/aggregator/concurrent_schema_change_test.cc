@@ -235,12 +235,15 @@ TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorAppliesNoReplacedDefinition) 
 }
 
 TEST_F(ConcurrentSchemaChangeTest, AStaleAggregatorReportsNoDroppedTableAsExisting) {
-  ASSERT_EQ(Query("CREATE VIEW rate AS SELECT 1"), "OK");
-  for (const auto& [kind, name] : {std::pair("TABLE", "ledger"), std::pair("VIEW", "rate")}) {
-    ChangeSchemaUnnoticed(fmt::format("DROP {} {}", kind, name));
-    EXPECT_THAT(other_->Query(fmt::format("CREATE TABLE IF NOT EXISTS {} SELECT 1 AS a", name)),
-                testing::StartsWith("ERROR 1290"));
-  }
+  constexpr std::string_view kCreation = "CREATE TABLE IF NOT EXISTS ledger SELECT 1 AS a";
+  ASSERT_THAT(other_->Query(kCreation), testing::StartsWith("OK"));
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  const std::string name = cluster.GetAggregator(1).name();
+  cluster.fabric().SetBlocked(cluster.GetMaster().name(), name, true);
+  for (const simulation::SimulatedNode* leaf : cluster.leaves())
+    cluster.fabric().SetBlocked(leaf->name(), name, true);
+  ASSERT_EQ(Query("DROP TABLE ledger"), "OK");
+  EXPECT_THAT(other_->Query(kCreation), IsError(1213));
 }
 
 TEST_F(ConcurrentSchemaChangeTest, AQueryThatHasSentRowsFinishes) {

@@ -88,39 +88,6 @@ TEST_F(RowNumberingTest, ConcurrentWritesKeepTheirValuesOrGetDistinctOnes) {
   EXPECT_EQ(Query("SELECT COUNT(*) - COUNT(DISTINCT id), COUNT(*) > 20 FROM t"), "0,1");
 }
 
-TEST_F(RowNumberingTest, NoRowGetsAValueThatIsInsertedMeanwhile) {
-  const std::unique_ptr<TestClient> writer = ConnectAs(1, "root");
-  for (const std::string_view option : {"", ", AUTO_INCREMENT = 1000000"}) {
-    ASSERT_EQ(Query("DROP TABLE IF EXISTS t"), "OK");
-    ASSERT_EQ(Query("CREATE TABLE t (k INT PRIMARY KEY, id INT, KEY (id))"), "OK");
-    ASSERT_THAT(
-        Query("INSERT INTO t WITH RECURSIVE n (k) AS (SELECT 0 UNION ALL SELECT k - 1 FROM n "
-              "WHERE k > -499) SELECT k, 0 FROM n"),
-        "OK 500");
-    bool is_finished = false;
-    io::FiberGroup fibers(aggregators_.cluster().client_environment().loop);
-    int last_early_id = 0;
-    fibers.Start([&] {
-      for (int id = 1; !is_finished; ++id) {
-        const std::string answer =
-            writer->Query(fmt::format("INSERT INTO t VALUES ({0}, {0})", id));
-        if (answer != "OK 1") {
-          EXPECT_EQ(option, "");
-          EXPECT_THAT(answer, IsError(1213));
-        } else if (writer->Query("SELECT id FROM t WHERE k = 0") == "0") {
-          last_early_id = id;
-        }
-      }
-    });
-    EXPECT_EQ(Query(fmt::format("ALTER TABLE t MODIFY id INT AUTO_INCREMENT {}", option)), "OK");
-    is_finished = true;
-    ASSERT_TRUE(aggregators_.cluster().WaitUntil([&] { return fibers.size() == 0; }));
-    EXPECT_GT(last_early_id, 0);
-    EXPECT_EQ(Query(fmt::format("SELECT COUNT(*) FROM t WHERE k <= 0 AND id <= {}", last_early_id)),
-              "0");
-  }
-}
-
 TEST_F(RowNumberingTest, WritersOfBothDefinitionsGenerateDistinctValues) {
   ASSERT_EQ(Query("CREATE TABLE t (k INT PRIMARY KEY, id INT, KEY (id))"), "OK");
   ASSERT_EQ(Query("INSERT INTO t (k) VALUES (0)"), "OK 1");

@@ -135,6 +135,16 @@ TEST_F(CollationUpgradeTest, CascadesFromALegacyParentOnlyToItsOwnChildren) {
   EXPECT_EQ(GetErrorNumber("INSERT INTO child VALUES (3, '🍕')"), 1452);
 }
 
+TEST_F(CollationUpgradeTest, CascadesToALegacyChildOnlyFromItsOwnParent) {
+  Execute("CREATE TABLE parent (name CHAR(3) PRIMARY KEY) COLLATE utf8mb4_unicode_ci");
+  CreateLegacyTable("child", "name CHAR(3)");
+  Execute("INSERT INTO parent VALUES ('sol'), ('søl')");
+  Execute("INSERT INTO child SELECT name FROM parent");
+  Execute("ALTER TABLE child ADD FOREIGN KEY (name) REFERENCES parent (name) ON DELETE CASCADE");
+  Execute("DELETE FROM parent WHERE name = 'sol'");
+  EXPECT_THAT(Execute("SELECT name FROM child"), ElementsAre("søl"));
+}
+
 TEST_F(CollationUpgradeTest, AJoinFromALegacyColumnUsesAConvertedIndex) {
   CreateLegacyTable("a", "id INT PRIMARY KEY, name VARCHAR(9)");
   Execute("CREATE TABLE b (name VARCHAR(9) PRIMARY KEY) COLLATE utf8mb4_unicode_ci");

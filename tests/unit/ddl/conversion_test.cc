@@ -110,6 +110,18 @@ TEST_F(ConversionTest, NumberingStartsAboveARowThatMovesBehindTheJob) {
   }
 }
 
+TEST_F(ConversionTest, NumberingRepeatsNoValueThatIsInsertedMeanwhile) {
+  CreateTable("INT", "0");
+  StartNumbering();
+  for (int id = 1; IsReversible(*database_.FindRunningJob()); ++id) {
+    const Status status =
+        database_.Run(fmt::format("INSERT INTO t VALUES ({0}, {0}, 0)", id)).status();
+    EXPECT_TRUE(status.ok() || (id > 1 && HasErrorCode(status, errors::kRetryable))) << status;
+    database_.AdvanceJob();
+  }
+  EXPECT_THAT(Execute("SELECT COUNT(*) - COUNT(DISTINCT a), MIN(a) FROM t"), ElementsAre("0,1"));
+}
+
 TEST_F(ConversionTest, NumberingRestoresNoValueThatAnUpdateHasRemoved) {
   CreateTable("INT", "1");
   StartNumbering();
