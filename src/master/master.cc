@@ -34,6 +34,9 @@ constexpr Duration kMaxQuorumAgeForDetection = milliseconds(300);
 // A leaf that has just started must wait out the leases of its earlier boot before it can serve,
 // and one that has just recovered may fail again.
 constexpr Duration kFailbackDelay = milliseconds(1000);
+// A read of all partitions needs a moment in which no primary moves.
+constexpr Duration kMaxMoveSeriesDuration = milliseconds(500);
+constexpr Duration kMovePause = milliseconds(500);
 constexpr Duration kJoinPause = milliseconds(1000);
 constexpr Duration kVoterReplacementDelay = milliseconds(3000);
 
@@ -242,6 +245,24 @@ void Master::ScheduleStep(bool is_urgent) {
                     [this] { RunStep(); });
 }
 
+void Master::AdvancePartitions(const std::set<NodeId>& lost_ids) {
+  const bool has_paused = step_time_ - last_move_time_ >= kMovePause;
+  std::set<NodeId> excluded_target_ids = FindFreshLeaves();
+  const auto is_handing_over = [](const Node& node) {
+    return node.is_stopping() && !node.is_down();
+  };
+  if (!has_paused && last_move_time_ - first_move_time_ >= kMaxMoveSeriesDuration &&
+      std::ranges::none_of(state_.nodes(), is_handing_over)) {
+    for (const Node& node : state_.nodes()) excluded_target_ids.insert(node.id());
+  }
+  if (!ReconcilePartitions(state_, excluded_target_ids, detector_.FindNodesCutFromMaster(),
+                           lost_ids)) {
+    return;
+  }
+  if (has_paused) first_move_time_ = step_time_;
+  last_move_time_ = step_time_;
+}
+
 void Master::RunStep() {
   is_step_urgent_ = false;
   step_time_ = GetTime();
@@ -255,7 +276,7 @@ void Master::RunStep() {
   UpdateNodeStates(editor, failed_nodes_);
   const std::set<NodeId> lost_ids = HandleDownNodes(editor);
   ArrangePairs(editor, detector_.now() - join_time_ >= kJoinPause);
-  ReconcilePartitions(state_, FindFreshLeaves(), detector_.FindNodesCutFromMaster(), lost_ids);
+  AdvancePartitions(lost_ids);
   ReportCompletedFailovers(editor);
   DeleteRemovedNodes(editor);
   const std::set<NodeId> voter_ids = UpdateVoters(editor, lost_ids);

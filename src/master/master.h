@@ -70,6 +70,7 @@ class Master {
   void DetectFailures();
   void ScheduleStep(bool is_urgent);
   void RunStep();
+  void AdvancePartitions(const std::set<NodeId>& lost_ids);
   void ApplyRequests(MapEditor& editor);
   std::set<NodeId> HandleDownNodes(MapEditor& editor);
   std::set<NodeId> FindFreshLeaves();
@@ -97,6 +98,9 @@ class Master {
   MonotonicTime step_time_;
   MonotonicTime tick_time_;
   MonotonicTime probe_time_;
+  // Of the first and the last planned move since the last pause in the moves.
+  MonotonicTime first_move_time_;
+  MonotonicTime last_move_time_;
 
   FailureDetector detector_;
   DegradationDetector degradation_detector_;

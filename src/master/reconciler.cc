@@ -47,20 +47,21 @@ class Reconciler {
     return {.is_down = node->is_down(), .boot_id = node->boot_id()};
   }
 
-  void Reconcile(int id) {
+  // Returns whether it has planned a move.
+  bool Reconcile(int id) {
     Partition& partition = *state_.mutable_partitions(id);
     const Node* home = FindLeaf(state_.home_leaf_ids(id));
     HandleLeafFailures(*this, &partition);
     if (cut_node_ids_.contains(partition.primary_node_id())) DropFailedReplicas(*this, &partition);
-    if (home == nullptr) return;
+    if (home == nullptr) return false;
     if (partition.copies().empty()) {
       Place(*home, partition);
     } else if (IsServing(partition, *this) && partition.move_target_node_id() == 0) {
       AddMissingCopies(*home, partition);
-      if (!RequestMove(ChoosePrimary(*home, partition), *this, &partition)) {
-        RemoveSurplusCopies(*home, partition);
-      }
+      if (RequestMove(ChoosePrimary(*home, partition), *this, &partition)) return true;
+      RemoveSurplusCopies(*home, partition);
     }
+    return false;
   }
 
  private:
@@ -172,11 +173,13 @@ class Reconciler {
 
 }  // namespace
 
-void ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
+bool ReconcilePartitions(ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
                          const std::set<NodeId>& cut_node_ids,
                          const std::set<NodeId>& lost_node_ids) {
   Reconciler reconciler(state, fresh_leaf_ids, cut_node_ids, lost_node_ids);
-  for (int id = 0; id < state.home_leaf_ids_size(); ++id) reconciler.Reconcile(id);
+  bool has_new_move = false;
+  for (int id = 0; id < state.home_leaf_ids_size(); ++id) has_new_move |= reconciler.Reconcile(id);
+  return has_new_move;
 }
 
 }  // namespace twinleaf::master

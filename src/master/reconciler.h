@@ -13,8 +13,8 @@ namespace twinleaf::master {
 // keeps no state outside the map, so a new master simply continues. It never takes a partition
 // below two available copies, and plans no move of a primary to one of `fresh_leaf_ids`. It drops
 // failed replicas on behalf of the primaries in `cut_node_ids`, which run but cannot ask for that.
-// `lost_node_ids` have been down for seconds.
-void ReconcilePartitions(topology::ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
+// `lost_node_ids` have been down for seconds. Returns whether it has planned a move.
+bool ReconcilePartitions(topology::ClusterState& state, const std::set<NodeId>& fresh_leaf_ids,
                          const std::set<NodeId>& cut_node_ids,
                          const std::set<NodeId>& lost_node_ids);
 

@@ -8,6 +8,7 @@
 
 #include "tests/unit/aggregator/cluster_fixture.h"
 #include "tests/unit/aggregator/server_fixture.h"
+#include "topology/placement.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -95,6 +96,22 @@ TEST_F(ClusterCommandTest, AggregatorWithAnEmptyDiskCanBeForcedToBeTheMaster) {
   Execute("AGGREGATOR SET AS MASTER FORCE");
   ExpectHealthy();
   for (int index = 0; index < 3; ++index) EXPECT_EQ(Connect(index)->Query("SELECT id FROM t"), "7");
+}
+
+TEST_F(ClusterCommandTest, ReadsOfAllPartitionsContinueDuringALongRebalance) {
+  StartSqlCluster({.leaf_count = 8, .partition_count = 768});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  for (SimulatedNode& node : cluster_->nodes()) node.disk().SetExtraLatency(5ms);
+  topology::MapChange change;
+  change.mutable_node()->set_action(topology::NodeChange::REMOVE);
+  change.mutable_node()->add_nodes(cluster_->GetLeaf(0).name());
+  change.mutable_node()->add_nodes(cluster_->FindPartner(cluster_->GetLeaf(0))->name());
+  ASSERT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(0), change), OkStatus());
+  for (; topology::CountUnsettledPartitions(GetState()) != 0; cluster_->RunFor(200ms)) {
+    const Duration start_time = cluster_->now();
+    ASSERT_EQ(Query("SELECT COUNT(*) FROM t"), "0");
+    EXPECT_LT((cluster_->now() - start_time) / 1ms, 1000);
+  }
 }
 
 }  // namespace
