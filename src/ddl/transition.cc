@@ -339,7 +339,9 @@ class TransitionPlanner {
     return std::ranges::any_of(key.columns, [this](uint32_t position) {
       const auto source = transition_.converted_columns.find(new_.columns[position].id);
       return source != transition_.converted_columns.end() &&
-             HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type);
+             !new_.columns[position].type.HasMembers() &&
+             AreDifferentVersions(old_.columns[*old_.FindColumnById(source->second)].type.collation,
+                                  new_.columns[position].type.collation);
     });
   }
 

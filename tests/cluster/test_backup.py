@@ -142,6 +142,8 @@ def test_backup_of_release_is_restored(cluster, database, connection, name):
     query(connection, f"USE {database}_copy")
     for sql, expected in expected_answers.items():
         assert [list(map(str, row)) for row in query(connection, sql)] == expected
+    # The upgrade of its collations must not run beside later tests.
+    query(connection, f"DROP DATABASE {database}_copy")
 
 
 def test_restore_keeps_definitions_indexes_and_sequences(cluster, database, connection):
