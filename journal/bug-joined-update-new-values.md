@@ -12,6 +12,8 @@
 whose answer then changes as they grow, the first table of `FROM` is taken. A first attempt used the old row for every
 table, which changed correct results. Another ignored secondary unique keys and `IN` lists behind an equality.
 
+A derived table of one row comes first, and one with a larger `LIMIT` after the lookups of one key.
+
 **Open.** Other tables read the new row only if a constant unique key selects it, and its assignments are written first.
 MySQL also does so after `LEFT JOIN` and in either written order. Commit c397ba5 followed the prediction everywhere, and
 an independent test showed `SET w.balance = w.balance + o.total, o.total = 0` losing the amount where MySQL keeps it.

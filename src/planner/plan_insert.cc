@@ -327,6 +327,13 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
     const Output& output = query->outputs[i];
     values[target.columns[i]] =
         expression::MakeColumn(output.slot, output.column.type, state_.slots.GetName(output.slot));
+    // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
+    if (output.value->IsCall("set_user_variable") && query->having && !query->order.empty() &&
+        !statement.on_duplicate_key_update.empty()) {
+      Expression& value = values[target.columns[i]];
+      TL_ASSIGN_OR_RETURN(
+          value, expression::MakeCall("set_user_variable", {output.value->arguments()[0], value}));
+    }
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,

@@ -102,6 +102,22 @@ ExpressionList DeriveOwnConditions(const Source& source, const JoinGroup& from) 
   return FindUsableConjuncts(rewritten, Subtract(from.GetSlots(), source.slots));
 }
 
+bool HasLimit(const SourcePointer& source) {
+  return source->query != nullptr && source->query->limit && !source->is_subquery;
+}
+
+// Returns whether `tables` has an inner join with a derived table without FROM.
+bool HasConstantRow(const sql::TableReference& tables) {
+  if (tables.kind == sql::TableReference::Kind::kJoin) {
+    return (tables.join_kind != sql::JoinKind::kRight && HasConstantRow(*tables.left)) ||
+           (tables.join_kind != sql::JoinKind::kLeft && !tables.is_straight &&
+            HasConstantRow(*tables.right));
+  }
+  const auto* select =
+      tables.query != nullptr ? std::get_if<sql::Select>(&tables.query->body) : nullptr;
+  return select != nullptr && select->from == nullptr;
+}
+
 // Returns the source with which a single server would start: the one with the fewest rows by its
 // own conditions, and among those the first one whose lookup by the others gains least.
 const Source* FindFirstSource(JoinGroup from) {
@@ -110,7 +126,11 @@ const Source* FindFirstSource(JoinGroup from) {
   std::pair<double, bool> best_rank;
   for (const SourcePointer& source : from.sources) {
     if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
-    const double row_count = EstimateRows(*source, DeriveOwnConditions(*source, from), {});
+    // No condition moves below a limit. Such a table ranks just after the lookups of one key.
+    constexpr double kLimitedRowCount = 2000;
+    const double row_count = HasLimit(source)
+                                 ? kLimitedRowCount
+                                 : EstimateRows(*source, DeriveOwnConditions(*source, from), {});
     const bool has_key_lookup =
         source->kind == Source::Kind::kTable &&
         std::ranges::any_of(source->table->indexes, [&](const catalog::Index& index) {
@@ -312,13 +332,23 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
            &foreign_reads);
   }
   TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
+  const auto starts_with_derived_row = [&] {
+    return HasConstantRow(*update.tables) ||
+           std::ranges::any_of(query.from.sources, [&](const SourcePointer& source) {
+             if (!HasLimit(source) || !source->earlier_slots.empty()) return false;
+             result_.is_cacheable = false;
+             return HasAtMostOneRow(*source->query, context_.parameters);
+           });
+  };
   for (size_t i = 0; i < sources.size(); ++i) {
-    modify.targets[i].reads_old_values = update.tables->kind == sql::TableReference::Kind::kJoin &&
-                                         ReadsAssignedColumn(modify.targets[i]) &&
-                                         !IsUpdatedDuringJoin(*sources[i], query.from);
+    modify.targets[i].reads_old_values =
+        update.tables->kind == sql::TableReference::Kind::kJoin &&
+        ReadsAssignedColumn(modify.targets[i]) &&
+        (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  ShareFirstTarget(sources, query.from, early_reads, modify.targets);
+  if (sources.size() > 1 && !starts_with_derived_row())
+    ShareFirstTarget(sources, query.from, early_reads, modify.targets);
   TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }

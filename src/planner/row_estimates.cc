@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "expression/call_cost.h"
+
 namespace twinleaf::planner {
 
 ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots) {
@@ -10,6 +12,24 @@ ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSe
     if (!ReadsAny(conjunct, unread_slots)) usable.push_back(conjunct);
   }
   return usable;
+}
+
+bool HasAtMostOneRow(const BoundQuery& query, RowView parameters) {
+  if (query.is_grouped && query.group_keys.empty()) return true;
+  if (!query.limit) return false;
+  expression::EvaluationContext evaluation;
+  evaluation.parameters = parameters;
+  Int128 row_count = 0;
+  for (const Expression& term : {query.limit->count, query.limit->offset}) {
+    if (term == nullptr) continue;
+    Value value;
+    if ((parameters.empty() && term->HasAny(expression::kUsesParameters)) ||
+        !EvaluateIfShort(*term, evaluation, &value).ok() || value.is_null()) {
+      return false;
+    }
+    row_count += std::clamp<Int128>(ConvertToInteger(value), 0, 2);
+  }
+  return row_count <= 1;
 }
 
 double EstimateGroupRows(const JoinGroup& group) {

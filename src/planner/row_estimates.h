@@ -17,6 +17,10 @@ double EstimateGroupRows(const JoinGroup& group);
 // Returns those of `conjuncts` that read none of `unread_slots`.
 ExpressionList FindUsableConjuncts(const ExpressionList& conjuncts, const SlotSet& unread_slots);
 
+// Returns whether `query` is an aggregate without groups, or has a LIMIT of one row with these
+// `parameters`. MySQL reads such a derived table first.
+bool HasAtMostOneRow(const BoundQuery& query, RowView parameters);
+
 }  // namespace twinleaf::planner
 
 #endif  // TWINLEAF_PLANNER_ROW_ESTIMATES_H_

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "expression/call_cost.h"
 #include "expression/function.h"
 #include "planner/access_path.h"
 #include "planner/input_requirements.h"
 #include "planner/key_ranges.h"
+#include "planner/row_estimates.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -44,24 +44,6 @@ bool IsCorrelated(const Source& source, const SlotSet& outer_slots) {
       is_correlated |= ReadsAny(condition, outer_slots);
   });
   return is_correlated;
-}
-
-bool HasAtMostOneRow(const BoundQuery& query, RowView parameters) {
-  if (query.is_grouped && query.group_keys.empty()) return true;
-  if (!query.limit) return false;
-  expression::EvaluationContext evaluation;
-  evaluation.parameters = parameters;
-  Int128 row_count = 0;
-  for (const Expression& term : {query.limit->count, query.limit->offset}) {
-    if (term == nullptr) continue;
-    Value value;
-    if ((parameters.empty() && term->HasAny(expression::kUsesParameters)) ||
-        !EvaluateIfShort(*term, evaluation, &value).ok() || value.is_null()) {
-      return false;
-    }
-    row_count += std::clamp<Int128>(ConvertToInteger(value), 0, 2);
-  }
-  return row_count <= 1;
 }
 
 bool HasConstantKey(const Source& table, const BoundSubquery& subquery) {
