@@ -99,9 +99,9 @@ TEST_F(ClusterCommandTest, AggregatorWithAnEmptyDiskCanBeForcedToBeTheMaster) {
 }
 
 TEST_F(ClusterCommandTest, ReadsOfAllPartitionsContinueDuringALongRebalance) {
-  StartSqlCluster({.leaf_count = 8, .partition_count = 768});
+  StartSqlCluster({.leaf_count = 8, .partition_count = 512});
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
-  for (SimulatedNode& node : cluster_->nodes()) node.disk().SetExtraLatency(5ms);
+  cluster_->fabric().SetLatency(2ms, 12ms);
   topology::MapChange change;
   change.mutable_node()->set_action(topology::NodeChange::REMOVE);
   change.mutable_node()->add_nodes(cluster_->GetLeaf(0).name());
