@@ -24,7 +24,9 @@ because a first version gave error 1197 for half as many rows.
 
 **Cost.** On a healthy cluster too, a move writes two more entries within a partition. Between partitions it writes four,
 one of them with the row, and takes one more round trip. They need the leaf's memory budget until the commit, and disk
-space for 24 to 30 hours.
+space for 24 to 30 hours. In one run on a busy machine, with two leaves of 512 MiB and rows of two integers, moving one row
+took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement of 200,000 rows exceeded the budget, where
+400,000 had fitted.
 
 **Still open.** In these cases, the only copies of a row were on two disks that are both given up:
 

@@ -112,8 +112,9 @@ class DataSession {
   // `preferred` if it has none yet. With two copies, it would deadlock with a writer of the row.
   virtual PartitionId ChooseReferenceCopy(PartitionId preferred) { return preferred; }
 
-  // Returns nothing unless `partition` has a stale copy and another pair is available. Otherwise
-  // it also raises the map counters kMoveRecordStorageId and `index_id` to 1, in the background.
+  // The holder is `partition` itself, unless that has a stale copy and another pair is available.
+  // Raises the map counter `index_id` to 1 in the background, and in that case
+  // kMoveRecordStorageId.
   virtual std::optional<MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
                                                              uint32_t index_id) = 0;
 
