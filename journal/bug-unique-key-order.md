@@ -1,13 +1,14 @@
-# MODIFY changes which of two duplicates an upsert updates (open)
+# MODIFY changed which of two duplicates an upsert updates
 
 **Found by** the independent model-run test of clients and application SQL.
 
-**Symptom.** After a unique column becomes nullable, a row that duplicates two different rows updates the other one than
+**Symptom.** After a unique column became nullable, a row that duplicated two different rows updated the other one than
 in MySQL.
 
-**Cause.** Keys without nullable columns are tested first. Twinleaf ranks them by the current definition, and MySQL
-keeps the order of earlier definitions among equal ranks.
+**Cause.** Keys without nullable columns are tested first. Among equal ones, the order was that of their creation, while
+MySQL keeps that of the previous definition.
 
-**Fix.** Not attempted. It needs the rank of each key in the catalog.
+**Fix.** An `ALTER TABLE` that changes the class of a key stores the previous order. Tables that were altered earlier
+keep theirs.
 
-**Test.** A case of `test_write_stores_the_value_of_mysql` is expected to fail.
+**Test.** `tests/sql/answers/write_order.test`.

@@ -117,6 +117,7 @@ class Alteration {
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
     if (moves_rows_) ReplaceIndexes();
     TL_RETURN_IF_ERROR(FinishTable(table_));
+    KeepUniqueKeyOrder();
     TL_RETURN_IF_ERROR(ValidateForeignKeys());
     TL_RETURN_IF_ERROR(CheckConversionOrder(table_));
     for (const auto& [id, child] : children_) TL_RETURN_IF_ERROR(CheckConversionOrder(child));
@@ -136,6 +137,27 @@ class Alteration {
   }
 
  private:
+  // Writes test the unique keys without nullable columns first. As in MySQL, keys that join one
+  // such class keep the order that their old classes gave them.
+  void KeepUniqueKeyOrder() {
+    const auto is_not_null_key = [](const Table& table, const Index* index) {
+      return index != nullptr && index->is_unique &&
+             std::ranges::none_of(index->columns, [&](const IndexColumn& part) {
+               return table.columns[part.position].type.nullable;
+             });
+    };
+    const auto was_not_null_key = [&](const Index& index) {
+      return is_not_null_key(old_, old_.FindIndex(index.name));
+    };
+    const auto changes_class = [&](const Index& index) {
+      return old_.FindIndex(index.name) != nullptr &&
+             was_not_null_key(index) != is_not_null_key(table_, &index);
+    };
+    const std::span secondary_indexes = std::span(table_.indexes).subspan(1);
+    if (std::ranges::any_of(secondary_indexes, changes_class))
+      std::ranges::stable_partition(secondary_indexes, was_not_null_key);
+  }
+
   void ReplaceIndexes() {
     if (!old_.HasHiddenKey() || table_.FindIndex(kPrimaryIndexName) != nullptr) {
       RemoveHiddenParts(table_);

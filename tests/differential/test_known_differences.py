@@ -47,36 +47,13 @@ def test_update_finds_text_whose_unique_prefix_is_mostly_ignorable(connection):
     expect_promise(updated.affected_rows == 1, "the index misses the row")
 
 
-def make_write_case(slug: str, statements: list[str], expected: bytes):
-    return pytest.param(statements, expected, marks=known_bug(f"journal/bug-{slug}.md"), id=slug)
-
-
-@pytest.mark.parametrize(
-    ("statements", "expected"),
-    [
-        make_write_case(
-            "joined-update-new-values",
-            [
-                "CREATE TABLE u (id INT PRIMARY KEY, value DATE)",
-                "INSERT INTO u VALUES (1, NULL)",
-                "UPDATE t LEFT JOIN u USING (id) SET day = '2025-01-01', value = day",
-            ],
-            b"2025-01-01",
-        ),
-        make_write_case(
-            "unique-key-order",
-            [
-                "CREATE TABLE u (a INT UNIQUE, b INT NOT NULL UNIQUE, value INT PRIMARY KEY)",
-                "ALTER TABLE u MODIFY b INT NULL",
-                "REPLACE INTO u VALUES (1, 1, 1), (2, 2, 2)",
-                "INSERT INTO u VALUES (1, 2, 3) ON DUPLICATE KEY UPDATE value = value + 10",
-            ],
-            b"12",
-        ),
-    ],
-)
-def test_write_stores_the_value_of_mysql(statements, expected, connection):
-    for statement in statements:
+@known_bug("journal/bug-joined-update-new-values.md")
+def test_outer_joined_table_reads_the_new_row_of_the_first(connection):
+    for statement in (
+        "CREATE TABLE u (id INT PRIMARY KEY, copy DATE)",
+        "INSERT INTO u VALUES (1, NULL)",
+        "UPDATE t LEFT JOIN u USING (id) SET day = '2025-01-01', copy = day",
+    ):
         assert not execute(connection, statement).error
-    rows = execute(connection, "SELECT MAX(value) FROM u").rows
-    expect_promise(rows == [(expected,)], f"expected {expected}, got {rows}")
+    rows = execute(connection, "SELECT copy FROM u").rows
+    expect_promise(rows == [(b"2025-01-01",)], f"the stored copy is {rows}")
