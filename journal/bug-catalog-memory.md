@@ -16,4 +16,4 @@ that answers. The check precedes the statement, because running jobs, `DROP`, lo
 make data unreachable. By reading, each long statement also keeps the views of its catalog version, uncounted. Versions would have to
 share their entries, and voters store changes instead of whole maps.
 
-**Test.** `test_large_catalog_keeps_to_the_limit`.
+**Test.** `test_large_catalog_keeps_to_the_limit`. `test_catalog_keeps_to_a_lowered_limit` is expected to fail.

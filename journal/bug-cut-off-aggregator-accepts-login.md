@@ -23,5 +23,5 @@ aggregator still accepted the login for 0.8 s. Now the master must have confirme
   each wait for silent nodes.
 - The account had `SUPER`. An operator must be able to inspect the last surviving aggregator.
 
-**Test.** `test_cut_off_aggregator_refuses_a_dropped_account` and
+**Test.** `test_cut_off_aggregator_refuses_a_dropped_account`, whose case with `SUPER` is expected to fail, and
 `AccountTest.LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper`.

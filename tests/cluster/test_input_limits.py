@@ -14,6 +14,7 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
+from tests.known_bugs import expect_promise, known_bug
 
 
 def require_descriptors(connection_count):
@@ -323,6 +324,22 @@ def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
         query(connection, f"DROP {kind} shop.large0")
         query(connection, f"CREATE {kind} shop.large0 {definition}")
     assert max(peaks.values()) <= 1, peaks
+
+
+@known_bug("journal/bug-catalog-memory.md", is_deterministic=False)
+def test_catalog_keeps_to_a_lowered_limit(start_cluster):
+    cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="512MiB")
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE shop")
+        for index in range(45):
+            query(connection, f"CREATE VIEW shop.v{index} AS SELECT '{'a' * 260_000}' AS a")
+    cluster.stop()
+    path = cluster.directory / "cluster.json"
+    path.write_text(path.read_text().replace(str(512 << 20), str(128 << 20)))
+    cluster.run_command("start")
+    with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
+        query(connection, "DROP VIEW shop.v0")
+    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
 
 
 @pytest.mark.parametrize(

@@ -169,10 +169,23 @@ def test_write_to_a_lost_pair_fails_fast(start_cluster):
     expect_promise(number != READ_TIMEOUT_ERROR, "the write has no answer after 5 s")
 
 
-def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster):
+@pytest.mark.parametrize(
+    "privilege",
+    [
+        "SELECT",
+        pytest.param(
+            "SUPER",
+            marks=known_bug(
+                "journal/bug-cut-off-aggregator-accepts-login.md", is_deterministic=False
+            ),
+        ),
+    ],
+)
+def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster, privilege):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     with cluster.connect() as connection:
         query(connection, "CREATE USER former IDENTIFIED BY 'password'")
+        query(connection, f"GRANT {privilege} ON *.* TO former")
         cluster.signal_node("aggregator-1", signal.SIGSTOP)
         wait_until(
             lambda: "aggregator_failed" in str(query(connection, "SHOW CLUSTER EVENTS")),
@@ -183,6 +196,7 @@ def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster):
         cluster.kill_node(name)
     cluster.signal_node("aggregator-1", signal.SIGCONT)
     with pytest.raises(pymysql.MySQLError) as refusal:
-        cluster.connect(1, user="former", password="password")
+        former = cluster.connect(1, user="former", password="password")
+        expect_promise(not former.open, "the dropped account has logged in")
     assert refusal.value.args[0] in (ACCESS_DENIED_ERROR, RETRYABLE_ERROR)
     cluster.connect(1).close()

@@ -561,7 +561,8 @@ void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request
 }
 
 bool CommitParticipant::AdmitRollback(size_t size) {
-  if (size <= shard_->options.max_small_branch_size) return true;
+  constexpr size_t kMaxUncountedSize = 2048;
+  if (size <= kMaxUncountedSize) return true;
   if (rollback_turn_size_ >= shard_->options.max_turn_size) return false;
   if (rollback_turn_size_ == 0) {
     shard_->environment.loop->DeferFlush([this] { rollback_turn_size_ = 0; });
