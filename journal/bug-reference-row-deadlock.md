@@ -1,4 +1,4 @@
-# Two transactions deadlocked on one row of a reference table
+# Two transactions deadlocked on one row of a reference table (partly open)
 
 **Found by:** the independent model-run test of transactions and constraints.
 
@@ -13,7 +13,8 @@ statement gives up its own locks and runs again, and first waits for the reader'
 
 **Cost:** A real deadlock of such a statement is reported only after nine more attempts.
 
-**Limit:** A statement that assigns a user variable is never run again, so it can still get error 1213.
+**Open:** A locking `SELECT` that changes its session, as by assigning a user variable, is not run again after a deadlock. So
+`test_lock_of_a_reference_row_that_assigns_a_variable_only_waits` is expected to fail.
 
 **Tests:** `test_waiting_update_of_a_parent_does_not_block_further_children` and
 `test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` in `tests/cluster/test_locking.py`; `RevocableLockTest`.

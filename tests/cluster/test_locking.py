@@ -8,6 +8,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
+from tests.known_bugs import expect_promise, known_bug
 
 LOCK_NOT_AVAILABLE = 3572
 # Long enough for a statement that is not blocked to finish. A slow machine cannot fail a test.
@@ -557,3 +558,20 @@ def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(
         assert not wait([result], 2 * BLOCKING_SECONDS).done
         joins = [f"{join} = {other_key}" for other_key in range(1, 21)] + [f"{join} > 0"]
         assert (get_error_number(reader, *joins, "COMMIT"), result.result()) == (0, 0)
+
+
+@known_bug("journal/bug-reference-row-deadlock.md", is_deterministic=False)
+def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, executor):
+    reader, updater, *_ = sessions
+    create_jobs(reader, 20)
+    query(reader, "CREATE REFERENCE TABLE rate (id INT PRIMARY KEY, factor INT)")
+    query(reader, "INSERT INTO rate VALUES (0, 1)")
+    join = "UPDATE job STRAIGHT_JOIN rate ON rate.id = state SET owner_id = factor WHERE job.id"
+    for key in range(1, 4):
+        run_statements(reader, "BEGIN", f"{join} = {key}")
+        result = executor.submit(
+            get_error_number, updater, "SELECT @f := factor FROM rate FOR UPDATE"
+        )
+        wait([result], 10 * BLOCKING_SECONDS)
+        errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
+        expect_promise(errors == (0, 0), f"the two transactions of one row got errors {errors}")
