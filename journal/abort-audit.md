@@ -30,10 +30,12 @@ can end had never been listed.
 | Stack overflow | No form overflowed | [Deep stacks are freed](bug-connection-memory.md) |
 | Key size of a cached page; empty lock range; collation id | Their callers test first | Unchanged |
 | 2^24 requests of one aggregator thread | Needs 30,000 fan-outs to over 550 leaf threads, and several GiB | Unchanged |
-| The kernel's memory limit | Yes: [functions](bug-function-memory.md), [session state](bug-session-state-memory.md), [connections](bug-connection-memory.md), [programs](bug-program-repeats-members.md), [the catalog](bug-catalog-memory.md) | The last is open |
+| The kernel's memory limit | Yes: [functions](bug-function-memory.md), [session state](bug-session-state-memory.md), [connections](bug-connection-memory.md), [programs](bug-program-repeats-members.md), [the catalog](bug-catalog-memory.md) | The last is partly open |
 
 The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
-simulator tests them. Messages after a valid hello were not fuzzed, since such a peer controls the cluster anyway.
+simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution
+message, after which the timestamp 2^64 - 1 failed an assertion of a leaf. That is unchanged, since no node sends it, and such a peer
+controls the cluster anyway.
 
 ThreadSanitizer reported one race, twice: a read of a set of strings by threads that RocksDB starts while it opens a
 database. That code is not instrumented, so it is probably the unseen guard of a static variable. There was none in
