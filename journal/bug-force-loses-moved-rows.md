@@ -37,4 +37,4 @@ took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement
 | `ALTER TABLE` has moved the row while two pairs were stale, both are forced, and a column of the new key was updated | One of them can hold the other's record of where the row went. Every pair would need every record |
 
 **Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/test_forced_recovery.py,
-whose expected failure is `test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key`.
+which has the expected failures of the last two cases. That of the first is in `MovedRowsOutlastAnOldDiskOnlyWithinTheRetention`.

@@ -104,7 +104,8 @@ def wait_for_events(connection, kind, count):
     wait_until(lambda: [row[2] for row in query(connection, sql)].count(kind) >= count, kind)
 
 
-def test_moved_rows_outlast_the_loss_of_two_pairs(start_cluster):
+def read_tags_after_two_forced_pairs(start_cluster, statements):
+    """`statements` run while each of three pairs has a leaf down."""
     cluster = start_cluster(aggregators=5, leaves=6, partitions=12)
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
@@ -115,15 +116,30 @@ def test_moved_rows_outlast_the_loss_of_two_pairs(start_cluster):
             cluster.kill_node(leaf)
         wait_until(lambda: cluster.get_status()["single_copy_partition_count"] == 12, "the drops")
         cluster.wait_until_available()
-        for _ in range(3):
-            query(connection, "UPDATE t SET id = id + 1000")
+        for statement in statements:
+            query(connection, statement)
         for stale_leaf, lost_leaf in zip(stale_leaves, current_leaves[:2], strict=False):
             cluster.kill_node(lost_leaf)
             cluster.start_node(stale_leaf)
         wait_for_events(connection, "leaf_failed", 5)
         wait_for_events(connection, "node_recovered", 2)
         query(connection, "REMOVE LEAF %s, %s FORCE", current_leaves[:2])
-        assert read_tags(connection) == list(range(ROW_COUNT))
+        return read_tags(connection)
+
+
+def test_moved_rows_outlast_the_loss_of_two_pairs(start_cluster):
+    tags = read_tags_after_two_forced_pairs(start_cluster, ["UPDATE t SET id = id + 1000"] * 3)
+    assert tags == list(range(ROW_COUNT))
+
+
+@known_bug("one forced pair can hold the other's records of a key change", is_deterministic=False)
+def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
+    statements = [
+        "UPDATE t SET amount = amount + 1",
+        "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)",
+    ]
+    tags = read_tags_after_two_forced_pairs(start_cluster, statements)
+    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
 
 
 def read_tags_after_forced_old_disk(cluster, connection, statement):

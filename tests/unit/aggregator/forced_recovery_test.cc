@@ -1,6 +1,7 @@
 // What the tables hold after the commands with FORCE.
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 #include <string>
@@ -102,6 +103,30 @@ TEST_F(ForcedRecoveryTest, LineageOutlastsALongOutage) {
   AdvanceWallClocks(100h);
   ForceStaleLeaf();
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "100,100");
+}
+
+TEST_F(ForcedRecoveryTest, MovedRowsOutlastAnOldDiskOnlyWithinTheRetention) {
+  for (const Duration age : {23h, 31h}) {
+    StartWithLeaves(4);
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
+    Execute("INSERT INTO t SELECT n, n FROM numbers");
+    cluster_->RunFor(1s);
+    const auto image = stale_leaf_->disk().CaptureImage();
+    Execute("UPDATE t SET id = id + 1000");
+    AdvanceWallClocks(age);
+    for (SimulatedNode* leaf : {stale_leaf_, lost_leaf_}) leaf->Kill();
+    stale_leaf_->disk().RestoreImage(image);
+    cluster_->StartNode(*stale_leaf_);
+    cluster_->RunFor(15s);
+    Execute(fmt::format("ATTACH LEAF '{}' FORCE", stale_leaf_->name()));
+    const std::string counts = Query("SELECT COUNT(*), COUNT(DISTINCT tag) FROM t");
+    if (age < 24h) {
+      EXPECT_EQ(counts, "100,100");
+    } else {
+      // An expected failure: journal/bug-force-loses-moved-rows.md.
+      EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts, "100,100"), "counts");
+    }
+  }
 }
 
 TEST_F(ForcedRecoveryTest, MovesThatTheForcedCopyHasAreNotRepeated) {
