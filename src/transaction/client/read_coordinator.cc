@@ -25,6 +25,8 @@ constexpr size_t kWideWindowDivisor = 8;
 constexpr size_t kRowCopyCount = 3;
 // Such a result fits in the output buffers of its connection, so it waits for no client.
 constexpr size_t kMaxUncountedOutputSize = size_t{512} << 10;
+// Of the only long result of a node.
+constexpr size_t kMaxUncountedExcessSize = size_t{2} << 20;
 constexpr size_t kMaxSplitStreamCount = 256;
 constexpr size_t kMaxNarrowTargetCount = 256;
 // After a wide read has met a write. So at most one in 17 reads of a program wastes a round.
@@ -78,7 +80,8 @@ size_t GetStreamSize(uint32_t chunk_window) { return chunk_window * kChunkUnit *
 
 // Returns the memory of the replies so far: the windows of the streams that go on, and the outputs
 // of the others unless they are short.
-size_t MeasureStreams(const List<Request>& requests, uint32_t chunk_window) {
+size_t MeasureStreams(const List<Request>& requests, uint32_t chunk_window,
+                      bool has_other_results) {
   const size_t stream_size = GetStreamSize(chunk_window);
   bool has_streams = false;
   size_t total_size = 0;
@@ -92,8 +95,10 @@ size_t MeasureStreams(const List<Request>& requests, uint32_t chunk_window) {
     has_streams |= is_stream;
     total_size += is_stream ? stream_size : std::min(size, stream_size);
   }
-  // The excess has arrived already. It keeps other results out, but does not refuse a single one.
-  total_size = std::clamp(GetMemoryBudget() / 3, total_size, total_size + excess_size);
+  // The excess has arrived already. It limits the number of results, but refuses no single one.
+  if (has_other_results || excess_size > kMaxUncountedExcessSize) {
+    total_size = std::clamp(GetMemoryBudget() / 3, total_size, total_size + excess_size);
+  }
   return has_streams || total_size > kMaxUncountedOutputSize ? total_size : 0;
 }
 
@@ -310,6 +315,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   const auto has_failed = [](const Request& request) {
     return !request.status.ok() || NeedsRerouting(request);
   };
+  const bool has_other_results = StreamReservation::GetTotalSize() != 0;
   const Request* failed = nullptr;
   for (;; state_.waiter.event.Wait()) {
     if (const auto found = std::ranges::find_if(batch.requests(), has_failed);
@@ -320,7 +326,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
     TL_RETURN_IF_ERROR(state_.waiter.interruption);
     message.chunk_window =
         std::min(message.chunk_window, ChooseChunkWindow(batch.requests().size()));
-    const size_t size = MeasureStreams(batch.requests(), message.chunk_window);
+    const size_t size = MeasureStreams(batch.requests(), message.chunk_window, has_other_results);
     const bool has_all_replies = std::ranges::all_of(batch.requests(), &Request::has_reply);
     if (is_scan && (has_all_replies || size != 0)) {
       router_->scan_admission().RecordResult(invocation.program.id, /*is_short=*/size == 0);

@@ -1,11 +1,16 @@
 #include "transaction/client/scan_admission.h"
 
+#include <algorithm>
+
+#include "base/node_memory.h"
+
 namespace twinleaf::transaction {
 namespace {
 
-// One program gets only a part of the total, so that others need not queue behind its burst.
-constexpr size_t kMaxProgramReplySize = size_t{8} << 20;
 constexpr size_t kMaxTotalReplySize = size_t{32} << 20;
+constexpr size_t kBudgetDivisor = 4;
+// One program gets only this part of the total, so that others need not queue behind its burst.
+constexpr size_t kProgramDivisor = 4;
 // An older round is computing, or has a silent shard. It must not delay the others.
 constexpr Duration kMaxRoundAge = std::chrono::milliseconds(200);
 constexpr size_t kMaxShortProgramCount = 16384;
@@ -29,7 +34,8 @@ std::optional<ScanAdmission::Ticket> ScanAdmission::TryStartRound(const Round& r
     total_size += other.reply_size;
     if (other.program_id == round.program_id) program_size += other.reply_size;
   }
-  if (program_size >= kMaxProgramReplySize || total_size >= kMaxTotalReplySize) return std::nullopt;
+  const size_t max_size = std::min(kMaxTotalReplySize, GetMemoryBudget() / kBudgetDivisor);
+  if (program_size > max_size / kProgramDivisor || total_size > max_size) return std::nullopt;
   return rounds_.insert(rounds_.begin(), round);
 }
 
