@@ -130,6 +130,16 @@ TEST_F(FencingTokenTest, NoKindOfCommitSucceedsWithASupersededToken) {
   EXPECT_EQ(Describe(ScriptedClient(&cluster, 0).Run({Add(0, "a", 1)})), "a=1");
 }
 
+TEST_F(FencingTokenTest, LargeWriteKeepsItsTokenBesideAnotherHolder) {
+  ScriptedClient other_holder(&cluster, 0);
+  other_holder.session().SetFencingToken(1);
+  cluster.SetMapWithheld(kHolderAggregator, true);
+  PassLock();
+  const auto write = holder.Start({Put(0, "a", std::string(size_t{5} << 20, 'x'))});
+  other_holder.Run({Get(0, "b")}).IgnoreError();
+  EXPECT_EQ(Describe(holder.Wait(write)), "error 1213");
+}
+
 TEST_F(FencingTokenTest, SuccessorSeesAWriteThatALeafWithAnOldMapAccepts) {
   cluster.SetMapWithheld(ScriptedCluster::GetLeafId(0), true);
   PassLock();
