@@ -6,6 +6,7 @@
 
 **Cause.** The cascade changed the child's primary key, and a row that was no longer found counted as deleted.
 
-**Fix.** A target whose cascades can reach another is written after all others, unless those assign a cascading key.
+**Fix.** The statement records where its cascades move rows, and follows them. A first fix wrote the parent last, which
+could not help a child that also assigns its foreign key.
 
 **Test.** `tests/sql/answers/foreign_key_order.test`.

@@ -36,7 +36,6 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
     });
   }
   saved_slots_.assign(slots.begin(), slots.end());
-  for (size_t i = 0; i < tables_.size(); ++i) is_written_last_.push_back(MustWriteLast(i));
 
   for (const plan::WriteTarget& target : node_.targets) {
     VisitExpressions(target, [&](const expression::Expression& root) {
@@ -70,27 +69,6 @@ void Modification::MoveChildrenFirst() {
   }
 }
 
-bool Modification::MustWriteLast(size_t target_index) const {
-  const auto assigns_any = [&](size_t index, const std::vector<uint32_t>& columns) {
-    return std::ranges::any_of(node_.targets[index].assignments, [&](const plan::Assignment& item) {
-      return std::ranges::count(columns, item.column) > 0;
-    });
-  };
-  bool has_other_target = false;
-  for (size_t i = 0; i < tables_.size(); ++i) {
-    if (i == target_index || !tables_[i]->is_cascade_target) continue;
-    has_other_target = true;
-    for (const ParentLink& link : tables_[i]->parents) {
-      if (IsCascading(link.key->on_update) && assigns_any(i, link.key->columns)) return false;
-    }
-  }
-  return has_other_target &&
-         std::ranges::any_of(tables_[target_index]->children, [&](const ChildLink& link) {
-           return IsCascading(link.key->on_update) &&
-                  assigns_any(target_index, link.parent_columns);
-         });
-}
-
 Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts) const {
   RowQueue source_rows(frame, saved_slots_);
   TL_RETURN_IF_ERROR(source_->Run(frame, [&] { return source_rows.SaveRow(); }));
@@ -99,28 +77,29 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
   if (assigns_before_writes_) TL_RETURN_IF_ERROR(AssignAllRows(source_rows, &assigned_rows));
 
   std::vector<size_t> visited_counts(assigned_rows.size());
-  bool is_second_pass = false;
-  const auto write_row = [&](size_t target, size_t source_row) -> Status {
-    if (is_written_last_[target] != is_second_pass) return OkStatus();
-    const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
-    TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame, entries,
-                        counts);
-    Row row = writer.LoadRow();
-    // The statement itself may have changed the row since the source read it.
-    if (tables_[target]->is_cascade_target || std::ranges::count(tables_, tables_[target]) > 1) {
-      TL_ASSIGN_OR_RETURN(const bool exists, tables_[target]->writer.LockRow(row, entries, &row));
-      if (!exists) return OkStatus();
-      writer.StoreRow(node_.targets[target].row, row);
-    }
-    if (node_.is_delete) return writer.DeleteRow(row);
-    if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
-    return writer.UpdateRow(row, source_row + 1);
-  };
-  if (std::ranges::count(is_written_last_, true) > 0) {
-    TL_RETURN_IF_ERROR(VisitTargetRows(source_rows, /*is_last_visit=*/false, write_row));
-    is_second_pass = true;
-  }
-  return VisitTargetRows(source_rows, /*is_last_visit=*/true, write_row);
+  RelocatedRows relocated_rows(frame.memory());
+  return VisitTargetRows(
+      source_rows, /*is_last_visit=*/true, [&](size_t target, size_t source_row) -> Status {
+        const size_t assigned_row = assigns_before_writes_ ? visited_counts[target]++ : 0;
+        TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame,
+                            entries, counts);
+        Row row = writer.LoadRow();
+        if (!node_.is_delete && tables_.size() > 1) {
+          writer.TrackCascades(&relocated_rows);
+          relocated_rows.UpdateLocator(tables_[target]->writer, &row);
+        }
+        // The statement itself may have changed the row since the source read it.
+        if (tables_[target]->is_cascade_target ||
+            std::ranges::count(tables_, tables_[target]) > 1) {
+          TL_ASSIGN_OR_RETURN(const bool exists,
+                              tables_[target]->writer.LockRow(row, entries, &row));
+          if (!exists) return OkStatus();
+          writer.StoreRow(node_.targets[target].row, row);
+        }
+        if (node_.is_delete) return writer.DeleteRow(row);
+        if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
+        return writer.UpdateRow(row, source_row + 1);
+      });
 }
 
 Status Modification::VisitTargetRows(RowQueue& source_rows, bool is_last_visit,

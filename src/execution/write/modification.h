@@ -39,9 +39,6 @@ class Modification {
 
   // Orders the targets so that a table precedes those that it references, except in a cycle.
   void MoveChildrenFirst();
-  // Returns whether a cascade of the target can move the rows of another, which must then go first.
-  // One that assigns its foreign key instead needs the parent's new row.
-  bool MustWriteLast(size_t target_index) const;
   // Calls `visit` once for each row of each target, with its first source row in the slots. A
   // DELETE finishes one target before the next. With `is_last_visit`, it frees `source_rows`.
   Status VisitTargetRows(RowQueue& source_rows, bool is_last_visit, TargetRowVisitor visit) const;
@@ -54,7 +51,6 @@ class Modification {
   std::vector<const WritableTable*> tables_;
   OperatorPointer source_;
   plan::Slots saved_slots_;
-  std::vector<bool> is_written_last_;  // For each target.
   bool assigns_before_writes_ = false;
   std::vector<EarlyAssignments> early_assignments_;  // For each target, if that flag is set.
 };

@@ -193,6 +193,7 @@ Status RowWriter::WriteSkippableRow(const WritableTable& table, RowView old_row,
   Status status = WriteRow(table, old_row, new_row);
   may_skip_row_ = false;
   cascade_depth_ = 0;
+  if (!status.ok() && relocated_rows_ != nullptr) relocated_rows_->DiscardLatestUpdates();
   return status;
 }
 
@@ -315,6 +316,9 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
       TL_RETURN_IF_ERROR(ApplySchemaChange(*child.change_rules, /*is_insertion=*/false,
                                            /*is_retryable=*/true, /*row_number=*/1,
                                            frame_.evaluation(), changed_row));
+    }
+    if (relocated_rows_ != nullptr && !changed_row.empty()) {
+      TL_RETURN_IF_ERROR(relocated_rows_->RecordUpdate(child.writer, row, changed_row));
     }
     TL_RETURN_IF_ERROR(WriteRow(child, row, changed_row));
   }

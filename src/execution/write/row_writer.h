@@ -4,6 +4,7 @@
 #include "base/status.h"
 #include "execution/frame.h"
 #include "execution/write/entry_writer.h"
+#include "execution/write/relocated_rows.h"
 #include "execution/write/write_graph.h"
 #include "types/value.h"
 
@@ -36,6 +37,7 @@ class RowWriter {
                              frame.statement()->foreign_key_checks) {}
 
   EntryWriter& entries() { return entries_; }
+  void set_relocated_rows(RelocatedRows* rows) { relocated_rows_ = rows; }
 
   // Writes one row. `old_row` is empty for an insertion, and `new_row` for a deletion.
   Status WriteRow(const WritableTable& table, RowView old_row, RowView new_row,
@@ -62,6 +64,7 @@ class RowWriter {
   Frame& frame_;
   EntryWriter& entries_;
   bool checks_foreign_keys_;
+  RelocatedRows* relocated_rows_ = nullptr;
   bool may_skip_row_ = false;
   int cascade_depth_ = 0;
 };

@@ -72,6 +72,9 @@ class TargetWriter {
     duplicate_callback_ = std::move(callback);
   }
 
+  // `rows` gets the rows that later cascades relocate.
+  void TrackCascades(RelocatedRows* rows) { rows_.set_relocated_rows(rows); }
+
  private:
   Status Assign(std::span<const plan::Assignment> assignments, uint64_t row_number);
   // Returns false if IGNORE skips the row.
