@@ -37,6 +37,12 @@ bool HasLegacyChild(const catalog::Catalog& catalog, const catalog::Table& table
   return false;
 }
 
+bool HasValidSuccessor(const catalog::Column& column) {
+  DataType type = column.type;
+  type.collation = GetCurrentVersion(type.collation);
+  return !type.HasMembers() || ValidateColumnType(type, column.name).ok();
+}
+
 bool AreAllCopiesAvailable(const topology::ClusterMap& map) {
   const auto get_leaf = MakeLeafLookup(map.state());
   return std::ranges::all_of(map.state().partitions(), [&](const topology::Partition& partition) {
@@ -48,7 +54,8 @@ bool AreAllCopiesAvailable(const topology::ClusterMap& map) {
 }  // namespace
 
 std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& catalog,
-                                                    const topology::CatalogState& state) {
+                                                    const topology::CatalogState& state,
+                                                    const CollationScopes& colliding_scopes) {
   std::vector<CollationUpgrade> upgrades;
   for (const auto& [id, table] : catalog.tables()) {
     if (!table->CheckUniqueKeys().ok()) continue;
@@ -58,7 +65,8 @@ std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& cata
       const catalog::Column& column = table->columns[position];
       if (column.is_hidden || column.type.collation == GetCurrentVersion(column.type.collation) ||
           state.entries().contains(MakeFailureKey(*table, position)) ||
-          HasLegacyChild(catalog, *table, position)) {
+          colliding_scopes.contains({table->database, column.type.collation}) ||
+          !HasValidSuccessor(column) || HasLegacyChild(catalog, *table, position)) {
         continue;
       }
       if (!DependsOnWeights(*table, position)) {
@@ -123,7 +131,8 @@ std::vector<CollationUpgrade> CollationUpgrader::ListDueUpgrades() {
     return !HasEnded(entry.second) && entry.second.operation() == kOperation;
   };
   if (!snapshot.ok() || std::ranges::any_of((*snapshot)->jobs, is_running_upgrade)) return {};
-  std::vector<CollationUpgrade> upgrades = ListCollationUpgrades(*(*snapshot)->catalog, state);
+  std::vector<CollationUpgrade> upgrades = ListCollationUpgrades(
+      *(*snapshot)->catalog, state, key_checker_.ListCollidingScopes(*(*snapshot)->catalog));
   if (upgrades.empty()) {
     settled_version_ = state.version();
   } else if (!AreAllCopiesAvailable(*map)) {
@@ -153,6 +162,11 @@ Status CollationUpgrader::StartNextJob() {
   const bool has_space = HasSpaceForRewrite(io::AwaitCallback<topology::ClusterStatus>(
       [&](auto callback) { resources_.control_client->QueryClusterStatus(callback); }));
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  TL_RETURN_IF_ERROR(key_checker_.CheckKeys(resources_, *snapshot->catalog));
+  // A later version can have further keys.
+  if (resources_.control_client->GetMap()->state().catalog().version() !=
+      snapshot->catalog->version())
+    return OkStatus();
   const SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
   const WallTime now = resources_.environment.clock->GetWallTime();
   Status status;

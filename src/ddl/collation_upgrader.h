@@ -10,6 +10,7 @@
 #include "ddl/catalog_store.h"
 #include "ddl/change_builder.h"
 #include "ddl/context.h"
+#include "ddl/legacy_keys.h"
 #include "io/fiber.h"
 
 // Gives the columns with a legacy collation the weights of MySQL, by ordinary schema jobs. See
@@ -23,10 +24,12 @@ struct CollationUpgrade {
   bool rewrites_rows = false;
 };
 
-// Omits the columns that must wait for a referencing one, and those whose job was rolled back.
-// `catalog` is decoded from `state`.
+// Omits the columns in `colliding_scopes`, those with members that would be equal, those that must
+// wait for a referencing one, and those whose job was rolled back. `catalog` is decoded from
+// `state`.
 std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& catalog,
-                                                    const topology::CatalogState& state);
+                                                    const topology::CatalogState& state,
+                                                    const CollationScopes& colliding_scopes = {});
 Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder);
 
 // Returns whether each leaf with a copy has reported that twice the size of its data is free.
@@ -48,6 +51,7 @@ class CollationUpgrader {
   CatalogStore& store_;
   // The newest catalog version that is known to need no job.
   std::optional<uint64_t> settled_version_;
+  LegacyKeyChecker key_checker_;
   bool is_running_ = false;
   WeakPointerFactory<CollationUpgrader> weak_factory_{this};
   io::FiberGroup fibers_;

@@ -141,7 +141,7 @@ def wait_for_collation_upgrade(connection):
     wait_until(
         lambda: (
             list_legacy_columns(connection) == [("tags", "name")]
-            and query(connection, "SHOW SCHEMA JOBS WHERE state = 'failed'")
+            and not query(connection, "SHOW SCHEMA JOBS WHERE state = 'running'")
         ),
         "the upgrade of the collations",
     )

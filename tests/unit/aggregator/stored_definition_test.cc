@@ -14,15 +14,17 @@ class StoredDefinitionTest : public ClusterFixture {
     StartSqlCluster({.leaf_count = 2, .partition_count = 2, .replication = {}});
   }
 
-  // Changes the last column of the table t in the catalog.
+  // Changes the last column of each table in the catalog.
   void EditColumn(absl::FunctionRef<void(catalog::Column&)> edit) {
     const catalog::CatalogPointer catalog =
         *catalog::Catalog::Decode(cluster_->GetMap().state().catalog());
-    catalog::Table table = *catalog->FindTable("shop", "t");
-    edit(table.columns.back());
-    ++table.version;
     catalog::CatalogEditor editor(*catalog);
-    editor.PutTable(table);
+    for (const auto& [id, stored] : catalog->tables()) {
+      catalog::Table table = *stored;
+      edit(table.columns.back());
+      ++table.version;
+      editor.PutTable(table);
+    }
     topology::MapChange change;
     *change.mutable_catalog() = editor.change();
     ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
@@ -52,6 +54,29 @@ TEST_F(StoredDefinitionTest, ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable
   cluster_->RunFor(5s);
   Execute("INSERT INTO t VALUES ('søl')");
   EXPECT_EQ(Query("SELECT name FROM t WHERE name = 'SOL'"), "sol");
+}
+
+TEST_F(StoredDefinitionTest, ACollidingKeyKeepsTheRelatedColumnsUntilItIsConverted) {
+  Execute(
+      "CREATE TABLE t (id SERIAL PRIMARY KEY, a INT, name CHAR(3), UNIQUE (a, name(2))) COLLATE "
+      "utf8mb4_unicode_ci");
+  Execute("CREATE TABLE u (name CHAR(3) PRIMARY KEY) COLLATE utf8mb4_unicode_ci");
+  Execute("CREATE TABLE orders (id INT PRIMARY KEY, name CHAR(3)) COLLATE utf8mb4_unicode_ci");
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(5s);
+  EditColumn(
+      [](catalog::Column& column) { column.type.collation = Collation::kLegacyUtf8mb4UnicodeCi; });
+  Execute("INSERT INTO t (a, name) VALUES (1, '🍕'), (1, '🍣')");
+  Execute("INSERT INTO u VALUES ('🍕'), ('é'), ('x')");
+  Execute("INSERT INTO orders SELECT id, name FROM t");
+  cluster_->StartNode(cluster_->GetLeaf(0));
+  ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+  cluster_->RunFor(5s);
+  EXPECT_EQ(Query("SELECT name FROM orders WHERE name = '🍕'"), "🍕");
+  Execute("DELETE FROM t WHERE name = '🍕'");
+  Execute("ALTER TABLE t MODIFY name CHAR(3)");
+  cluster_->RunFor(5s);
+  EXPECT_EQ(Query("SELECT * FROM information_schema.legacy_collation_columns"), "");
 }
 
 }  // namespace

@@ -81,6 +81,17 @@ TEST_F(CollationUpgradeTest, RewritesNoRowForColumnsWithoutTextKeys) {
               ElementsAre("0,0"));
 }
 
+TEST_F(CollationUpgradeTest, KeepsMembersThatMysqlWouldMerge) {
+  CreateLegacyTable("t", "kind ENUM('a', 'b')");
+  catalog::Table table = *database_.catalog()->FindTable("test", "t");
+  table.columns[0].type = DataType::Enum({"🍕", "🍣"}, Collation::kLegacyUtf8mb4UnicodeCi);
+  ++table.version;
+  catalog::CatalogEditor editor(*database_.catalog());
+  editor.PutTable(table);
+  database_.Apply(editor);
+  EXPECT_THAT(RunUpgrades(), ElementsAre("t.kind"));
+}
+
 TEST_F(CollationUpgradeTest, KeepsOnlyTheColumnsWhoseRowsMysqlWouldRefuse) {
   CreateLegacyTable("t",
                     "a VARCHAR(9) PRIMARY KEY, b VARCHAR(9) UNIQUE, c VARCHAR(9), "
