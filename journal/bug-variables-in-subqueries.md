@@ -9,7 +9,7 @@
 only assigning conditions were moved behind a sort.
 
 **Fix.** Nondeterministic subqueries are kept. An assignment ends the caching of earlier subqueries that read its
-variable. An outer alias of a variable is bound once for each run. Conditions that read an assigned variable follow an
-indexed order.
+variable. An outer alias of a variable is bound once for each run. Conditions that read an assigned variable follow the
+primary key's order.
 
 **Test.** `tests/sql/answers/evaluation_order.test`.

@@ -1,4 +1,4 @@
-# A volatile derived table ran for each outer row
+# A volatile derived table ran for each outer row (partly open)
 
 **Found by** the independent model-run test of clients and application SQL.
 
@@ -10,4 +10,9 @@
 **Fix.** An uncorrelated volatile derived table is buffered if it is in a subquery, or assigns a variable that is read
 outside it. Its rows then count against the aggregator's memory.
 
-**Test.** `tests/sql/answers/evaluation_order.test`.
+Tables that MySQL merges into a `SELECT` are not buffered.
+
+**Open.** A correlated subquery of a view with `UUID()` or `RAND()` gets one value for each row of the view. MySQL can
+compute one for each lookup.
+
+**Test.** `tests/sql/answers/evaluation_order.test`. `test_view_computes_a_uuid_for_each_lookup` is expected to fail.

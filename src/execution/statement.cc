@@ -170,7 +170,12 @@ class StatementRunner : public CompiledStatement {
   StatusOr<StatementResult> RunBody(Frame& frame, ResultSink* sink) const {
     for (const plan::Expression& subquery : advance_reads_) {
       Value unused;
-      TL_RETURN_IF_ERROR(frame.Evaluate(subquery, &unused));
+      Status status = frame.Evaluate(subquery, &unused);
+      if (status.ok()) continue;
+      // A cardinality violation or data exception counts only if a row needs the subquery.
+      const ErrorCode code = GetErrorCode(status);
+      const std::string_view state = code.GetSqlState();
+      if (!state.starts_with("21") && !state.starts_with("22")) return status;
     }
     return body_->Run(frame, sink);
   }

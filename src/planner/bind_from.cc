@@ -36,12 +36,6 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
   return OkStatus();
 }
 
-// Returns whether MySQL stores the rows of `query` in a temporary table, which rounds quotients.
-bool IsMaterialized(const BoundQuery& query) {
-  return query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
-         query.limit;
-}
-
 // Returns whether the tables of `query` can be joined directly with those around it.
 bool CanMerge(const BoundQuery& query, bool is_nullable) {
   if (IsMaterialized(query) || !query.order.empty()) return false;

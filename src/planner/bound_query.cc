@@ -35,6 +35,11 @@ bool JoinGroup::HasOrderedSource() const {
   });
 }
 
+bool IsMaterialized(const BoundQuery& query) {
+  return query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
+         query.limit;
+}
+
 void BreakWindowTies(BoundQuery& query) {
   ExpressionList keys;
   CollectRowKeys(query.from, &keys);

@@ -122,6 +122,9 @@ struct BoundQuery {
 // Returns the slots of the aggregates and window functions of `query`.
 SlotSet GetComputedSlots(const BoundQuery& query);
 
+// Returns whether MySQL stores the rows of `query` in a temporary table, which rounds quotients.
+bool IsMaterialized(const BoundQuery& query);
+
 // Makes the windows of `query` and of its derived tables order their peers alike in every plan.
 void BreakWindowTies(BoundQuery& query);
 
@@ -164,6 +167,7 @@ struct PlanningState {
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   std::map<std::string, DataType> assigned_variables;
   std::vector<std::string> variable_reads;  // The names of user variables, in the order of binding.
+  bool is_select = false;
   bool assigns_variables = false;
   bool changes_user_locks = false;
   bool locks_whole_table = false;      // A table with Source::lock is read without key ranges.

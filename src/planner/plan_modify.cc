@@ -106,6 +106,13 @@ bool HasLimit(const SourcePointer& source) {
   return source->query != nullptr && source->query->limit && !source->is_subquery;
 }
 
+// MySQL swaps the sides of such a join.
+bool HasRightJoin(const sql::TableReference& tables) {
+  return tables.kind == sql::TableReference::Kind::kJoin &&
+         (tables.join_kind == sql::JoinKind::kRight || HasRightJoin(*tables.left) ||
+          HasRightJoin(*tables.right));
+}
+
 // Returns whether `tables` has an inner join with a derived table without FROM.
 bool HasConstantRow(const sql::TableReference& tables) {
   if (tables.kind == sql::TableReference::Kind::kJoin) {
@@ -347,7 +354,7 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
         (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  if (sources.size() > 1 && !starts_with_derived_row())
+  if (sources.size() > 1 && !HasRightJoin(*update.tables) && !starts_with_derived_row())
     ShareFirstTarget(sources, query.from, early_reads, modify.targets);
   TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));

@@ -57,20 +57,35 @@ bool ReadsAssignedVariable(const BoundQuery& query) {
   return is_read;
 }
 
+// MySQL may sort instead of reading another index, and then filters all rows first.
+bool HasPrimaryKeyOrder(const BoundQuery& query) {
+  return std::ranges::any_of(query.from.sources, [&](const SourcePointer& source) {
+    if (source->kind != Source::Kind::kTable) return false;
+    Source table = *source;
+    table.usable_indexes = {0};
+    return ChooseAccessPath(
+               table, query.from.sources.size() == 1 ? query.from.conditions : ExpressionList(),
+               GetOrderRequest(query))
+        .is_ordered;
+  });
+}
+
 // As in MySQL, windows without keys get their rows in the query's order, if that matters to them.
 bool SortsBeforeWindows(const BoundQuery& query) {
-  if (query.from.sources.size() > 1 && query.from.HasOrderedSource()) return false;
+  if (query.is_grouped || query.is_distinct || query.from.sources.empty() ||
+      (query.from.sources.size() > 1 && query.from.HasOrderedSource())) {
+    return false;
+  }
   bool depends_on_order = false;
-  SlotSet window_slots;
   for (const BoundWindow& window : query.windows) {
     if (!window.partition_keys.empty() || !window.order_keys.empty()) return false;
     for (const plan::WindowFunction& function : window.functions) {
       depends_on_order |= function.aggregate == nullptr || !function.is_range_frame;
-      window_slots.insert(function.slot);
     }
   }
   return depends_on_order && std::ranges::none_of(query.order, [&](const OrderKey& key) {
-           return ReadsAny(key.value, window_slots);
+           return key.value->HasAny(expression::kVolatile) ||
+                  !Subtract(GetSlots(key.value), query.from.sources[0]->slots).empty();
          });
 }
 
@@ -166,7 +181,8 @@ std::optional<Stream> Optimizer::PlanOrderedAssignments(const BoundQuery& query,
     });
     return has_assignment;
   };
-  if (std::ranges::none_of(query.from.conditions, assigns) && !ReadsAssignedVariable(query))
+  const bool has_assigning_condition = std::ranges::any_of(query.from.conditions, assigns);
+  if (!has_assigning_condition && !(HasPrimaryKeyOrder(query) && ReadsAssignedVariable(query)))
     return std::nullopt;
   // Without its limit, such a scan would lock the rows of all other workers.
   if (std::ranges::any_of(query.from.sources, [](const SourcePointer& source) {

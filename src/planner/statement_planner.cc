@@ -76,6 +76,7 @@ Status StatementPlanner::Plan(const sql::SelectStatement& select) {
 
 Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variables,
                                     bool counts_found_rows) {
+  state_.is_select = true;
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.BindQuery(query, nullptr));
   if (is_for_variables) {
     binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);

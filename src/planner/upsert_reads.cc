@@ -63,7 +63,12 @@ bool IsAtEndOfRange(const Source& table, uint32_t index, const ExpressionList& c
   const plan::Slots key = GetOrderedKeySlots(table, index);
   const auto last = std::ranges::find(key, extremum);
   const auto is_fixed = [&](Slot slot) { return IsFixed(slot, table, conditions); };
-  const auto is_range = [&](const Expression& condition) {
+  const auto is_range = [&](const Expression& conjunct) {
+    if (!ReadsAny(conjunct, table.slots)) return true;
+    const bool is_negated_bound =
+        conjunct->IsCall("not") && expression::IsOneOf(conjunct->arguments()[0]->GetFunctionName(),
+                                                       {"<", "<=", ">", ">=", "is_null"});
+    const Expression& condition = is_negated_bound ? conjunct->arguments()[0] : conjunct;
     return expression::IsOneOf(condition->GetFunctionName(),
                                {"=", "<=>", "<", "<=", ">", ">=", "between", "is_null"}) &&
            std::any_of(key.begin(), last + 1, [&](Slot slot) {
@@ -101,8 +106,9 @@ bool IsReadInAdvance(const BoundSubquery& subquery, TableId target, RowView para
              !IsCorrelated(*source, subquery.outer_slots);
     }
     // MySQL merges no derived table of the target.
-    return source->kind == Source::Kind::kTable && !source->is_merged &&
-           (HasConstantKey(*source, subquery) || ReadsOnlyEndsOfIndexes(*source, subquery));
+    return source->kind == Source::Kind::kTable &&
+           (HasConstantKey(*source, subquery) ||
+            (!source->is_merged && ReadsOnlyEndsOfIndexes(*source, subquery)));
   });
 }
 

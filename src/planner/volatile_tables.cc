@@ -72,6 +72,15 @@ bool ReadsSlots(const BoundQuery& query, const SlotSet& slots) {
   return is_read;
 }
 
+// Returns whether MySQL merges the derived table `query` into a SELECT statement.
+bool IsMergeable(const BoundQuery& query) {
+  bool has_assignment = false;
+  VisitAllNodes(query,
+                [&](const Node& node) { has_assignment |= node.IsCall("set_user_variable"); });
+  return !has_assignment && !IsMaterialized(query) && !query.from.sources.empty() &&
+         query.from.sources[0]->branches.empty();
+}
+
 }  // namespace
 
 void MarkVolatileTables(BoundSubquery& subquery, const PlanningState& state) {
@@ -88,6 +97,7 @@ void MarkVolatileTables(BoundSubquery& subquery, const PlanningState& state) {
   const auto should_enter = [&](Source& source) {
     source.is_read_once |= source.query != nullptr && source.query->is_volatile &&
                            !source.alias.empty() &&
+                           !(state.is_select && IsMergeable(*source.query)) &&
                            !ReadsSlots(*source.query, subquery.outer_slots);
     return !source.is_read_once;
   };

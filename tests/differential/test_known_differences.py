@@ -57,3 +57,16 @@ def test_outer_joined_table_reads_the_new_row_of_the_first(connection):
         assert not execute(connection, statement).error
     rows = execute(connection, "SELECT copy FROM u").rows
     expect_promise(rows == [(b"2025-01-01",)], f"the stored copy is {rows}")
+
+
+@known_bug("journal/bug-volatile-derived-table.md")
+def test_view_computes_a_uuid_for_each_lookup(connection):
+    for statement in (
+        "INSERT INTO t (id) VALUES (2), (3)",
+        "CREATE VIEW tokens AS SELECT id, UUID() AS token FROM t",
+        "CREATE TABLE sent (token CHAR(36))",
+        "INSERT INTO sent SELECT (SELECT token FROM tokens WHERE id = SIGN(t.id)) FROM t",
+    ):
+        assert not execute(connection, statement).error
+    rows = execute(connection, "SELECT COUNT(DISTINCT token) FROM sent").rows
+    expect_promise(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
