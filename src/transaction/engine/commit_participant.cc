@@ -272,27 +272,34 @@ bool CommitParticipant::RecoverBranches(const std::shared_ptr<Partition>& partit
 
 void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   const TransactionId transaction{peer.coordinator_id, request.transaction};
-  // A confirmation of locks waits for no sync, and staging paces itself.
-  io::FiberGroup& fibers = request.is_read_only || request.only_stages ? fibers_ : prepare_fibers_;
+  const auto has_undecided_writer = [&](PartitionId id) {
+    const BranchPointer branch = shard_->branches.FindBranch(transaction, id);
+    return branch != nullptr && branch->previous_writer != nullptr &&
+           !branch->previous_writer->IsFinal();
+  };
+  // A confirmation of locks waits for no sync, and staging paces itself. A previous writer can
+  // depend on a failed pair, which must delay no other commits.
+  const bool is_paced = !request.is_read_only && !request.only_stages &&
+                        std::ranges::none_of(request.partitions, has_undecided_writer);
+  io::FiberGroup& fibers = is_paced ? prepare_fibers_ : fibers_;
   if (fibers.CanStartAtOnce()) [[likely]] {
     // `peer` and `request` are valid until the first wait.
     return fibers.Start([&] {
-      ExecutePrepare(Operation(shard_, peer, request.request_id), transaction, Prepare(request));
+      ExecutePrepare(Operation(shard_, peer, request.request_id), transaction, Prepare(request),
+                     is_paced);
     });
   }
   // The branches stay open meanwhile, as if the network had delayed the request.
-  fibers.StartOrQueue([this, transaction, request,
+  fibers.StartOrQueue([this, transaction, request, is_paced,
                        operation = std::make_unique<Operation>(shard_, peer, request.request_id)] {
-    ExecutePrepare(*operation, transaction, request);
+    ExecutePrepare(*operation, transaction, request, is_paced);
   });
 }
 
 void CommitParticipant::ExecutePrepare(const Operation& operation, TransactionId transaction,
-                                       const Prepare& request) {
+                                       const Prepare& request, bool is_paced) {
   if (request.is_read_only) return ConfirmLocks(operation, transaction, request);
-  if (request.only_stages) {
-    return PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
-  }
+  if (!is_paced) return PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
   // No single request, which may be a long one, keeps out all others.
   const size_t branch_count = std::min(request.partitions.size(), kMaxPreparingBranchCount / 8);
   if (preparing_branch_count_ < kMaxPreparingBranchCount) [[likely]] {

@@ -79,8 +79,9 @@ class CommitParticipant {
                    std::string metadata, Partition::Urgency urgency);
   // Reads the values that the increments of a recovered branch apply to. Returns false on an error.
   bool LoadIncrementedValues(const Branch& branch);
-  void ExecutePrepare(const Operation& operation, TransactionId transaction,
-                      const Prepare& request);
+  // With `is_paced`, it first waits until few enough branches are being prepared.
+  void ExecutePrepare(const Operation& operation, TransactionId transaction, const Prepare& request,
+                      bool is_paced);
   // Answers a Prepare with `is_read_only`, on the current fiber.
   void ConfirmLocks(const Operation& operation, TransactionId transaction, const Prepare& request);
   // `metadata` has the outcome.

@@ -95,6 +95,22 @@ TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
   EXPECT_EQ(Describe(second_.Commit()), "ok");
 }
 
+class HandoverWithOnePrepareSlotTest : public HandoverTest {
+ protected:
+  HandoverWithOnePrepareSlotTest() : HandoverTest({.max_fiber_count = 3}) {}
+};
+
+TEST_F(HandoverWithOnePrepareSlotTest, CommitThatWaitsForItsPreviousWriterDelaysNoOther) {
+  ASSERT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
+  const auto commit = second_.StartCommit();
+  ScriptedClient other(&cluster_, 1);
+  other.Begin();
+  ASSERT_EQ(Describe(other.Run({Put(0, "c", "1")})), "");
+  EXPECT_EQ(Describe(other.Wait(other.StartCommit(), 100ms)), "ok");
+  CommitFirst();
+  EXPECT_EQ(Describe(second_.Wait(commit)), "ok");
+}
+
 class UncheckedHandoverTest : public HandoverTest {
  protected:
   UncheckedHandoverTest() : HandoverTest({.safeguards = {.checks_previous_writer = false}}) {}
