@@ -14,6 +14,7 @@
 | Overlapping transactions of 4 s never left the partition empty | Once a minute, new transactions wait until the open ones have ended or are 8 s old. The refusals say so, and restart the aggregator's timeout |
 | A cancelled move, as after its target's failure, restarted the primary | A primary that has not yet stopped writing just admits new transactions again |
 | A stopping leaf waited 2 s for transactions and snapshots | It waits 45 s for the first and 60 s for the second. No spare replaces it while it runs |
+| With those waits, a partner that was stopped 10 s later exited first, with the only copy | The first leaf then stops waiting, and the partner waits for its restart |
 
 **Cost.** An idle transaction, or overlapping ones of over 8 s, delay a move for as long as they last. The target is in sync by then,
 so the partition has two copies. A longer hold would end that, but would stop the partition's writes for longer than a failover may.

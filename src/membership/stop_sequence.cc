@@ -14,13 +14,15 @@ constexpr int kPartnerRestartTickCount = 100;
 constexpr int kMasterlessTickCount = 20;
 
 // Returns whether another leaf, which may have to catch up first, can take a primary of `leaf`.
-// With `expects_restart`, that includes a leaf that has stopped gracefully.
-bool HasMovablePrimary(const topology::ClusterState& state, const Node& leaf,
-                       bool expects_restart) {
+// With `expects_restart`, that includes a leaf that has stopped gracefully, or is one of
+// `earlier_stopping_ids`.
+bool HasMovablePrimary(const topology::ClusterState& state, const Node& leaf, bool expects_restart,
+                       const std::set<NodeId>& earlier_stopping_ids) {
   const auto can_take_over = [&](const topology::Copy& copy) {
     const Node* other = FindNode(state, copy.node_id());
     if (other == nullptr || other->assignment() != Node::MEMBER) return false;
-    return other->is_down() ? other->is_stopping() && expects_restart : !other->is_stopping();
+    if (!other->is_stopping()) return !other->is_down();
+    return expects_restart && (other->is_down() || earlier_stopping_ids.contains(other->id()));
   };
   return std::ranges::any_of(state.partitions(), [&](const topology::Partition& partition) {
     const bool is_needed = partition.primary_node_id() == leaf.id() ||
@@ -33,6 +35,9 @@ bool HasMovablePrimary(const topology::ClusterState& state, const Node& leaf,
 
 void StopSequence::Start(Task callback) {
   callbacks_.push_back(std::move(callback));
+  for (const Node& node : distributor_->map()->state().nodes()) {
+    if (node.is_stopping() && node.id() != node_id_) earlier_stopping_ids_.insert(node.id());
+  }
   host_->Resign();
 }
 
@@ -60,7 +65,8 @@ bool StopSequence::IsFinished() const {
   }
   if (!node->is_stopping()) return false;
   if (node->role() == Node::LEAF) {
-    return !HasMovablePrimary(state, *node, tick_count_ <= kPartnerRestartTickCount);
+    return !HasMovablePrimary(state, *node, tick_count_ <= kPartnerRestartTickCount,
+                              earlier_stopping_ids_);
   }
   return state.master_id() != node_id_ || (host_->IsMaster() && !host_->CanHandOver());
 }

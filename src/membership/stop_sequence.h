@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_MEMBERSHIP_STOP_SEQUENCE_H_
 #define TWINLEAF_MEMBERSHIP_STOP_SEQUENCE_H_
 
+#include <set>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -35,6 +36,7 @@ class StopSequence {
   int tick_count_ = 0;
   int masterless_tick_count_ = 0;
   bool is_request_pending_ = false;
+  std::set<NodeId> earlier_stopping_ids_;  // The nodes that began to stop before this one.
 };
 
 }  // namespace twinleaf::membership

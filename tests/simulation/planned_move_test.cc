@@ -116,6 +116,25 @@ TEST_F(PlannedMoveTest, StoppingLeafHandsOverAndExitsWithinItsTimeout) {
   }
 }
 
+TEST_F(PlannedMoveTest, PairKeepsServingIfThePartnerOfAWaitingLeafIsStoppedToo) {
+  for (const Kind kind : {Kind::kPut, Kind::kGet}) {
+    StartCluster();
+    SimulatedNode& leaf = StartTransaction(kind, 100s);
+    SimulatedNode& partner = *cluster_->FindPartner(leaf);
+    leaf.RequestStop();
+    cluster_->RunFor(10s);
+    const AvailabilityProbe probe(cluster_.get(), cluster_->GetAggregator(2));
+    partner.RequestStop();
+    EXPECT_TRUE(WaitForExit(leaf, 3s));
+    cluster_->RunFor(3s);
+    EXPECT_TRUE(partner.is_running());
+    cluster_->StartNode(leaf);
+    EXPECT_TRUE(cluster_->WaitUntil([&] { return CountPrimaries(partner) == 0; }, 20s));
+    cluster_->RunFor(2s);
+    EXPECT_LE(probe.GetLongestOutage() / 1ms, 500);
+  }
+}
+
 TEST_F(PlannedMoveTest, RemovedLeafWithAStalledDiskFailsOver) {
   ExpectFailoverDuringRemoval([](SimulatedNode& leaf) { leaf.disk().SetStalled(true); });
 }

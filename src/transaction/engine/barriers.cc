@@ -72,6 +72,13 @@ bool HasBeenStoppingFor(const ShardState& shard, Duration duration) {
   return shard.stop_time && GetTime(shard) - *shard.stop_time >= duration;
 }
 
+bool IsPartnerStopping(const ShardState& shard) {
+  const topology::ClusterMap& map = *shard.control->GetMap();
+  const topology::Node* node = map.FindNode(shard.control->GetNodeId());
+  const topology::Node* partner = node == nullptr ? nullptr : map.FindNode(node->partner_id());
+  return partner != nullptr && partner->is_stopping();
+}
+
 bool IsOpen(const BranchPointer& branch) { return !branch->has_ended() && !branch->is_prepared(); }
 
 // One call of DrainPartition(). Once it is cancelled, it changes nothing in the partition.
@@ -238,7 +245,7 @@ void WaitForReaders(const ShardState& shard) {
   const MonotonicTime deadline = shard.stop_time.value_or(start_time) + kStopTimeout;
   while (!std::ranges::all_of(shard.peers, is_idle) &&
          (GetTime(shard) < start_time + kDrainTimeout ||
-          (shard.partitions.empty() && GetTime(shard) < deadline))) {
+          (shard.partitions.empty() && GetTime(shard) < deadline && !IsPartnerStopping(shard)))) {
     io::SleepFiber(kPollPeriod);
   }
 }

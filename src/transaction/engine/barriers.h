@@ -13,7 +13,7 @@ namespace twinleaf::transaction {
 void FencePartitions(ShardState& shard, Peer& peer, const Fence& request);
 
 // Waits until no request is running and no snapshot is open: up to 60 s after the leaf began to
-// stop if the shard has handed over all its partitions, and otherwise for 2 s.
+// stop, but only 2 s if the shard still has primaries, or the partner needs this leaf's restart.
 void WaitForReaders(const ShardState& shard);
 
 // Waits for the open transactions, holds back new ones while the rest end, stops writing, and calls
