@@ -575,3 +575,38 @@ def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, ex
         wait([result], 10 * BLOCKING_SECONDS)
         errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
         expect_promise(errors == (0, 0), f"the two transactions of one row got errors {errors}")
+
+
+@known_bug("journal/bug-reference-row-deadlock.md", is_deterministic=False)
+def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, sessions):
+    updater = sessions[0]
+    create_jobs(updater, 60)
+    query(updater, "CREATE REFERENCE TABLE rate (id INT PRIMARY KEY, factor INT)")
+    query(updater, "INSERT INTO rate VALUES (0, 1)")
+    database = query(updater, "SELECT DATABASE()")[0][0]
+    join = "UPDATE job STRAIGHT_JOIN rate ON rate.id = state SET owner_id = factor WHERE job.id"
+    errors = []
+
+    def run_joins(first_key):
+        statements = ["BEGIN"]
+        for key in range(first_key, first_key + 6):
+            statements += [f"{join} = {key}", "DO SLEEP(0.03 * RAND())"]
+        with cluster.connect(database=database) as reader:
+            errors.extend(get_error_number(reader, *statements, "COMMIT") for _ in range(20))
+
+    with ThreadPoolExecutor(8) as readers:
+        results = [readers.submit(run_joins, first_key) for first_key in range(1, 49, 6)]
+        while not all(result.done() for result in results):
+            errors.append(
+                get_error_number(
+                    updater,
+                    "BEGIN",
+                    "UPDATE owner SET size = 0 WHERE id = -1",
+                    "UPDATE rate SET factor = factor + 1 WHERE id = 0",
+                    "COMMIT",
+                )
+            )
+        for result in results:
+            result.result()
+    assert set(errors) <= {0, 1213}
+    expect_promise(not any(errors), "transactions of one row got error 1213")
