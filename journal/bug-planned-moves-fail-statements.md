@@ -20,7 +20,8 @@
 so the partition has two copies. A longer hold would end that, but would stop the partition's writes for longer than a failover may.
 A leaf that waits for snapshots has already left its pair, which has one copy for up to 60 s more.
 
-**Limit.** A stopping leaf must exit, so transactions that outlast those waits get error 1213. `DETACH LEAF` beforehand spares all
+**Limit.** A stopping leaf must exit, so transactions that outlast those waits get error 1213, and so can overlapping
+ones of over 8 s. `DETACH LEAF` beforehand spares all
 that write. Moving open transactions with their locks and waiters was not attempted.
 
 **Tests.** `PlannedMoveTest`, `FailureTest.PlannedMove*`, `OverlappingTransactionTest`, `FailureTest.StatementWaitsAsLongAsAMoveHoldsItBack`,
