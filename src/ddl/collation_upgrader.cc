@@ -141,15 +141,39 @@ std::vector<CollationUpgrade> CollationUpgrader::ListDueUpgrades() {
   return upgrades;
 }
 
+uint64_t CollationUpgrader::FindJobToPostpone() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  if (map->state().master_id() != resources_.control_client->GetNodeId()) return 0;
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  if (!snapshot.ok()) return 0;
+  for (const auto& [id, job] : (*snapshot)->jobs) {
+    if (job.operation() == kOperation && IsReversible(job) && !AreAllCopiesAvailable(*map))
+      return id;
+  }
+  return 0;
+}
+
+Status CollationUpgrader::PostponeJob(uint64_t job_id) {
+  return store_.UpdateJob(job_id, [](Job job, JobEditor& editor) {
+    if (!IsReversible(job))
+      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+    for (Step& step : *job.mutable_rollback_steps()) step.clear_puts();
+    return editor.RollBackJob(
+        std::move(job),
+        MakeError(errors::kInterrupted, "The job starts again once all copies are available"));
+  });
+}
+
 void CollationUpgrader::HandleMapChange() {
-  if (is_running_ || ListDueUpgrades().empty()) return;
+  const auto has_work = [this] { return FindJobToPostpone() != 0 || !ListDueUpgrades().empty(); };
+  if (is_running_ || !has_work()) return;
   is_running_ = true;
-  fibers_.Start([this] {
+  fibers_.Start([this, has_work] {
     Status logged_status;
-    for (Duration delay = kRetryDelay; !ListDueUpgrades().empty();
-         delay = std::min(2 * delay, kMaxRetryDelay)) {
+    for (Duration delay = kRetryDelay; has_work(); delay = std::min(2 * delay, kMaxRetryDelay)) {
       const uint64_t version = resources_.control_client->GetMap()->state().catalog().version();
-      const Status status = StartNextJob();
+      const uint64_t job_id = FindJobToPostpone();
+      const Status status = job_id != 0 ? PostponeJob(job_id) : StartNextJob();
       if (delay == kMaxRetryDelay && !status.ok() && std::exchange(logged_status, status) != status)
         spdlog::warn("The upgrade of legacy collations waits: {:?}", GetMessage(status));
       store_.WaitForChange(version, delay);

@@ -36,6 +36,7 @@ Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder);
 bool HasSpaceForRewrite(const topology::ClusterStatus& status);
 
 // Starts one such job at a time, while this node is the master and all copies are available.
+// Otherwise it rolls the job back if it can, and starts it again later.
 class CollationUpgrader {
  public:
   // Both arguments must outlive this object.
@@ -44,6 +45,9 @@ class CollationUpgrader {
  private:
   // Returns none while no job may start.
   std::vector<CollationUpgrade> ListDueUpgrades();
+  // Returns 0 if there is none.
+  uint64_t FindJobToPostpone();
+  Status PostponeJob(uint64_t job_id);
   void HandleMapChange();
   Status StartNextJob();
 

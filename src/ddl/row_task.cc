@@ -196,7 +196,8 @@ class Batch {
     const std::optional<uint32_t> position = table_->FindColumnById(task_.column_ids(0));
     if (!position.has_value()) return MakeMismatchError();
     // An update can move a row behind this pass, but not out of a snapshot.
-    if (table_->columns[*position].sequence_id == task_.storage_id() && position_.partition == 0 &&
+    if (table_->columns[*position].sequence_id == task_.storage_id() &&
+        !table_->columns[*position].is_hidden && position_.partition == 0 &&
         position_.key.empty()) {
       TL_RETURN_IF_ERROR(RestartSequence(catalog));
     }

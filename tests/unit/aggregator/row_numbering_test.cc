@@ -48,6 +48,13 @@ TEST_F(RowNumberingTest, OtherColumnsGetValuesAboveTheStoredOnes) {
   EXPECT_THAT(AlterTable("CHAR(3)", "(NULL), ('x')", "UNIQUE"), IsError(1366));
 }
 
+TEST_F(RowNumberingTest, ARenamedColumnIsNumbered) {
+  ASSERT_EQ(Query("INSERT INTO items VALUES (0, 'a'), (5, 'b')"), "OK 2");
+  ASSERT_EQ(Query("ALTER TABLE items CHANGE id item_id INT AUTO_INCREMENT"), "OK");
+  ASSERT_EQ(Query("INSERT INTO items VALUES (NULL, 'c')"), "OK 1");
+  EXPECT_EQ(Query("SELECT item_id FROM items ORDER BY 1"), "1;5;6");
+}
+
 TEST_F(RowNumberingTest, ZeroStaysForAForeignKeyAndForTheSqlMode) {
   ASSERT_EQ(Query("CREATE TABLE notes (id INT REFERENCES items (id))"), "OK");
   ASSERT_EQ(Query("INSERT INTO items VALUES (0, 'a')"), "OK 1");

@@ -56,6 +56,23 @@ TEST_F(StoredDefinitionTest, ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable
   EXPECT_EQ(Query("SELECT name FROM t WHERE name = 'SOL'"), "sol");
 }
 
+TEST_F(StoredDefinitionTest, AnUpgradeIsPostponedIfALeafFails) {
+  Execute("CREATE TABLE t (name CHAR(3) COLLATE utf8mb4_unicode_ci PRIMARY KEY)");
+  Execute("BEGIN");
+  Execute("INSERT INTO t VALUES ('sol')");
+  EditColumn(
+      [](catalog::Column& column) { column.type.collation = Collation::kLegacyUtf8mb4UnicodeCi; });
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(5s);
+  Execute("ROLLBACK");
+  cluster_->StartNode(cluster_->GetLeaf(0));
+  ASSERT_EQ(cluster_->WaitUntilHealthy(), OkStatus());
+  cluster_->RunFor(5s);
+  EXPECT_EQ(Query("SELECT state FROM information_schema.schema_jobs "
+                  "WHERE operation = 'UPGRADE COLLATION' ORDER BY job_id"),
+            "failed;succeeded");
+}
+
 TEST_F(StoredDefinitionTest, ACollidingKeyKeepsTheRelatedColumnsUntilItIsConverted) {
   Execute(
       "CREATE TABLE t (id SERIAL PRIMARY KEY, a INT, name CHAR(3), UNIQUE (a, name(2))) COLLATE "
