@@ -453,7 +453,9 @@ uint64_t ShardReplicator::GetRetainedLogSize() const {
       if (stream->IsCatchingUp()) size = std::max(size, options.max_catch_up_log_size);
     }
   }
-  return size;
+  // A full disk would stop the only copy, while the other one can also catch up from a snapshot.
+  return std::clamp<uint64_t>(context_.store->GetFreeDiskSize() / 2, options.max_segment_size,
+                              size);
 }
 
 std::vector<ReplicaStream*> ShardReplicator::ListReadingStreams() const {

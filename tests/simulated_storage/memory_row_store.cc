@@ -156,6 +156,7 @@ class MemoryRowStore final : public CheckpointingRowStore {
   bool IsDiskNearlyFull() const override {
     return FindDisk() != nullptr && FindDisk()->is_nearly_full();
   }
+  uint64_t GetFreeDiskSize() const override { return IsDiskNearlyFull() ? 0 : UINT64_MAX; }
 
   Status GetBackgroundError() const override {
     return FindDisk() != nullptr ? FindDisk()->compaction_error() : OkStatus();

@@ -564,6 +564,11 @@ class CatchUpTest : public FailoverTest {
 
 TEST_F(CatchUpTest, ShortAbsenceUsesTheLog) { EXPECT_FALSE(RestartAfterAbsence(seconds(3))); }
 
+TEST_F(CatchUpTest, NearlyFullDiskRetainsNoLogForAnAbsentCopy) {
+  cluster.GetHost(1).disk().SetNearlyFull(true);
+  EXPECT_TRUE(RestartAfterAbsence(seconds(3)));
+}
+
 TEST_F(CatchUpTest, LongAbsenceUsesASnapshot) { EXPECT_TRUE(RestartAfterAbsence(seconds(10))); }
 
 TEST_F(CatchUpTest, PowerLossesDuringASnapshotAreHarmless) {
