@@ -7,6 +7,6 @@ assigned their variables.
 
 **Cause.** Conditions used the three-valued `AND`, which must look for a false operand.
 
-**Fix.** Where NULL counts as false, `AND` ends at it.
+**Fix.** In a filter and in `IF()`, `AND` ends at NULL. As in MySQL, it goes on in `CASE WHEN`.
 
 **Test.** `tests/sql/answers/evaluation_order.test`.

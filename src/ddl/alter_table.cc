@@ -146,11 +146,16 @@ class Alteration {
                return table.columns[part.position].type.nullable;
              });
     };
+    // A renamed index keeps its id, and a rebuilt one its name.
+    const auto find_old_index = [&](const Index& index) {
+      const auto found = std::ranges::find(old_.indexes, index.id, &Index::id);
+      return found != old_.indexes.end() ? &*found : old_.FindIndex(index.name);
+    };
     const auto was_not_null_key = [&](const Index& index) {
-      return is_not_null_key(old_, old_.FindIndex(index.name));
+      return is_not_null_key(old_, find_old_index(index));
     };
     const auto changes_class = [&](const Index& index) {
-      return old_.FindIndex(index.name) != nullptr &&
+      return find_old_index(index) != nullptr &&
              was_not_null_key(index) != is_not_null_key(table_, &index);
     };
     const std::span secondary_indexes = std::span(table_.indexes).subspan(1);

@@ -84,9 +84,12 @@ StatusOr<StatementBodyPointer> MakeBody(const plan::Query& node,
 bool MayBeAmbiguous(const plan::Expression& local_time,
                     const expression::EvaluationContext& evaluation) {
   if (evaluation.time_zone.is_utc()) return false;
+  // The name of a fixed offset has a colon.
+  if (local_time == nullptr)
+    return evaluation.time_zone.GetName().find(':') == std::string_view::npos;
   Value value;
   Value key;
-  return local_time == nullptr || !EvaluateIfShort(*local_time, evaluation, &value).ok() ||
+  return !EvaluateIfShort(*local_time, evaluation, &value).ok() ||
          ConvertToKeyValue(value, DataType::Temporal(TypeId::kTimestamp), evaluation, &key) ==
              KeyMatch::kUnusable;
 }

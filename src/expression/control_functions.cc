@@ -112,11 +112,12 @@ void MergeResults(Definition& definition, ExpressionList& results) {
 class CaseNode final : public Expression {
  public:
   CaseNode(Definition definition, ExpressionList conditions, std::vector<Comparand> comparands,
-           ExpressionList results)
+           ExpressionList results, bool is_if)
       : Expression(std::move(definition)),
         conditions_(std::move(conditions)),
         comparands_(std::move(comparands)),
-        results_(std::move(results)) {}
+        results_(std::move(results)),
+        is_if_(is_if) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     return results_[FindBranch(row, context, scratch)]->Compute(row, context, scratch);
@@ -132,7 +133,7 @@ class CaseNode final : public Expression {
     }
     return std::make_shared<CaseNode>(
         Definition{.kind = ExpressionKind::kCast, .arguments = arguments()}, conditions_,
-        comparands_, std::move(results));
+        comparands_, std::move(results), is_if_);
   }
 
  private:
@@ -141,7 +142,8 @@ class CaseNode final : public Expression {
       if (const auto match = FindTrueCondition(conditions_, row, context)) return match->index;
     }
     for (size_t i = 0; i < conditions_.size(); ++i) {
-      const Value& value = ComputeCondition(*conditions_[i], row, context, scratch);
+      const Value& value = is_if_ ? ComputeCondition(*conditions_[i], row, context, scratch)
+                                  : conditions_[i]->Compute(row, context, scratch);
       if (!value.is_null() && IsTrue(value)) return i;
     }
     if (!comparands_.empty()) {
@@ -160,6 +162,7 @@ class CaseNode final : public Expression {
   ExpressionList conditions_;
   std::vector<Comparand> comparands_;
   ExpressionList results_;
+  bool is_if_;  // In MySQL, an AND of CASE WHEN goes on after NULL.
 };
 
 template <bool HasOperand>
@@ -184,8 +187,9 @@ StatusOr<ExpressionPtr> BindCase(Definition definition) {
   }
   results.push_back(index < arguments.size() ? arguments[index] : MakeConstant(Value::Null()));
   MergeResults(definition, results);
+  const bool is_if = definition.function->GetName() == "if";
   return std::make_shared<CaseNode>(std::move(definition), std::move(conditions),
-                                    std::move(comparands), std::move(results));
+                                    std::move(comparands), std::move(results), is_if);
 }
 
 class CoalesceNode final : public Expression {

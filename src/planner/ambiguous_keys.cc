@@ -43,14 +43,20 @@ std::optional<plan::KeyValue> FindAmbiguousValue(const Source& source, Slot slot
              : std::nullopt;
 }
 
-// Returns whether `conjuncts` give constants for a whole unique key that has the column in `slot`.
+// Returns whether `conjuncts` give constants for a whole unique key, and each such key has the
+// column in `slot`.
 bool IsInConstantUniqueKey(const Source& source, Slot slot, ExpressionList conjuncts) {
   std::erase_if(conjuncts, [&](const Expression& conjunct) {
     return !Subtract(GetSlots(conjunct), source.slots).empty();
   });
-  return std::ranges::any_of(source.table->indexes, [&](const catalog::Index& index) {
-    return HasColumn(index, slot - source.first_slot) && IsUniqueKeyFixed(index, source, conjuncts);
-  });
+  bool has_key = false;
+  for (const uint32_t position : source.usable_indexes) {
+    const catalog::Index& index = source.table->indexes[position];
+    if (!IsUniqueKeyFixed(index, source, conjuncts)) continue;
+    if (!HasColumn(index, slot - source.first_slot)) return false;
+    has_key = true;
+  }
+  return has_key;
 }
 
 // Returns a condition that is true if `column` equals `key`, and that gives two ranges of it, or

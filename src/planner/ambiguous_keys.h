@@ -8,7 +8,7 @@
 namespace twinleaf::planner {
 
 // Returns `conjuncts` of the table `source` in a form in which no such value fixes a key column.
-// If they give a constant for each column of a unique key, a local time is its first instant.
+// If they identify a row only by a unique key with a local time, that time is its first instant.
 //
 // Local times are rewritten only for plan::Statement::repeated_time_plan. For the main plan, they
 // are added to `state.assumed_local_times`.

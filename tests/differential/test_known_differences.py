@@ -38,6 +38,13 @@ def test_mistyped_parameter_gives_the_value_of_mysql(expression, parameter, expe
     expect_promise(list(outcome.rows) == [(expected,)], f"expected {expected}, got {outcome}")
 
 
+@known_bug("journal/bug-date-compared-with-text-column.md")
+def test_date_equals_the_date_of_a_text_in_the_same_row(connection):
+    outcome = execute(connection, "SELECT day = CONCAT(day, ' 10:00:00') FROM t")
+    assert not outcome.error
+    expect_promise(outcome.rows == [(b"1",)], "the time of day takes part in the comparison")
+
+
 @known_bug("journal/bug-prefix-index-ranges.md")
 def test_update_finds_text_whose_unique_prefix_is_mostly_ignorable(connection):
     scanned = execute(connection, "SELECT id FROM t IGNORE INDEX (name) WHERE name = 'eclairs'")
