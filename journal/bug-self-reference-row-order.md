@@ -7,6 +7,7 @@
 
 **Cause.** Foreign keys are checked row by row, and MySQL's scan has primary key order.
 
-**Fix.** Without `ORDER BY`, such statements sort by the primary key of their first table.
+**Fix.** Without `ORDER BY`, such statements sort by the primary key, and a query of one table by the index that it
+searches. A first fix also sorted joins, which an independent test showed to break copies through a recursion.
 
 **Test.** `tests/sql/answers/foreign_key_order.test`.

@@ -79,7 +79,6 @@ std::set<std::string> LockTables(JoinGroup& group, const std::vector<std::string
     };
     if (source->query != nullptr) lock_query(*source->query);
     for (const Branch& branch : source->branches) lock_query(*branch.query);
-    for (const Branch& step : source->steps) lock_query(*step.query);
   }
   return found_names;
 }

@@ -219,6 +219,9 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
                        "function, DISTINCT or LIMIT in a recursive query block",
                        table.name);
     }
+    // As in MySQL, the clause belongs to the last block.
+    if (i + 1 == operation->operands.size())
+      TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *operand));
     (recursive.reference_count > 0 ? steps : anchors).push_back(std::move(operand));
   }
   recursive_tables_.pop_back();
@@ -247,7 +250,6 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
   Scope scope{.parent = outer, .query = bound.get()};
   SelectAll(std::move(from), scope);
   TL_RETURN_IF_ERROR(BindOrderAndLimit(query.order_by, query.limit, scope));
-  TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *bound));
   return bound;
 }
 

@@ -31,8 +31,11 @@ def test_outer_clause_keeps_that_of_a_derived_table(transactions, clause):
     assert [query(connection, sql) for connection in transactions] == [[(1,)], [(2,)]]
 
 
-@pytest.mark.parametrize(("inner", "outer"), [("FOR UPDATE", ""), ("", "FOR UPDATE")])
-def test_recursion_locks_the_rows_of_its_steps(transactions, inner, outer):
+@pytest.mark.parametrize(
+    ("inner", "outer", "expected"),
+    [("FOR UPDATE", "", LOCK_NOT_AVAILABLE), ("", "FOR UPDATE SKIP LOCKED", 0)],
+)
+def test_only_its_own_clause_locks_the_steps_of_a_recursion(transactions, inner, outer, expected):
     first, second = transactions
     query(
         first,
@@ -40,7 +43,7 @@ def test_recursion_locks_the_rows_of_its_steps(transactions, inner, outer):
         f" FROM chain JOIN jobs j ON j.id = chain.id + 1 {inner}) SELECT * FROM chain {outer}",
     )
     sql = "SELECT id FROM jobs WHERE id = 2 FOR SHARE NOWAIT"
-    assert get_error_number(second, sql) == LOCK_NOT_AVAILABLE
+    assert get_error_number(second, sql) == expected
 
 
 def test_alias_does_not_name_a_table_inside_a_view(transactions):
