@@ -17,4 +17,7 @@ so each had 600 of them queued before a cancellation could arrive.
 (`ScanAdmission`). A plan whose latest result was short is exempt, and a round that is older than 0.2 s no longer counts,
 so slow scans and silent leaves block no others. The cost is that a burst of long results starts a few at a time.
 
-**Test.** `test_unread_fan_outs_keep_to_the_memory_limit`.
+**Third fix.** Each waiting scan had its own list of all 3,200 partitions. They now share one, which lowered the peak of one
+aggregator with 200 leaves from 108% to 72%.
+
+**Test.** `test_unread_fan_outs_keep_to_the_memory_limit` and `test_waiting_scans_of_many_partitions_keep_to_the_limit`.

@@ -265,6 +265,23 @@ def test_short_statements_are_admitted_beside_waiting_ones(start_cluster):
     assert max(peaks.values()) <= 1, peaks
 
 
+def test_waiting_scans_of_many_partitions_keep_to_the_limit(start_cluster):
+    require_descriptors(2500)
+    cluster = start_cluster(
+        aggregators=1, leaves=8, threads=1, partitions=1024, memory_limit="128MiB"
+    )
+    with contextlib.ExitStack() as stack, measure_peak_memory(cluster) as peaks:
+        other, *clients = [stack.enter_context(cluster.connect()) for _ in range(2500)]
+        query(other, "CREATE DATABASE shop")
+        query(other, "CREATE TABLE shop.notes (id INT PRIMARY KEY, note TEXT)")
+        rows = ",".join(f"({index}, SPACE(4000))" for index in range(2000))
+        query(other, f"INSERT INTO shop.notes VALUES {rows}")
+        for client in clients:
+            client._execute_command(COMMAND.COM_QUERY, "SELECT * FROM shop.notes")
+        other.ping(reconnect=False)
+    assert peaks["aggregator-0"] <= 1, peaks
+
+
 def test_incomplete_logins_keep_to_the_limit(start_cluster):
     require_descriptors(5000)
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="128MiB")

@@ -1,6 +1,7 @@
 #include "execution/operators/remote_call.h"
 
 #include <algorithm>
+#include <map>
 #include <string>
 
 #include "execution/operators/key_intervals.h"
@@ -60,6 +61,14 @@ StatusOr<bool> RouteKeys(const plan::Route& route, Frame& frame, Targets* target
   return true;
 }
 
+// Shared, because thousands of waiting scans would each keep a list of thousands of partitions.
+const Targets& GetAllTargets(uint32_t partition_count) {
+  thread_local std::map<uint32_t, Targets> lists;
+  Targets& targets = lists[partition_count];
+  for (PartitionId id = targets.size(); id < partition_count; ++id) targets.push_back({id});
+  return targets;
+}
+
 }  // namespace
 
 Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
@@ -72,10 +81,7 @@ Status FindTargets(const plan::Route& route, Frame& frame, Targets* targets) {
   if (route.kind == Kind::kKeys) {
     TL_ASSIGN_OR_RETURN(is_restricted, RouteKeys(route, frame, targets));
   }
-  if (!is_restricted) {
-    targets->resize(frame.partition_count());
-    for (PartitionId id = 0; id < targets->size(); ++id) (*targets)[id].partition = id;
-  }
+  if (!is_restricted) *targets = GetAllTargets(frame.partition_count());
   if (targets->empty()) targets->push_back({frame.channel()->session().ChooseAvailablePartition()});
   return OkStatus();
 }
@@ -170,6 +176,9 @@ StatusOr<CallResultPointer> RoutedCall::Start(Frame& frame, bool is_last) const 
     std::string arguments;
     TL_ASSIGN_OR_RETURN(const bool is_routed, interval_router_->Route(frame, &targets, &arguments));
     if (is_routed) return interval_call_->Start(frame, targets, is_last);
+  }
+  if (remote_.route.kind == plan::Route::Kind::kAll) {
+    return call_.Start(frame, GetAllTargets(frame.partition_count()), is_last);
   }
   TL_RETURN_IF_ERROR(FindTargets(remote_.route, frame, &targets));
   return call_.Start(frame, targets, is_last);
