@@ -22,19 +22,26 @@ rare, as after `SET id = id + 1`, moves within a pair that is known to be stale 
 The master deletes entries after 24 hours, unless a copy is stale. They have their own allowance in a transaction's limits,
 because a first version gave error 1197 for half as many rows.
 
+An independent test of this fix filled both disks of a pair with 4,000 `REPLACE` statements on 50 rows, because each gave its
+row a new generated key. So `REPLACE` stores the row only during an outage, and the same holds for any move on a leaf that
+is low on space. Each reply of a leaf reports that, and the aggregator decides for both sides of a move. Deleting entries
+earlier would have been no bound, since only a compaction frees their space.
+
 **Cost.** On a healthy cluster too, a move writes two more entries within a partition. Between partitions it writes four,
 one of them with the row, and takes one more round trip. They need the leaf's memory budget until the commit, and disk
 space for 24 to 30 hours. In one run on a busy machine, with two leaves of 512 MiB and rows of two integers, moving one row
 took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement of 200,000 rows exceeded the budget, where
-400,000 had fitted.
+400,000 had fitted. In the independent test, 500,000 earlier moves made a repair take 9 s instead of 1.1 s.
 
 **Still open.** In these cases, the only copies of a row were on two disks that are both given up:
 
 | Case | Why it stays |
 |---|---|
 | The forced disk is over 24 hours old | Without a limit, every move would take space for ever |
+| `REPLACE`, or a leaf that is low on space, has moved the row before a copy was known to be stale | The entries could fill the disk |
 | `ALTER TABLE` has moved the row, after the time of a forced old disk | Each key change of a healthy cluster would have to keep the whole table twice for a day |
 | `ALTER TABLE` has moved the row while two pairs were stale, both are forced, and a column of the new key was updated | One of them can hold the other's record of where the row went. Every pair would need every record |
 
 **Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/test_forced_recovery.py,
-which has the expected failures of the last two cases. That of the first is in `MovedRowsOutlastAnOldDiskOnlyWithinTheRetention`.
+which has the expected failures of the last three cases. That of the first is in
+`MovedRowsOutlastAnOldDiskOnlyWithinTheRetention`.

@@ -264,6 +264,7 @@ struct Reply {
   bool needs_staging = false;        // See Prepare::only_stages.
   // With kNotServing: a planned move holds back new transactions, for a limited time.
   bool is_draining = false;
+  bool is_low_on_space = false;  // See ShardState.
   std::string_view chunk;
   std::string_view write_conflicts;  // A sequence of WriteConflict.
   // If it is nonzero, `chunk` and the next ones are parts of a chunk of this size. All earlier
@@ -276,7 +277,8 @@ struct Reply {
   List<Partition> read_positions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
                     has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
-                    split_chunk_size, partitions, read_positions, needs_staging, is_draining)
+                    split_chunk_size, partitions, read_positions, needs_staging, is_draining,
+                    is_low_on_space)
 };
 
 // Large outputs of a write program precede their Reply, which omits them.

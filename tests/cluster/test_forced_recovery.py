@@ -95,6 +95,19 @@ def test_older_rows_outlast_updates_of_the_primary_key_and_then_the_shard_key(pa
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
+@known_bug("a lineage entry has the row as of its move, not as of the commit")
+def test_moved_rows_return_with_committed_values(pairs, shop):
+    create_table(shop, "PRIMARY KEY (id)")
+    with lose_writes(pairs):
+        query(shop, "BEGIN")
+        query(shop, "UPDATE t SET id = id + 1000, tag = -1 - tag")
+        query(shop, "UPDATE t SET tag = -1 - tag")
+        query(shop, "COMMIT")
+    tags = read_tags(shop)
+    assert len(tags) == ROW_COUNT
+    expect_promise(tags[0] >= 0, f"the tag {tags[0]} was never committed")
+
+
 def list_pairs(connection):
     return sorted({tuple(sorted(row[2:4])) for row in query(connection, "SHOW PARTITIONS")})
 
@@ -142,9 +155,9 @@ def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
     expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
 
 
-def read_tags_after_forced_old_disk(cluster, connection, statement):
+def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMARY KEY (id)"):
     """One pair continues from a disk that precedes `statement`."""
-    create_table(connection, "PRIMARY KEY (id)")
+    create_table(connection, keys)
     leaf, partner = list_pairs(connection)[0]
     cluster.kill_node(leaf)
     shutil.copytree(cluster.directory / leaf, cluster.directory / "old")
@@ -166,6 +179,13 @@ def read_tags_after_forced_old_disk(cluster, connection, statement):
 def test_moved_rows_outlast_a_forced_old_disk(pairs, shop):
     tags = read_tags_after_forced_old_disk(pairs, shop, "UPDATE t SET id = id + 1000")
     assert tags == list(range(ROW_COUNT))
+
+
+@known_bug("REPLACE stores no row in a healthy cluster")
+def test_replaced_rows_outlast_a_forced_old_disk(pairs, shop):
+    statement = "REPLACE INTO t SELECT tag, id + 1000, amount FROM t"
+    tags = read_tags_after_forced_old_disk(pairs, shop, statement, "PRIMARY KEY (id), UNIQUE (tag)")
+    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
 
 
 @known_bug("a key change of a healthy cluster keeps no former rows")

@@ -153,9 +153,15 @@ StatusOr<bool> LocalEntryWriter::LockAndGet(PartitionId /*partition*/, std::stri
   return ApplyMutation(partition_, MakeRead(key, mode), value);
 }
 
+std::optional<access::MoveRecordPlacement> LocalEntryWriter::PlaceMoveRecord(
+    PartitionId partition, catalog::StorageId /*index_id*/) {
+  const uint64_t timestamp = partition_.CreateMoveTimestamp();
+  if (timestamp == 0) return std::nullopt;
+  return access::MoveRecordPlacement{.holder = partition, .timestamp = timestamp};
+}
+
 Status LocalEntryWriter::RecordMove(RowMove move) {
   move.source.partition = move.target.partition = partition_.GetPartitionId();
-  move.timestamp = partition_.CreateTimestamp();
   return WriteLineage(std::move(move), *this);
 }
 

@@ -130,6 +130,8 @@ class LocalEntryWriter final : public EntryWriter {
                const Constraint& constraint) override;
   StatusOr<bool> LockAndGet(PartitionId partition, std::string_view key, access::LockMode mode,
                             std::string* value) override;
+  std::optional<access::MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
+                                                             catalog::StorageId index_id) override;
   Status RecordMove(RowMove move) override;
   Status Flush() override { return OkStatus(); }
 

@@ -25,6 +25,23 @@ std::optional<access::MoveRecordPlacement> PlaceOnOtherPair(const IndexCodec& co
   return placement && placement->holder != partition ? placement : std::nullopt;
 }
 
+// Sets the timestamp and the holder of `move`. Returns whether it is to be stored.
+bool PlaceMove(bool is_replacement, EntryWriter& entries, RowMove& move) {
+  const auto source = entries.PlaceMoveRecord(move.source.partition, move.index_id);
+  const auto target = entries.PlaceMoveRecord(move.target.partition, move.index_id);
+  const bool is_source_stale = source && source->holder != move.source.partition;
+  if (target && target->holder != move.target.partition) {
+    move.timestamp = target->timestamp;
+    // FORCE would take back both sides of this move, but not a later move to its source.
+    if (is_source_stale && target->holder != move.source.partition) move.holder = target->holder;
+    return move.source != move.target || move.holder;
+  }
+  if (!source || move.source == move.target) return false;
+  move.timestamp = source->timestamp;
+  return is_source_stale ||
+         (target && (!is_replacement || move.source.partition == move.target.partition));
+}
+
 // Returns nothing if `row` is known to have no entry in `codec`.
 StatusOr<std::optional<RowMove::Address>> FindSource(const IndexCodec& codec, RowView row,
                                                      EntryWriter& entries) {
@@ -91,7 +108,7 @@ std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_k
 }
 
 Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView new_row,
-                    EntryWriter& entries, std::vector<RowMove>* moves) {
+                    bool is_replacement, EntryWriter& entries, std::vector<RowMove>* moves) {
   for (const IndexCodec& codec : codecs) {
     if (!codec.StoresRows() || codec.table().is_reference) continue;
     TL_ASSIGN_OR_RETURN(const std::optional<RowMove::Address> source,
@@ -107,16 +124,7 @@ Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView
       continue;
     }
     move.source = source.value_or(move.target);
-    if (const auto placement = entries.PlaceMoveRecord(move.target.partition, move.index_id)) {
-      move.timestamp = placement->timestamp;
-      // FORCE would take back both sides of this move, but not a later move to its source.
-      if (placement->holder != move.target.partition &&
-          placement->holder != move.source.partition &&
-          PlaceOnOtherPair(codec, move.source.partition, entries)) {
-        move.holder = placement->holder;
-      }
-    }
-    if (move.source == move.target && !move.holder) continue;
+    if (!PlaceMove(is_replacement, entries, move)) continue;
     if (has_target) codec.EncodeValue(new_row, &move.row);
     moves->push_back(std::move(move));
   }

@@ -52,8 +52,10 @@ std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_k
 
 // Appends the moves from `old_row` to `new_row` in those of `codecs` that store rows. `new_row` is
 // empty for a deletion. Call it before the mutations of the row, and RecordMoves() after them.
+// REPLACE often moves a row only because of a generated key, so with `is_replacement` the row is
+// stored only while a copy is stale.
 Status PrepareMoves(std::span<const IndexCodec> codecs, RowView old_row, RowView new_row,
-                    EntryWriter& entries, std::vector<RowMove>* moves);
+                    bool is_replacement, EntryWriter& entries, std::vector<RowMove>* moves);
 // Stores `moves` in reverse order.
 Status RecordMoves(std::vector<RowMove> moves, EntryWriter& entries);
 

@@ -82,7 +82,7 @@ struct RowMove {
   Address target;
   std::string row;                    // Empty if the row leaves the index.
   std::optional<PartitionId> holder;  // A partition of another pair that also stores the move.
-  uint64_t timestamp = 0;             // About the microseconds since 1970. A leaf sets its own.
+  uint64_t timestamp = 0;             // About the microseconds since 1970.
   bool needs_earlier_move = false;    // Nothing is stored for a row that has never moved.
 };
 

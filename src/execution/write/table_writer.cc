@@ -133,7 +133,8 @@ Status TableWriter::UpdateRow(RowView old_row, RowView new_row, EntryWriter& ent
   const bool is_relocated = IsRelocated(old_row, new_row);
   std::vector<RowMove> moves;
   if (IsMoved(old_row, new_row)) {
-    TL_RETURN_IF_ERROR(PrepareMoves(codecs_, old_row, new_row, entries, &moves));
+    TL_RETURN_IF_ERROR(
+        PrepareMoves(codecs_, old_row, new_row, /*is_replacement=*/false, entries, &moves));
   }
   for (const IndexCodec& codec : codecs_) {
     if (!codec.is_primary()) {

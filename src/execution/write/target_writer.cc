@@ -230,7 +230,7 @@ Status TargetWriter::InsertRow(const NewRow& row, OnDuplicate on_duplicate,
       // The new row continues the first one that it replaces.
       TL_RETURN_IF_ERROR(PrepareMoves(table_.writer.codecs(), existing_row,
                                       moves.empty() ? RowView(row.values) : RowView(),
-                                      rows_.entries(), &moves));
+                                      /*is_replacement=*/true, rows_.entries(), &moves));
     }
     TL_RETURN_IF_ERROR(rows_.WriteRow(table_, existing_row, {}));
     ++counts_.deleted;

@@ -11,6 +11,10 @@ std::optional<access::MoveRecordPlacement> MoveRecordPlacer::PlaceRecord(Partiti
   const topology::Partition& state = control_->GetMap()->GetPartition(partition);
   const std::optional<PartitionId> holder =
       HasStaleCopy(state, state.epoch()) ? ChooseHolder(partition) : std::nullopt;
+  if (const Link* link = router_->FindLink(partition);
+      !holder && link != nullptr && link->is_low_on_space) {
+    return std::nullopt;
+  }
   for (const uint32_t id : {holder ? access::kMoveRecordStorageId : index_id, index_id}) {
     if (client_->ReadLocalMapCounter(id).value_or(1) == 0) client_->RaiseMapCounterLater(id, 1);
   }

@@ -312,6 +312,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   link.reply_time = clock_.GetMonotonicTime();
   link.request_limit = reply.request_limit;
   link.scan_parallelism = reply.scan_parallelism;
+  link.is_low_on_space = reply.is_low_on_space;
   Request* request = FindRequest(link, reply.request_id);
   if (request == nullptr) return;
   if (request->min_commit_timestamp != 0 && reply.has_more_chunks) {

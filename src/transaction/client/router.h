@@ -29,6 +29,7 @@ struct Link {
   uint32_t request_count = 0;     // In flight.
   uint32_t request_limit = 0;     // See Reply::request_limit.
   uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
+  bool is_low_on_space = false;   // See Reply::is_low_on_space.
   uint32_t primary_count = 0;
   uint32_t prepare_count = 0;  // The sum of Request::prepare_count in flight.
   int silent_tick_count = 0;

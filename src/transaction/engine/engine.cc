@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 constexpr int kPingTickCount = CountTicks(400ms);
 constexpr int kPeerTimeoutTickCount = CountTicks(1500ms);
 // Far below EngineOptions::outcome_retention.
+constexpr Duration kSpaceCheckPeriod = 1s;
+constexpr uint64_t kMinSpareDiskSize = uint64_t{1} << 30;
 constexpr int kProgressTickCount = CountTicks(5s);
 
 }  // namespace
@@ -333,6 +335,12 @@ void Engine::ScheduleTick() {
 }
 
 void Engine::Tick() {
+  if (const MonotonicTime now = shard_.clock.GetMonotonicTime();
+      now >= shard_.next_space_check_time) {
+    shard_.next_space_check_time = now + kSpaceCheckPeriod;
+    shard_.is_low_on_space = shard_.store->GetFreeDiskSize() <
+                             std::max(kMinSpareDiskSize, shard_.store->GetStoredSize() / 2);
+  }
   bool is_busy = participant_.Tick();
   for (const auto& [id, partition] : shard_.partitions) is_busy |= partition->Tick();
   size_t active_peer_count = 0;

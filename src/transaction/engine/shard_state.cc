@@ -71,6 +71,7 @@ void ShardState::SendReply(Peer& peer, Reply& reply) const {
   // A request that waits for a lock is no load, and must not use up its coordinator's limit.
   if (reply.request_limit != 0) reply.request_limit += peer.lock_waiter_count;
   reply.scan_parallelism = options.scan_parallelism;
+  reply.is_low_on_space = is_low_on_space;
   peer.channel.Send(reply);
 }
 

@@ -168,6 +168,36 @@ TEST_F(ForcedRecoveryTest, FormerRowsOfADroppedTableAreDeleted) {
   ExpectConsistentEntries();
 }
 
+TEST_F(ForcedRecoveryTest, ReplaceKeepsNoRowVersionsInAHealthyCluster) {
+  Execute("CREATE TABLE t (id INT AUTO_INCREMENT PRIMARY KEY, name INT UNIQUE, body TEXT)");
+  for (int i = 0; i < 20; ++i) Execute("REPLACE INTO t VALUES (NULL, 1, REPEAT('x', 5000))");
+  size_t row_count = 0;
+  const auto count_rows = [&](access::DataClient& client) -> Status {
+    for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
+      TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
+      for (const auto& [key, value] : entries) row_count += value.size() / 5000;
+    }
+    return OkStatus();
+  };
+  EXPECT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), count_rows), OkStatus());
+  EXPECT_EQ(row_count, 1);
+}
+
+TEST_F(ForcedRecoveryTest, NearlyFullDisksGetLineageOnlyInAnOutage) {
+  for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(true);
+  cluster_->RunFor(2s);
+  Execute("CREATE TABLE t (a INT, b INT, PRIMARY KEY (a, b), SHARD KEY (a))");
+  Execute("INSERT INTO t SELECT n, n FROM numbers");
+  cluster_->RunFor(1s);
+  Execute("UPDATE t SET b = b + 1000");
+  Execute("UPDATE t SET a = a + 1000");
+  EXPECT_EQ(CountStoredEntries(), 100);
+  StopFirstLeaf();
+  Execute("UPDATE t SET a = a + 1000");
+  ForceStaleLeaf();
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(a = b + 1000) FROM t"), "100,100");
+}
+
 TEST_F(ForcedRecoveryTest, DroppedTableLeavesNoLineage) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
   Execute("INSERT INTO t SELECT n FROM numbers");
