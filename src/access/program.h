@@ -162,6 +162,9 @@ class PartitionAccess {
 
   // If the transaction has increments on `key`, the key exists until the transaction ends.
   virtual bool HasIncrements(std::string_view /*key*/) const { return false; }
+
+  // In a write program, returns whether the leaf has only the space that is reserved for its log.
+  virtual bool IsDiskNearlyFull() const { return false; }
 };
 
 // One run of a program. A read-only run covers all target partitions of one leaf shard, so that it

@@ -37,6 +37,7 @@ class RowBatchProgram : public access::LoadedProgram {
     range.begin = std::max<std::string_view>(range.begin, arguments.ReadString());
 
     access::PartitionAccess& partition = context.GetPartition(0);
+    const bool adds_data = arguments.ReadBool();
     LocalEntryWriter entries(partition, /*partition_count=*/1);
     const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
     uint64_t row_count = 0;
@@ -45,6 +46,12 @@ class RowBatchProgram : public access::LoadedProgram {
     Row row;
     bool holds_locks = false;
     bool has_more = cursor->Next();
+    if (has_more && adds_data && partition.IsDiskNearlyFull()) {
+      return MakeError(
+          errors::kIo,
+          "No space left on device: the schema change does not fit the leaf of partition {}",
+          partition.GetPartitionId());
+    }
     for (; has_more && row_count < max_row_count && batch_size < kMaxBatchSize;
          has_more = cursor->Next()) {
       // A batch that holds locks ends instead of waiting, or it could deadlock with a client.
@@ -87,6 +94,7 @@ struct RowBatch {
   uint32_t max_row_count = 0;
   // If nonzero, the leaf fills the index at this position, and returns no rows.
   size_t local_index = 0;
+  bool adds_data = false;  // Then it fails on a nearly full disk, which would stop the leaf.
   bool locks_exclusively = false;
   // The program for the mutations that the visitor makes.
   ProgramPointer mutation_program = MakeMutationProgram({{table->id, table->version}});
@@ -108,6 +116,7 @@ StatusOr<CallResultPointer> StartRowBatch(const RowBatch& batch, std::string_vie
   writer.WriteVarint(batch.max_row_count);
   writer.WriteBool(batch.locks_exclusively);
   writer.WriteString(start_key);
+  writer.WriteBool(batch.adds_data);
 
   return channel.Call(program, arguments, targets, is_last);
 }
@@ -205,7 +214,8 @@ StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSessio
   const IndexCodec codec(*table, table->indexes.at(index_position));
   const IndexCodec primary(*table, table->GetPrimaryIndex());
   return RunRowBatch(
-      {table, max_row_count, index.is_global ? 0 : index_position}, client, session,
+      {table, max_row_count, index.is_global ? 0 : index_position, /*adds_data=*/true}, client,
+      session,
       [&](const Row& row, EntryWriter& entries) -> Status {
         TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
         return codec.StoresRows() ? RecordCopy(primary, codec, row, entries) : OkStatus();
@@ -252,7 +262,11 @@ StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& 
                                uint32_t max_row_count, TablePosition& position) {
   const TableWriter writer(table);
   return RunRowBatch(
-      {.table = table, .max_row_count = max_row_count, .locks_exclusively = true}, client, session,
+      {.table = table,
+       .max_row_count = max_row_count,
+       .adds_data = true,
+       .locks_exclusively = true},
+      client, session,
       [&](const Row& row, EntryWriter& entries) -> Status {
         Row new_row = row;
         TL_RETURN_IF_ERROR(update(new_row));

@@ -332,6 +332,8 @@ Status WriteRun::WaitForOutcome(WriteSet& write_set) {
   return branch_->interruption;
 }
 
+bool WriteRun::IsDiskNearlyFull() const { return shard_.store->IsDiskNearlyFull(); }
+
 bool WriteRun::HasIncrements(std::string_view key) const {
   return branch_->escrow.HasIncrements(key);
 }

@@ -73,6 +73,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
       std::string_view key, std::span<const access::Increment> increments,
       absl::FunctionRef<bool(std::string_view)> accepts_value) override;
   bool HasIncrements(std::string_view key) const override;
+  bool IsDiskNearlyFull() const override;
 
  private:
   class BatchingCursor;

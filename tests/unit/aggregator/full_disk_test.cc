@@ -22,5 +22,19 @@ TEST_F(FullDiskTest, LargeLoadFailsBeforeItTakesTheReserve) {
   EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), "1");
 }
 
+TEST_F(FullDiskTest, SchemaChangeFailsBeforeItTakesTheReserve) {
+  StartSqlCluster({});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, a INT)");
+  Execute("INSERT INTO t VALUES (1, 1)");
+  for (simulation::SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(true);
+  for (const char* clause : {"MODIFY id INT UNSIGNED", "ADD KEY (a)", "ADD UNIQUE (a)"}) {
+    EXPECT_THAT(Query(fmt::format("ALTER TABLE t {}", clause)),
+                testing::StartsWith("ERROR 1030: No space left on device"));
+  }
+  Execute("ALTER TABLE t MODIFY a INT NOT NULL");
+  Execute("ALTER TABLE t DROP a");
+  EXPECT_EQ(Query("SELECT * FROM t"), "1");
+}
+
 }  // namespace
 }  // namespace twinleaf::aggregator
