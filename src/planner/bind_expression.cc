@@ -151,6 +151,28 @@ StatusOr<Expression> MakeTemporal(const std::string& text, TypeId id, std::strin
   return MakeError(errors::kIncorrectLiteral, "Incorrect {} value: '{}'", type_name, text);
 }
 
+// The result of a window function is rounded. So are the quotients of the row that are compared
+// with it, as in MySQL's temporary table.
+void RoundBesideWindows(const BoundQuery* query, ExpressionList& operands) {
+  if (query == nullptr || query->windows.empty()) return;
+  SlotSet window_slots;
+  for (const BoundWindow& window : query->windows) {
+    for (const plan::WindowFunction& function : window.functions)
+      window_slots.insert(function.slot);
+  }
+  const auto is_window = [&](const Expression& operand) {
+    return IsColumn(operand) && window_slots.contains(operand->index());
+  };
+  if (std::ranges::none_of(operands, is_window)) return;
+  for (Expression& operand : operands) {
+    if (HasQuotient(*operand) && operand->HasAny(expression::kUsesColumns) &&
+        !ReadsAny(operand, window_slots)) {
+      operand = expression::MakeCast(
+          operand, DataType::Numeric(kMaxDecimalPrecision, operand->type().scale));
+    }
+  }
+}
+
 ExpressionList GetOutputReferences(const BoundQuery& query) {
   ExpressionList references;
   references.reserve(query.outputs.size());
@@ -455,7 +477,10 @@ StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& sc
   if (node.op == Operator::kIn) return BindIn(node, scope);
   if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
-  return CompareRows(node.op, rows[0], rows[1], IsStored());
+  if (rows[0].size() > 1) return CompareRows(node.op, rows[0], rows[1], IsStored());
+  ExpressionList operands = {rows[0][0], rows[1][0]};
+  RoundBesideWindows(scope.query, operands);
+  return CompareRows(node.op, {operands[0]}, {operands[1]}, IsStored());
 }
 
 StatusOr<Expression> Binder::BindIn(const sql::Expression& node, Scope& scope) {
@@ -512,6 +537,7 @@ StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expressi
                          : derivation_.DeriveArguments(name, arguments));
   TL_RETURN_IF_ERROR(AddLiteralChecks(name, arguments));
   FoldNullVariables(name, arguments);
+  if (name == "between" || name == "simple_case") RoundBesideWindows(scope.query, arguments);
   return MakeCoercedCall(name, std::move(arguments), IsStored());
 }
 
@@ -626,8 +652,11 @@ StatusOr<Expression> Binder::BindQuantified(const sql::Expression& node, Scope& 
     TL_RETURN_IF_ERROR(derivation_.DeriveRows({&left, 1}));
     if (scope.clause.allows_aggregates)
       std::ranges::copy(left, std::back_inserter(scope.query->subquery_inputs));
+    if (node.op == (node.is_all ? Operator::kNotEqual : Operator::kEqual))
+      state_.compared_operation = std::get_if<sql::SetOperation>(&node.query->body);
   }
   TL_ASSIGN_OR_RETURN(BoundSubquery subquery, BindSubquery(*node.query, scope));
+  state_.compared_operation = nullptr;
   BoundQuery& query = *subquery.query;
   for (const Expression& field : left) TL_RETURN_IF_ERROR(state_.ChargeCopy(field));
   if (!query.limit) query.order.clear();

@@ -5,6 +5,7 @@
 #include "expression/operand.h"
 #include "planner/binder.h"
 #include "planner/errors.h"
+#include "planner/quotient_digits.h"
 #include "types/coercion.h"
 #include "types/errors.h"
 #include "types/latin1.h"
@@ -14,6 +15,41 @@ namespace {
 
 using expression::MakeCall;
 using expression::MakeConstant;
+
+int CountIntegerDigits(const DataType& type) {
+  return type.id == TypeId::kDecimal ? static_cast<int>(type.length) - type.scale : 0;
+}
+
+// Gives `output` of `query` a slot that holds the extra digits of its quotient, if it has one
+// and they leave room for `integer_digits`.
+void WidenQuotientOutput(const BoundQuery& query, int integer_digits, Output& output,
+                         SlotTable& slot_table) {
+  const Expression widened = WidenQuotient(output.value, /*is_stored=*/false);
+  if (widened == nullptr || CountIntegerDigits(widened->type()) < integer_digits ||
+      query.is_distinct || !query.windows.empty() || output.value->HasAny(expression::kVolatile)) {
+    return;
+  }
+  output.value = expression::MakeCast(output.value, widened->type());
+  output.column.type = output.value->type();
+  output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
+}
+
+// Widens the quotients in those columns of `operands` that have only numbers.
+void WidenComparedQuotients(const std::vector<BoundQueryPointer>& operands, SlotTable& slot_table) {
+  for (size_t i = 0; i < operands[0]->outputs.size(); ++i) {
+    const auto has_number = [i](const BoundQueryPointer& operand) {
+      return i < operand->outputs.size() && (operand->outputs[i].column.type.IsNumeric() ||
+                                             operand->outputs[i].column.type.id == TypeId::kNull);
+    };
+    if (!std::ranges::all_of(operands, has_number)) continue;
+    int integer_digits = 0;
+    for (const BoundQueryPointer& operand : operands)
+      integer_digits =
+          std::max(integer_digits, CountIntegerDigits(operand->outputs[i].column.type));
+    for (const BoundQueryPointer& operand : operands)
+      WidenQuotientOutput(*operand, integer_digits, operand->outputs[i], slot_table);
+  }
+}
 
 // Returns `query` as a branch that writes its outputs to `slots`, converted to their types.
 StatusOr<Branch> MakeBranch(BoundQueryPointer query, const SlotSet& slots, SlotTable& slot_table) {
@@ -31,6 +67,11 @@ StatusOr<Branch> MakeBranch(BoundQueryPointer query, const SlotSet& slots, SlotT
       TL_ASSIGN_OR_RETURN(output.value, MakeCall("unpadded_text", {output.value}));
       output.column.type = output.value->type();
       output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
+    }
+    if (const DataType& merged = slot_table.GetType(slot);
+        merged.IsNumeric() && merged.scale != output.column.type.scale) {
+      WidenQuotientOutput(*branch.query, CountIntegerDigits(output.column.type), output,
+                          slot_table);
     }
     // It replaces `slot` in the conditions that move into the branch.
     const Expression value =
@@ -72,10 +113,12 @@ StatusOr<Branch> MakeStep(BoundQueryPointer query, const SlotSet& slots, SlotTab
 }  // namespace
 
 StatusOr<BoundFrom> Binder::BindSetOperation(const sql::SetOperation& operation, Scope* outer) {
+  const bool is_compared = state_.compared_operation == &operation;
   std::vector<BoundQueryPointer> operands;
   for (const sql::QueryPointer& operand : operation.operands) {
     TL_ASSIGN_OR_RETURN(operands.emplace_back(), BindQuery(*operand, outer));
   }
+  if (is_compared) WidenComparedQuotients(operands, state_.slots);
   TL_ASSIGN_OR_RETURN(BoundFrom from, BindAppend(operands));
   if (operation.kind != sql::SetOperation::Kind::kUnion) {
     TL_RETURN_IF_ERROR(MatchOperands(operation, from));
@@ -192,7 +235,7 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
     return bound;
   }
 
-  // The first operand gives the types of the previous row.
+  // The first operand gives the types of the previous row. Further anchors can add to their scale.
   const CommonTables common_tables(*this, query.with, outer);
   std::vector<BoundQueryPointer> anchors(1);
   TL_ASSIGN_OR_RETURN(anchors[0], BindQuery(*operation->operands[0], outer));
@@ -222,6 +265,16 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
     // As in MySQL, the clause belongs to the last block.
     if (i + 1 == operation->operands.size())
       TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *operand));
+    const bool is_anchor = recursive.reference_count == 0 && steps.empty();
+    for (size_t j = 0; is_anchor && j < std::min(previous_slots.size(), operand->outputs.size());
+         ++j) {
+      const DataType previous = state_.slots.GetType(previous_slots[j]);
+      const DataType& type = operand->outputs[j].column.type;
+      if (type.id != previous.id || type.scale <= previous.scale) continue;
+      previous_slots[j] = state_.slots.Add(MergeTypes(previous, type).WithNullable(true),
+                                           state_.slots.GetName(previous_slots[j]));
+      recursive.columns[j].value = state_.slots.MakeReference(previous_slots[j]);
+    }
     (recursive.reference_count > 0 ? steps : anchors).push_back(std::move(operand));
   }
   recursive_tables_.pop_back();

@@ -167,6 +167,8 @@ struct PlanningState {
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
   std::map<std::string, DataType> assigned_variables;
   std::vector<std::string> variable_reads;  // The names of user variables, in the order of binding.
+  // Set while it is bound as the right side of IN, which sees all digits of its quotients.
+  const sql::SetOperation* compared_operation = nullptr;
   bool is_select = false;
   bool assigns_variables = false;
   bool changes_user_locks = false;
