@@ -1,4 +1,4 @@
-# A subquery or window lost an implied order
+# A subquery or window lost an implied order (partly open)
 
 **Found by** the independent model-run test of clients and application SQL.
 
@@ -10,4 +10,8 @@ OVER ()` did not follow the query's `ORDER BY`.
 **Fix.** Such a query inherits the sort keys of its derived table. If no window has keys and one depends on the order,
 the rows are sorted first too.
 
+**Open.** With `DISTINCT`, grouping or a key of a later table, the window still gets its rows in partition order. MySQL's order
+there is that of its plan.
+
 **Test.** `tests/sql/answers/evaluation_order.test`.
+A case of `test_rows_are_evaluated_in_index_order` is expected to fail.

@@ -1,4 +1,4 @@
-# Subqueries and conditions missed the assignments of their statement
+# Subqueries and conditions missed the assignments of their statement (partly open)
 
 **Found by** the independent model-run test of clients and application SQL.
 
@@ -12,4 +12,8 @@ only assigning conditions were moved behind a sort.
 variable. An outer alias of a variable is bound once for each run. Conditions that read an assigned variable follow the
 primary key's order.
 
+**Open.** With the order of a secondary index, the condition runs first. MySQL does that only if it sorts, and following every
+index lost rows there.
+
 **Test.** `tests/sql/answers/evaluation_order.test`.
+A case of `test_rows_are_evaluated_in_index_order` is expected to fail.

@@ -118,6 +118,15 @@ StatusOr<BoundFrom> Binder::BindSetOperation(const sql::SetOperation& operation,
   for (const sql::QueryPointer& operand : operation.operands) {
     TL_ASSIGN_OR_RETURN(operands.emplace_back(), BindQuery(*operand, outer));
   }
+  for (const BoundQueryPointer& operand : operands) {
+    // DISTINCT would round the quotient, and decides nothing, except before a limit or EXCEPT ALL.
+    if (is_compared && !operand->limit &&
+        !(operation.is_all && operation.kind == sql::SetOperation::Kind::kExcept) &&
+        std::ranges::any_of(operand->outputs,
+                            [](const Output& output) { return HasQuotient(*output.value); })) {
+      operand->is_distinct = false;
+    }
+  }
   if (is_compared) WidenComparedQuotients(operands, state_.slots);
   TL_ASSIGN_OR_RETURN(BoundFrom from, BindAppend(operands));
   if (operation.kind != sql::SetOperation::Kind::kUnion) {
