@@ -12,5 +12,8 @@ It did not compare members.
 database, because tables can be related without a foreign key. So does a key whose non-ASCII values exceed a statement's
 memory. A collision that a client stores between that read and the key's job still stops only that job.
 
+The first version of that query took quadratic time for composite keys with NULL, as another independent model-run test
+found. It now skips such keys. No test measures that time.
+
 **Tests.** `StoredDefinitionTest.ACollidingKeyKeepsTheRelatedColumnsUntilItIsConverted` and
 `CollationUpgradeTest.KeepsMembersThatMysqlWouldMerge`.

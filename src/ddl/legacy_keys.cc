@@ -30,10 +30,13 @@ std::string FormatCollisionQuery(const catalog::Table& table, const catalog::Ind
     value = fmt::format("{} COLLATE {}", value, GetCollationInfo(column.type.collation).name);
   }
   if (conditions.empty()) return "";
+  // IN would compare a key that contains NULL with each of the others.
   return fmt::format(
-      "SELECT (SELECT COUNT(*) FROM {0} WHERE ({1}) IN (SELECT {1} FROM {0} WHERE {2})) > "
+      "SELECT (SELECT COUNT(*) FROM {0} "
+      "WHERE IF({3}, ({1}) IN (SELECT {1} FROM {0} WHERE ({2}) AND {3}), FALSE)) > "
       "(SELECT COUNT(DISTINCT {1}) FROM {0} WHERE {2})",
-      sql::QuoteIdentifier(table.name), fmt::join(parts, ", "), fmt::join(conditions, " OR "));
+      sql::QuoteIdentifier(table.name), fmt::join(parts, ", "), fmt::join(conditions, " OR "),
+      fmt::format("{} IS NOT NULL", fmt::join(parts, " IS NOT NULL AND ")));
 }
 
 }  // namespace

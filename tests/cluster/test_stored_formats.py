@@ -136,8 +136,10 @@ def list_legacy_columns(connection):
     return query(connection, sql)
 
 
-def wait_for_collation_upgrade(connection):
+def wait_for_collation_upgrade(connection, directory):
     """The primary key of tags has two emoji, which are equal in MySQL."""
+    log_path = directory / "aggregator-0.log"
+    wait_until(lambda: "keeps a legacy collation" in log_path.read_text(), "the check of that key")
     wait_until(
         lambda: (
             list_legacy_columns(connection) == [("tags", "name")]
@@ -153,7 +155,7 @@ def test_legacy_collations_are_converted_unless_keys_would_collide():
         open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, directory),
         cluster.connect(database="shop") as connection,
     ):
-        wait_for_collation_upgrade(connection)
+        wait_for_collation_upgrade(connection, directory)
         expected_answers = json.loads((directory / "answers.json").read_text())
         assert read_answers(cluster, expected_answers) == expected_answers
         assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]

@@ -83,7 +83,7 @@ TEST_F(StoredDefinitionTest, ACollidingKeyKeepsTheRelatedColumnsUntilItIsConvert
   cluster_->RunFor(5s);
   EditColumn(
       [](catalog::Column& column) { column.type.collation = Collation::kLegacyUtf8mb4UnicodeCi; });
-  Execute("INSERT INTO t (a, name) VALUES (1, '🍕'), (1, '🍣')");
+  Execute("INSERT INTO t (a, name) VALUES (1, '🍕'), (1, '🍣'), (NULL, 'é')");
   Execute("INSERT INTO u VALUES ('🍕'), ('é'), ('x')");
   Execute("INSERT INTO orders SELECT id, name FROM t");
   cluster_->StartNode(cluster_->GetLeaf(0));
