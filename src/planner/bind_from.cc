@@ -352,6 +352,11 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
                                  : expression::MakeColumn(output.slot, std::move(type),
                                                           state_.slots.GetName(output.slot),
                                                           output.value->coercibility());
+    // HAVING and ROLLUP distinguish two columns with one slot by the addresses of their nodes.
+    if (is_merged && IsColumn(value)) {
+      value = expression::MakeColumn(value->index(), value->type(), value->label(),
+                                     value->coercibility());
+    }
     if (is_quotient) {
       TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), declared_types[i]));
     }

@@ -128,12 +128,19 @@ DataType GetAverageType(const expression::Aggregate& average) {
 }
 
 // An aggregate belongs to the innermost query that has one of its columns, if it is allowed there.
-Scope& FindAggregateOwner(const expression::Aggregate& aggregate, Scope& scope) {
+// `earlier_counts` has the column_reference_count of `scope` and of its ancestors from before the
+// arguments were bound. Slots do not suffice: an alias has them too, and a merged constant has
+// none.
+Scope& FindAggregateOwner(const expression::Aggregate& aggregate,
+                          const std::vector<size_t>& earlier_counts, Scope& scope) {
   SlotSet slots;
   for (const Expression& argument : aggregate.call().arguments) CollectSlots(argument, &slots);
+  for (const auto& [key, order] : aggregate.call().order_by) CollectSlots(key, &slots);
+  size_t level = 0;
   for (Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
-    if (Subtract(slots, owner->outer_slots).empty()) continue;
-    return owner->clause.allows_aggregates ? *owner : scope;
+    if (owner->column_reference_count != earlier_counts[level++])
+      return owner->clause.allows_aggregates ? *owner : scope;
+    if (!Subtract(slots, owner->outer_slots).empty()) break;
   }
   return scope;
 }
@@ -240,8 +247,10 @@ StatusOr<expression::AggregatePtr> Binder::BindAggregateCall(const sql::Expressi
 
 StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& scope) {
   std::vector<SlotSet> earlier_outer_slots;
+  std::vector<size_t> earlier_counts;
   for (Scope* inner = &scope; inner != nullptr; inner = inner->parent) {
     earlier_outer_slots.push_back(inner->outer_slots);
+    earlier_counts.push_back(inner->column_reference_count);
   }
   const bool is_in_having = scope.clause.alias_rule == AliasRule::kHaving;
   const Scope::Clause clause = std::exchange(
@@ -250,7 +259,7 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   TL_ASSIGN_OR_RETURN(expression::AggregatePtr function, BindAggregateCall(node, scope));
   scope.clause = clause;
 
-  Scope& owner = FindAggregateOwner(*function, scope);
+  Scope& owner = FindAggregateOwner(*function, earlier_counts, scope);
   // Without GROUP BY, no temporary table of MySQL rounds the extreme or the sum of quotients.
   const DataType declared_type = function->type();
   if ((node.name == "min" || node.name == "max" || (node.name == "sum" && !node.is_distinct)) &&
@@ -406,10 +415,19 @@ StatusOr<plan::FrameBound> Binder::BindFrameBound(const sql::FrameBound& bound, 
   if (bound.offset == nullptr) return result;
   Scope empty_scope;
   const bool has_key_type = is_range && bound.unit.empty() && !window.order_keys.empty();
-  const ParameterType context{
-      has_key_type ? window.order_keys[0].value->type() : DataType::BigInt(),
-      ParameterType::Usage::kPinned};
+  ParameterType context{has_key_type ? window.order_keys[0].value->type() : DataType::BigInt(),
+                        ParameterType::Usage::kPinned};
+  // An amount such as '1.5' SECOND or '1:30' HOUR_MINUTE is no integer.
+  if (bound.unit == "second" || bound.unit.find('_') != std::string::npos)
+    context = {DataType::Text()};
   TL_ASSIGN_OR_RETURN(result.value, BindInContext(*bound.offset, context, empty_scope));
+  if (!bound.unit.empty() && bound.offset->kind == sql::Expression::Kind::kParameter) {
+    // BindIntervalBound() checks the amount, so each execution has its own plan.
+    result_.is_cacheable = false;
+    result.value = MakeConstant(context_.parameter_stage == ParameterStage::kUntyped
+                                    ? Value::Int(0)
+                                    : context_.parameters[bound.offset->parameter_index]);
+  }
   if (!bound.unit.empty()) return BindIntervalBound(bound, is_range, window, std::move(result));
   const DataType& type = result.value->type();
   if (type.id != TypeId::kNull && !(is_range ? type.IsNumeric() : type.IsInteger())) {

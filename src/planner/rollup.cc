@@ -91,6 +91,9 @@ class RollupExpander {
   }
 
   size_t FindKey(const Expression& value) const {
+    // Two columns of a derived table are different keys, even if their expressions are equal.
+    if (const auto same_node = std::ranges::find(keys_, value); same_node != keys_.end())
+      return same_node - keys_.begin();
     return std::ranges::find_if(keys_,
                                 [&](const Expression& key) { return IsSameValue(key, value); }) -
            keys_.begin();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "planner/errors.h"
 
@@ -32,6 +33,22 @@ bool MatchesReference(const ScopeColumn& column, const sql::Expression& referenc
          matches(column.database, reference.database);
 }
 
+bool HasColumn(const Namespace& columns, const sql::Expression& reference) {
+  return std::ranges::any_of(columns.qualified, [&](const ScopeColumn& column) {
+    return MatchesReference(column, reference);
+  });
+}
+
+// Returns whether GROUP BY lists the column `reference` itself, and not only an equal expression.
+bool IsListedInGroupBy(const sql::Expression& reference, const Scope& scope) {
+  const auto is_listed = [&](const ScopeColumn& column) {
+    return MatchesReference(column, reference) &&
+           std::ranges::count(scope.query->group_keys, column.value) > 0;
+  };
+  return std::ranges::any_of(scope.columns.qualified, is_listed) ||
+         std::ranges::any_of(scope.columns.unqualified, is_listed);
+}
+
 // Returns the column that `reference` names among those that are one of `values`.
 StatusOr<const ScopeColumn*> FindColumnAmong(const Scope& scope, const sql::Expression& reference,
                                              const ExpressionList& values) {
@@ -53,6 +70,10 @@ StatusOr<std::optional<ScopeColumn>> FindInScope(const sql::Expression& referenc
   const ScopeColumn* column = nullptr;
   if (rule == AliasRule::kHaving) {
     TL_ASSIGN_OR_RETURN(column, FindColumnAmong(scope, reference, scope.query->group_keys));
+    if (column != nullptr && !is_outer && !IsListedInGroupBy(reference, scope)) {
+      const StatusOr<const Output*> alias = FindOutput(*scope.query, reference, scope.clause.name);
+      if (alias.ok() && *alias != nullptr) column = nullptr;
+    }
   } else {
     TL_ASSIGN_OR_RETURN(column, FindColumn(scope.columns, reference, scope.clause.name));
   }
@@ -88,12 +109,14 @@ void Namespace::Append(Namespace other) {
 }
 
 void Namespace::MakeNullable() {
+  std::map<Expression, Expression> replacements;  // A column has the same node in both lists.
   for (auto* list : {&unqualified, &qualified}) {
     for (ScopeColumn& column : *list) {
       const Expression& value = column.value;
       if (value->type().nullable) continue;
-      column.value = expression::MakeColumn(value->index(), value->type().WithNullable(true),
-                                            value->label(), value->coercibility());
+      const Expression nullable = expression::MakeColumn(
+          value->index(), value->type().WithNullable(true), value->label(), value->coercibility());
+      column.value = replacements.try_emplace(value, nullable).first->second;
     }
   }
 }
@@ -137,6 +160,8 @@ StatusOr<ScopeColumn> ResolveColumn(const sql::Expression& reference, Scope& sco
     TL_ASSIGN_OR_RETURN(std::optional<ScopeColumn> column,
                         FindInScope(reference, *owner, owner != &scope));
     if (!column) continue;
+    if (!column->table_alias.empty() || HasColumn(owner->columns, reference))
+      ++owner->column_reference_count;
     for (Scope* inner = &scope; inner != owner; inner = inner->parent) {
       CollectSlots(column->value, &inner->outer_slots);
     }

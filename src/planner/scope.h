@@ -59,6 +59,7 @@ struct Scope {
   GroupingCalls grouping_calls;
   // The slots of enclosing scopes that expressions in this one, or below it, read.
   SlotSet outer_slots;
+  size_t column_reference_count = 0;  // How often ResolveColumn() has found a name in `columns`.
 };
 
 // Returns the column of `columns` that `reference` names, or null. An ambiguous name is an error.

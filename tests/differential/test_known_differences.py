@@ -77,3 +77,36 @@ def test_view_computes_a_uuid_for_each_lookup(connection):
         assert not execute(connection, statement).error
     rows = execute(connection, "SELECT COUNT(DISTINCT token) FROM sent").rows
     expect_promise(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
+
+
+@known_bug("journal/bug-grouping-name-identity.md")
+@pytest.mark.parametrize(
+    ("query", "expected_row"),
+    [
+        ("SELECT id a, id b FROM t GROUP BY a, b WITH ROLLUP", (b"1", None)),
+        ("SELECT SUM(n) + 1 n FROM (SELECT 1 n FROM t) d GROUP BY d.n HAVING n > 1", (b"2",)),
+    ],
+)
+def test_grouping_distinguishes_names_of_one_expression(query, expected_row, connection):
+    outcome = execute(connection, query)
+    assert not outcome.error
+    expect_promise(expected_row in outcome.rows, f"{expected_row} is not in {outcome.rows}")
+
+
+@known_bug("journal/bug-enum-after-grouping.md")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT e FROM levels GROUP BY e WITH ROLLUP HAVING e = 1",
+        "SELECT m FROM (SELECT MAX(e) m FROM levels GROUP BY id) d ORDER BY m LIMIT 1",
+    ],
+)
+def test_enum_keeps_its_number_after_grouping(query, connection):
+    for statement in (
+        "CREATE TABLE levels (id INT PRIMARY KEY, e ENUM('low', 'high'))",
+        "INSERT INTO levels VALUES (1, 'low'), (2, 'high')",
+    ):
+        assert not execute(connection, statement).error
+    outcome = execute(connection, query)
+    assert not outcome.error
+    expect_promise(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
