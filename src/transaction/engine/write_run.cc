@@ -7,6 +7,7 @@
 #include "access/sorted_run.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
+#include "topology/partition_rules.h"
 #include "transaction/engine/locking_cursor.h"
 #include "transaction/timed_wait.h"
 
@@ -453,6 +454,14 @@ Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access
     RaiseSizeLimit(key.size());
   }
   return locks_.AcquireKey(key, mode, wait);
+}
+
+uint64_t WriteRun::CreateMoveTimestamp() {
+  if (shard_.is_low_on_space &&
+      !topology::HasStaleCopy(shard_.control->GetMap()->GetPartition(partition_.id()))) {
+    return 0;
+  }
+  return shard_.clock.CreateTimestamp();
 }
 
 void WriteRun::RaiseSizeLimit(size_t size) {

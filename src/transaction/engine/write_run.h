@@ -65,9 +65,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
                            absl::FunctionRef<StatusOr<bool>()> should_keep) override;
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
-  uint64_t CreateMoveTimestamp() override {
-    return shard_.is_low_on_space ? 0 : shard_.clock.CreateTimestamp();
-  }
+  uint64_t CreateMoveTimestamp() override;
   bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
   StatusOr<access::IncrementResult> TryIncrement(
       std::string_view key, std::span<const access::Increment> increments,

@@ -193,9 +193,10 @@ TEST_F(ForcedRecoveryTest, NearlyFullDisksGetLineageOnlyInAnOutage) {
   Execute("UPDATE t SET a = a + 1000");
   EXPECT_EQ(CountStoredEntries(), 100);
   StopFirstLeaf();
+  Execute("UPDATE t SET b = b + 1000");
   Execute("UPDATE t SET a = a + 1000");
   ForceStaleLeaf();
-  EXPECT_EQ(Query("SELECT COUNT(*), SUM(a = b + 1000) FROM t"), "100,100");
+  EXPECT_EQ(Query("SELECT COUNT(*), SUM(a = b) FROM t"), "100,100");
 }
 
 TEST_F(ForcedRecoveryTest, DroppedTableLeavesNoLineage) {
