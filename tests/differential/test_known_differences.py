@@ -110,3 +110,45 @@ def test_enum_keeps_its_number_after_grouping(query, connection):
     outcome = execute(connection, query)
     assert not outcome.error
     expect_promise(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
+
+
+@known_bug("journal/bug-common-table-sums.md")
+def test_references_to_a_common_table_have_equal_sums(connection):
+    columns = "id INT PRIMARY KEY, seller INT, item INT, amount DOUBLE, KEY (seller, item)"
+    for statement in (
+        f"CREATE REFERENCE TABLE sales ({columns})",
+        "INSERT INTO sales VALUES (1, 1, 3, 0.1), (2, 1, 2, 0.2), (3, 1, 1, 0.3)",
+    ):
+        assert not execute(connection, statement).error
+    outcome = execute(
+        connection,
+        "WITH r AS (SELECT seller, SUM(amount) total FROM sales GROUP BY seller) "
+        "SELECT seller FROM r WHERE seller = 1 AND total = (SELECT MAX(total) FROM r)",
+    )
+    assert not outcome.error
+    expect_promise(outcome.rows, "the only seller does not have the highest total")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        pytest.param(
+            "SELECT @n := @n + 1 FROM u FORCE INDEX (k) WHERE @n < 3 ORDER BY k",
+            marks=known_bug("journal/bug-variables-in-subqueries.md"),
+        ),
+        pytest.param(
+            "SELECT ROW_NUMBER() OVER () FROM u GROUP BY k ORDER BY k LIMIT 3",
+            marks=known_bug("journal/bug-inherited-order.md", is_deterministic=False),
+        ),
+    ],
+)
+def test_rows_are_evaluated_in_index_order(sql, connection):
+    for statement in (
+        "CREATE TABLE u (id INT PRIMARY KEY, k INT, KEY (k))",
+        "INSERT INTO u VALUES " + ", ".join(f"({n}, {n})" for n in range(20)),
+        "SET @n = 0",
+    ):
+        assert not execute(connection, statement).error
+    outcome = execute(connection, sql)
+    assert not outcome.error
+    expect_promise(outcome.rows == [(b"1",), (b"2",), (b"3",)], f"the rows are {outcome.rows}")
