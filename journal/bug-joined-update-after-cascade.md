@@ -6,7 +6,8 @@
 
 **Cause.** The cascade changed the child's primary key, and a row that was no longer found counted as deleted.
 
-**Fix.** The statement records where its cascades move rows, and follows them. A first fix wrote the parent last, which
+**Fix.** The statement records where its cascades move rows, and follows them. Its assignments run before any write.
+A first fix wrote the parent last, which
 could not help a child that also assigns its foreign key.
 
 **Test.** `tests/sql/answers/foreign_key_order.test`.

@@ -5,9 +5,10 @@
 **Symptom.** `INSERT IGNORE ... SELECT` of a tree stored 2 of 6 valid rows. Without `IGNORE` it got error 1452, and a
 `DELETE` of a chain 1451.
 
-**Cause.** Foreign keys are checked row by row, and MySQL's scan has primary key order.
+**Cause.** Foreign keys are checked row by row, and MySQL's scans have the order of an index.
 
-**Fix.** Without `ORDER BY`, such statements sort by the primary key, and a query of one table by the index that it
-searches. A first fix also sorted joins, which an independent test showed to break copies through a recursion.
+**Fix.** Without `ORDER BY`, a `DELETE` sorts by the primary key, and an `INSERT ... SELECT` writes each row after those
+that it references. Two attempts to predict MySQL's order failed in independent tests: the primary key broke copies
+through a recursion, and the searched index left joins and subqueries unordered.
 
 **Test.** `tests/sql/answers/foreign_key_order.test`.

@@ -82,6 +82,8 @@ struct Insert {
   std::vector<RowVariable> row_variables = {};
   // The positions of all columns, in the order in which VALUES are evaluated. Empty if ascending.
   std::vector<uint32_t> evaluation_order = {};
+  // The source has no order, and its rows can reference each other.
+  bool writes_parents_first = false;
 };
 
 // UPDATE or DELETE. `source` returns rows that are locked exclusively and current, in each target's

@@ -11,6 +11,7 @@
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
 #include "execution/write/leaf_write.h"
+#include "execution/write/parent_order.h"
 #include "execution/write/transitional_columns.h"
 #include "types/row_encoding.h"
 
@@ -45,6 +46,20 @@ struct NewRows {
   std::span<Value> GetValues(size_t row) { return std::span(values).subspan(row * width, width); }
   NewRow GetRow(size_t row) {
     return {GetValues(row), headers[row].number, headers[row].has_generated_value};
+  }
+
+  // Moves the row `order[i]` to the index `i`.
+  Status Reorder(std::vector<size_t> order, Frame& frame) {
+    for (size_t start = 0; start < order.size(); ++start) {
+      size_t row = start;
+      for (; order[row] != start; row = std::exchange(order[row], row)) {
+        TL_RETURN_IF_ERROR(frame.CountRow());
+        std::ranges::swap_ranges(GetValues(row), GetValues(order[row]));
+        std::swap(headers[row], headers[order[row]]);
+      }
+      order[row] = row;
+    }
+    return OkStatus();
   }
 
   size_t width;
@@ -146,6 +161,11 @@ class InsertBody : public StatementBody {
       return WriteInBulk(rows, *bulk_writer);
     }
 
+    if (node_.writes_parents_first && frame.statement()->foreign_key_checks) {
+      TL_ASSIGN_OR_RETURN(std::vector<size_t> order,
+                          OrderParentsFirst(*node_.target.table, rows.values, frame));
+      TL_RETURN_IF_ERROR(rows.Reorder(std::move(order), frame));
+    }
     const Status status = WriteRows(rows, frame, writer, entries, counts);
     if (HasErrorCode(status, kGeneratedValueExists)) {
       frame.statement()->sequences->DiscardBlock(

@@ -10,6 +10,18 @@
 #include "execution/row_buffer.h"
 
 namespace twinleaf::execution {
+namespace {
+
+bool StartsCascade(const plan::WriteTarget& target, const WritableTable& table) {
+  return std::ranges::any_of(table.children, [&](const ChildLink& link) {
+    return IsCascading(link.key->on_update) &&
+           std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
+             return std::ranges::count(link.parent_columns, assignment.column) > 0;
+           });
+  });
+}
+
+}  // namespace
 
 void VisitExpressions(const plan::WriteTarget& target,
                       absl::FunctionRef<void(const expression::Expression&)> visit) {
@@ -42,6 +54,9 @@ Modification::Modification(plan::Modify node, std::vector<const WritableTable*> 
       assigns_before_writes_ |= target.reads_old_values || target.reads_first_target ||
                                 root.HasAny(expression::kUsesSubqueries);
     });
+  }
+  for (size_t i = 0; i < tables_.size() && tables_.size() > 1; ++i) {
+    assigns_before_writes_ |= StartsCascade(node_.targets[i], *tables_[i]);
   }
   if (assigns_before_writes_) {
     for (plan::WriteTarget& target : node_.targets) {
