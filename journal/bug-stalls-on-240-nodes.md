@@ -2,7 +2,7 @@
 
 **Found by** the fault checker and load tests.
 
-**Symptom.** These are timings of a large cluster. None has been repeated on 240 real nodes with the present code.
+**Symptom.** These are timings of a large cluster on commit fbb7d93.
 
 | Scenario | Measured | Cause |
 |---|---|---|
@@ -22,6 +22,16 @@ needs 0.2 s for them, so the rest of a real outage is computation and transfers.
 
 That submission measured outages of 1.9 to 3.2 s with both. It also had a shorter election timeout, which would depose an
 overloaded master sooner, and one pre-vote at a time, which did not shorten its slowest election. Those are not ported.
+
+**Results on 240 nodes,** one run each, beside other work:
+
+| Scenario | Commit | Longest outage or gap |
+|---|---|---|
+| `ten-leaves-kill`, `pair-freeze`, `rebalance`, `bulk-load`, `large-transactions-with-faults` | 3b9002a | 1.1, 0.7, 1.2, 2.1 and 1.3 s; all pass |
+| `twenty-five-leaves-kill`, `twenty-five-leaves-freeze` | Just before bbc15d8 | 1.9 s each; both pass |
+| `heavy-idle-transactions`, with [paced rollbacks](bug-idle-transactions-fill-reserve.md) | e98bcf9 | 0.248 s, after 0.30 s on 3b9002a |
+| `heavy-unread-results`, with the [admission of scans](bug-unread-fan-out-memory.md) | e98bcf9 | 0.21 s, after 1.02 s on 3b9002a |
+| `heavy-sorts`, `heavy-locking-reads` | e98bcf9 | **0.26 s each,** against a limit of 0.25 s. The cause is not known |
 
 **Failed attempts.** For `heavy-idle-transactions`, a limit of 4,096 rollbacks per tick showed no gain. Freeing their rows on a
 worker raised the gap from 0.16 s to between 0.20 and 0.40 s, in three runs each at a load average of about 30. Both were dropped.
