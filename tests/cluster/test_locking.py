@@ -610,3 +610,17 @@ def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, ses
             result.result()
     assert set(errors) <= {0, 1213}
     expect_promise(not any(errors), "transactions of one row got error 1213")
+
+
+@known_bug("journal/bug-global-prefix-key-unused.md")
+def test_update_by_a_prefix_key_locks_only_its_row(sessions):
+    run_statements(
+        sessions[0],
+        "CREATE TABLE users (id INT PRIMARY KEY, email TEXT, n INT, UNIQUE (email(191)))",
+        "INSERT INTO users VALUES (1, 'a', 0), (2, 'b', 0)",
+        "BEGIN",
+        "UPDATE users SET n = 1 WHERE email = 'a'",
+    )
+    number = get_error_number(sessions[1], "SELECT n FROM users WHERE id = 2 FOR UPDATE NOWAIT")
+    assert number in (0, LOCK_NOT_AVAILABLE)
+    expect_promise(number == 0, "another row is locked")
