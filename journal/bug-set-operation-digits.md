@@ -10,6 +10,6 @@ the first anchor.
 
 **Fix.** Operands keep the digits of their quotients for the conversion, and for `IN`. Later anchors widen the previous
 row.
-An operand with a window or over 43 integer digits is still rounded first.
+An operand with a window or over 43 integer digits is still rounded first. So is a group key, as in MySQL.
 
 **Test.** `tests/sql/answers/quotients.test`.

@@ -26,6 +26,7 @@ void WidenQuotientOutput(const BoundQuery& query, int integer_digits, Output& ou
                          SlotTable& slot_table) {
   const Expression widened = WidenQuotient(output.value, /*is_stored=*/false);
   if (widened == nullptr || CountIntegerDigits(widened->type()) < integer_digits ||
+      (!query.group_keys.empty() && !ReadsAny(output.value, GetComputedSlots(query))) ||
       query.is_distinct || !query.windows.empty() || output.value->HasAny(expression::kVolatile)) {
     return;
   }
