@@ -138,9 +138,12 @@ Scope& FindAggregateOwner(const expression::Aggregate& aggregate,
   for (const auto& [key, order] : aggregate.call().order_by) CollectSlots(key, &slots);
   size_t level = 0;
   for (Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
-    if (owner->column_reference_count != earlier_counts[level++])
-      return owner->clause.allows_aggregates ? *owner : scope;
-    if (!Subtract(slots, owner->outer_slots).empty()) break;
+    if (owner->column_reference_count == earlier_counts[level++]) {
+      if (Subtract(slots, owner->outer_slots).empty()) continue;
+      // An alias of `owner` moves the aggregate only out of a clause that allows none.
+      if (scope.clause.allows_aggregates) break;
+    }
+    return owner->clause.allows_aggregates ? *owner : scope;
   }
   return scope;
 }
