@@ -3,7 +3,7 @@
 **Found by** the independent model-run test of query rewrites, and comparisons with MySQL during its fixes.
 
 **Symptom.** `SELECT id a, id b FROM t GROUP BY a, b WITH ROLLUP` has no NULL in its subtotals. And if `GROUP BY` lists
-a constant column `n` of a merged derived table, and an alias is also named `n`, `HAVING n` reads the column where MySQL
+a computed column `n` of a merged derived table, and an alias is also named `n`, `HAVING n` reads the column where MySQL
 reads the alias.
 
 **Cause.** A bound expression does not record the name that selected it. Both aliases share the column's node, as do
