@@ -1,4 +1,4 @@
-# A quotient did not equal its own window maximum
+# A quotient did not equal its own window maximum (partly open)
 
 **Found by** the independent model-run test of query plans.
 
@@ -8,4 +8,7 @@
 
 **Fix.** Comparisons, `BETWEEN` and `CASE` round that operand too, as MySQL does. Arithmetic keeps the digits.
 
+**Open.** `AVG` over a window keeps extra digits of its own, so it does not equal the quotient of its only row.
+
 **Test.** `tests/sql/answers/quotients.test`.
+`test_quotient_equals_its_own_window_average` is expected to fail.

@@ -165,6 +165,9 @@ void RoundBesideWindows(const BoundQuery* query, ExpressionList& operands) {
   };
   if (std::ranges::none_of(operands, is_window)) return;
   for (Expression& operand : operands) {
+    // MySQL stores each aggregate, and computes with them afterwards.
+    const bool is_aggregate = operand->IsCall("quotient") && IsColumn(operand->arguments()[0]);
+    if (!is_aggregate && ReadsAny(operand, GetComputedSlots(*query))) continue;
     if (HasQuotient(*operand) && operand->HasAny(expression::kUsesColumns) &&
         !ReadsAny(operand, window_slots)) {
       operand = expression::MakeCast(

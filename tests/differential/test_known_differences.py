@@ -152,3 +152,10 @@ def test_rows_are_evaluated_in_index_order(sql, connection):
     outcome = execute(connection, sql)
     assert not outcome.error
     expect_promise(outcome.rows == [(b"1",), (b"2",), (b"3",)], f"the rows are {outcome.rows}")
+
+
+@known_bug("journal/bug-window-quotient-comparison.md")
+def test_quotient_equals_its_own_window_average(connection):
+    outcome = execute(connection, "SELECT id / 3 = AVG(id / 3) OVER (PARTITION BY id) FROM t")
+    assert not outcome.error
+    expect_promise(outcome.rows == [(b"1",)], "the operands have different digits")
