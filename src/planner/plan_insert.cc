@@ -63,6 +63,27 @@ void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Nam
   }
 }
 
+// Gives an unordered scan of one table the order of its index, which it has on a single server. The
+// rows may refer to the ids that they get in that order.
+void OrderByScannedIndex(const SlotTable& slots, BoundQuery& query) {
+  const auto has_subquery = [](const Expression& condition) {
+    return condition->HasAny(expression::kUsesSubqueries);
+  };
+  if (!query.order.empty() || query.limit || query.is_grouped || query.is_distinct ||
+      !query.windows.empty() || query.from.sources.size() != 1 ||
+      query.from.sources[0]->kind != Source::Kind::kTable ||
+      std::ranges::any_of(query.from.conditions, has_subquery)) {
+    return;
+  }
+  const Source& source = *query.from.sources[0];
+  for (const uint32_t index : {ChooseAccessPath(source, query.from.conditions, {}).index, 0U}) {
+    for (const catalog::IndexColumn& column : source.table->indexes[index].columns) {
+      query.order.push_back({slots.MakeReference(source.first_slot + column.position)});
+    }
+    if (index == 0) break;
+  }
+}
+
 bool ReadsVariable(const sql::Expression& node, std::string_view name) {
   return (node.kind == sql::Expression::Kind::kUserVariable &&
           catalog::AreNamesEqual(node.name, name)) ||
@@ -309,6 +330,8 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
   binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
+  const bool needs_order = query->order.empty() && target.source->table->ReferencesItself();
+  if (needs_order) OrderByScannedIndex(state_.slots, *query);
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];
@@ -328,7 +351,9 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, query.get(), *insert));
   }
-  insert->writes_parents_first = query->order.empty() && target.source->table->ReferencesItself();
+  // Otherwise a parent may exist already, and an earlier write of it could fail.
+  insert->writes_parents_first =
+      needs_order && insert->on_duplicate == plan::Insert::OnDuplicate::kFail;
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
 }
 

@@ -99,7 +99,9 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
         TargetWriter writer(node_.targets[target], *tables_[target], node_.is_ignore, frame,
                             entries, counts);
         Row row = writer.LoadRow();
+        Row original_row;
         if (!node_.is_delete && tables_.size() > 1) {
+          if (tables_[target]->is_cascade_target) original_row = row;
           writer.TrackCascades(&relocated_rows);
           relocated_rows.UpdateLocator(tables_[target]->writer, &row);
         }
@@ -112,7 +114,14 @@ Status Modification::Run(Frame& frame, EntryWriter& entries, WriteCounts& counts
           writer.StoreRow(node_.targets[target].row, row);
         }
         if (node_.is_delete) return writer.DeleteRow(row);
-        if (assigns_before_writes_) assigned_rows[target]->RestoreRow(assigned_row);
+        if (assigns_before_writes_) {
+          assigned_rows[target]->RestoreRow(assigned_row);
+          // An assignment that changes nothing does not undo a cascade.
+          for (size_t i = 0; i < original_row.size(); ++i) {
+            Value& value = frame[node_.targets[target].row[i]];
+            if (value == original_row[i]) value = row[i];
+          }
+        }
         return writer.UpdateRow(row, source_row + 1);
       });
 }
