@@ -11,6 +11,7 @@ no slot, an alias has those of its expression, and the `ORDER BY` of `GROUP_CONC
 **Fix.** Each scope counts the column names that resolve in it. The owner is the innermost scope whose count changes
 while the aggregate is bound. So an aggregate of only an outer constant column now belongs to the outer query, as in
 MySQL, which can be error 1140. An aggregate of an outer alias stays in the subquery, unless its clause allows none. The
-first fix lacked that exception and gave error 1111, as the independent model-run test of the fix found.
+first fix lacked that exception and gave error 1111, as the independent model-run test of the fix found. It also
+changed the answer of views, in which MySQL gives such an aggregate to the outer query; they keep that rule.
 
 **Test.** `tests/sql/answers/merged_columns.test`.

@@ -132,7 +132,7 @@ DataType GetAverageType(const expression::Aggregate& average) {
 // arguments were bound. Slots do not suffice: an alias has them too, and a merged constant has
 // none.
 Scope& FindAggregateOwner(const expression::Aggregate& aggregate,
-                          const std::vector<size_t>& earlier_counts, Scope& scope) {
+                          const std::vector<size_t>& earlier_counts, bool is_stored, Scope& scope) {
   SlotSet slots;
   for (const Expression& argument : aggregate.call().arguments) CollectSlots(argument, &slots);
   for (const auto& [key, order] : aggregate.call().order_by) CollectSlots(key, &slots);
@@ -140,8 +140,9 @@ Scope& FindAggregateOwner(const expression::Aggregate& aggregate,
   for (Scope* owner = &scope; owner != nullptr; owner = owner->parent) {
     if (owner->column_reference_count == earlier_counts[level++]) {
       if (Subtract(slots, owner->outer_slots).empty()) continue;
-      // An alias of `owner` moves the aggregate only out of a clause that allows none.
-      if (scope.clause.allows_aggregates) break;
+      // An alias of `owner` moves the aggregate only out of a clause that allows none. MySQL
+      // stores a view with the expressions of such aliases.
+      if (scope.clause.allows_aggregates && !is_stored) break;
     }
     return owner->clause.allows_aggregates ? *owner : scope;
   }
@@ -262,7 +263,7 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   TL_ASSIGN_OR_RETURN(expression::AggregatePtr function, BindAggregateCall(node, scope));
   scope.clause = clause;
 
-  Scope& owner = FindAggregateOwner(*function, earlier_counts, scope);
+  Scope& owner = FindAggregateOwner(*function, earlier_counts, IsStored(), scope);
   // Without GROUP BY, no temporary table of MySQL rounds the extreme or the sum of quotients.
   const DataType declared_type = function->type();
   if ((node.name == "min" || node.name == "max" || (node.name == "sum" && !node.is_distinct)) &&
