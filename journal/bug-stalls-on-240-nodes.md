@@ -31,7 +31,8 @@ overloaded master sooner, and one pre-vote at a time, which did not shorten its 
 | `twenty-five-leaves-kill`, `twenty-five-leaves-freeze` | Just before bbc15d8 | 1.9 s each; both pass |
 | `heavy-idle-transactions`, with [paced rollbacks](bug-idle-transactions-fill-reserve.md) | e98bcf9 | 0.248 s, after 0.30 s on 3b9002a |
 | `heavy-unread-results`, with the [admission of scans](bug-unread-fan-out-memory.md) | e98bcf9 | 0.21 s, after 1.02 s on 3b9002a |
-| `heavy-sorts`, `heavy-locking-reads` | e98bcf9 | **0.26 s each,** against a limit of 0.25 s. The cause is not known |
+| `heavy-sorts`, `heavy-locking-reads` | e98bcf9 | **0.26 s each,** against a limit of 0.25 s. On an idle machine and 36ab33d, 0.15 and 0.16 s |
+| `heavy-batch-lookups` | 36ab33d | **0.33 s** on an idle machine. The cause has not been examined |
 
 **Failed attempts.** For `heavy-idle-transactions`, a limit of 4,096 rollbacks per tick showed no gain. Freeing their rows on a
 worker raised the gap from 0.16 s to between 0.20 and 0.40 s, in three runs each at a load average of about 30. Both were dropped.

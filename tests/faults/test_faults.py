@@ -86,7 +86,16 @@ def test_history_keeps_the_promises(scenarios, tmp_path):
 
 
 @known_bug("journal/bug-stalls-on-240-nodes.md", is_deterministic=False)
-@pytest.mark.parametrize("scenario", ["heavy-idle-transactions", "heavy-unread-results"])
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "heavy-idle-transactions",
+        "heavy-unread-results",
+        "heavy-batch-lookups",
+        "heavy-sorts",
+        "heavy-locking-reads",
+    ],
+)
 def test_heavy_client_disturbs_no_others(scenario, tmp_path):
     checks, output = run_scenarios([scenario], tmp_path)
     assert checks <= {"gap"}, output
