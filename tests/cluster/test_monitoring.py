@@ -1,6 +1,7 @@
 import json
 import os
 import re
+import signal
 import subprocess
 import urllib.error
 import urllib.request
@@ -66,7 +67,11 @@ def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster):
         except urllib.error.HTTPError as error:
             return error.read().decode()
 
-    for name in ("aggregator-0", "leaf-0", "leaf-1"):
+    # They fail together. Otherwise aggregator-1 can be elected in between, and declare leaf-0 down.
+    names = ("aggregator-0", "leaf-0", "leaf-1")
+    for name in names:
+        cluster.signal_node(name, signal.SIGSTOP)
+    for name in names:
         cluster.kill_node(name)
     wait_until(lambda: "neither a master nor a leaf" in fetch_reason(), "the check to fail", 20)
     cluster.start_node("leaf-0")
