@@ -18,6 +18,7 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.conftest import FIRST_PORT
+from tests.known_bugs import expect_promise, known_bug
 
 
 def get_url(cluster, node_name, path):
@@ -57,25 +58,43 @@ def test_health_endpoints(cluster):
         assert fetch_text(get_url(cluster, name, "/health/ready")) == "ready\n"
 
 
+def fetch_reason(url):
+    try:
+        return fetch_text(url)
+    except urllib.error.HTTPError as error:
+        return error.read().decode()
+
+
 def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     url = get_url(cluster, "aggregator-1", "/health/ready")
-
-    def fetch_reason():
-        try:
-            return fetch_text(url)
-        except urllib.error.HTTPError as error:
-            return error.read().decode()
-
     # They fail together. Otherwise aggregator-1 can be elected in between, and declare leaf-0 down.
     names = ("aggregator-0", "leaf-0", "leaf-1")
     for name in names:
         cluster.signal_node(name, signal.SIGSTOP)
     for name in names:
         cluster.kill_node(name)
-    wait_until(lambda: "neither a master nor a leaf" in fetch_reason(), "the check to fail", 20)
+    wait_until(lambda: "neither a master nor a leaf" in fetch_reason(url), "the check to fail", 20)
     cluster.start_node("leaf-0")
-    wait_until(lambda: fetch_reason() == "ready\n", "readiness without a master")
+    wait_until(lambda: fetch_reason(url) == "ready\n", "readiness without a master")
+
+
+@known_bug("journal/bug-readiness-ignores-down-leaf.md", is_deterministic=False)
+def test_aggregator_is_ready_once_a_leaf_that_was_declared_down_returns(start_cluster):
+    cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
+    url = get_url(cluster, "aggregator-1", "/health/ready")
+    cluster.kill_node("leaf-0")
+    with cluster.connect(1) as connection:
+        sql = "SELECT 1 FROM information_schema.cluster_events WHERE kind = 'leaf_failed'"
+        wait_until(lambda: query(connection, sql), "the failure of leaf-0")
+    for name in ("aggregator-0", "leaf-1"):
+        cluster.kill_node(name)
+    wait_until(lambda: "neither a master nor a leaf" in fetch_reason(url), "the check to fail")
+    cluster.start_node("leaf-0")
+    try:
+        wait_until(lambda: fetch_reason(url) == "ready\n", "readiness without a master", 5)
+    except TimeoutError as error:
+        expect_promise(False, str(error))
 
 
 def test_metrics_count_statements(cluster, connection):
