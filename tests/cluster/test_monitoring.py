@@ -65,18 +65,35 @@ def fetch_reason(url):
         return error.read().decode()
 
 
-def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster):
+def expect_readiness(url, timeout_seconds):
+    try:
+        wait_until(lambda: fetch_reason(url) == "ready\n", "readiness", timeout_seconds)
+    except TimeoutError as error:
+        expect_promise(False, str(error))
+
+
+@pytest.mark.parametrize(
+    "is_simultaneous",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=known_bug("journal/bug-readiness-ignores-down-leaf.md", is_deterministic=False),
+        ),
+    ],
+)
+def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster, is_simultaneous):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     url = get_url(cluster, "aggregator-1", "/health/ready")
-    # They fail together. Otherwise aggregator-1 can be elected in between, and declare leaf-0 down.
+    # Between sequential failures, aggregator-1 can be elected and declare leaf-0 down.
     names = ("aggregator-0", "leaf-0", "leaf-1")
-    for name in names:
+    for name in names if is_simultaneous else ():
         cluster.signal_node(name, signal.SIGSTOP)
     for name in names:
         cluster.kill_node(name)
     wait_until(lambda: "neither a master nor a leaf" in fetch_reason(url), "the check to fail", 20)
     cluster.start_node("leaf-0")
-    wait_until(lambda: fetch_reason(url) == "ready\n", "readiness without a master")
+    expect_readiness(url, 60)
 
 
 @known_bug("journal/bug-readiness-ignores-down-leaf.md", is_deterministic=False)
@@ -91,10 +108,7 @@ def test_aggregator_is_ready_once_a_leaf_that_was_declared_down_returns(start_cl
         cluster.kill_node(name)
     wait_until(lambda: "neither a master nor a leaf" in fetch_reason(url), "the check to fail")
     cluster.start_node("leaf-0")
-    try:
-        wait_until(lambda: fetch_reason(url) == "ready\n", "readiness without a master", 5)
-    except TimeoutError as error:
-        expect_promise(False, str(error))
+    expect_readiness(url, 5)
 
 
 def test_metrics_count_statements(cluster, connection):
