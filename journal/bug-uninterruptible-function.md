@@ -19,6 +19,14 @@ whole text in each. Such patterns now read a long text in chunks, whose accessor
 for all patterns, and a comparison of 1,500 random calls with the old binary showed new errors 3699: ICU takes about twice
 the steps in a chunked text. So that path has four times the limit. A large load also polls in its `SET` clause, checks and defaults.
 
+The extra steps were attempts at positions where no match can start, and there `$*?` can loop until error 3699. A
+callback now skips them. ICU also gave other results for some patterns with `\b`, `\B` or `\R` in a chunked text, so
+those read it whole. Of 286,073 random patterns without them, none then differed in ICU between a whole text and chunks
+of 8 units; 163 did before. `test_pattern_has_the_same_result_in_a_long_text` shows both.
+
+**Open.** By reading, a repeated lookahead in a pattern with `\b`, `\B` or `\R` again polls only every 10,000 steps, as
+in the releases. No test shows it.
+
 By reading, a default that the repair after `FORCE` computes again does not poll. Nothing can cancel that repair anyway.
 
 **Test.** `tests/cluster/test_function_limits.py`.

@@ -56,7 +56,15 @@ void InterruptibleText::Attach(const icu::UnicodeString& string, icu::RegexMatch
   text->p = &is_searching_;
   AccessChunk(text.getAlias(), 0, 1);
   matcher.reset(text.getAlias());
-  // In a text of several chunks, ICU repeats attempts, and takes twice the steps or more.
+  // After a failed attempt in a text of several chunks, ICU reads its first character again, and so
+  // tries `index` even if no match can start there. Seeking to `index` prevents that.
+  matcher.setFindProgressCallback(
+      [](const void* context, int64_t index) -> UBool {
+        utext_setNativeIndex(static_cast<const icu::RegexMatcher*>(context)->inputText(), index);
+        return static_cast<UBool>(index % 16 != 0 || !IsStepInterrupted());
+      },
+      &matcher, error);
+  // A margin, because ICU matches such a text with separate code, which counts its own steps.
   matcher.setTimeLimit(4 * matcher.getTimeLimit(), error);
 }
 

@@ -76,13 +76,22 @@ bool MayHaveLongSteps(std::string_view pattern) {
          std::ranges::adjacent_find(pattern, starts_long_step) != pattern.end();
 }
 
+// Returns whether `pattern` has \b, \B or \R, for which ICU can give a wrong result in a text of
+// several chunks.
+bool NeedsContiguousText(std::string_view pattern) {
+  return std::ranges::adjacent_find(pattern, [](char first, char second) {
+           return first == '\\' && (second == 'b' || second == 'B' || second == 'R');
+         }) != pattern.end();
+}
+
 // A search of argument 0 for the pattern in argument 1.
 class Search {
  public:
   // The optional position and occurrence are the arguments `position_index` and the next.
   Search(const Invocation& call, size_t position_index, size_t flags_index)
       : is_binary_(call.collation == Collation::kBinary),
-        has_long_steps_(MayHaveLongSteps(call.GetString(1))),
+        reads_chunks_(MayHaveLongSteps(call.GetString(1)) &&
+                      !NeedsContiguousText(call.GetString(1))),
         text_(ToUnicode(call.GetString(0))),
         position_(call.size() > position_index ? call.GetInt(position_index) : 1),
         occurrence_(call.size() > position_index + 1 ? call.GetInt(position_index + 1) : 0),
@@ -99,7 +108,7 @@ class Search {
       matcher_->reset(text_.remove(0, start));
       hidden_length_ = position_ - 1;
     }
-    if (has_long_steps_) interruptible_text_.Attach(text_, *matcher_, error_);
+    if (reads_chunks_) interruptible_text_.Attach(text_, *matcher_, error_);
     bool found = interruptible_text_.RunSearch(
         [&] { return matcher_->find(hides_prefix ? 0 : start, error_); }, error_);
     for (int64_t i = 1; found && i < occurrence_; ++i) found = FindNext();
@@ -205,7 +214,7 @@ class Search {
   }
 
   bool is_binary_;
-  bool has_long_steps_;
+  bool reads_chunks_;
   icu::UnicodeString text_;
   int64_t position_;
   int64_t occurrence_;

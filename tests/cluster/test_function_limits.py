@@ -229,6 +229,16 @@ def test_timeout_ends_a_repeated_lookahead(start_cluster):
     assert count_cpu_ticks(cluster) - start_ticks < 500
 
 
+@pytest.mark.parametrize(
+    ("suffix", "pattern", "expected"),
+    [("a\n", "$*?a(?=b)", 0), ("a\r\n", r"\r(?<=\R)", 1)],
+)
+def test_pattern_has_the_same_result_in_a_long_text(connection, suffix, pattern, expected):
+    sql = "SELECT CONCAT(REPEAT('c', %s), %s) REGEXP %s"
+    for prefix_length in (1, 140_000):
+        assert query(connection, sql, (prefix_length, suffix, pattern)) == [(expected,)]
+
+
 def test_pattern_matches_across_the_chunks_of_a_long_text(connection):
     text = "".join(f"{index}😀é " for index in range(40_000))
     for pattern, replacement in [
