@@ -34,7 +34,9 @@ can end had never been listed.
 
 The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
 simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution
-message, after which the timestamp 2^64 - 1 failed an assertion of a leaf. That is unchanged, since no node sends it, and such a peer
+message, after which the timestamp 2^64 - 1 failed an assertion of a leaf. A leaf now closes the link if a clock, read
+or commit timestamp exceeds 2^63 - 1 (`FailureTest.LeafRejectsAnOutOfRangeCommitTimestamp`). By reading, a commit
+timestamp below that of the prepare still fails an assertion, and no test shows it. No node sends one, and such a peer
 controls the cluster anyway.
 
 ThreadSanitizer reported one race, twice: a read of a set of strings by threads that RocksDB starts while it opens a

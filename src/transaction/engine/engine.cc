@@ -23,6 +23,19 @@ constexpr Duration kSpaceCheckPeriod = 1s;
 constexpr uint64_t kMinSpareDiskSize = uint64_t{1} << 30;
 constexpr int kProgressTickCount = CountTicks(5s);
 
+// Returns whether the timestamps of `message` that can raise the shard's clock are far enough from
+// overflow. No wall clock exceeds kMaxTimestamp.
+template <typename Message>
+bool HasValidTimestamps(const Message& message) {
+  constexpr Timestamp kMaxTimestamp = INT64_MAX;
+  Timestamp timestamp = 0;
+  if constexpr (requires { message.clock; }) timestamp = message.clock;
+  if constexpr (requires { message.timestamp; }) timestamp = std::max(timestamp, message.timestamp);
+  if constexpr (requires { message.read_timestamp; })
+    timestamp = std::max(timestamp, message.read_timestamp);
+  return timestamp <= kMaxTimestamp;
+}
+
 }  // namespace
 
 Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
@@ -118,27 +131,32 @@ bool Engine::CancelDrain(PartitionId id) {
 }
 
 void Engine::HandleRequests(const rpc::Message& message) {
+  bool is_in_range = true;
   const bool is_valid =
       DispatchMessages<Call, Forget, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
                        AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Fence,
                        DeadlockProbe, ReportShedding, FencingToken, CallPart, FetchWrites,
                        StoreWrites>(message.payload, [&](const auto& request) {
-        Handle(FindOrCreatePeer(message), request);
+        is_in_range = is_in_range && HasValidTimestamps(request);
+        if (is_in_range) Handle(FindOrCreatePeer(message), request);
       });
-  if (!is_valid) shard_.transport->CloseLink(message.sender);
+  if (!is_valid || !is_in_range) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
 }
 
 void Engine::HandleResolutionMessages(const rpc::Message& message) {
+  bool is_in_range = true;
   const bool is_valid = DispatchMessages<Resolve, ResolveReply>(
       message.payload, [&]<typename Message>(const Message& request) {
+        is_in_range = is_in_range && HasValidTimestamps(request);
+        if (!is_in_range) return;
         if constexpr (std::is_same_v<Message, Resolve>) {
           participant_.HandleResolve(message.sender, nullptr, request);
         } else {
           participant_.resolver().HandleReply(request);
         }
       });
-  if (!is_valid) shard_.transport->CloseLink(message.sender);
+  if (!is_valid || !is_in_range) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
 }
 

@@ -131,6 +131,27 @@ TEST_F(FailureTest, TransactionReadsNothingFromAReplacedPrimaryThatHasItsBranch)
   EXPECT_EQ(Describe(first.Run({Get(0, "b")})), "error 1213");
 }
 
+TEST_F(FailureTest, LeafRejectsAnOutOfRangeCommitTimestamp) {
+  BeginTwoWrites();
+  cluster.HoldMessages(kFirstAggregator, kLeaves[1], MessageType::kResolve);
+  ASSERT_EQ(Describe(first.Commit()), "ok");
+  cluster.simulator().RunFor(20ms);
+  const std::string held_payload = cluster.GetFirstHeldPayload(kFirstAggregator, kLeaves[1]);
+  std::string payload;
+  ByteWriter writer(&payload);
+  DispatchMessages<Resolve>(held_payload, [&](Resolve message) {
+    message.timestamp = UINT64_MAX;
+    EncodeMessage(message, writer);
+  });
+  ASSERT_FALSE(payload.empty());
+  cluster.SendPayload(kLeaves[2], kLeaves[1], rpc::Service::kResolution, payload);
+  cluster.SendPayload(ScriptedCluster::GetAggregatorId(1), kLeaves[1], rpc::Service::kRequest,
+                      payload);
+  cluster.simulator().RunFor(100ms);
+  cluster.ReleaseMessages(kFirstAggregator, kLeaves[1]);
+  EXPECT_EQ(LockBothRows(2s), "a=1 b=1");
+}
+
 TEST_F(FailureTest, ReplacedAnchorWithALeaseDoesNotAbortACommittedTransaction) {
   cluster.SetMapWithheld(kLeaves[1], true);
   cluster.FailOverWithinLease(0, 2);

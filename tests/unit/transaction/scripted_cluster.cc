@@ -375,6 +375,18 @@ bool ScriptedCluster::HasHeldMessages(NodeId sender, NodeId receiver) {
   return holds.contains(receiver) && !holds.at(receiver).payloads.empty();
 }
 
+std::string ScriptedCluster::GetFirstHeldPayload(NodeId sender, NodeId receiver) {
+  return GetNode(sender).transport.holds.at(receiver).payloads.at(0).second;
+}
+
+void ScriptedCluster::SendPayload(NodeId sender, NodeId receiver, rpc::Service service,
+                                  std::string payload) {
+  Node& node = GetNode(sender);
+  node.environment.loop->Post([&node, receiver, service, payload = std::move(payload)] {
+    node.transport.SendBytes({receiver, 0}, service, payload);
+  });
+}
+
 void ScriptedCluster::BreakLink(NodeId first, NodeId second) {
   simulator_.fabric().BreakConnections(GetHostName(first), GetHostName(second));
 }

@@ -68,6 +68,8 @@ class ScriptedCluster {
   void HoldMessages(NodeId sender, NodeId receiver, MessageType type);
   void ReleaseMessages(NodeId sender, NodeId receiver);
   bool HasHeldMessages(NodeId sender, NodeId receiver);
+  std::string GetFirstHeldPayload(NodeId sender, NodeId receiver);
+  void SendPayload(NodeId sender, NodeId receiver, rpc::Service service, std::string payload);
   void BreakLink(NodeId first, NodeId second);
 
   void SetPaused(NodeId node_id, bool is_paused);
