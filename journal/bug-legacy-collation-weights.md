@@ -27,3 +27,4 @@ fails too, because a lookup of one emoji goes to one partition and misses the ot
 **Tests.** `CollationUpgradeTest`, `StoredDefinitionTest.ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable` and
 `test_legacy_collations_are_converted_unless_keys_would_collide`.
 `test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade` is expected to fail for the table with the collision.
+`CollationUpgradeTest.ConvertsACycleOfForeignKeys` is expected to fail: each column of a cycle waits for its child.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ddl/collation_upgrader.h"
@@ -177,6 +178,16 @@ TEST_F(CollationUpgradeTest, ConvertsATableThatReferencesItself) {
       IsEmpty());
   EXPECT_THAT(Execute("SELECT COUNT(*) FROM t JOIN t AS b ON b.name = t.boss"),
               ElementsAre(std::to_string(2 * id)));
+}
+
+// Expected failure: journal/bug-legacy-collation-weights.md.
+TEST_F(CollationUpgradeTest, ConvertsACycleOfForeignKeys) {
+  CreateLegacyTable("a", "name VARCHAR(9) PRIMARY KEY");
+  CreateLegacyTable("b", "name VARCHAR(9) PRIMARY KEY");
+  Execute("ALTER TABLE a ADD FOREIGN KEY (name) REFERENCES b (name)");
+  Execute("ALTER TABLE b ADD FOREIGN KEY (name) REFERENCES a (name)");
+  const std::vector<std::string> legacy_columns = RunUpgrades();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(legacy_columns, IsEmpty()), "legacy_columns");
 }
 
 TEST(RewriteSpaceTest, RequiresTwiceTheDataOfAllShardsOnEachLeaf) {
