@@ -1,6 +1,7 @@
 """What the tables hold after FORCE."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
@@ -155,10 +156,9 @@ def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
     expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
 
 
-def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMARY KEY (id)"):
-    """One pair continues from a disk that precedes `statement`."""
-    create_table(connection, keys)
-    leaf, partner = list_pairs(connection)[0]
+def force_old_disk(cluster, connection, pair, statement):
+    """`pair` continues from a disk that precedes `statement`."""
+    leaf, partner = pair
     cluster.kill_node(leaf)
     shutil.copytree(cluster.directory / leaf, cluster.directory / "old")
     cluster.start_node(leaf)
@@ -173,6 +173,11 @@ def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMAR
     cluster.start_node(leaf)
     wait_for_events(connection, "service_refused", 1)
     query(connection, f"ATTACH LEAF '{leaf}' FORCE")
+
+
+def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMARY KEY (id)"):
+    create_table(connection, keys)
+    force_old_disk(cluster, connection, list_pairs(connection)[0], statement)
     return read_tags(connection)
 
 
@@ -195,3 +200,16 @@ def test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key(pairs,
     events = query(shop, "SELECT detail FROM information_schema.cluster_events")
     assert "'shop.t' lacks the rows that ALTER TABLE has moved" in str(events)
     expect_promise(tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}")
+
+
+@known_bug("the other participant forgets the outcome of the commit", is_deterministic=False)
+def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
+    create_table(shop, "PRIMARY KEY (id)")
+    leaf, partner = list_pairs(shop)[0]
+    process_id = pairs.get_pid(leaf)
+    query(shop, "UPDATE t SET tag = tag + 1000")
+    os.kill(process_id, signal.SIGSTOP)
+    force_old_disk(pairs, shop, (leaf, partner), "UPDATE t SET amount = amount + 1")
+    tags = read_tags(shop)
+    assert len(tags) == ROW_COUNT
+    expect_promise(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")
