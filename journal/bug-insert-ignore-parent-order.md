@@ -10,4 +10,4 @@ the third, `INSERT IGNORE ... SELECT` stores 1 and 3. MySQL stores 2, and so doe
 
 **Open.** No fix was tried. `ORDER BY` avoids it.
 
-**Test.** None yet.
+**Test.** `test_insert_ignore_into_a_tree_keeps_the_first_duplicate` is expected to fail.

@@ -5,6 +5,8 @@ import os
 import re
 import shutil
 import signal
+import time
+from pathlib import Path
 
 import pytest
 
@@ -156,14 +158,8 @@ def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
     expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
 
 
-def force_old_disk(cluster, connection, pair, statement):
-    """`pair` continues from a disk that precedes `statement`."""
-    leaf, partner = pair
-    cluster.kill_node(leaf)
-    shutil.copytree(cluster.directory / leaf, cluster.directory / "old")
-    cluster.start_node(leaf)
-    cluster.wait_until_redundant()
-    query(connection, statement)
+def force_old_disk(cluster, connection, leaf, partner):
+    """The pair continues from the copy of the disk of `leaf` in the directory `old`."""
     for name in (leaf, partner):
         cluster.signal_node(name, signal.SIGSTOP)
     for name in (leaf, partner):
@@ -177,7 +173,13 @@ def force_old_disk(cluster, connection, pair, statement):
 
 def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMARY KEY (id)"):
     create_table(connection, keys)
-    force_old_disk(cluster, connection, list_pairs(connection)[0], statement)
+    leaf, partner = list_pairs(connection)[0]
+    cluster.kill_node(leaf)
+    shutil.copytree(cluster.directory / leaf, cluster.directory / "old")
+    cluster.start_node(leaf)
+    cluster.wait_until_redundant()
+    query(connection, statement)
+    force_old_disk(cluster, connection, leaf, partner)
     return read_tags(connection)
 
 
@@ -209,7 +211,15 @@ def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
     process_id = pairs.get_pid(leaf)
     query(shop, "UPDATE t SET tag = tag + 1000")
     os.kill(process_id, signal.SIGSTOP)
-    force_old_disk(pairs, shop, (leaf, partner), "UPDATE t SET amount = amount + 1")
+    wait_until(lambda: ") T " in Path(f"/proc/{process_id}/stat").read_text(), "the pause")
+    shutil.copytree(pairs.directory / leaf, pairs.directory / "old")
+    os.kill(process_id, signal.SIGCONT)
+    # The participants forget the outcome, and these writes make the copy old.
+    for _ in range(3):
+        time.sleep(1)
+        pairs.wait_until_redundant()
+        query(shop, "UPDATE t SET amount = amount + 1")
+    force_old_disk(pairs, shop, leaf, partner)
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
     expect_promise(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")

@@ -159,3 +159,32 @@ def test_quotient_equals_its_own_window_average(connection):
     outcome = execute(connection, "SELECT id / 3 = AVG(id / 3) OVER (PARTITION BY id) FROM t")
     assert not outcome.error
     expect_promise(outcome.rows == [(b"1",)], "the operands have different digits")
+
+
+@known_bug("journal/bug-window-quotient-comparison.md")
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "id / 3 - MAX(id / 3) OVER () > 0",
+        "COALESCE(AVG(id), 0) <> MAX(COALESCE(AVG(id), 0)) OVER ()",
+    ],
+)
+def test_nested_quotient_equals_its_window_value(condition, connection):
+    assert not execute(connection, "INSERT INTO t (id) VALUES (2), (4)").error
+    outcome = execute(connection, f"SELECT {condition} FROM t")
+    assert not outcome.error
+    expect_promise(set(outcome.rows) == {(b"0",)}, "the operands have different digits")
+
+
+@known_bug("journal/bug-insert-ignore-parent-order.md")
+def test_insert_ignore_into_a_tree_keeps_the_first_duplicate(connection):
+    for statement in (
+        "CREATE TABLE u (id INT PRIMARY KEY, k INT UNIQUE, parent INT, "
+        "FOREIGN KEY (parent) REFERENCES u (id))",
+        "INSERT IGNORE INTO u SELECT 1, 1, 3 "
+        "UNION ALL SELECT 2, 2, NULL UNION ALL SELECT 3, 2, NULL",
+    ):
+        assert not execute(connection, statement).error
+    outcome = execute(connection, "SELECT id FROM u")
+    assert not outcome.error
+    expect_promise(outcome.rows == [(b"2",)], f"the rows are {outcome.rows}")
