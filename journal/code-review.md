@@ -34,7 +34,7 @@ rows of 1 kB in five files, reopened with a cold cache, 133,331 scans of eight r
 | Counting block cache events through `Options::statistics` | Chosen: a miss that no insertion follows is a failed load, in both read modes |
 
 The first three were rejected by reading, not built. The cost of the last, a virtual call for each
-of RocksDB's counters, has not been measured. `storage/block_load_monitor.h` can go once the minimum
+of RocksDB's counters, has not been measured. `storage/rocksdb/block_load_monitor.h` can go once the minimum
 version is 8.7. `rocksdb_reader_test.cc` fails without it in both directions and both modes.
 
 ## A log write outlives its process

@@ -71,7 +71,7 @@ struct StatementOptions {
   Duration lock_wait_timeout = std::chrono::seconds(50);
 };
 
-// The storage id of all move records (execution/write/move_record.h).
+// The storage id of all move records (execution/recovery/move_record.h).
 inline constexpr uint32_t kMoveRecordStorageId = 0;
 
 struct MoveRecordPlacement {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "aggregator/connection_set.h"
+#include "aggregator/connection/connection_set.h"
 #include "base/barrier_task.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <string_view>
 
-#include "aggregator/accounts.h"
-#include "aggregator/system_variables.h"
+#include "aggregator/accounts/accounts.h"
+#include "aggregator/session/system_variables.h"
 #include "base/node_memory.h"
 #include "base/status.h"
 #include "catalog/catalog.h"

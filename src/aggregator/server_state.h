@@ -8,7 +8,7 @@
 #include "aggregator/aggregator_server.h"
 #include "aggregator/metadata.h"
 #include "aggregator/statistics.h"
-#include "execution/sequence_cache.h"
+#include "execution/sequences/sequence_cache.h"
 
 namespace twinleaf::aggregator {
 

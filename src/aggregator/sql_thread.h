@@ -6,13 +6,13 @@
 #include <cstdint>
 #include <utility>
 
-#include "aggregator/connection_memory.h"
+#include "aggregator/connection/connection_memory.h"
 #include "aggregator/metadata.h"
 #include "aggregator/peer_service.h"
 #include "aggregator/server_state.h"
-#include "aggregator/statement_cache.h"
-#include "aggregator/user_locks.h"
-#include "ddl/load_stage_client.h"
+#include "aggregator/session/user_locks.h"
+#include "aggregator/statements/statement_cache.h"
+#include "ddl/load/load_stage_client.h"
 #include "ddl/schema_service.h"
 #include "io/long_work.h"
 #include "sql/normalizer.h"

@@ -158,7 +158,7 @@ struct ChangeSettings {
 
 // What a version replaces, if that keeps it from being used beside the previous version. The job
 // publishes it under the table lock, but a failure can release that lock before the job's fence. So
-// statements complete the switch before they use the version; see ddl/switch_completer.h.
+// statements complete the switch before they use the version; see ddl/jobs/switch_completer.h.
 enum class PendingSwitch : uint8_t {
   kNone,
   kSequence,    // It concerns insertions.

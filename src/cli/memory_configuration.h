@@ -4,7 +4,7 @@
 #include <cstddef>
 
 #include "io/event_loop.h"
-#include "transaction/engine/options.h"
+#include "transaction/participant/options.h"
 
 namespace twinleaf::cli {
 

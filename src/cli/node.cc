@@ -29,8 +29,8 @@
 #include "monitoring/background_log.h"
 #include "monitoring/http_server.h"
 #include "node/node.h"
-#include "storage/rocksdb_row_store.h"
-#include "storage/store_salvage.h"
+#include "storage/rocksdb/rocksdb_row_store.h"
+#include "storage/rocksdb/store_salvage.h"
 #include "types/collation.h"
 
 // Read by jemalloc. Lookups in large caches and memtables are dominated by TLB misses.

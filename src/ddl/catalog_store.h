@@ -10,7 +10,7 @@
 #include "base/status.h"
 #include "base/weak_pointer.h"
 #include "ddl/context.h"
-#include "ddl/job.h"
+#include "ddl/jobs/job.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {

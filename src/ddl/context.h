@@ -8,8 +8,8 @@
 
 #include "access/data_session.h"
 #include "base/status.h"
-#include "execution/schema_change.h"
-#include "execution/sequence_cache.h"
+#include "execution/maintenance/schema_change.h"
+#include "execution/sequences/sequence_cache.h"
 #include "io/environment.h"
 #include "planner/planner.h"
 #include "rpc/transport.h"

@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "base/status.h"
-#include "ddl/bulk_load.h"
 #include "ddl/context.h"
-#include "ddl/staged_load.h"
+#include "ddl/load/bulk_load.h"
+#include "ddl/load/staged_load.h"
 #include "io/fiber.h"
 #include "sql/ast_ddl.h"
 
@@ -46,10 +46,10 @@ class SchemaService {
 
   SwitchCompleter& switch_completer() { return *switch_completer_; }
 
-  // See ddl/bulk_load.h.
+  // See ddl/load/bulk_load.h.
   StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,
                                 const SessionContext& session);
-  // See ddl/staged_load.h.
+  // See ddl/load/staged_load.h.
   StatusOr<bool> LoadEmptyTable(const catalog::TablePointer& table, TableLoader load,
                                 const SessionContext& session);
 

@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 #include "execution/call_channel.h"
-#include "execution/fragment.h"
+#include "execution/fragment/fragment.h"
 
 // Makes the rows that a transaction has written replace those of its snapshot, with all their index
 // entries. See journal/own-writes.md.

@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "catalog/catalog.h"
 #include "execution/output_row.h"
-#include "execution/sequence_cache.h"
+#include "execution/sequences/sequence_cache.h"
 #include "expression/evaluation_context.h"
 #include "io/long_work.h"
 #include "plan/statement.h"

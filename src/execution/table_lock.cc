@@ -8,8 +8,8 @@
 #include "catalog/table.h"
 #include "execution/call_channel.h"
 #include "execution/errors.h"
-#include "execution/leaf_program.h"
-#include "execution/program_kinds.h"
+#include "execution/fragment/leaf_program.h"
+#include "execution/fragment/program_kinds.h"
 #include "execution/table_codec.h"
 
 namespace twinleaf::execution {

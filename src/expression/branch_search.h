@@ -5,7 +5,7 @@
 #include <optional>
 #include <span>
 
-#include "expression/comparand.h"
+#include "expression/coercion/comparand.h"
 #include "expression/expression.h"
 
 namespace twinleaf::expression {

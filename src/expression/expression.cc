@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "expression/call_cost.h"
+#include "expression/coercion/operand.h"
 #include "expression/function.h"
-#include "expression/operand.h"
 #include "types/errors.h"
 
 namespace twinleaf::expression {

@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
+#include "expression/coercion/operand.h"
 #include "expression/expression.h"
-#include "expression/operand.h"
 
 // The table of operators and functions. Internal to this library.
 namespace twinleaf::expression {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cctype>
 
+#include "expression/coercion/operand.h"
 #include "expression/encoding_dictionary.h"
 #include "expression/expression.h"
-#include "expression/operand.h"
 #include "types/errors.h"
 #include "types/format.h"
 #include "types/row_encoding.h"

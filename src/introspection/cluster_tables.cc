@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <map>
 
-#include "ddl/job.h"
+#include "ddl/jobs/job.h"
 #include "introspection/virtual_table.h"
 #include "topology/placement.h"
 

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "catalog/timestamp_default.h"
-#include "ddl/table_editor.h"
+#include "ddl/definitions/table_editor.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 #include "types/format.h"

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "ddl/statements.h"
+#include "ddl/definitions/statements.h"
 #include "introspection/definition_text.h"
 #include "introspection/virtual_table.h"
 

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "ddl/change_builder.h"
-#include "ddl/view_qualifier.h"
+#include "ddl/definitions/change_builder.h"
+#include "ddl/definitions/view_qualifier.h"
 #include "introspection/definition_text.h"
 #include "introspection/information_schema.h"
 #include "sql/formatter.h"

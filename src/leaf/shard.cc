@@ -4,7 +4,7 @@
 
 #include "leaf/load_stage_service.h"
 #include "replication/open_replicated_log.h"
-#include "transaction/engine/engine.h"
+#include "transaction/participant/engine.h"
 
 namespace twinleaf::leaf {
 namespace {

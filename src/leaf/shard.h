@@ -13,7 +13,7 @@
 #include "rpc/transport.h"
 #include "storage/row_store.h"
 #include "topology/control_client.h"
-#include "transaction/engine/options.h"
+#include "transaction/participant/options.h"
 
 namespace twinleaf::leaf {
 

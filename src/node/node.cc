@@ -7,7 +7,7 @@
 
 #include "base/barrier_task.h"
 #include "base/errors.h"
-#include "execution/leaf_program.h"
+#include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
 
 namespace twinleaf::node {

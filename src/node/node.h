@@ -13,9 +13,9 @@
 #include "io/environment.h"
 #include "leaf/shard.h"
 #include "membership/control_agent.h"
-#include "replication/witness_server.h"
+#include "replication/witness/witness_server.h"
 #include "storage/row_store.h"
-#include "transaction/coordinator.h"
+#include "transaction/coordinator/coordinator.h"
 
 // Connects the parts of an aggregator or a leaf. The server program and the simulator both use it.
 namespace twinleaf::node {

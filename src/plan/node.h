@@ -10,7 +10,7 @@
 #include "access/program.h"
 #include "base/cursor.h"
 #include "catalog/table.h"
-#include "expression/aggregate.h"
+#include "expression/aggregates/aggregate.h"
 #include "expression/expression.h"
 #include "types/data_type.h"
 

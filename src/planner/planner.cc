@@ -2,9 +2,9 @@
 
 #include <variant>
 
-#include "planner/cascade_targets.h"
 #include "planner/explain.h"
 #include "planner/statement_planner.h"
+#include "planner/writes/cascade_targets.h"
 
 namespace twinleaf::planner {
 namespace {

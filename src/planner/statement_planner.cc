@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "expression/operand.h"
+#include "expression/coercion/operand.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {

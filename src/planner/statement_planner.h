@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "planner/binder.h"
-#include "planner/optimizer.h"
+#include "planner/binder/binder.h"
+#include "planner/optimizer/optimizer.h"
 #include "planner/planner.h"
 
 namespace twinleaf::planner {

@@ -11,7 +11,7 @@
 
 #include "base/identifiers.h"
 #include "base/status.h"
-#include "storage/log_writer.h"
+#include "storage/log/log_writer.h"
 #include "storage/row_store.h"
 
 namespace twinleaf::replication {

@@ -8,16 +8,16 @@
 
 #include "io/blocking_tasks.h"
 #include "io/environment.h"
-#include "replication/aggregator_poller.h"
-#include "replication/catch_up_monitor.h"
+#include "replication/catch_up/catch_up_monitor.h"
+#include "replication/catch_up/snapshot_pacer.h"
+#include "replication/migrations/upgrade_evidence.h"
 #include "replication/options.h"
+#include "replication/pair/peer.h"
 #include "replication/partition_log.h"
-#include "replication/peer.h"
 #include "replication/replicated_log.h"
-#include "replication/snapshot_pacer.h"
-#include "replication/upgrade_evidence.h"
-#include "replication/witness_client.h"
-#include "storage/log_writer.h"
+#include "replication/restart/aggregator_poller.h"
+#include "replication/witness/witness_client.h"
+#include "storage/log/log_writer.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::replication {

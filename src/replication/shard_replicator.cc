@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
-#include "replication/copy_archive.h"
 #include "replication/open_replicated_log.h"
+#include "replication/restart/copy_archive.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
 

@@ -8,10 +8,10 @@
 #include <optional>
 #include <string>
 
+#include "replication/catch_up/log_catch_up.h"
 #include "replication/checksum_service.h"
-#include "replication/log_catch_up.h"
-#include "replication/primary.h"
-#include "replication/replica.h"
+#include "replication/pair/primary.h"
+#include "replication/pair/replica.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {

@@ -1,7 +1,7 @@
 #include "storage/key_prefix.h"
 
 #include "access/sorted_run.h"
-#include "storage/rocksdb_reader.h"
+#include "storage/rocksdb/rocksdb_reader.h"
 
 namespace twinleaf::storage {
 namespace {

@@ -10,7 +10,7 @@
 #include "io/environment.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
-#include "transaction/protocol.h"
+#include "transaction/protocol/protocol.h"
 
 namespace twinleaf::transaction {
 

@@ -9,7 +9,7 @@
 
 // The types of the parameters of a prepared statement, with the rules of MySQL 8.4:
 //
-//  1. Each marker gets a type from its context (expression/parameter_derivation.h).
+//  1. Each marker gets a type from its context (expression/coercion/parameter_derivation.h).
 //  2. An execution parses text as the number, date or time of that type, and a number as such a
 //     date or time.
 //  3. If a value then does not fit its derived type, as 1.5 does not fit an integer, the statement

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/check.h"
-#include "storage/log_recovery.h"
+#include "storage/log/log_recovery.h"
 #include "tests/fuzz/targets.h"
 #include "tests/simulated_io/simulator.h"
 

@@ -6,7 +6,7 @@
 #include "rpc/frame.h"
 #include "storage/write_batch.h"
 #include "tests/fuzz/targets.h"
-#include "transaction/protocol.h"
+#include "transaction/protocol/protocol.h"
 #include "types/conversion.h"
 #include "types/format.h"
 

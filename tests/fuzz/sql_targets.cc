@@ -4,7 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "execution/leaf_program.h"
+#include "execution/fragment/leaf_program.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 #include "tests/fuzz/targets.h"

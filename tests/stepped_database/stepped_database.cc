@@ -5,9 +5,9 @@
 
 #include "base/check.h"
 #include "base/errors.h"
-#include "ddl/row_task.h"
-#include "ddl/statements.h"
-#include "execution/schema_change.h"
+#include "ddl/definitions/statements.h"
+#include "ddl/jobs/row_task.h"
+#include "execution/maintenance/schema_change.h"
 #include "execution/statement.h"
 #include "planner/planner.h"
 #include "sql/parser.h"

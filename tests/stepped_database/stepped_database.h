@@ -11,9 +11,9 @@
 
 #include "access/program.h"
 #include "base/status.h"
-#include "ddl/change_builder.h"
 #include "ddl/context.h"
-#include "ddl/job.h"
+#include "ddl/definitions/change_builder.h"
+#include "ddl/jobs/job.h"
 #include "sql/ast.h"
 #include "tests/simulation/harness/simulated_partitions.h"
 

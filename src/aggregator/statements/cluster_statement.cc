@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "aggregator/connection_id.h"
+#include "aggregator/connection/connection_id.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"

@@ -9,7 +9,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "ddl/names.h"
-#include "execution/fence_probe.h"
+#include "execution/maintenance/fence_probe.h"
 #include "introspection/definition_text.h"
 #include "sql/parser.h"
 #include "types/collation.h"

@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-#include "aggregator/statement_cache.h"
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/statement_cache.h"
 
 // The entry points for SQL from a client. Call them on a fiber, inside a statement of the session.
 namespace twinleaf::aggregator {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/errors.h"
-#include "execution/fence_probe.h"
-#include "execution/schema_change.h"
+#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_change.h"
 
 namespace twinleaf::aggregator {
 namespace {

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "aggregator/session.h"
+#include "aggregator/session/session.h"
 #include "introspection/information_schema.h"
 
 namespace twinleaf::aggregator {

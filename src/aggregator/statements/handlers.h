@@ -1,8 +1,8 @@
 #ifndef TWINLEAF_AGGREGATOR_STATEMENTS_HANDLERS_H_
 #define TWINLEAF_AGGREGATOR_STATEMENTS_HANDLERS_H_
 
-#include "aggregator/result_writer.h"
-#include "aggregator/session.h"
+#include "aggregator/connection/result_writer.h"
+#include "aggregator/session/session.h"
 #include "base/status.h"
 #include "execution/statement.h"
 #include "sql/ast.h"

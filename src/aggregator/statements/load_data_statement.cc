@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "aggregator/delimited_reader.h"
+#include "aggregator/statements/delimited_reader.h"
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/record_batch.h"
@@ -12,7 +12,7 @@
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "ddl/parallel.h"
-#include "execution/fence_probe.h"
+#include "execution/maintenance/fence_probe.h"
 #include "mysql/row_format.h"
 
 namespace twinleaf::aggregator {

@@ -7,8 +7,8 @@
 #include <utility>
 
 #include "aggregator/statements/generated_tables.h"
-#include "ddl/switch_completer.h"
-#include "execution/fence_probe.h"
+#include "ddl/jobs/switch_completer.h"
+#include "execution/maintenance/fence_probe.h"
 #include "planner/errors.h"
 #include "sql/parser.h"
 #include "types/format.h"

@@ -1,8 +1,8 @@
 #ifndef TWINLEAF_AGGREGATOR_STATEMENTS_PLANNED_STATEMENT_H_
 #define TWINLEAF_AGGREGATOR_STATEMENTS_PLANNED_STATEMENT_H_
 
-#include "aggregator/statement_cache.h"
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/statement_cache.h"
 #include "execution/statement.h"
 #include "planner/planner.h"
 

@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-#include "aggregator/statement_cache.h"
 #include "aggregator/statements/handlers.h"
+#include "aggregator/statements/statement_cache.h"
 
 // Describes and runs the prepared statements of both protocols. types/parameter_type.h has the
 // rules for their parameters. Call these on a fiber, inside a statement of the session.

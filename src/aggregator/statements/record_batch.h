@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "aggregator/delimited_reader.h"
-#include "aggregator/session.h"
+#include "aggregator/session/session.h"
+#include "aggregator/statements/delimited_reader.h"
 #include "base/node_memory.h"
-#include "execution/bulk_load.h"
+#include "execution/maintenance/bulk_load.h"
 #include "execution/statement.h"
 
 namespace twinleaf::aggregator {

@@ -9,7 +9,7 @@
 #include "base/errors.h"
 #include "base/interruption.h"
 #include "base/node_memory.h"
-#include "ddl/bulk_load.h"
+#include "ddl/load/bulk_load.h"
 #include "ddl/parallel.h"
 #include "io/fiber.h"
 

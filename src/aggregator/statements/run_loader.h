@@ -11,7 +11,7 @@
 namespace twinleaf::aggregator {
 
 // Runs a LOAD DATA `statement` without IGNORE or REPLACE outside any transaction, as
-// ddl/bulk_load.h describes. Returns nothing, and reads no batch, if that job cannot start.
+// ddl/load/bulk_load.h describes. Returns nothing, and reads no batch, if that job cannot start.
 StatusOr<std::optional<execution::StatementResult>> LoadThroughRuns(
     const sql::Statement& statement, const catalog::TablePointer& table, RecordBatchReader& batches,
     const Request& request);

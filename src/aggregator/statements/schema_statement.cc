@@ -7,8 +7,8 @@
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "catalog/catalog_memory.h"
-#include "ddl/table_editor.h"
-#include "execution/schema_change.h"
+#include "ddl/definitions/table_editor.h"
+#include "execution/maintenance/schema_change.h"
 #include "introspection/information_schema.h"
 
 namespace twinleaf::aggregator {

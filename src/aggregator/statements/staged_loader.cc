@@ -4,9 +4,9 @@
 
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
+#include "ddl/load/staged_load.h"
 #include "ddl/parallel.h"
-#include "ddl/staged_load.h"
-#include "execution/schema_change.h"
+#include "execution/maintenance/schema_change.h"
 #include "io/fiber.h"
 
 namespace twinleaf::aggregator {

@@ -10,9 +10,9 @@
 
 namespace twinleaf::aggregator {
 
-// Runs a LOAD DATA `statement` outside any transaction, as ddl/staged_load.h describes. It serves
-// IGNORE and REPLACE, which must see the earlier rows of the file. Returns nothing, and reads no
-// batch, if `table` cannot be loaded in this way.
+// Runs a LOAD DATA `statement` outside any transaction, as ddl/load/staged_load.h describes. It
+// serves IGNORE and REPLACE, which must see the earlier rows of the file. Returns nothing, and
+// reads no batch, if `table` cannot be loaded in this way.
 StatusOr<std::optional<execution::StatementResult>> LoadThroughStaging(
     const sql::Statement& statement, const catalog::TablePointer& table, RecordBatchReader& batches,
     const Request& request);

@@ -5,8 +5,8 @@
 
 #include <string_view>
 
-#include "aggregator/result_writer.h"
-#include "aggregator/session.h"
+#include "aggregator/connection/result_writer.h"
+#include "aggregator/session/session.h"
 #include "aggregator/statements/handlers.h"
 
 namespace twinleaf::aggregator {

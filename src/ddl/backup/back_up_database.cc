@@ -9,9 +9,9 @@
 #include "ddl/backup/task_attempt.h"
 #include "ddl/names.h"
 #include "ddl/parallel.h"
-#include "execution/backup_scan.h"
-#include "execution/schema_change.h"
-#include "execution/sequence_allocators.h"
+#include "execution/maintenance/backup_scan.h"
+#include "execution/maintenance/schema_change.h"
+#include "execution/sequences/sequence_allocators.h"
 
 namespace twinleaf::ddl {
 namespace {

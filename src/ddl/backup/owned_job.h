@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "ddl/catalog_store.h"
-#include "ddl/job_client.h"
+#include "ddl/jobs/job_client.h"
 
 namespace twinleaf::ddl {
 

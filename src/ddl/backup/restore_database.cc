@@ -4,11 +4,11 @@
 #include <vector>
 
 #include "ddl/backup/backup.h"
-#include "ddl/bulk_load.h"
+#include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_editor.h"
+#include "ddl/load/bulk_load.h"
 #include "ddl/names.h"
 #include "ddl/parallel.h"
-#include "ddl/statements.h"
-#include "ddl/table_editor.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 

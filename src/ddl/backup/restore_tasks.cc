@@ -7,9 +7,9 @@
 #include "base/errors.h"
 #include "ddl/backup/segment_file.h"
 #include "ddl/backup/task_attempt.h"
-#include "ddl/bulk_load.h"
+#include "ddl/load/bulk_load.h"
 #include "ddl/parallel.h"
-#include "execution/sequence_allocators.h"
+#include "execution/sequences/sequence_allocators.h"
 #include "execution/table_codec.h"
 #include "types/conversion.h"
 

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "ddl/backup/backup_files.h"
-#include "execution/backup_scan.h"
+#include "execution/maintenance/backup_scan.h"
 
 // The files of a backup's rows. Both classes are used on a fiber, and `files` must outlive them.
 namespace twinleaf::ddl {

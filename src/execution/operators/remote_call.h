@@ -8,7 +8,7 @@
 #include <string>
 
 #include "execution/call_channel.h"
-#include "execution/fragment.h"
+#include "execution/fragment/fragment.h"
 #include "execution/frame.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/interval_routing.h"

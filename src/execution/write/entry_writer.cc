@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "execution/errors.h"
-#include "execution/program_kinds.h"
+#include "execution/fragment/program_kinds.h"
 
 namespace twinleaf::execution {
 namespace {

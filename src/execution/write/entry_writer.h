@@ -17,8 +17,8 @@
 #include "base/status.h"
 #include "execution/call_channel.h"
 #include "execution/memory_budget.h"
+#include "execution/recovery/row_lineage.h"
 #include "execution/table_codec.h"
-#include "execution/write/row_lineage.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
 // on a leaf if it touches only that partition, and otherwise on the aggregator, which sends them in

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "access/increment.h"
-#include "execution/fragment.h"
+#include "execution/fragment/fragment.h"
 #include "execution/frame.h"
 #include "execution/table_codec.h"
 

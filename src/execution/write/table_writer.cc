@@ -4,7 +4,7 @@
 #include <string>
 #include <tuple>
 
-#include "execution/write/move_record.h"
+#include "execution/recovery/move_record.h"
 #include "execution/write/transitional_columns.h"
 #include "types/utf8.h"
 

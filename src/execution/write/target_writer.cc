@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "execution/errors.h"
-#include "execution/write/move_record.h"
+#include "execution/recovery/move_record.h"
 #include "execution/write/transitional_columns.h"
 #include "types/comparison.h"
 #include "types/conversion.h"

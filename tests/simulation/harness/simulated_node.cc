@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "execution/leaf_program.h"
+#include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
 #include "tests/support/key_value_program.h"
 

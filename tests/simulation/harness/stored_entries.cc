@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/errors.h"
-#include "execution/schema_change.h"
+#include "execution/maintenance/schema_change.h"
 #include "execution/table_codec.h"
 #include "tests/support/key_value_program.h"
 

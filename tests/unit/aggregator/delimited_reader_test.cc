@@ -1,4 +1,4 @@
-#include "aggregator/delimited_reader.h"
+#include "aggregator/statements/delimited_reader.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

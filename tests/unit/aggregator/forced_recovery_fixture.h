@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
-#include "execution/write/row_lineage.h"
+#include "execution/recovery/row_lineage.h"
 #include "tests/simulation/harness/stored_entries.h"
 #include "tests/unit/aggregator/cluster_fixture.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/node_memory.h"
 #include "catalog/entry_format.h"
-#include "ddl/job.h"
+#include "ddl/jobs/job.h"
 #include "tests/unit/aggregator/cluster_fixture.h"
 
 namespace twinleaf::aggregator {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "catalog/catalog.h"
-#include "execution/schema_change.h"
+#include "execution/maintenance/schema_change.h"
 #include "tests/simulated_aggregator/test_client.h"
 #include "tests/simulation/harness/simulated_cluster.h"
 

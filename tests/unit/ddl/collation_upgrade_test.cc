@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include "ddl/collation_upgrader.h"
+#include "ddl/migrations/collation_upgrader.h"
 #include "tests/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {

@@ -9,7 +9,7 @@
 #include <random>
 
 #include "base/errors.h"
-#include "ddl/rewrite_history.h"
+#include "ddl/recovery/rewrite_history.h"
 #include "tests/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {

@@ -5,7 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/errors.h"
-#include "ddl/statements.h"
+#include "ddl/definitions/statements.h"
 #include "sql/parser.h"
 #include "tests/stepped_database/stepped_database.h"
 

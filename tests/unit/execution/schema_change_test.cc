@@ -1,4 +1,4 @@
-#include "execution/schema_change.h"
+#include "execution/maintenance/schema_change.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

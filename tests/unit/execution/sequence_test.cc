@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "execution/schema_change.h"
+#include "execution/maintenance/schema_change.h"
 #include "io/fiber.h"
 #include "tests/unit/execution/test_database.h"
 

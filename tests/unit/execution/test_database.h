@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "execution/leaf_program.h"
+#include "execution/fragment/leaf_program.h"
 #include "execution/statement.h"
 #include "tests/simulation/harness/simulated_partitions.h"
 

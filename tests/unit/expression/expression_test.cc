@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/errors.h"
-#include "expression/aggregate.h"
+#include "expression/aggregates/aggregate.h"
 #include "expression/call_cost.h"
 #include "expression/encoding_dictionary.h"
 #include "types/format.h"

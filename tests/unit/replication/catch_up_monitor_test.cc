@@ -1,4 +1,4 @@
-#include "replication/catch_up_monitor.h"
+#include "replication/catch_up/catch_up_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/divergence.h"
+#include "replication/restart/divergence.h"
 
 #include <gtest/gtest.h>
 

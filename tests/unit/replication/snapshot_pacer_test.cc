@@ -1,4 +1,4 @@
-#include "replication/snapshot_pacer.h"
+#include "replication/catch_up/snapshot_pacer.h"
 
 #include <gtest/gtest.h>
 

@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "replication/acknowledgement_tracker.h"
 #include "replication/options.h"
+#include "replication/pair/acknowledgement_tracker.h"
 #include "replication/replicated_log.h"
-#include "replication/witness_server.h"
+#include "replication/witness/witness_server.h"
 #include "rpc/messenger.h"
 #include "tests/simulated_io/simulator.h"
 #include "tests/unit/replication/fake_master.h"

@@ -1,4 +1,4 @@
-#include "replication/upgrade_evidence.h"
+#include "replication/migrations/upgrade_evidence.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "replication/witness_store.h"
+#include "replication/witness/witness_store.h"
 
 #include <gtest/gtest.h>
 

@@ -4,9 +4,9 @@
 
 #include <filesystem>
 
-#include "storage/compaction_monitor.h"
 #include "storage/disk_reserve.h"
-#include "storage/rocksdb_reader.h"
+#include "storage/rocksdb/compaction_monitor.h"
+#include "storage/rocksdb/rocksdb_reader.h"
 
 namespace twinleaf::storage {
 namespace {

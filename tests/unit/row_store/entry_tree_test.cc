@@ -1,4 +1,4 @@
-#include "storage/entry_tree.h"
+#include "storage/rocksdb/entry_tree.h"
 
 #include <gtest/gtest.h>
 

@@ -9,7 +9,7 @@
 #include "access/sorted_run.h"
 #include "base/errors.h"
 #include "io/linux/linux_runtime.h"
-#include "storage/rocksdb_row_store.h"
+#include "storage/rocksdb/rocksdb_row_store.h"
 #include "storage/write_batch.h"
 
 namespace twinleaf::storage {

@@ -1,4 +1,4 @@
-#include "storage/page_tree.h"
+#include "storage/row_cache/page_tree.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

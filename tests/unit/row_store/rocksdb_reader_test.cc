@@ -1,4 +1,4 @@
-#include "storage/rocksdb_reader.h"
+#include "storage/rocksdb/rocksdb_reader.h"
 
 #include <gtest/gtest.h>
 #include <rocksdb/sst_file_writer.h>
@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "storage/block_load_monitor.h"
+#include "storage/rocksdb/block_load_monitor.h"
 
 namespace twinleaf::storage {
 namespace {

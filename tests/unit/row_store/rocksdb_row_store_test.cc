@@ -1,4 +1,4 @@
-#include "storage/rocksdb_row_store.h"
+#include "storage/rocksdb/rocksdb_row_store.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -20,7 +20,7 @@
 #include "base/errors.h"
 #include "io/linux/file_descriptor.h"
 #include "io/linux/linux_runtime.h"
-#include "storage/table_files.h"
+#include "storage/rocksdb/table_files.h"
 #include "storage/write_batch.h"
 
 static std::atomic<bool> is_disk_unreadable = false;

@@ -1,4 +1,4 @@
-#include "storage/space_reclaimer.h"
+#include "storage/rocksdb/space_reclaimer.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -11,10 +11,10 @@
 #include <future>
 #include <thread>
 
-#include "storage/block_load_monitor.h"
-#include "storage/compaction_monitor.h"
 #include "storage/disk_reserve.h"
-#include "storage/rocksdb_reader.h"
+#include "storage/rocksdb/block_load_monitor.h"
+#include "storage/rocksdb/compaction_monitor.h"
+#include "storage/rocksdb/rocksdb_reader.h"
 
 namespace twinleaf::storage {
 namespace {

@@ -1,4 +1,4 @@
-#include "transaction/engine/load_monitor.h"
+#include "transaction/participant/admission/load_monitor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "transaction/engine/scan_pacer.h"
+#include "transaction/participant/admission/scan_pacer.h"
 
 #include <gtest/gtest.h>
 

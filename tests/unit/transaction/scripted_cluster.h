@@ -9,8 +9,8 @@
 
 #include "tests/simulated_io/simulator.h"
 #include "tests/support/key_value_program.h"
-#include "transaction/coordinator.h"
-#include "transaction/engine/engine.h"
+#include "transaction/coordinator/coordinator.h"
+#include "transaction/participant/engine.h"
 
 namespace twinleaf::transaction {
 

@@ -1,4 +1,4 @@
-#include "transaction/engine/write_backlog.h"
+#include "transaction/participant/admission/write_backlog.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "storage/log_writer.h"
+#include "storage/log/log_writer.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,0 +1,101 @@
+#ifndef TWINLEAF_AGGREGATOR_ACCOUNTS_ACCOUNTS_H_
+#define TWINLEAF_AGGREGATOR_ACCOUNTS_ACCOUNTS_H_
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "aggregator/catalog_entries.pb.h"
+#include "base/status.h"
+#include "catalog/catalog.h"
+#include "topology/cluster_map.pb.h"
+
+// Accounts and their privileges.
+namespace twinleaf::aggregator {
+
+// The bits are a stored format.
+using Privileges = uint32_t;
+
+namespace privilege {
+inline constexpr Privileges kSelect = 1U << 0;
+inline constexpr Privileges kInsert = 1U << 1;
+inline constexpr Privileges kUpdate = 1U << 2;
+inline constexpr Privileges kDelete = 1U << 3;
+inline constexpr Privileges kCreate = 1U << 4;
+inline constexpr Privileges kDrop = 1U << 5;
+inline constexpr Privileges kReferences = 1U << 6;
+inline constexpr Privileges kIndex = 1U << 7;
+inline constexpr Privileges kAlter = 1U << 8;
+inline constexpr Privileges kLockTables = 1U << 9;
+inline constexpr Privileges kCreateView = 1U << 10;
+inline constexpr Privileges kShowView = 1U << 11;
+inline constexpr Privileges kTrigger = 1U << 12;
+inline constexpr Privileges kGrantOption = 1U << 15;
+// The rest can be granted only on *.*.
+inline constexpr Privileges kProcess = 1U << 16;
+inline constexpr Privileges kSuper = 1U << 17;
+inline constexpr Privileges kCreateUser = 1U << 18;
+inline constexpr Privileges kBackupAdmin = 1U << 19;
+
+// ALL PRIVILEGES on a database or table, and on *.*.
+inline constexpr Privileges kAllOnObject = (kTrigger << 1) - 1;
+inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin;
+}  // namespace privilege
+
+inline constexpr std::string_view kAnyObject = "*";
+
+inline constexpr ErrorCode kNoSuchGrant{1141, "42000"};
+inline constexpr ErrorCode kTableAccessDenied{1142, "42000"};
+inline constexpr ErrorCode kPrivilegeRequired{1227, "42000"};
+
+// `name` is in upper case, and not "ALL".
+StatusOr<Privileges> FindPrivilege(std::string_view name);
+std::string FormatPrivileges(Privileges privileges);
+
+// Returns what `account` holds on a table, a database (`table` is kAnyObject) or the cluster (both
+// are kAnyObject), through grants at that level or above. Of those on matching databases, only the
+// most specific count.
+Privileges GetPrivileges(const Account& account, std::string_view database, std::string_view table);
+
+// Returns MySQL's error unless GetPrivileges() includes all of `required`.
+Status CheckPrivileges(const Account& account, Privileges required,
+                       std::string_view database = kAnyObject, std::string_view table = kAnyObject);
+
+// Fails unless `account` may give or revoke `grant`.
+Status CheckGrantOption(const Account& account, const Account::Grant& grant);
+
+// Returns whether `account` may know of the object: it holds any privilege on it or inside it.
+bool IsVisible(const Account& account, std::string_view database,
+               std::string_view table = kAnyObject);
+
+// Returns the rows of SHOW GRANTS.
+std::vector<std::string> FormatGrants(const Account& account);
+
+bool IsLoopbackHost(std::string_view host);
+std::string MakeAccountKey(std::string_view name, std::string_view host);
+
+// The accounts of one catalog version.
+class AccountDirectory {
+ public:
+  static StatusOr<AccountDirectory> Decode(const topology::CatalogState& state);
+
+  // Returns null if there is no account with exactly this `name` and `host`.
+  const Account* Find(std::string_view name, std::string_view host) const;
+
+  // Returns the most specific account that admits `name` from the IP address `client_host`.
+  const Account* FindForLogin(std::string_view name, std::string_view client_host) const;
+
+  // Fails unless the account that created `view` may still read its sources.
+  Status CheckCreatorPrivileges(const catalog::View& view) const;
+
+  const std::map<std::string, Account>& accounts() const { return accounts_; }
+
+ private:
+  std::map<std::string, Account> accounts_;  // By MakeAccountKey().
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_ACCOUNTS_ACCOUNTS_H_

@@ -1,0 +1,98 @@
+#include "aggregator/accounts/login.h"
+
+#include <string>
+
+#include "base/errors.h"
+#include "mysql/password.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+constexpr ErrorCode kTlsRequired{3159, "HY000"};
+
+mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view nonce,
+                                    std::string_view scramble, const Identity& identity,
+                                    const ServerOptions& options) {
+  if (account == nullptr ||
+      (account->password_record().empty() && !IsLoopbackHost(identity.client_host))) {
+    return mysql::ScrambleResult::kRejected;
+  }
+  return mysql::VerifyScramble(account->password_record(), options.cluster_secret, nonce, scramble);
+}
+
+// The full exchange of caching_sha2_password, in which the client sends the password itself.
+StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, ClientChannel& channel) {
+  channel.Send(mysql::WriteAuthenticationProgress,
+               mysql::AuthenticationProgress::kPasswordRequired);
+  std::string message;
+  TL_RETURN_IF_ERROR(channel.ReadMessage(&message));
+  const std::string_view password = mysql::MessageReader(message).ReadNullTerminatedString();
+  bool is_correct = false;
+  io::RunOnWorker(*thread.environment().workers,
+                  [&] { is_correct = mysql::VerifyPassword(account.password_record(), password); });
+  return is_correct;
+}
+
+// A cut-off aggregator cannot know whether `account` still exists, and has no rows to give. It
+// admits only operators, who need it to diagnose the failure.
+Status CheckClusterContact(const Account* account, SqlThread& thread) {
+  if ((account != nullptr && CheckPrivileges(*account, privilege::kSuper).ok()) ||
+      thread.ReachesCluster()) {
+    return OkStatus();
+  }
+  return MakeError(errors::kRetryable,
+                   "This aggregator cannot confirm the account, because it reaches no master, no "
+                   "majority of the voters and no leaf; connect to another one");
+}
+
+}  // namespace
+
+Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, SqlThread& thread,
+                    ClientChannel& channel, Identity* identity) {
+  if (thread.options().require_tls && !identity->uses_tls) {
+    return MakeError(kTlsRequired,
+                     "Connections using insecure transport are prohibited; connect with TLS");
+  }
+  std::string scramble = request.authentication_data;
+  if (request.plugin != mysql::kAuthenticationPlugin) {
+    channel.Send(mysql::WriteAuthenticationSwitch, nonce);
+    TL_RETURN_IF_ERROR(channel.ReadMessage(&scramble));
+  }
+  MetadataPointer metadata = thread.GetMetadata();
+  const Account* account = metadata->accounts.FindForLogin(request.user, identity->client_host);
+  TL_RETURN_IF_ERROR(CheckClusterContact(account, thread));
+  mysql::ScrambleResult result{};
+  // The account may just have been created or changed through another aggregator.
+  do {
+    metadata = thread.GetMetadata();
+    account = metadata->accounts.FindForLogin(request.user, identity->client_host);
+    result = VerifyAccount(account, nonce, scramble, *identity, thread.options());
+  } while (result == mysql::ScrambleResult::kRejected &&
+           thread.SynchronizeMetadata(metadata->version()).value_or(false));
+
+  bool is_accepted = result == mysql::ScrambleResult::kAccepted;
+  if (is_accepted && !account->password_record().empty()) {
+    channel.Send(mysql::WriteAuthenticationProgress,
+                 mysql::AuthenticationProgress::kFastPathSucceeded);
+  } else if (result == mysql::ScrambleResult::kPasswordRequired) {
+    if (!identity->uses_tls) {
+      return MakeError(kTlsRequired,
+                       "The password was set under another cluster secret; connect with TLS and "
+                       "set it again");
+    }
+    TL_ASSIGN_OR_RETURN(is_accepted, RequestPassword(*account, thread, channel));
+  }
+  if (!is_accepted) {
+    return MakeError(errors::kAccessDenied, "Access denied for user '{}'@'{}' (using password: {})",
+                     request.user, identity->client_host, scramble.size() > 1 ? "YES" : "NO");
+  }
+  if (account->requires_tls() && !identity->uses_tls) {
+    return MakeError(kTlsRequired, "The account has REQUIRE SSL; connect with TLS");
+  }
+  identity->user = account->name();
+  identity->account_id = account->id();
+  identity->account_host = account->host();
+  return OkStatus();
+}
+
+}  // namespace twinleaf::aggregator

@@ -1,0 +1,28 @@
+#ifndef TWINLEAF_AGGREGATOR_CONNECTION_COMMAND_FIBERS_H_
+#define TWINLEAF_AGGREGATOR_CONNECTION_COMMAND_FIBERS_H_
+
+#include <cstddef>
+
+#include "io/fiber.h"
+
+namespace twinleaf::aggregator {
+
+// The fibers of one SQL thread's client commands. At the fiber limit of the process, each group has
+// its own queue, so that no command waits behind those that wait for it.
+struct CommandFibers {
+  explicit CommandFibers(io::EventLoop* loop)
+      : ordinary(loop), logins(loop), lock_holders(loop), urgent(loop) {}
+
+  size_t size() const {
+    return ordinary.size() + logins.size() + lock_holders.size() + urgent.size();
+  }
+
+  io::FiberGroup ordinary;  // Below the limit, it runs all commands.
+  io::FiberGroup logins;
+  io::FiberGroup lock_holders;
+  io::FiberGroup urgent;  // Commands that wait for no lock, such as COMMIT, and interrupted ones.
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_CONNECTION_COMMAND_FIBERS_H_

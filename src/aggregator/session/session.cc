@@ -1,0 +1,356 @@
+#include "aggregator/session/session.h"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/errors.h"
+#include "introspection/information_schema.h"
+#include "mysql/constants.h"
+#include "mysql/response.h"
+#include "planner/errors.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+constexpr size_t kVariableOverhead = 128;
+constexpr int kMaxRetryCount = 100;
+constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(10);
+constexpr Duration kSnapshotLoadTimeout = std::chrono::milliseconds(500);
+constexpr Duration kStaleSchemaRetryDelay = std::chrono::milliseconds(20);
+
+// An object that another aggregator has just created or changed can cause these errors.
+bool IsMetadataError(ErrorCode code) {
+  return code == errors::kUnknownTable || code == errors::kUnknownColumn ||
+         code == errors::kUnknownDatabase || code == errors::kDatabaseAccessDenied ||
+         code == kTableAccessDenied || code == kPrivilegeRequired ||
+         code == planner::kValueCountMismatch || code == planner::kUnknownIndex ||
+         code == planner::kNoDefaultValue;
+}
+
+}  // namespace
+
+Session::Session(SqlThread* thread, Identity identity)
+    : thread_(thread),
+      identity_(std::move(identity)),
+      user_name_(fmt::format("{}@{}", identity_.user, identity_.client_host)),
+      account_name_(fmt::format("{}@{}", identity_.user, identity_.account_host)),
+      variables_(thread->GetMetadata()->global_variables),
+      transaction_(thread->data_client().CreateSession(), &variables_.settings()) {
+  evaluation_.session = this;
+}
+
+uint16_t Session::GetStatusFlags() const {
+  uint16_t flags = settings().GetStatusFlags();
+  if (transaction_.IsOpen()) {
+    flags |= mysql::server_status::kInTransaction;
+    if (transaction_.IsReadOnly()) flags |= mysql::server_status::kInReadOnlyTransaction;
+  }
+  return flags;
+}
+
+planner::PlanSettings Session::GetPlanSettings() const {
+  planner::PlanSettings plan = settings().plan;
+  if (prepared_settings_ != nullptr) plan.connection_collation = prepared_settings_->collation;
+  return plan;
+}
+
+WallTime Session::GetStatementTime() const {
+  if (settings().timestamp != WallTime()) return settings().timestamp;
+  if (!statement_time_) statement_time_ = thread_->environment().clock->GetWallTime();
+  return *statement_time_;
+}
+
+void Session::BeginStatement() {
+  PinMetadata();
+  set_shape(nullptr, StatementClass::kOther);
+  start_time_ = thread_->GetTime();
+  statement_time_.reset();
+  time_slice_ = {};
+  deadline_ = MonotonicTime::max();
+  is_interrupted_ = false;
+  has_assigned_insert_id_ = false;
+}
+
+void Session::EndStatement(const Status& status, const ResultWriter& result) {
+  const Duration duration = thread_->GetTime() - start_time_;
+  thread_->statistics().RecordStatement(statement_class_, duration, status);
+  if (shape_ != nullptr) {
+    const uint64_t nanoseconds = duration.count();
+    shape_->set_execution_count(shape_->execution_count() + 1);
+    shape_->set_error_count(shape_->error_count() + !status.ok());
+    shape_->set_row_count(shape_->row_count() + result.row_count() + result.affected_row_count);
+    shape_->set_total_nanoseconds(shape_->total_nanoseconds() + nanoseconds);
+    shape_->set_max_nanoseconds(std::max(shape_->max_nanoseconds(), nanoseconds));
+  }
+  row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
+  found_row_count_ = result.found_row_count.value_or(found_row_count_);
+  if (!status.ok()) last_error_ = status;
+  if (HasErrorCode(status, errors::kOutcomeUnknown)) user_locks_.NoteUnknownOutcome();
+  KeepSideEffects();
+  transaction_.RecordSnapshot(*metadata_->catalog);
+  EndCommand(status);
+}
+
+void Session::EndCommand(const Status& status) {
+  // Clients take this error to mean that the whole transaction was rolled back.
+  if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
+  statement_text_ = {};
+  prepared_settings_ = nullptr;
+  compiler_.EndStatement();
+  metadata_.reset();
+}
+
+void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const {
+  // A dropped account has no name, so it gets no access to a new account of that name.
+  if (!CheckPrivileges(*account_, privilege).ok()) request->set_user(account_->name());
+}
+
+void Session::ClearDiagnostics() {
+  had_error_ = !last_error_.ok();
+  previous_warning_count_ = evaluation_.warnings.count() + had_error_;
+  if (previous_warning_count_ == 0) return;
+  evaluation_.warnings = {};
+  last_error_ = OkStatus();
+}
+
+bool Session::SynchronizeMetadata() {
+  const bool has_changed = thread_->SynchronizeMetadata(metadata_->version()).value_or(false);
+  PinMetadata();
+  return has_changed;
+}
+
+void Session::KeepSideEffects() {
+  saved_variables_.clear();
+  saved_insert_id_ = {last_insert_id_, has_assigned_insert_id_};
+  user_lock_undo_log_.Clear();
+}
+
+Status Session::UndoSideEffects() {
+  std::tie(last_insert_id_, has_assigned_insert_id_) = saved_insert_id_;
+  Status status = user_lock_undo_log_.Undo();
+  for (auto& [name, variable] : std::exchange(saved_variables_, {})) {
+    status.Update(StoreUserVariable(name, std::move(variable)));
+  }
+  return status;
+}
+
+Status Session::UseDatabase(std::string_view name) {
+  return RunWithCurrentMetadata([&]() -> Status {
+    if (name.empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
+    if (!introspection::IsInformationSchema(name)) {
+      if (!IsVisible(*account_, name)) return CheckPrivileges(*account_, privilege::kSelect, name);
+      if (metadata_->catalog->FindDatabase(name) == nullptr) {
+        return MakeError(errors::kUnknownDatabase, "Unknown database '{}'", name);
+      }
+    }
+    set_database(name);
+    return OkStatus();
+  });
+}
+
+void Session::set_database(std::string_view name) {
+  database_ = name;
+  variables_.ClearDatabaseCharacterSet();
+  if (settings().tracks_schema) mysql::AppendSchemaChange(name, &state_changes_);
+}
+
+void Session::TrackVariable(const VariableDefinition& variable) {
+  if (!variables_.IsTracked(variable)) return;
+  mysql::AppendVariableChange(
+      variable.name, FormatVariableValue(variable, variables_.Get(variable)), &state_changes_);
+}
+
+StatusOr<std::string> Session::ResolveDatabase(std::string_view name) const {
+  if (!name.empty()) return std::string(name);
+  if (GetDatabase().empty()) return MakeError(errors::kNoDatabaseSelected, "No database selected");
+  return std::string(GetDatabase());
+}
+
+void Session::Interrupt() {
+  if (metadata_ == nullptr) return;
+  is_interrupted_ = true;
+  transaction_.data().Interrupt();
+  if (sleep_event_ != nullptr) sleep_event_->Notify();
+}
+
+Status Session::CheckInterrupt() {
+  const MonotonicTime now = time_slice_.YieldIfExpired(thread_->long_work());
+  if (is_interrupted_) return MakeError(errors::kInterrupted, "Query execution was interrupted");
+  if (now < deadline_) return OkStatus();
+  return MakeError(errors::kStatementTimeout,
+                   "Query execution was interrupted, maximum statement execution time exceeded");
+}
+
+Duration Session::GetLockWaitTimeout() const {
+  if (uses_reserve_) return std::chrono::milliseconds(10);
+  return std::chrono::seconds(settings().lock_wait_timeout_seconds);
+}
+
+void Session::SetLastInsertId(uint64_t id) {
+  last_insert_id_ = id;
+  has_assigned_insert_id_ = true;
+}
+
+Value Session::GetUserVariable(std::string_view name) const {
+  const auto found = user_variables_.find(name);
+  return found == user_variables_.end() ? Value::Null() : found->second.value;
+}
+
+Collation Session::GetUserVariableCollation(std::string_view name) const {
+  const auto found = user_variables_.find(name);
+  return found == user_variables_.end() ? kDefaultCollation : found->second.collation;
+}
+
+Status Session::SetUserVariable(std::string_view name, const Value& value, const DataType& type) {
+  if (!saved_variables_.contains(name)) {
+    saved_variables_.emplace(name,
+                             UserVariable{GetUserVariable(name), GetUserVariableCollation(name)});
+  }
+  // A date or time has become text of the character set that yields to all others.
+  const Collation other_collation =
+      type.id == TypeId::kJson ? Collation::kUtf8mb4Bin : Collation::kLatin1SwedishCi;
+  return StoreUserVariable(name, {value, type.IsString() ? type.collation : other_collation});
+}
+
+Status Session::StoreUserVariable(std::string_view name, UserVariable variable) {
+  const auto get_size = [&](const Value& stored) {
+    return stored.is_null() ? 0 : kVariableOverhead + name.size() + stored.GetHeapSize();
+  };
+  TL_RETURN_IF_ERROR(variable_memory_.Resize(
+      variable_memory_.size() - get_size(GetUserVariable(name)) + get_size(variable.value)));
+  if (variable.value.is_null()) {
+    user_variables_.erase(std::string(name));
+  } else {
+    user_variables_[std::string(name)] = std::move(variable);
+  }
+  return OkStatus();
+}
+
+Status Session::Sleep(Duration duration) {
+  TL_RETURN_IF_ERROR(CheckInterrupt());
+  if (uses_reserve_) return MakeCommandLimitError();
+  constexpr Duration kMaxDuration = std::chrono::years(1);
+  io::FiberEvent event;
+  io::Timer timer(thread_->environment().loop);
+  timer.Start(std::min({duration, deadline_ - thread_->GetTime(), kMaxDuration}),
+              [&event] { event.Notify(); });
+  sleep_event_ = &event;
+  event.Wait();
+  sleep_event_ = nullptr;
+  return CheckInterrupt();
+}
+
+StatusOr<Value> Session::GetSystemVariable(sql::VariableScope scope, std::string_view name) const {
+  TL_ASSIGN_OR_RETURN(const VariableDefinition* variable, FindVariable(name));
+  if (Value value = FindComputedVariable(name); !value.is_null()) return value;
+  const bool is_global = scope == sql::VariableScope::kGlobal;
+  return (is_global ? metadata_->global_variables : variables_).Get(*variable);
+}
+
+Status Session::CheckVisible(const sql::TableName& name) const {
+  if (IsVisible(*account_, name.database, name.name) ||
+      introspection::IsInformationSchema(name.database) ||
+      introspection::FindVirtualTable(name.database, name.name) != nullptr) {
+    return OkStatus();
+  }
+  return MakeError(kTableAccessDenied, "Access denied to user '{}' for table '{}'", account_name_,
+                   name.name);
+}
+
+void Session::PinMetadata() {
+  metadata_ = thread_->GetMetadata();
+  if (account_ != nullptr && account_version_ == metadata_->version()) return;
+  account_version_ = metadata_->version();
+  account_ = metadata_->accounts.Find(identity_.user, identity_.account_host);
+  if (account_ == nullptr || account_->id() != identity_.account_id) {
+    account_ = &Account::default_instance();
+  }
+}
+
+Status Session::WaitForLoad(int retry_count, const Status& reason) {
+  // A snapshot from between the load's commit and its ingestion never gets the rows.
+  const bool has_snapshot = transaction_.data().IsSnapshotPinned();
+  const Duration timeout = has_snapshot
+                               ? kSnapshotLoadTimeout
+                               : std::chrono::seconds(settings().lock_wait_timeout_seconds);
+  if (retry_count * kLoadRetryDelay >= timeout) {
+    return MakeError(has_snapshot ? errors::kRetryable : errors::kLockWaitTimeout,
+                     "{}; try restarting transaction", GetMessage(reason));
+  }
+  TL_RETURN_IF_ERROR(Sleep(kLoadRetryDelay));
+  PinMetadata();
+  return OkStatus();
+}
+
+bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
+  const ErrorCode code = GetErrorCode(*error);
+  if (code == catalog::kTableIsLoading) {
+    *error = WaitForLoad(counts.for_loads++, *error);
+    return error->ok();
+  }
+  const int retry_count = counts.for_metadata++;
+  if (code != errors::kStaleSchema) {
+    if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
+    const StatusOr<bool> has_changed = thread_->ConfirmMetadata(metadata_->version());
+    PinMetadata();
+    if (Status status = transaction_.CheckWrittenTables(*metadata_->catalog); !status.ok()) {
+      *error = std::move(status);
+      return false;
+    }
+    if (has_changed.ok()) return *has_changed;
+    // A master may have acknowledged a change just before it failed.
+    *error = MakeError(errors::kRetryable,
+                       "{} in this aggregator's schema, and neither a master nor the voters "
+                       "confirm that it is the newest; try restarting transaction",
+                       GetMessage(*error));
+    return false;
+  }
+  if (retry_count >= kMaxRetryCount) {
+    *error = MakeError(errors::kRetryable,
+                       "The table definition has changed, and this aggregator has not received "
+                       "the new version; try restarting transaction");
+    return false;
+  }
+  *error = SynchronizeMetadata() ? OkStatus() : Sleep(kStaleSchemaRetryDelay);
+  PinMetadata();
+  return error->ok();
+}
+
+Value Session::FindComputedVariable(std::string_view name) const {
+  const ServerOptions& options = thread_->options();
+  const topology::ClusterSettings& cluster = compiler_.GetMap().state().settings();
+  if (name == "auto_master_election") return Value::Bool(!cluster.is_election_manual());
+  if (name == "spare_delay_seconds") return Value::Uint(cluster.spare_delay_seconds());
+  if (name == "connect_timeout")
+    return Value::Uint(options.connect_timeout / std::chrono::seconds(1));
+  if (name == "error_count") return Value::Uint(had_error_);
+  if (name == "warning_count") return Value::Uint(previous_warning_count_);
+  if (name == "have_ssl") return Value::String(options.tls_context ? "YES" : "DISABLED");
+  if (name == "identity" || name == "last_insert_id") return Value::Uint(last_insert_id_);
+  if (name == "max_allowed_packet") return Value::Uint(options.max_allowed_packet);
+  if (name == "max_connections") return Value::Uint(options.max_connections);
+  if (name == "max_prepared_stmt_count") return Value::Uint(options.max_prepared_statement_count);
+  if (name == "require_secure_transport") return Value::Bool(options.require_tls);
+  if (name == "timestamp") {
+    return Value::FromDecimal({GetStatementTime().time_since_epoch() / std::chrono::microseconds(1),
+                               kMaxFractionalDigits});
+  }
+  if (name == "port") {
+    const std::string& address = options.listen_address;
+    return Value::Uint(std::strtoul(address.c_str() + address.rfind(':') + 1, nullptr, 10));
+  }
+  if (name == "hostname") {
+    const topology::Node* node = compiler_.GetMap().FindNode(thread_->control().GetNodeId());
+    return Value::String(node == nullptr ? "" : node->name());
+  }
+  if (name != "character_set_database" && name != "collation_database") return Value::Null();
+  const catalog::Database* database = metadata_->catalog->FindDatabase(GetDatabase());
+  const CollationInfo& collation = GetCollationInfo(settings().database_collation.value_or(
+      database == nullptr ? kDefaultCollation
+                          : FindCollation(database->collation).value_or(kDefaultCollation)));
+  return Value::String(name == "collation_database" ? collation.name
+                                                    : collation.character_set_name);
+}
+
+}  // namespace twinleaf::aggregator

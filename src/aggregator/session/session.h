@@ -1,0 +1,248 @@
+#ifndef TWINLEAF_AGGREGATOR_SESSION_SESSION_H_
+#define TWINLEAF_AGGREGATOR_SESSION_SESSION_H_
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "aggregator/connection/message_memory.h"
+#include "aggregator/session/transaction_control.h"
+#include "aggregator/session/user_lock_undo_log.h"
+#include "aggregator/sql_thread.h"
+#include "aggregator/statements/statement_compiler.h"
+#include "expression/evaluation_context.h"
+#include "io/fiber.h"
+#include "planner/planner.h"
+
+namespace twinleaf::aggregator {
+
+// Who a session belongs to.
+struct Identity {
+  uint32_t connection_id = 0;
+  std::string user;
+  std::string account_host;
+  uint64_t account_id = 0;
+  std::string client_host;
+  bool uses_tls = false;
+  // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its
+  // catalog is confirmed by the preceding COM_INIT_DB, whose failure ends the dump.
+  bool is_dump_program = false;
+};
+
+// The settings of the session that a statement keeps from the time at which it was prepared.
+struct PreparedSettings {
+  std::string database;
+  Collation collation = kDefaultCollation;
+};
+
+// The statements of PREPARE.
+struct NamedStatements {
+  struct Entry {
+    std::shared_ptr<const PreparedText> prepared;
+    PreparedSettings settings;
+  };
+
+  std::map<std::string, Entry> entries;
+  size_t text_size = 0;
+  size_t state_size = 0;  // Without the texts, which are shared and account for themselves.
+  PreparedMemory memory;
+};
+
+// The SQL state of one logged-in client. Statements run on a fiber, one at a time, between
+// BeginStatement() and EndStatement().
+class Session final : public expression::SessionAccess,
+                      public planner::VariableSource,
+                      public planner::TableVisibility {
+ public:
+  Session(SqlThread* thread, Identity identity);
+
+  SqlThread& thread() const { return *thread_; }
+  const Identity& identity() const { return identity_; }
+  SystemVariables& variables() { return variables_; }
+  const SessionSettings& settings() const { return variables_.settings(); }
+  NamedStatements& named_statements() { return named_statements_; }
+  TransactionControl& transaction() { return transaction_; }
+  const UserLocks& user_locks() const { return user_locks_; }
+  StatementCompiler& compiler() { return compiler_; }
+  expression::EvaluationContext& evaluation() { return evaluation_; }
+  // The error of the last statement that cleared the diagnostics.
+  const Status& last_error() const { return last_error_; }
+  uint16_t GetStatusFlags() const;
+  // Returns the value of NOW() for the running statement.
+  WallTime GetStatementTime() const;
+
+  void BeginStatement();
+  void EndStatement(const Status& status, const ResultWriter& result);
+
+  // Runs `command`, which needs the statement's state but does not count as a statement.
+  template <typename Command>
+  Status RunCommand(Command command) {
+    BeginStatement();
+    Status status = command();
+    EndCommand(status);
+    return status;
+  }
+
+  // Forgets the previous statement's warnings and error.
+  void ClearDiagnostics();
+
+  // These are valid during a statement.
+  const Metadata& metadata() const { return *metadata_; }
+  // Has no privileges if the account has been dropped.
+  const Account& account() const { return *account_; }
+  // Makes `*request` cover only this user's connections, unless the account has `privilege`.
+  void RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const;
+  MonotonicTime start_time() const { return start_time_; }
+  std::string_view statement_text() const { return statement_text_; }
+  // `text` is what SHOW PROCESSLIST reports; it must stay valid until EndStatement().
+  void set_statement_text(std::string_view text) { statement_text_ = text; }
+  void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
+  // Adds the statement to `*shape` when it ends.
+  void set_shape(StatementShape* shape, StatementClass statement_class) {
+    shape_ = shape;
+    statement_class_ = statement_class;
+  }
+
+  // Moves the statement to the newest metadata that can be had. Returns whether that has changed.
+  bool SynchronizeMetadata();
+
+  // Runs `attempt` again with newer metadata for as long as its error may come from an old version.
+  template <typename Attempt>
+  Status RunWithCurrentMetadata(Attempt attempt) {
+    Status status = attempt();
+    for (RetryCounts counts; !status.ok() && PrepareRetry(counts, &status);) {
+      status = attempt();
+    }
+    return status;
+  }
+
+  // UndoSideEffects() restores the user variables, LAST_INSERT_ID() and the user-level locks as of
+  // the last KeepSideEffects(), before a plan runs again. It fails as UserLockUndoLog::Undo() does.
+  void KeepSideEffects();
+  Status UndoSideEffects();
+
+  Status UseDatabase(std::string_view name);
+  // Selects `name`, which may be empty, without a check.
+  void set_database(std::string_view name);
+  // The database that the client has selected, whichever one the statement runs in.
+  const std::string& selected_database() const { return database_; }
+  PreparedSettings CopySettingsForPrepare() const {
+    return {database_, settings().plan.connection_collation};
+  }
+  // Runs the rest of the statement with `prepared`, which must stay valid until its end.
+  void set_prepared_settings(const PreparedSettings* prepared) { prepared_settings_ = prepared; }
+  planner::PlanSettings GetPlanSettings() const;
+  // Returns `name`, or the current database if it is empty.
+  StatusOr<std::string> ResolveDatabase(std::string_view name) const;
+
+  // Reports the new value of `variable` to the client if session_track_system_variables lists it.
+  void TrackVariable(const VariableDefinition& variable);
+  // Returns the changes since the previous call, as mysql::Completion::state_changes.
+  std::string TakeStateChanges() { return std::exchange(state_changes_, {}); }
+
+  // Makes the running statement, if there is one, fail soon.
+  void Interrupt();
+  // Lets other statements run now and then. Fails after Interrupt() or the deadline.
+  Status CheckInterrupt();
+  // A statement in the reserve of ConnectionMemory fails instead of sleeping or waiting for a lock.
+  bool uses_reserve() const { return uses_reserve_; }
+  void set_uses_reserve(bool uses_reserve) { uses_reserve_ = uses_reserve; }
+  Duration GetLockWaitTimeout() const;
+
+  std::string_view GetDatabase() const override {
+    return prepared_settings_ == nullptr ? database_ : prepared_settings_->database;
+  }
+  std::string_view GetUser() const override { return user_name_; }
+  std::string_view GetCurrentUser() const override { return account_name_; }
+  std::string_view GetServerVersion() const override { return kServerVersion; }
+  uint64_t GetConnectionId() const override { return identity_.connection_id; }
+  uint64_t GetLastInsertId() const override { return last_insert_id_; }
+  void SetLastInsertId(uint64_t id) override;
+  int64_t GetRowCount() const override { return row_count_; }
+  uint64_t GetFoundRows() const override { return found_row_count_; }
+  Value GetUserVariable(std::string_view name) const override;
+  Collation GetUserVariableCollation(std::string_view name) const override;
+  Status SetUserVariable(std::string_view name, const Value& value, const DataType& type) override;
+  Status Sleep(Duration duration) override;
+  expression::UserLockAccess& GetUserLocks() override { return user_lock_undo_log_; }
+  StatusOr<Value> GetSystemVariable(sql::VariableScope scope, std::string_view name) const override;
+  Status CheckVisible(const sql::TableName& name) const override;
+
+  // Whether strings of the running statement were changed by conversion from latin1.
+  bool has_converted_text() const { return has_converted_text_; }
+  void set_has_converted_text(bool is_converted) { has_converted_text_ = is_converted; }
+
+  // Whether the running statement has called SetLastInsertId().
+  bool has_assigned_insert_id() const { return has_assigned_insert_id_; }
+
+ private:
+  struct UserVariable {
+    Value value;
+    Collation collation = kDefaultCollation;  // Of a string.
+  };
+
+  struct RetryCounts {
+    int for_loads = 0;
+    int for_metadata = 0;
+  };
+
+  Status StoreUserVariable(std::string_view name, UserVariable variable);
+  void PinMetadata();
+  void EndCommand(const Status& status);
+  // Returns false, and may replace `*error`, if the statement has failed for good.
+  bool PrepareRetry(RetryCounts& counts, Status* error);
+  // Waits before the next attempt of a statement that has met a load, or fails after a timeout.
+  Status WaitForLoad(int retry_count, const Status& reason);
+  // Returns NULL unless `name` reports the state of the server or of this session.
+  Value FindComputedVariable(std::string_view name) const;
+
+  SqlThread* thread_;
+  Identity identity_;
+  std::string user_name_;
+  std::string account_name_;
+  std::string database_;
+  std::string state_changes_;
+  SystemVariables variables_;
+  TransactionControl transaction_;
+  std::map<std::string, UserVariable, std::less<>> user_variables_;
+  MessageMemory variable_memory_{/*uncounted_size=*/4096};
+  UserLocks user_locks_{this};
+  UserLockUndoLog user_lock_undo_log_{&user_locks_};
+  // As of KeepSideEffects(): the variables that were assigned since, and the two insert id members.
+  std::map<std::string, UserVariable, std::less<>> saved_variables_;
+  std::pair<uint64_t, bool> saved_insert_id_;
+  NamedStatements named_statements_;
+  StatementCompiler compiler_{thread_};
+  expression::EvaluationContext evaluation_;
+  Status last_error_;
+  uint64_t previous_warning_count_ = 0;
+  bool had_error_ = false;
+  uint64_t last_insert_id_ = 0;
+  int64_t row_count_ = 0;
+  uint64_t found_row_count_ = 0;
+
+  MetadataPointer metadata_;
+  const Account* account_ = nullptr;
+  uint64_t account_version_ = 0;  // Of the metadata that holds `account_`.
+  std::string_view statement_text_;
+  const PreparedSettings* prepared_settings_ = nullptr;
+  StatementShape* shape_ = nullptr;
+  StatementClass statement_class_ = StatementClass::kOther;
+  MonotonicTime start_time_;
+  mutable std::optional<WallTime> statement_time_;  // Read from the clock at its first use.
+  io::TimeSlice time_slice_;
+  MonotonicTime deadline_;
+  io::FiberEvent* sleep_event_ = nullptr;
+  bool is_interrupted_ = false;
+  bool uses_reserve_ = false;
+  bool has_converted_text_ = false;
+  bool has_assigned_insert_id_ = false;
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_SESSION_SESSION_H_

@@ -1,0 +1,194 @@
+#include "aggregator/session/transaction_control.h"
+
+#include <absl/strings/match.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using Kind = sql::TransactionStatement::Kind;
+
+constexpr ErrorCode kUnknownSavepoint{1305, "42000"};
+constexpr ErrorCode kTransactionInProgress{1568, "25001"};
+constexpr ErrorCode kReadOnlyTransaction{1792, "25006"};
+constexpr size_t kMaxSavepointCount = 4096;
+
+Status MakeReadOnlyError() {
+  return MakeError(kReadOnlyTransaction, "Cannot execute statement in a READ ONLY transaction.");
+}
+
+}  // namespace
+
+bool TransactionControl::LocksAllReads() const {
+  constexpr access::Isolation kSerializable = access::Isolation::kSerializable;
+  if (IsOpen()) return isolation_ == kSerializable;
+  return !settings_->autocommit && next_isolation_.value_or(settings_->isolation) == kSerializable;
+}
+
+Status TransactionControl::PrepareStatement(bool is_write) {
+  if (!settings_->autocommit && !IsOpen()) Begin();
+  has_accessed_data_ = true;
+  if (is_write && IsReadOnly()) return MakeReadOnlyError();
+  // A statement that commits by itself is the next transaction too.
+  next_isolation_.reset();
+  next_is_read_only_.reset();
+  return OkStatus();
+}
+
+void TransactionControl::AddTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) {
+  if (IsOpen() && (LocksRows(plan) || isolation_ != access::Isolation::kReadCommitted)) {
+    tables_.Add(plan, catalog);
+  }
+}
+
+Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
+  if (IsOpen()) {
+    const uint64_t savepoint = data_->CreateSavepoint();
+    Status status = write();
+    if (!status.ok() && IsOpen()) TL_RETURN_IF_ERROR(data_->RollbackToSavepoint(savepoint));
+    return status;
+  }
+  next_isolation_ = access::Isolation::kReadCommitted;
+  next_is_read_only_ = false;
+  Begin();
+  Status status = write();
+  if (status.ok()) return Commit();
+  Rollback();
+  return status;
+}
+
+Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
+  if (statement.kind == Kind::kBegin) {
+    table_lock_mode_ = TableLockMode::kNone;
+    if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
+    if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
+    // MySQL ignores the clause at any other level than its default, REPEATABLE READ.
+    if (statement.with_consistent_snapshot && !next_isolation_ &&
+        !settings_->has_assigned_isolation) {
+      next_isolation_ = access::Isolation::kRepeatableRead;
+    }
+    Begin();
+    has_accessed_data_ = statement.with_consistent_snapshot;
+    return statement.with_consistent_snapshot ? data_->AcquireTransactionSnapshot() : OkStatus();
+  }
+  if (statement.kind != Kind::kCommit && statement.kind != Kind::kRollback) {
+    return ExecuteSavepointStatement(statement);
+  }
+  const bool is_commit = statement.kind == Kind::kCommit;
+  if (!statement.and_chain) return EndTransaction(is_commit);
+  table_lock_mode_ = TableLockMode::kNone;
+  if (IsOpen()) {
+    TL_RETURN_IF_ERROR(EndTransaction(is_commit));
+    TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
+  }
+  Begin();
+  return OkStatus();
+}
+
+Status TransactionControl::Commit() { return EndTransaction(/*is_commit=*/true); }
+
+Status TransactionControl::EndTransaction(bool is_commit) {
+  ResetNextIsolation();
+  ResetNextAccessMode();
+  ClearSavepoints();
+  if (!IsOpen() || table_lock_mode_ == TableLockMode::kRead) return OkStatus();
+  if (is_commit) return data_->Commit();
+  data_->RollbackAndWait();
+  return OkStatus();
+}
+
+void TransactionControl::Rollback() {
+  if (IsOpen()) data_->Rollback();
+}
+
+Status TransactionControl::PrepareDefinitionChange() {
+  // The implicit commit ends the access mode of a single transaction.
+  TL_RETURN_IF_ERROR(Commit());
+  const bool stays_read_only = settings_->is_read_only || table_lock_mode_ == TableLockMode::kRead;
+  return stays_read_only ? MakeReadOnlyError() : OkStatus();
+}
+
+Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolation> isolation,
+                                                    std::optional<bool> is_read_only) {
+  if (IsOpen()) {
+    return MakeError(
+        kTransactionInProgress,
+        "Transaction characteristics can't be changed while a transaction is in progress");
+  }
+  if (isolation) next_isolation_ = isolation;
+  if (is_read_only) next_is_read_only_ = is_read_only;
+  return OkStatus();
+}
+
+Status TransactionControl::AcquireReadSnapshot() {
+  next_isolation_ = access::Isolation::kRepeatableRead;
+  TL_RETURN_IF_ERROR(
+      Execute({.kind = Kind::kBegin, .is_read_only = true, .with_consistent_snapshot = true}));
+  table_lock_mode_ = TableLockMode::kRead;
+  return OkStatus();
+}
+
+Status TransactionControl::ReleaseTableLocks() {
+  const TableLockMode mode = std::exchange(table_lock_mode_, TableLockMode::kNone);
+  return mode == TableLockMode::kNone ? OkStatus() : Commit();
+}
+
+void TransactionControl::ClearSavepoints() {
+  std::vector<Savepoint>().swap(savepoints_);
+  savepoint_memory_.Release();
+}
+
+void TransactionControl::Begin() {
+  isolation_ = std::exchange(next_isolation_, std::nullopt).value_or(settings_->isolation);
+  is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
+  has_accessed_data_ = false;
+  // The transaction of the snapshot has ended with an error.
+  if (table_lock_mode_ == TableLockMode::kRead) table_lock_mode_ = TableLockMode::kNone;
+  ClearSavepoints();
+  tables_.Clear();
+  data_->BeginTransaction(isolation_);
+}
+
+Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionStatement& statement) {
+  if (!IsOpen()) ClearSavepoints();
+  const auto found = std::ranges::find_if(savepoints_, [&](const Savepoint& savepoint) {
+    return absl::EqualsIgnoreCase(savepoint.name, statement.savepoint);
+  });
+  if (statement.kind == Kind::kSavepoint) {
+    if (found != savepoints_.end()) savepoints_.erase(found);
+    if (savepoints_.size() == kMaxSavepointCount) {
+      return MakeError(errors::kTransactionTooLarge, "A transaction can have at most {} savepoints",
+                       kMaxSavepointCount);
+    }
+    if (!settings_->autocommit && !IsOpen()) Begin();
+    if (!IsOpen()) return OkStatus();
+    size_t size = sizeof(Savepoint) + statement.savepoint.size();
+    for (const Savepoint& savepoint : savepoints_)
+      size += sizeof(Savepoint) + savepoint.name.size();
+    TL_RETURN_IF_ERROR(savepoint_memory_.Resize(size));
+    savepoints_.push_back({.name = statement.savepoint});
+    if (has_accessed_data_) savepoints_.back().id = data_->CreateSavepoint();
+    return OkStatus();
+  }
+  if (found == savepoints_.end()) {
+    return MakeError(kUnknownSavepoint, "SAVEPOINT {} does not exist", statement.savepoint);
+  }
+  if (statement.kind == Kind::kReleaseSavepoint) {
+    savepoints_.erase(found, savepoints_.end());
+    return OkStatus();
+  }
+  savepoints_.erase(found + 1, savepoints_.end());
+  if (const std::optional<uint64_t> id = found->id) return data_->RollbackToSavepoint(*id);
+  // As in MySQL, this also releases the locks and the snapshot.
+  data_->RollbackAndWait();
+  data_->BeginTransaction(isolation_);
+  has_accessed_data_ = false;
+  tables_.Clear();
+  return OkStatus();
+}
+
+}  // namespace twinleaf::aggregator

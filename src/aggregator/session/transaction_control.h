@@ -1,0 +1,119 @@
+#ifndef TWINLEAF_AGGREGATOR_SESSION_TRANSACTION_CONTROL_H_
+#define TWINLEAF_AGGREGATOR_SESSION_TRANSACTION_CONTROL_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "access/data_session.h"
+#include "aggregator/connection/message_memory.h"
+#include "aggregator/session/system_variables.h"
+#include "aggregator/session/transaction_tables.h"
+#include "base/status.h"
+#include "sql/ast.h"
+
+namespace twinleaf::aggregator {
+
+// MySQL's rules for when a session's transactions start and end. Calls must be made on a fiber.
+class TransactionControl {
+ public:
+  // `settings` must outlive this object.
+  TransactionControl(std::unique_ptr<access::DataSession> data, const SessionSettings* settings)
+      : data_(std::move(data)), settings_(settings) {}
+
+  access::DataSession& data() const { return *data_; }
+  bool IsOpen() const { return data_->IsInTransaction(); }
+  bool MayHoldLocks() const { return IsOpen() && has_accessed_data_; }
+  bool IsReadOnly() const {
+    return IsOpen() ? is_read_only_ : next_is_read_only_.value_or(settings_->is_read_only);
+  }
+  // Returns whether the next statement is part of a SERIALIZABLE transaction. One that commits by
+  // itself is serializable on a snapshot.
+  bool LocksAllReads() const;
+  // Returns whether the transaction of the next statement continues after it, and may write.
+  bool CanWriteAfterStatement() const {
+    return (IsOpen() || !settings_->autocommit) && !IsReadOnly();
+  }
+
+  // Call it before a statement that uses tables. Starts a transaction if autocommit is off, and
+  // refuses a write in a read-only one.
+  Status PrepareStatement(bool is_write);
+
+  // As in TransactionTables, for the open transaction if there is one. Under READ COMMITTED, plain
+  // reads are not recorded.
+  void AddTables(const ExecutablePlan& plan, const catalog::Catalog& catalog);
+  // Call it after each statement, with the catalog that it has used.
+  void RecordSnapshot(const catalog::Catalog& catalog) {
+    if (IsOpen() && data_->IsSnapshotPinned()) tables_.RecordSnapshot(catalog);
+  }
+  Status CheckTables(const ExecutablePlan& plan, const catalog::Catalog& catalog) const {
+    return IsOpen() ? tables_.Check(plan, catalog) : OkStatus();
+  }
+  const catalog::Catalog& RestoreDefaults(const catalog::Catalog& catalog) {
+    return IsOpen() ? tables_.RestoreDefaults(catalog) : catalog;
+  }
+  Status CheckWrittenTables(const catalog::Catalog& catalog) const {
+    return IsOpen() ? tables_.CheckWrittenTables(catalog) : OkStatus();
+  }
+
+  // Makes the plans that `write` runs one atomic statement. Call PrepareStatement() first.
+  Status RunAtomically(absl::FunctionRef<Status()> write);
+
+  Status Execute(const sql::TransactionStatement& statement);
+
+  // Commits the open transaction, if there is one.
+  Status Commit();
+  void Rollback();
+
+  // Commits as a schema or account change does first, and refuses it in a read-only session.
+  Status PrepareDefinitionChange();
+
+  // Sets characteristics for the next transaction only.
+  Status ConfigureNextTransaction(std::optional<access::Isolation> isolation,
+                                  std::optional<bool> is_read_only);
+
+  // These drop what ConfigureNextTransaction() has set, as an assignment for the session does.
+  void ResetNextIsolation() { next_isolation_.reset(); }
+  void ResetNextAccessMode() { next_is_read_only_.reset(); }
+
+  // Stands for LOCK TABLES ... READ: reads see one snapshot until ReleaseTableLocks(), the start of
+  // a transaction or Rollback(). COMMIT and ROLLBACK statements keep it, as they keep MySQL's
+  // locks.
+  Status AcquireReadSnapshot();
+  // Stands for LOCK TABLES ... WRITE, which only makes ReleaseTableLocks() commit.
+  void RecordWriteLocks() { table_lock_mode_ = TableLockMode::kWrite; }
+  Status ReleaseTableLocks();
+
+ private:
+  struct Savepoint {
+    std::string name;
+    std::optional<uint64_t> id;  // None if the transaction had not accessed data yet.
+  };
+
+  enum class TableLockMode : uint8_t { kNone, kRead, kWrite };
+
+  void Begin();
+  void ClearSavepoints();
+  Status EndTransaction(bool is_commit);
+  Status ExecuteSavepointStatement(const sql::TransactionStatement& statement);
+
+  std::unique_ptr<access::DataSession> data_;
+  const SessionSettings* settings_;
+  std::vector<Savepoint> savepoints_;  // Oldest first.
+  MessageMemory savepoint_memory_{/*uncounted_size=*/size_t{16} << 10, MemoryPriority::kShort};
+  TransactionTables tables_;
+  std::optional<access::Isolation> next_isolation_;
+  std::optional<bool> next_is_read_only_;
+  access::Isolation isolation_ = access::Isolation::kReadCommitted;
+  bool is_read_only_ = false;
+  bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
+  TableLockMode table_lock_mode_ = TableLockMode::kNone;
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_SESSION_TRANSACTION_CONTROL_H_

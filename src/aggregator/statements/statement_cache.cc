@@ -1,0 +1,106 @@
+#include "aggregator/statements/statement_cache.h"
+
+#include "aggregator/statements/statement_compiler.h"
+#include "sql/lexer.h"
+#include "sql/parser.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+constexpr size_t kMaxPlanCacheSize = size_t{64} << 20;
+constexpr size_t kMaxPreparedTextSize = size_t{1} << 20;
+constexpr size_t kMaxShapeCount = 1000;
+constexpr size_t kMaxShapeSize = 1024;
+
+// Replaces literals with `?`, and drops comments and all but the first element of literal lists.
+std::string FormatShape(std::string_view text, sql::Dialect dialect) {
+  std::string shape;
+  sql::Lexer lexer(text, dialect);
+  const char* previous_end = nullptr;
+  while (shape.size() < kMaxShapeSize) {
+    const sql::Token token = lexer.ReadToken();
+    if (token.kind == sql::TokenKind::kEnd || token.kind == sql::TokenKind::kInvalid) break;
+    if (token.text == ";") break;
+    if (!shape.empty() && token.text.data() != previous_end && token.text != "," &&
+        token.text != ")" && !shape.ends_with('(')) {
+      shape.push_back(' ');
+    }
+    previous_end = token.text == "," ? nullptr : token.text.data() + token.text.size();
+    const bool is_literal = token.kind != sql::TokenKind::kWord &&
+                            token.kind != sql::TokenKind::kIdentifier &&
+                            token.kind != sql::TokenKind::kSymbol;
+    shape.append(is_literal ? "?" : token.text.substr(0, kMaxShapeSize));
+    if (shape.ends_with("(?, ?")) shape.replace(shape.size() - 4, 4, "...");
+    if (shape.ends_with("(..., ?")) shape.resize(shape.size() - 3);
+    if (shape.ends_with("(...), (...)")) shape.resize(shape.size() - 7);
+  }
+  return shape;
+}
+
+}  // namespace
+
+StatusOr<sql::Statement> PreparedText::Parse() const {
+  return sql::ParseStatement(text(), {.dialect = dialect, .allows_parameters = true});
+}
+
+Status PreparedText::ReserveMemory(size_t connection_size) const {
+  return memory.Resize(key.size() + kPreparedStatementOverhead, connection_size);
+}
+
+StatementCache::StatementCache(size_t thread_count)
+    : plans_(std::min(kMaxPlanCacheSize, GetMemoryBudget() / 8 / thread_count)) {}
+
+StatusOr<std::shared_ptr<const PreparedText>> StatementCache::Prepare(std::string_view text,
+                                                                      sql::Dialect dialect,
+                                                                      StatementCompiler& compiler) {
+  // No normalized key starts with these bytes, so both kinds of key share the plan cache.
+  std::string key(1, static_cast<char>(dialect.ansi_quotes | dialect.no_backslash_escapes << 1 |
+                                       dialect.pipes_as_concat << 2));
+  key.append(text);
+  if (const auto found = texts_->find(key); found != texts_->end()) return found->second.lock();
+  std::shared_ptr<PreparedText> prepared(new PreparedText,
+                                         [texts = texts_](const PreparedText* unused) {
+                                           const auto entry = texts->find(unused->key);
+                                           if (entry != texts->end() && entry->second.expired())
+                                             texts->erase(entry);
+                                           delete unused;
+                                         });
+  prepared->key = std::move(key);
+  prepared->dialect = dialect;
+  TL_ASSIGN_OR_RETURN(const auto statement, compiler.Parse(*prepared));
+  prepared->parameter_count = statement->parameter_count;
+  prepared->is_data_statement = std::visit(
+      []<typename Node>(const Node&) { return kIsDataStatement<Node>; }, statement->node);
+  prepared->is_show_statement = std::holds_alternative<sql::ShowStatement>(statement->node);
+  prepared->is_account_statement = std::holds_alternative<sql::AccountStatement>(statement->node);
+  // Another connection can have added the text while this one waited for the parser.
+  const auto [entry, is_new] = texts_->try_emplace(prepared->key, prepared);
+  if (!is_new || text.size() > kMaxPreparedTextSize / 8) return entry->second.lock();
+  if (recent_text_size_ + text.size() > kMaxPreparedTextSize) {
+    recent_texts_.clear();
+    recent_text_size_ = 0;
+  }
+  recent_texts_.push_back(prepared);
+  recent_text_size_ += text.size() + kPreparedStatementOverhead;
+  return prepared;
+}
+
+StatementShape* StatementCache::FindShape(std::string_view database, std::string_view text,
+                                          sql::Dialect dialect) {
+  std::pair<std::string, std::string> key(database, FormatShape(text, dialect));
+  if (shapes_.size() >= kMaxShapeCount && !shapes_.contains(key)) key = {};
+  const auto [entry, is_new] = shapes_.try_emplace(key);
+  if (is_new) {
+    entry->second.set_database(key.first);
+    entry->second.set_text(key.second);
+  }
+  return &entry->second;
+}
+
+void StatementCache::ListShapes(PeerReply* reply) const {
+  for (const auto& [key, shape] : shapes_) {
+    if (shape.execution_count() > 0) *reply->add_shapes() = shape;
+  }
+}
+
+}  // namespace twinleaf::aggregator

@@ -1,0 +1,115 @@
+#ifndef TWINLEAF_AGGREGATOR_STATEMENTS_STATEMENT_CACHE_H_
+#define TWINLEAF_AGGREGATOR_STATEMENTS_STATEMENT_CACHE_H_
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "aggregator/connection/result_writer.h"
+#include "aggregator/peer_messages.pb.h"
+#include "aggregator/session/prepared_memory.h"
+#include "execution/statement.h"
+#include "planner/plan_cache.h"
+#include "sql/ast.h"
+#include "sql/dialect.h"
+
+namespace twinleaf::aggregator {
+
+// A plan with everything that the server needs in order to run it.
+struct ExecutablePlan {
+  execution::CompiledStatementPointer executable;
+  ResultColumns columns;
+  std::vector<planner::TableUse> table_uses;
+  std::vector<catalog::TablePointer> tables;  // Distinct.
+  std::vector<planner::TableUse> view_uses;   // Also those under other views.
+  // The written tables that no subquery, join or view of the statement reads a second time.
+  std::vector<TableId> write_only_table_ids;
+  std::vector<std::string> into_variables;
+  // Not empty in the plan that describes a prepared statement with parameters, which never runs.
+  std::vector<ParameterType> parameter_types;
+  uint64_t max_execution_time_ms = 0;
+  size_t node_count = 0;      // Its planning steps, slots and columns.
+  size_t allocated_size = 0;  // As the allocator reports it, or zero.
+  StatementShape* shape = nullptr;
+  bool is_cacheable = false;
+  bool is_query = false;
+  bool is_select = false;  // Not the query of SET or DO.
+  bool is_insert = false;
+  bool is_update = false;
+  bool is_ignore = false;
+  bool sets_found_rows =
+      false;  // To its matched rows: UPDATE, INSERT ... SELECT, SQL_CALC_FOUND_ROWS.
+  bool has_locking_read = false;
+  bool locks_former_keys = false;  // See planner::PlanContext.
+  bool is_unrestricted_write = false;
+  bool has_exclusive_read = false;
+};
+
+using PlanPointer = std::shared_ptr<const ExecutablePlan>;
+
+template <typename Node>
+inline constexpr bool kIsDataStatement =
+    std::is_same_v<Node, sql::SelectStatement> || std::is_same_v<Node, sql::InsertStatement> ||
+    std::is_same_v<Node, sql::UpdateStatement> || std::is_same_v<Node, sql::DeleteStatement>;
+
+// The valid text of a prepared statement. The connections of one thread share it. It keeps no
+// syntax tree, which would be many times larger, and which a cached plan does not need.
+struct PreparedText {
+  StatusOr<sql::Statement> Parse() const;
+  std::string_view text() const { return std::string_view(key).substr(1); }
+  // Counts the text against the budget, unless that has been done. See PreparedMemory::Resize().
+  Status ReserveMemory(size_t connection_size) const;
+
+  std::string key;  // One byte for the dialect, then the text.
+  sql::Dialect dialect;
+  uint32_t parameter_count = 0;
+  bool is_data_statement = false;
+  bool is_show_statement = false;
+  bool is_account_statement = false;  // Its text can hold a password.
+  mutable PreparedMemory memory;      // Charged by the first connection that keeps the text.
+};
+
+// The memory of a prepared statement beside its text, and that of a PreparedText.
+inline constexpr size_t kPreparedStatementOverhead = 384;
+
+class StatementCompiler;
+
+// What one SQL thread remembers about the statements that it has seen. Its size is bounded.
+class StatementCache {
+ public:
+  // The plans of `thread_count` such caches take at most an eighth of the node's memory budget.
+  explicit StatementCache(size_t thread_count);
+
+  planner::PlanCache<ExecutablePlan>& plans() { return plans_; }
+
+  // Checks the syntax of `text`, which may have parameter markers, unless it has done so before.
+  // Equal texts give the same object for as long as it exists.
+  StatusOr<std::shared_ptr<const PreparedText>> Prepare(std::string_view text, sql::Dialect dialect,
+                                                        StatementCompiler& compiler);
+
+  // Returns the totals for statements like `text`, which live as long as this object. The stored
+  // text has no literals. Past a limit, new shapes share one entry without text.
+  StatementShape* FindShape(std::string_view database, std::string_view text, sql::Dialect dialect);
+
+  void ListShapes(PeerReply* reply) const;
+
+ private:
+  using TextIndex = absl::flat_hash_map<absl::string_view, std::weak_ptr<const PreparedText>>;
+
+  planner::PlanCache<ExecutablePlan> plans_;
+  // By key. A text removes its entry when it is destroyed, which can be after this object.
+  std::shared_ptr<TextIndex> texts_ = std::make_shared<TextIndex>();
+  // For clients that prepare and close a statement at each use.
+  std::vector<std::shared_ptr<const PreparedText>> recent_texts_;
+  size_t recent_text_size_ = 0;
+  absl::node_hash_map<std::pair<std::string, std::string>, StatementShape> shapes_;
+};
+
+}  // namespace twinleaf::aggregator
+
+#endif  // TWINLEAF_AGGREGATOR_STATEMENTS_STATEMENT_CACHE_H_

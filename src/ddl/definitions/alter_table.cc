@@ -1,0 +1,629 @@
+// Computes the definition that ALTER TABLE asks for, and how its data relates to the old one's.
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/errors.h"
+#include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_editor.h"
+#include "ddl/definitions/transition.h"
+#include "ddl/names.h"
+#include "planner/errors.h"
+#include "sql/formatter.h"
+#include "types/errors.h"
+#include "types/format.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::AreNamesEqual;
+using catalog::Column;
+using catalog::ForeignKey;
+using catalog::Index;
+using catalog::IndexColumn;
+using catalog::Table;
+using Kind = sql::AlterAction::Kind;
+
+constexpr ErrorCode kAllColumnsDropped{1090, "42000"};
+constexpr ErrorCode kNothingToDrop{1091, "42000"};
+constexpr ErrorCode kIndexNeededByForeignKey{1553, "HY000"};
+constexpr ErrorCode kColumnNeededByForeignKey{1828, "HY000"};
+constexpr ErrorCode kColumnNeededByChild{1829, "HY000"};
+constexpr ErrorCode kUnknownCheck{3821, "HY000"};
+constexpr ErrorCode kUnknownConstraint{3940, "HY000"};
+constexpr ErrorCode kColumnNeededByCheck{3959, "HY000"};
+
+constexpr size_t kMaxClauseCount = 2048;
+
+template <typename Element>
+bool EraseByName(std::vector<Element>& elements, std::string_view name) {
+  return std::erase_if(elements, [&](const Element& element) {
+           return AreNamesEqual(element.name, name);
+         }) != 0;
+}
+
+Status MakeNothingToDropError(std::string_view name) {
+  return MakeError(kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
+}
+
+Status MakeUnnumberedRowError() {
+  return MakeError(errors::kRetryable,
+                   "The new AUTO_INCREMENT column contains NULL or 0, so the statement continues "
+                   "with a job that numbers those rows");
+}
+
+// Returns the length of the TEXT type that holds as many characters of `collation` as `type` does.
+uint32_t GetConvertedTextLength(const DataType& type, Collation collation) {
+  const uint64_t size = uint64_t{type.length} /
+                        GetCollationInfo(type.collation).max_bytes_per_character *
+                        GetCollationInfo(collation).max_bytes_per_character;
+  for (const uint32_t length : {type.length, kTextLength, kMediumTextLength}) {
+    if (size <= length) return length;
+  }
+  return kLongTextLength;
+}
+
+bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
+                 const Index& right_index) {
+  return std::ranges::equal(left_index.columns, right_index.columns,
+                            [&](const IndexColumn& left_part, const IndexColumn& right_part) {
+                              return left.columns[left_part.position].id ==
+                                         right.columns[right_part.position].id &&
+                                     left_part.prefix_length == right_part.prefix_length;
+                            });
+}
+
+// While the clauses are applied, a changed column keeps its id, and the names in clauses, stored
+// expressions and foreign keys are those of the old definition.
+class Alteration {
+ public:
+  Alteration(const sql::AlterTable& statement, const catalog::TablePointer& old_table,
+             std::optional<uint64_t> highest_value, ChangeBuilder& builder)
+      : statement_(statement),
+        highest_value_(highest_value),
+        builder_(builder),
+        transition_{old_table, *old_table},
+        old_(*old_table),
+        table_(transition_.new_table) {}
+
+  void UseCurrentWeights(uint32_t position) {
+    Collation& collation = table_.columns[position].type.collation;
+    collation = GetCurrentVersion(collation);
+  }
+
+  Status Plan() {
+    if (statement_.actions.size() > kMaxClauseCount) {
+      return MakeError(errors::kInvalidArgument, "ALTER TABLE has more than {} clauses",
+                       kMaxClauseCount);
+    }
+    TL_RETURN_IF_ERROR(ApplyOptions());
+    // As in MySQL, one statement can drop a constraint together with its column in either order.
+    for (const bool is_column_pass : {false, true}) {
+      for (const sql::AlterAction& action : statement_.actions) {
+        if ((action.kind <= Kind::kDropColumn) != is_column_pass) continue;
+        TL_RETURN_IF_ERROR(is_column_pass ? ApplyColumnAction(action) : ApplyKeyAction(action));
+      }
+    }
+    if (std::ranges::all_of(table_.columns, &Column::is_hidden)) {
+      return MakeError(kAllColumnsDropped,
+                       "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
+    }
+    TL_RETURN_IF_ERROR(UpdateColumnNames());
+    TL_RETURN_IF_ERROR(AddNewConstraints());
+    TL_RETURN_IF_ERROR(PlanColumnData());
+    if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
+    if (moves_rows_) ReplaceIndexes();
+    TL_RETURN_IF_ERROR(FinishTable(table_));
+    KeepUniqueKeyOrder();
+    TL_RETURN_IF_ERROR(ValidateForeignKeys());
+    TL_RETURN_IF_ERROR(CheckConversionOrder(table_));
+    for (const auto& [id, child] : children_) TL_RETURN_IF_ERROR(CheckConversionOrder(child));
+    if (drops_key_column_) {
+      PlanReplacement(
+          transition_,
+          MakeUnsupportedError("dropping a primary key column of a table that has rows"), builder_);
+      return OkStatus();
+    }
+    for (Index& index : table_.indexes) {
+      const auto old_index = std::ranges::find(old_.indexes, index.id, &Index::id);
+      if (old_index != old_.indexes.end() && !HaveSameKey(old_, *old_index, table_, index)) {
+        index.id = builder_.AllocateId();
+      }
+    }
+    return PlanTransition(transition_, builder_);
+  }
+
+ private:
+  // Writes test the unique keys without nullable columns first. As in MySQL, keys that join one
+  // such class keep the order that their old classes gave them.
+  void KeepUniqueKeyOrder() {
+    const auto is_not_null_key = [](const Table& table, const Index* index) {
+      return index != nullptr && index->is_unique &&
+             std::ranges::none_of(index->columns, [&](const IndexColumn& part) {
+               return table.columns[part.position].type.nullable;
+             });
+    };
+    // A renamed index keeps its id, and a rebuilt one its name.
+    const auto find_old_index = [&](const Index& index) {
+      const auto found = std::ranges::find(old_.indexes, index.id, &Index::id);
+      return found != old_.indexes.end() ? &*found : old_.FindIndex(index.name);
+    };
+    const auto was_not_null_key = [&](const Index& index) {
+      return is_not_null_key(old_, find_old_index(index));
+    };
+    const auto changes_class = [&](const Index& index) {
+      return find_old_index(index) != nullptr &&
+             was_not_null_key(index) != is_not_null_key(table_, &index);
+    };
+    const std::span secondary_indexes = std::span(table_.indexes).subspan(1);
+    if (std::ranges::any_of(secondary_indexes, changes_class))
+      std::ranges::stable_partition(secondary_indexes, was_not_null_key);
+  }
+
+  void ReplaceIndexes() {
+    if (!old_.HasHiddenKey() || table_.FindIndex(kPrimaryIndexName) != nullptr) {
+      RemoveHiddenParts(table_);
+      ChoosePrimaryIndex(table_, builder_);
+      if (table_.HasHiddenKey()) transition_.computed_columns.insert(table_.columns.back().id);
+    }
+    for (Index& index : table_.indexes) index.id = builder_.AllocateId();
+  }
+
+  // A sequence never goes back, so a lower AUTO_INCREMENT value needs a new one.
+  Status PlanSequenceRestart() {
+    const std::optional<uint32_t> position = table_.FindAutoIncrementColumn();
+    if (!position.has_value()) return OkStatus();
+    Column& column = table_.columns[*position];
+    if (std::ranges::count(old_.columns, column.sequence_id, &Column::sequence_id) == 0)
+      return OkStatus();
+    if (const auto& read_value = builder_.session().read_auto_increment_value) {
+      TL_ASSIGN_OR_RETURN(const execution::AutoIncrementValue value, read_value(old_));
+      if (table_.auto_increment_start >= value.next) return OkStatus();
+    }
+    column.sequence_id = builder_.AllocateId();
+    transition_.restarts_sequence = true;
+    return OkStatus();
+  }
+
+  // Existing rows would get the zero date in an added `column` without a default.
+  void RefuseZeroDates(const Column& column) {
+    const SessionContext& session = builder_.session();
+    if (column.type.nullable || column.default_expression || !column.type.HasDate() ||
+        column.type.id == TypeId::kTimestamp || session.allow_zero_dates ||
+        !session.plan_settings.is_strict) {
+      return;
+    }
+    transition_.failure_unless_empty = MakeError(
+        errors::kIncorrectValue, "Incorrect {} value: '{}' for column '{}' at row 1",
+        GetTypeName(column.type), FormatValue(GetZeroValue(column.type), column.type), column.name);
+  }
+
+  bool IsInForeignKey(uint32_t old_position) const {
+    const auto is_child_column = [&](const ForeignKey& key) {
+      return std::ranges::count(key.columns, old_position) != 0;
+    };
+    const auto is_parent_column = [&](const catalog::ForeignKeyReference& reference) {
+      return std::ranges::any_of(
+          reference.foreign_key->parent_columns,
+          [&](const std::string& name) { return old_.FindColumn(name) == old_position; });
+    };
+    return std::ranges::any_of(old_.foreign_keys, is_child_column) ||
+           std::ranges::any_of(builder_.catalog().GetReferencingKeys(old_), is_parent_column);
+  }
+
+  // Returns whether NULL and 0 must be replaced in `column`. That would break a foreign key.
+  bool NeedsNumbering(const Column& column, uint32_t old_position) const {
+    return column.sequence_id != 0 && old_.columns[old_position].sequence_id == 0 &&
+           builder_.session().generates_id_for_zero && !IsInForeignKey(old_position);
+  }
+
+  Status ApplyOptions() {
+    const sql::TableOptions& options = statement_.options;
+    table_.comment = options.comment.value_or(table_.comment);
+    table_.auto_increment_start =
+        std::max<uint64_t>(options.auto_increment.value_or(table_.auto_increment_start), 1);
+    TL_ASSIGN_OR_RETURN(table_.collation, ResolveCollationName(options.text, table_.collation));
+    if (!statement_.converts_text) return OkStatus();
+    TL_ASSIGN_OR_RETURN(const Collation collation, FindCollation(table_.collation));
+    for (Column& column : table_.columns) {
+      if (!column.type.IsString() || column.type.IsBinaryString()) continue;
+      if (column.type.id == TypeId::kText) {
+        column.type.length = GetConvertedTextLength(column.type, collation);
+      }
+      column.type.collation = collation;
+      TL_RETURN_IF_ERROR(ValidateColumnType(column.type, column.name));
+    }
+    return OkStatus();
+  }
+
+  Status DropIndex(const std::string& name) {
+    if (table_.FindIndex(name) == nullptr) return MakeNothingToDropError(name);
+    moves_rows_ |= table_.FindIndex(name)->id == old_.GetPrimaryIndex().id;
+    std::erase_if(table_.indexes, [&](const Index& index) {
+      return !index.is_hidden && AreNamesEqual(index.name, name);
+    });
+    dropped_index_name_ = name;
+    return OkStatus();
+  }
+
+  Status RenameIndex(const sql::AlterAction& action) {
+    const Index* index = table_.FindIndex(action.name);
+    if (index == nullptr || index->name == kPrimaryIndexName) {
+      return MakeError(planner::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
+                       table_.name);
+    }
+    if (!AreNamesEqual(action.name, action.new_name)) {
+      TL_RETURN_IF_ERROR(ValidateNewIndexName(action.new_name, table_));
+    }
+    table_.indexes[index - table_.indexes.data()].name = action.new_name;
+    return OkStatus();
+  }
+
+  Status ApplyKeyAction(const sql::AlterAction& action) {
+    const std::string& name = action.name;
+    switch (action.kind) {
+      case Kind::kDropIndex:
+        return DropIndex(name);
+      case Kind::kRenameIndex:
+        return RenameIndex(action);
+      case Kind::kDropForeignKey:
+        return EraseByName(table_.foreign_keys, name) ? OkStatus() : MakeNothingToDropError(name);
+      case Kind::kDropCheck:
+        if (EraseByName(table_.checks, name)) return OkStatus();
+        return MakeError(kUnknownCheck, "Check constraint '{}' is not found in the table.", name);
+      default:
+        if (EraseByName(table_.checks, name) || EraseByName(table_.foreign_keys, name))
+          return OkStatus();
+        if (const Index* index = table_.FindIndex(name); index != nullptr && index->is_unique) {
+          return DropIndex(name);
+        }
+        return MakeError(kUnknownConstraint, "Constraint '{}' does not exist.", name);
+    }
+  }
+
+  Status MakeUnknownColumnError(std::string_view name) const {
+    return MakeError(errors::kUnknownColumn, "Unknown column '{}' in '{}'", name, table_.name);
+  }
+
+  // Returns the current position of the column that the old definition calls `name`.
+  std::optional<uint32_t> FindOldColumn(std::string_view name) const {
+    const std::optional<uint32_t> position = old_.FindColumn(name);
+    return position.has_value() ? table_.FindColumnById(old_.columns[*position].id) : std::nullopt;
+  }
+
+  Status MoveColumn(uint32_t position, const sql::AlterAction& action) {
+    if (!action.is_first && action.after.empty()) return OkStatus();
+    std::vector<Column> columns = table_.columns;
+    Column column = std::move(columns[position]);
+    columns.erase(columns.begin() + position);
+    auto target = columns.begin();
+    if (!action.is_first) {
+      target = std::ranges::find_if(columns, [&](const Column& other) {
+        return !other.is_hidden && AreNamesEqual(other.name, action.after);
+      });
+      if (target == columns.end()) return MakeUnknownColumnError(action.after);
+      ++target;
+    }
+    columns.insert(target, std::move(column));
+    ReplaceColumns(std::move(columns), table_);
+    return OkStatus();
+  }
+
+  Status ChangeColumn(uint32_t position, const sql::AlterAction& action) {
+    Column& current = table_.columns[position];
+    TL_ASSIGN_OR_RETURN(Column column, BuildColumn(action.column, table_, builder_.evaluation()));
+    column.id = current.id;
+    column.initial_value = current.initial_value;
+    if (action.column.is_auto_increment) {
+      column.sequence_id = current.sequence_id != 0 ? current.sequence_id : builder_.AllocateId();
+    }
+    if (const Index* primary = table_.FindIndex(kPrimaryIndexName);
+        primary != nullptr &&
+        std::ranges::count(primary->columns, position, &IndexColumn::position) != 0) {
+      column.type.nullable = false;
+    }
+    current = std::move(column);
+    return MoveColumn(position, action);
+  }
+
+  Status DropColumn(uint32_t position) {
+    const std::string name = table_.columns[position].name;
+    for (const ForeignKey& key : table_.foreign_keys) {
+      if (std::ranges::count(key.columns, position) == 0) continue;
+      return MakeError(kColumnNeededByForeignKey,
+                       "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
+                       key.name);
+    }
+    if (std::ranges::count(table_.shard_key, position) != 0 && table_.has_explicit_shard_key) {
+      return MakeUnsupportedError("dropping a column of the SHARD KEY");
+    }
+    std::vector<Column> columns = table_.columns;
+    columns.erase(columns.begin() + position);
+    ReplaceColumns(std::move(columns), table_);
+    return OkStatus();
+  }
+
+  Status ApplyColumnAction(const sql::AlterAction& action) {
+    if (action.kind == Kind::kAddColumn) {
+      const auto position = std::ranges::count(table_.columns, false, &Column::is_hidden);
+      TL_RETURN_IF_ERROR(InsertColumn(action.column, position, table_, builder_));
+      return MoveColumn(position, action);
+    }
+    std::optional<uint32_t> position = FindOldColumn(action.name);
+    if (action.kind == Kind::kDropColumn) {
+      return position.has_value() ? DropColumn(*position) : MakeNothingToDropError(action.name);
+    }
+    if (!position.has_value()) position = table_.FindColumn(action.name);
+    if (!position.has_value()) return MakeUnknownColumnError(action.name);
+    Column& column = table_.columns[*position];
+    if (action.kind == Kind::kChangeColumn) return ChangeColumn(*position, action);
+    if (action.kind == Kind::kSetDefault) {
+      return SetDefault(action.column.default_value.get(), column, builder_.evaluation());
+    }
+    column.name = action.new_name;
+    return ValidateName(column.name, NameKind::kColumn);
+  }
+
+  Status UpdateChecks() {
+    for (catalog::CheckConstraint& check : std::exchange(table_.checks, {})) {
+      std::string dropped_name;
+      bool has_kept_column = false;
+      TL_ASSIGN_OR_RETURN(
+          check.expression, RenameColumns(check.expression, [&](const std::string& name) {
+            const std::optional<uint32_t> position = FindOldColumn(name);
+            has_kept_column |= position.has_value();
+            return position.has_value() ? table_.columns[*position].name : dropped_name = name;
+          }));
+      if (dropped_name.empty()) {
+        table_.checks.push_back(std::move(check));
+      } else if (has_kept_column) {
+        return MakeError(kColumnNeededByCheck,
+                         "Check constraint '{}' uses column '{}', hence column cannot be dropped "
+                         "or renamed.",
+                         check.name, dropped_name);
+      }
+    }
+    return OkStatus();
+  }
+
+  // Returns whether a foreign key of `child` names a column of this table that was renamed.
+  StatusOr<bool> UpdateReferences(Table& child) {
+    bool is_changed = false;
+    for (ForeignKey& key : child.foreign_keys) {
+      if (!key.References(old_)) continue;
+      for (std::string& name : key.parent_columns) {
+        const std::optional<uint32_t> position = FindOldColumn(name);
+        if (!position.has_value()) {
+          return MakeError(kColumnNeededByChild,
+                           "Cannot drop column '{}': needed in a foreign key constraint '{}' of "
+                           "table '{}'",
+                           name, key.name, child.name);
+        }
+        is_changed |=
+            std::exchange(name, table_.columns[*position].name) != table_.columns[*position].name;
+      }
+    }
+    return is_changed;
+  }
+
+  Status UpdateColumnNames() {
+    TL_RETURN_IF_ERROR(UpdateChecks());
+    for (const Column& old_column : old_.columns) {
+      const std::optional<uint32_t> position = table_.FindColumnById(old_column.id);
+      if (!position.has_value() || !old_column.default_expression.has_value()) continue;
+      std::optional<std::string>& text = table_.columns[*position].default_expression;
+      if (text != old_column.default_expression || text->find('`') == std::string::npos) continue;
+      TL_ASSIGN_OR_RETURN(text, RenameColumns(*text, [this](const std::string& name) {
+                            const std::optional<uint32_t> renamed = FindOldColumn(name);
+                            return renamed.has_value() ? table_.columns[*renamed].name : name;
+                          }));
+    }
+    TL_RETURN_IF_ERROR(UpdateReferences(table_).status());
+    for (const auto& [child, key] : builder_.catalog().GetReferencingKeys(old_)) {
+      if (child->id == old_.id || children_.contains(child->id)) continue;
+      Table& updated_child = children_[child->id] = *child;
+      TL_ASSIGN_OR_RETURN(const bool is_changed, UpdateReferences(updated_child));
+      if (!is_changed) continue;
+      TL_RETURN_IF_ERROR(builder_.LockTable(*child));
+      transition_.dependent_tables.push_back(updated_child);
+    }
+    return OkStatus();
+  }
+
+  Status AddNewConstraints() {
+    const size_t foreign_key_count = table_.foreign_keys.size();
+    const size_t check_count = table_.checks.size();
+    TL_RETURN_IF_ERROR(AddConstraints(statement_.added, table_, builder_));
+    for (const ForeignKey& key : std::span(table_.foreign_keys).subspan(foreign_key_count)) {
+      transition_.added_foreign_keys.insert(key.name);
+    }
+    for (const catalog::CheckConstraint& check : std::span(table_.checks).subspan(check_count)) {
+      transition_.added_checks.insert(check.name);
+    }
+    return OkStatus();
+  }
+
+  // Decides where the values of each column come from. A converted column gets a new id.
+  Status PlanColumnData() {
+    for (uint32_t position = 0; position < table_.columns.size(); ++position) {
+      Column& column = table_.columns[position];
+      const std::optional<uint32_t> old_position = old_.FindColumnById(column.id);
+      if (!old_position.has_value()) {
+        if (column.sequence_id != 0) {
+          moves_rows_ |= old_.HasHiddenKey() && table_.FindIndex(kPrimaryIndexName) != nullptr;
+          transition_.computed_columns.insert(column.id);
+          continue;
+        }
+        TL_ASSIGN_OR_RETURN(const std::optional<std::string> initial_value,
+                            ComputeInitialValue(column, table_, builder_.evaluation()));
+        RefuseZeroDates(column);
+        column.initial_value = initial_value.value_or("");
+        if (!initial_value.has_value()) transition_.computed_columns.insert(column.id);
+        continue;
+      }
+      const Column& old_column = old_.columns[*old_position];
+      const bool needs_numbering = NeedsNumbering(column, *old_position);
+      const bool is_numbered = needs_numbering && highest_value_.has_value();
+      if (needs_numbering && !is_numbered) {
+        transition_.conditions.push_back(
+            {std::string(catalog::kTransitionCheckName),
+             fmt::format("coalesce({} <> 0, false)", sql::QuoteIdentifier(old_column.name)),
+             MakeUnnumberedRowError()});
+      }
+      DataType old_type = old_column.type;
+      if (IsLegacyVersionOf(old_type.collation, column.type.collation) &&
+          !DependsOnWeights(old_, *old_position) && !DependsOnWeights(table_, position)) {
+        old_type.collation = column.type.collation;
+      }
+      // A writer with the old definition could not compute the key of a new member.
+      const bool has_new_key_members =
+          column.type.HasMembers() && IsIndexed(table_, position) &&
+          column.type.WithNullable(true) != old_type.WithNullable(true);
+      if (has_new_key_members || is_numbered ||
+          !CanChangeInPlace(old_column.name, old_type, column.type, transition_.conditions)) {
+        column.id = table_.next_column_id++;
+        column.initial_value.clear();
+        transition_.converted_columns[column.id] = old_column.id;
+      }
+      if (!is_numbered) continue;
+      // MySQL numbers each row above those that precede it in the primary key. Starting below the
+      // stored values is safe only if a unique key detects a repeated one.
+      transition_.numbering = {column.id, column.sequence_id};
+      if (old_.GetPrimaryIndex().columns[0].position != *old_position ||
+          execution::NeedsLeases({table_, position})) {
+        table_.auto_increment_start = std::max(table_.auto_increment_start, *highest_value_ + 1);
+        transition_.numbering->max_explicit_value = table_.auto_increment_start - 1;
+      }
+    }
+    std::vector<uint32_t> key_positions = old_.shard_key;
+    for (const IndexColumn& part : old_.GetPrimaryIndex().columns) {
+      key_positions.push_back(part.position);
+    }
+    for (const uint32_t position : key_positions) {
+      const catalog::ColumnId id = old_.columns[position].id;
+      if (table_.FindColumnById(id).has_value()) continue;
+      moves_rows_ = true;
+      drops_key_column_ |= std::ranges::none_of(transition_.converted_columns,
+                                                [id](const auto& ids) { return ids.second == id; });
+    }
+    return OkStatus();
+  }
+
+  Status ValidateKeptReference(const Table& child, const ForeignKey& key,
+                               const Table& parent) const {
+    Status status = ValidateReference(child, key, parent);
+    if (dropped_index_name_.empty() || (status.ok() && HasIndexOn(child, key.columns)))
+      return status;
+    return MakeError(kIndexNeededByForeignKey,
+                     "Cannot drop index '{}': needed in a foreign key constraint",
+                     dropped_index_name_);
+  }
+
+  Status ValidateForeignKeys() const {
+    for (const ForeignKey& key : table_.foreign_keys) {
+      const Table* parent =
+          key.References(table_)
+              ? &table_
+              : builder_.catalog().FindTable(key.parent_database, key.parent_table).get();
+      if (parent != nullptr) TL_RETURN_IF_ERROR(ValidateKeptReference(table_, key, *parent));
+    }
+    for (const auto& [id, child] : children_) {
+      for (const ForeignKey& key : child.foreign_keys) {
+        if (key.References(table_)) TL_RETURN_IF_ERROR(ValidateKeptReference(child, key, table_));
+      }
+    }
+    return OkStatus();
+  }
+
+  // Only the job of `child` verifies that its rows keep their parents under the current weights.
+  Status CheckConversionOrder(const Table& child) const {
+    for (const ForeignKey& key : child.foreign_keys) {
+      for (size_t i = 0; key.References(table_) && i < key.columns.size(); ++i) {
+        const Column& column = child.columns[key.columns[i]];
+        const auto source = transition_.converted_columns.find(
+            table_.columns[*table_.FindColumn(key.parent_columns[i])].id);
+        if (!HasLegacyEquality(column.type) || source == transition_.converted_columns.end() ||
+            !HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type)) {
+          continue;
+        }
+        return MakeError(kIncompatibleReference,
+                         "Referencing column '{}' in foreign key constraint '{}' has the collation "
+                         "weights of release 0.2.0; convert its table '{}' first",
+                         column.name, key.name, child.name);
+      }
+    }
+    return OkStatus();
+  }
+
+  const sql::AlterTable& statement_;
+  const std::optional<uint64_t> highest_value_;  // See PlanChangeWithNumbering().
+  ChangeBuilder& builder_;
+  TableTransition transition_;
+  const Table& old_;
+  Table& table_;
+  // The other tables with a foreign key to this one, with the new names of its columns.
+  std::map<TableId, Table> children_;
+  std::string dropped_index_name_;
+  // The rows get other keys or partitions, so all indexes are built again.
+  bool moves_rows_ = false;
+  // Supported only without rows, because the old definition would have no key for a new row.
+  bool drops_key_column_ = false;
+};
+
+Status PlanAlteration(const sql::AlterTable& statement, std::optional<uint64_t> highest_value,
+                      ChangeBuilder& builder) {
+  TL_ASSIGN_OR_RETURN(const catalog::TablePointer table,
+                      builder.LockExistingTable(statement.table));
+  const sql::TableName name{table->database, table->name};
+  builder.DescribeJob("ALTER TABLE", name);
+  builder.job().set_table_id(table->id);
+  if (statement.new_name.has_value()) {
+    TL_ASSIGN_OR_RETURN(const sql::TableName new_name, builder.Qualify(*statement.new_name));
+    TL_RETURN_IF_ERROR(builder.GetDatabase(new_name.database).status());
+    if (new_name != name && builder.IsNameTaken(new_name)) return MakeTableExistsError(new_name);
+  }
+  TL_RETURN_IF_ERROR(Alteration(statement, table, highest_value, builder).Plan());
+  // DISABLE KEYS and the like change nothing, and must not wait for open transactions.
+  const auto& steps = builder.job().steps();
+  if (steps.size() == 1 && steps[0].tables_size() == 1 &&
+      steps[0].tables(0).definition() == catalog::EncodeTable(*table)) {
+    builder.job().clear_steps();
+  } else {
+    QualifyViewsOf({table->name}, builder, *builder.job().mutable_steps(0));
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+Status PlanChange(const sql::AlterTable& statement, ChangeBuilder& builder) {
+  return PlanAlteration(statement, std::nullopt, builder);
+}
+
+Status PlanCurrentWeights(const catalog::TablePointer& table,
+                          const std::vector<uint32_t>& positions, ChangeBuilder& builder) {
+  const sql::AlterTable statement;
+  Alteration alteration(statement, table, std::nullopt, builder);
+  for (const uint32_t position : positions) alteration.UseCurrentWeights(position);
+  return alteration.Plan();
+}
+
+bool HasUnnumberedRows(const sql::AlterTable& statement, const Status& outcome) {
+  // A conversion meets NULL before the job tests its conditions.
+  if (HasErrorCode(outcome, errors::kNullNotAllowed)) {
+    return std::ranges::any_of(statement.actions, [](const sql::AlterAction& action) {
+      return action.kind == Kind::kChangeColumn && action.column.is_auto_increment;
+    });
+  }
+  return outcome == MakeUnnumberedRowError();
+}
+
+Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highest_value,
+                               ChangeBuilder& builder) {
+  return PlanAlteration(statement, highest_value, builder);
+}
+
+}  // namespace twinleaf::ddl

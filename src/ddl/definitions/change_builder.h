@@ -1,0 +1,80 @@
+#ifndef TWINLEAF_DDL_DEFINITIONS_CHANGE_BUILDER_H_
+#define TWINLEAF_DDL_DEFINITIONS_CHANGE_BUILDER_H_
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "catalog/catalog.h"
+#include "ddl/context.h"
+#include "ddl/jobs/job.h"
+#include "expression/evaluation_context.h"
+#include "sql/ast_query.h"
+
+namespace twinleaf::ddl {
+
+// The state of planning one statement as a job, against one snapshot. Performs no I/O.
+class ChangeBuilder {
+ public:
+  // `snapshot` and `session` must outlive this object. `replaced_job` is null, or a job of
+  // `snapshot` whose tables and priority the new one takes over.
+  ChangeBuilder(const CatalogSnapshot& snapshot, const SessionContext& session, WallTime now,
+                const Job* replaced_job = nullptr);
+
+  const CatalogSnapshot& snapshot() const { return snapshot_; }
+  const catalog::Catalog& catalog() const { return *snapshot_.catalog; }
+  const SessionContext& session() const { return session_; }
+  expression::EvaluationContext& evaluation() { return evaluation_; }
+  // The change that starts the job. Planning uses it only to allocate ids.
+  catalog::CatalogEditor& editor() { return editor_; }
+  // A job without steps is not started.
+  Job& job() { return job_; }
+  StatementResult& result() { return result_; }
+
+  uint32_t AllocateId() { return editor_.AllocateId(); }
+  // Sets what SHOW SCHEMA JOBS reports.
+  void DescribeJob(std::string_view operation, const sql::TableName& object);
+
+  // Fills in the session's database if `name` has none.
+  StatusOr<sql::TableName> Qualify(sql::TableName name) const;
+  // Fails with errors::kUnknownDatabase instead of returning null.
+  StatusOr<const catalog::Database*> GetDatabase(std::string_view name) const;
+  // Returns whether a table or a view has the qualified `name`.
+  bool IsNameTaken(const sql::TableName& name) const;
+
+  // Reserve a table for the job. While another job has it, they fail with errors::kLockWaitTimeout,
+  // and the statement is planned again later. It queues for all tables that it has asked for.
+  // `name` is qualified.
+  Status LockTable(const catalog::Table& table);
+  StatusOr<catalog::TablePointer> LockTableIfExists(const sql::TableName& name);
+  // Fails unless `name`, which need not be qualified, is a base table.
+  StatusOr<catalog::TablePointer> LockExistingTable(const sql::TableName& name);
+  // Call it after planning. A table's owner relies on its version, which a change of a view or of a
+  // child table raises too.
+  Status LockChangedTables();
+
+  // Gives the parents of the foreign keys of `child` new versions in `step`, so that no statement
+  // on a parent runs without knowing the child's definition.
+  void AddParentVersions(const catalog::Table& child, Step& step) const;
+
+  // With `is_tolerated`, as for IF EXISTS, makes `problem` a note and returns OK; else returns it.
+  Status ReportProblem(Status problem, bool is_tolerated);
+
+ private:
+  const CatalogSnapshot& snapshot_;
+  const SessionContext& session_;
+  const Job* replaced_job_;
+  expression::EvaluationContext evaluation_;
+  catalog::CatalogEditor editor_;
+  Job job_;
+  StatementResult result_;
+};
+
+Status MakeTableExistsError(const sql::TableName& name);
+// `expected_kind` is "BASE TABLE" or "VIEW".
+Status MakeWrongKindError(const sql::TableName& name, std::string_view expected_kind);
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_DEFINITIONS_CHANGE_BUILDER_H_

@@ -1,0 +1,531 @@
+#include "ddl/definitions/table_editor.h"
+
+#include <algorithm>
+#include <charconv>
+#include <utility>
+
+#include "base/errors.h"
+#include "ddl/definitions/column_definition.h"
+#include "ddl/names.h"
+#include "planner/errors.h"
+#include "sql/formatter.h"
+#include "sql/parser.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::AreNamesEqual;
+using catalog::Column;
+using catalog::ForeignKey;
+using catalog::Index;
+using catalog::IndexColumn;
+using catalog::Table;
+
+constexpr ErrorCode kDuplicateIndex{1061, "42000"};
+constexpr ErrorCode kMultiplePrimaryKeys{1068, "42000"};
+constexpr ErrorCode kTooManyIndexes{1069, "42000"};
+constexpr ErrorCode kTooManyKeyParts{1070, "42000"};
+constexpr ErrorCode kKeyTooLong{1071, "42000"};
+constexpr ErrorCode kUnknownKeyColumn{1072, "42000"};
+constexpr ErrorCode kInvalidAutoIncrement{1075, "42000"};
+constexpr ErrorCode kInvalidPrefix{1089, "HY000"};
+constexpr ErrorCode kNoColumns{1113, "42000"};
+constexpr ErrorCode kTextKeyWithoutLength{1170, "42000"};
+constexpr ErrorCode kReferenceMismatch{1239, "42000"};
+constexpr ErrorCode kInvalidIndexName{1280, "42000"};
+constexpr ErrorCode kMissingParent{1824, "HY000"};
+constexpr ErrorCode kDuplicateForeignKey{1826, "HY000"};
+constexpr ErrorCode kSetNullOnRequiredColumn{1830, "HY000"};
+constexpr ErrorCode kJsonKey{3152, "42000"};
+constexpr ErrorCode kMissingParentColumn{3734, "HY000"};
+constexpr ErrorCode kDisallowedCheckFunction{3814, "HY000"};
+constexpr ErrorCode kDuplicateCheck{3822, "HY000"};
+constexpr ErrorCode kCheckOnReferencingColumn{3823, "HY000"};
+constexpr ErrorCode kMissingParentKey{6125, "HY000"};
+
+constexpr size_t kMaxIndexCount = 64;
+constexpr size_t kMaxKeyPartCount = 16;
+constexpr size_t kMaxConstraintCount = 1024;
+constexpr uint64_t kMaxKeySize = 3072;
+
+StatusOr<uint32_t> FindKeyColumn(const Table& table, std::string_view name) {
+  if (const std::optional<uint32_t> position = table.FindColumn(name)) return *position;
+  return MakeError(kUnknownKeyColumn, "Key column '{}' doesn't exist in table", name);
+}
+
+// Returns `table`_`infix`_N, with N above that of every constraint so named.
+template <typename Constraint>
+std::string MakeConstraintName(const Table& table, std::string_view infix,
+                               const std::vector<Constraint>& constraints) {
+  const std::string prefix = fmt::format("{}_{}_", table.name, infix);
+  uint64_t maximum = 0;
+  for (const Constraint& constraint : constraints) {
+    if (!constraint.name.starts_with(prefix)) continue;
+    uint32_t number = 0;
+    const std::string_view digits = std::string_view(constraint.name).substr(prefix.size());
+    std::from_chars(digits.data(), digits.data() + digits.size(), number);
+    maximum = std::max<uint64_t>(maximum, number);
+  }
+  return prefix + std::to_string(maximum + 1);
+}
+
+template <typename Constraint>
+bool HasName(const std::vector<Constraint>& constraints, std::string_view name) {
+  return std::ranges::any_of(
+      constraints, [&](const Constraint& other) { return AreNamesEqual(other.name, name); });
+}
+
+Status ChooseIndexName(const sql::IndexDefinition& definition, const Table& table, Index& index) {
+  if (definition.kind == sql::IndexDefinition::Kind::kPrimary) {
+    index.name = kPrimaryIndexName;
+    if (table.FindIndex(index.name) == nullptr) return OkStatus();
+    return MakeError(kMultiplePrimaryKeys, "Multiple primary key defined");
+  }
+  if (definition.name.empty()) {
+    const std::string& base = table.columns[index.columns[0].position].name;
+    index.name = base;
+    for (int suffix = 2;
+         table.FindIndex(index.name) != nullptr || AreNamesEqual(index.name, kPrimaryIndexName);
+         ++suffix) {
+      index.name = fmt::format("{}_{}", base, suffix);
+    }
+    return OkStatus();
+  }
+  index.name = definition.name;
+  return ValidateNewIndexName(index.name, table);
+}
+
+Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuilder& builder) {
+  if (definition.parts.size() > kMaxKeyPartCount) {
+    return MakeError(kTooManyKeyParts, "Too many key parts specified; max {} parts allowed",
+                     kMaxKeyPartCount);
+  }
+  if (std::ranges::count(table.indexes, false, &Index::is_hidden) == kMaxIndexCount) {
+    return MakeError(kTooManyIndexes, "Too many keys specified; max {} keys allowed",
+                     kMaxIndexCount);
+  }
+  Index index{.id = builder.AllocateId(),
+              .is_unique = definition.kind != sql::IndexDefinition::Kind::kPlain,
+              .is_global = definition.is_global && !table.is_reference,
+              .comment = definition.comment};
+  for (const sql::KeyPart& part : definition.parts) {
+    TL_ASSIGN_OR_RETURN(const uint32_t position, FindKeyColumn(table, part.column));
+    if (std::ranges::count(index.columns, position, &IndexColumn::position) != 0) {
+      return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", part.column);
+    }
+    DataType& type = table.columns[position].type;
+    const bool is_text = type.IsString() && !type.HasMembers();
+    if (part.prefix_length != 0 && (!is_text || part.prefix_length > type.length)) {
+      return MakeError(kInvalidPrefix,
+                       "Incorrect prefix key; '{}' isn't a string of {} characters or more",
+                       part.column, part.prefix_length);
+    }
+    if (definition.kind == sql::IndexDefinition::Kind::kPrimary) type.nullable = false;
+    index.columns.push_back({position, part.prefix_length, part.is_descending,
+                             /*truncates_sort_key=*/part.prefix_length != 0 && !index.is_unique});
+  }
+  TL_RETURN_IF_ERROR(ChooseIndexName(definition, table, index));
+  table.indexes.push_back(std::move(index));
+  return OkStatus();
+}
+
+// Takes the spelling of the parent's columns, or its primary key if `key` names no columns.
+void ResolveParentColumns(const Table& parent, ForeignKey& key) {
+  const Index* primary_index = parent.FindIndex(kPrimaryIndexName);
+  if (key.parent_columns.empty() && primary_index != nullptr) {
+    for (const IndexColumn& column : primary_index->columns) {
+      key.parent_columns.push_back(parent.columns[column.position].name);
+    }
+  }
+  for (std::string& name : key.parent_columns) {
+    if (const std::optional<uint32_t> position = parent.FindColumn(name)) {
+      name = parent.columns[*position].name;
+    }
+  }
+}
+
+Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
+                     ChangeBuilder& builder) {
+  ForeignKey key{.name = definition.name,
+                 .parent_database = definition.parent.database.empty() ? table.database
+                                                                       : definition.parent.database,
+                 .parent_table = definition.parent.name,
+                 .parent_columns = definition.parent_columns,
+                 .on_delete = static_cast<catalog::ReferentialAction>(definition.on_delete),
+                 .on_update = static_cast<catalog::ReferentialAction>(definition.on_update)};
+  if (key.name.empty()) {
+    key.name = MakeConstraintName(table, "ibfk", table.foreign_keys);
+  } else {
+    TL_RETURN_IF_ERROR(ValidateName(key.name, NameKind::kIndex));
+  }
+  if (HasName(table.foreign_keys, key.name)) {
+    return MakeError(kDuplicateForeignKey, "Duplicate foreign key constraint name '{}'", key.name);
+  }
+  sql::IndexDefinition index{.name =
+                                 definition.name.empty() ? definition.index_name : definition.name};
+  for (const std::string& name : definition.columns) {
+    TL_ASSIGN_OR_RETURN(key.columns.emplace_back(), FindKeyColumn(table, name));
+    index.parts.push_back({name});
+  }
+  if (!HasIndexOn(table, key.columns)) TL_RETURN_IF_ERROR(AddIndex(index, table, builder));
+
+  const Table* parent = &table;
+  if (!key.References(table)) {
+    TL_ASSIGN_OR_RETURN(const catalog::TablePointer found,
+                        builder.LockTableIfExists({key.parent_database, key.parent_table}));
+    parent = found.get();
+  }
+  if (parent == nullptr && builder.session().foreign_key_checks) {
+    return MakeError(kMissingParent, "Failed to open the referenced table '{}'", key.parent_table);
+  }
+  if (parent != nullptr) ResolveParentColumns(*parent, key);
+  if (key.parent_columns.size() != key.columns.size()) {
+    return MakeError(kReferenceMismatch,
+                     "Incorrect foreign key definition for '{}': Key reference and table reference "
+                     "don't match",
+                     key.name);
+  }
+  if (parent != nullptr) TL_RETURN_IF_ERROR(ValidateReference(table, key, *parent));
+  table.foreign_keys.push_back(std::move(key));
+  return OkStatus();
+}
+
+Status AddCheck(const sql::CheckDefinition& definition, Table& table) {
+  catalog::CheckConstraint check{.name = definition.name, .is_enforced = definition.is_enforced};
+  if (check.name.empty()) {
+    check.name = MakeConstraintName(table, "chk", table.checks);
+  } else {
+    TL_RETURN_IF_ERROR(ValidateName(check.name, NameKind::kIndex));
+  }
+  if (HasName(table.checks, check.name)) {
+    return MakeError(kDuplicateCheck, "Duplicate check constraint name '{}'.", check.name);
+  }
+  check.expression = sql::FormatExpression(*definition.condition, {[&](const std::string& name) {
+    const std::optional<uint32_t> position = table.FindColumn(name);
+    return position.has_value() ? table.columns[*position].name : name;
+  }});
+  table.checks.push_back(std::move(check));
+  return OkStatus();
+}
+
+Status FinishIndex(const Table& table, Index& index, bool stores_rows) {
+  uint64_t key_size = 0;
+  for (IndexColumn& part : index.columns) {
+    const Column& column = table.columns[part.position];
+    const DataType& type = column.type;
+    const bool is_text = type.IsString() && !type.HasMembers();
+    if (!is_text || (type.id != TypeId::kText && part.prefix_length >= type.length)) {
+      part.prefix_length = 0;
+    }
+    if (type.id == TypeId::kJson) {
+      return MakeError(kJsonKey, "JSON column '{}' cannot be indexed", column.name);
+    }
+    if (type.id == TypeId::kText && part.prefix_length == 0) {
+      return MakeError(kTextKeyWithoutLength,
+                       "BLOB/TEXT column '{}' used in key specification without a key length",
+                       column.name);
+    }
+    if (part.prefix_length != 0 && stores_rows) {
+      return MakeUnsupportedError("a prefix length in a primary key");
+    }
+    if (is_text) {
+      key_size += uint64_t{part.prefix_length != 0 ? part.prefix_length : type.length} *
+                  GetCollationInfo(type.collation).max_bytes_per_character;
+    }
+  }
+  if (key_size > kMaxKeySize) {
+    return MakeError(kKeyTooLong, "Specified key was too long; max key length is {} bytes",
+                     kMaxKeySize);
+  }
+  index.is_global = !stores_rows && (index.is_global || table.RequiresGlobalIndex(index));
+  return OkStatus();
+}
+
+Status ValidateColumns(const Table& table) {
+  if (std::ranges::all_of(table.columns, &Column::is_hidden)) {
+    return MakeError(kNoColumns, "A table must have at least 1 column");
+  }
+  for (uint32_t position = 0; position < table.columns.size(); ++position) {
+    const Column& column = table.columns[position];
+    if (column.is_hidden) continue;
+    if (table.FindColumn(column.name) != position) {
+      return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
+    }
+    if (column.sequence_id != 0 && (table.FindAutoIncrementColumn() != position ||
+                                    !std::ranges::any_of(table.indexes, [&](const Index& index) {
+                                      return std::ranges::count(index.columns, position,
+                                                                &IndexColumn::position) != 0;
+                                    }))) {
+      return MakeError(kInvalidAutoIncrement,
+                       "Incorrect table definition; there can be only one auto column and it must "
+                       "be defined as a key");
+    }
+    if (column.default_expression.has_value()) {
+      TL_RETURN_IF_ERROR(BindStoredExpression(*column.default_expression, table).status());
+    }
+  }
+  return OkStatus();
+}
+
+bool ChangesCheckedColumn(const ForeignKey& key, const expression::Expression& condition) {
+  using enum catalog::ReferentialAction;
+  if (key.on_delete != kSetNull && key.on_update != kSetNull && key.on_update != kCascade)
+    return false;
+  bool uses_key_column = false;
+  expression::VisitNodes(condition, [&](const expression::Expression& node) {
+    uses_key_column |= node.kind() == expression::ExpressionKind::kColumn &&
+                       std::ranges::count(key.columns, node.index()) != 0;
+  });
+  return uses_key_column;
+}
+
+Status ValidateConstraints(const Table& table) {
+  for (const ForeignKey& key : table.foreign_keys) {
+    constexpr auto kSetNull = catalog::ReferentialAction::kSetNull;
+    for (const uint32_t position : key.columns) {
+      if ((key.on_delete == kSetNull || key.on_update == kSetNull) &&
+          !table.columns[position].type.nullable) {
+        return MakeError(kSetNullOnRequiredColumn,
+                         "Column '{}' cannot be NOT NULL: needed in a foreign key constraint '{}' "
+                         "SET NULL",
+                         table.columns[position].name, key.name);
+      }
+    }
+  }
+  for (const catalog::CheckConstraint& check : table.checks) {
+    TL_ASSIGN_OR_RETURN(const auto condition, BindStoredExpression(check.expression, table));
+    if (condition->HasAny(~unsigned{expression::kUsesColumns})) {
+      return MakeError(kDisallowedCheckFunction,
+                       "An expression of a check constraint '{}' contains a disallowed function.",
+                       check.name);
+    }
+    for (const ForeignKey& key : table.foreign_keys) {
+      if (ChangesCheckedColumn(key, *condition)) {
+        return MakeError(kCheckOnReferencingColumn,
+                         "Check constraint '{}' cannot use a column that the referential action of "
+                         "foreign key constraint '{}' changes.",
+                         check.name, key.name);
+      }
+    }
+  }
+  return OkStatus();
+}
+
+bool AreCompatible(DataType child, DataType parent) {
+  // See execution::ParentLink::compares_both_weights.
+  child.collation = GetCurrentVersion(child.collation);
+  parent.collation = GetCurrentVersion(parent.collation);
+  if (child.id == TypeId::kChar || child.id == TypeId::kVarchar) {
+    return (parent.id == TypeId::kChar || parent.id == TypeId::kVarchar) &&
+           child.collation == parent.collation;
+  }
+  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
+         child.scale == parent.scale && HaveSameKeyEncoding(child, parent);
+}
+
+}  // namespace
+
+Status InsertColumn(const sql::ColumnDefinition& definition, uint32_t position, Table& table,
+                    ChangeBuilder& builder) {
+  if (table.columns.size() >= kMaxColumnCount)
+    return MakeError(planner::kTooManyColumns, "Too many columns");
+  TL_ASSIGN_OR_RETURN(Column column, BuildColumn(definition, table, builder.evaluation()));
+  column.id = table.next_column_id++;
+  if (definition.is_auto_increment) column.sequence_id = builder.AllocateId();
+  std::vector<Column> columns = table.columns;
+  columns.insert(columns.begin() + position, std::move(column));
+  ReplaceColumns(std::move(columns), table);
+  return OkStatus();
+}
+
+void ReplaceColumns(std::vector<Column> columns, Table& table) {
+  constexpr uint32_t kRemoved = UINT32_MAX;
+  const std::vector<Column> old_columns = std::exchange(table.columns, std::move(columns));
+  const auto update = [&](uint32_t& position) {
+    position = table.FindColumnById(old_columns[position].id).value_or(kRemoved);
+  };
+  for (Index& index : table.indexes) {
+    std::ranges::for_each(index.columns, update, &IndexColumn::position);
+    std::erase_if(index.columns, [](const IndexColumn& part) { return part.position == kRemoved; });
+  }
+  std::erase_if(table.indexes, [](const Index& index) { return index.columns.empty(); });
+  for (ForeignKey& key : table.foreign_keys) std::ranges::for_each(key.columns, update);
+  std::ranges::for_each(table.shard_key, update);
+  std::erase(table.shard_key, kRemoved);
+}
+
+Status ValidateNewIndexName(std::string_view name, const Table& table) {
+  TL_RETURN_IF_ERROR(ValidateName(name, NameKind::kIndex));
+  if (AreNamesEqual(name, kPrimaryIndexName)) {
+    return MakeError(kInvalidIndexName, "Incorrect index name '{}'", name);
+  }
+  if (table.FindIndex(name) == nullptr) return OkStatus();
+  return MakeError(kDuplicateIndex, "Duplicate key name '{}'", name);
+}
+
+Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBuilder& builder) {
+  if (table.foreign_keys.size() + table.checks.size() + elements.foreign_keys.size() +
+          elements.checks.size() >
+      kMaxConstraintCount) {
+    return MakeError(kTooManyIndexes, "Too many constraints specified; max {} allowed",
+                     kMaxConstraintCount);
+  }
+  for (const auto& index : elements.indexes) TL_RETURN_IF_ERROR(AddIndex(index, table, builder));
+  for (const auto& key : elements.foreign_keys)
+    TL_RETURN_IF_ERROR(AddForeignKey(key, table, builder));
+  for (const auto& check : elements.checks) TL_RETURN_IF_ERROR(AddCheck(check, table));
+  return OkStatus();
+}
+
+void ChoosePrimaryIndex(Table& table, ChangeBuilder& builder) {
+  auto primary = std::ranges::find(table.indexes, kPrimaryIndexName, &Index::name);
+  if (primary == table.indexes.end()) {
+    const auto position = static_cast<uint32_t>(table.columns.size());
+    table.columns.push_back({.id = table.next_column_id++,
+                             .name = "row key ",
+                             .type = DataType::BigInt(true).WithNullable(false),
+                             .is_hidden = true,
+                             .sequence_id = builder.AllocateId()});
+    primary = table.indexes.insert(primary, {.id = builder.AllocateId(),
+                                             .name = std::string(kPrimaryIndexName),
+                                             .columns = {{position}},
+                                             .is_unique = true,
+                                             .is_hidden = true});
+  }
+  std::rotate(table.indexes.begin(), primary, primary + 1);
+  if (table.is_reference) return;
+  if (!table.has_explicit_shard_key) {
+    table.shard_key.clear();
+    for (const IndexColumn& part : table.indexes[0].columns)
+      table.shard_key.push_back(part.position);
+  }
+  // A hidden key is unique by construction.
+  if (!table.HasHiddenKey() && !table.ContainsShardKey(table.indexes[0])) {
+    Index uniqueness_index = table.indexes[0];
+    uniqueness_index.id = builder.AllocateId();
+    uniqueness_index.is_global = uniqueness_index.is_hidden = true;
+    table.indexes.push_back(std::move(uniqueness_index));
+  }
+}
+
+void RemoveHiddenParts(Table& table) {
+  std::erase_if(table.indexes, [](const Index& index) { return index.is_hidden; });
+  std::vector<Column> columns = table.columns;
+  std::erase_if(columns, [](const Column& column) { return column.is_hidden; });
+  ReplaceColumns(std::move(columns), table);
+}
+
+void RemoveDefaultQualifiers(Table& table) {
+  for (Column& column : table.columns) {
+    std::optional<std::string>& text = column.default_expression;
+    if (!text || text->find("`.`") == std::string::npos) continue;
+    text = RenameColumns(*text, std::identity()).value_or(*text);
+  }
+}
+
+void ReplaceStorage(Table& table, ChangeBuilder& builder) {
+  for (Index& index : table.indexes) {
+    index.id = builder.AllocateId();
+    if (std::exchange(index.has_duplicates, false)) index.state = catalog::SchemaState::kPublic;
+  }
+  for (Column& column : table.columns) {
+    if (column.sequence_id != 0) column.sequence_id = builder.AllocateId();
+  }
+}
+
+Status FinishTable(Table& table) {
+  if (table.next_column_id > catalog::kMaxColumnId) {
+    return MakeError(planner::kTooManyColumns, "Table '{}' has had more than {} columns",
+                     table.name, catalog::kMaxColumnId);
+  }
+  TL_RETURN_IF_ERROR(ValidateDefinitionSize(table.name, catalog::EncodeTable(table).size()));
+  TL_RETURN_IF_ERROR(ValidateColumns(table));
+  for (Index& index : table.indexes) {
+    TL_RETURN_IF_ERROR(FinishIndex(table, index, &index == &table.indexes.front()));
+  }
+  for (const uint32_t position : table.shard_key) {
+    if (table.columns[position].type.id == TypeId::kJson) {
+      return MakeError(kJsonKey, "JSON column '{}' cannot be in a shard key",
+                       table.columns[position].name);
+    }
+  }
+  return ValidateConstraints(table);
+}
+
+bool HasIndexOn(const Table& table, std::span<const uint32_t> columns) {
+  return std::ranges::any_of(table.indexes, [&](const Index& index) {
+    return index.columns.size() >= columns.size() &&
+           std::equal(columns.begin(), columns.end(), index.columns.begin(),
+                      [](uint32_t position, const IndexColumn& part) {
+                        return part.position == position && part.prefix_length == 0;
+                      });
+  });
+}
+
+bool IsKeyColumn(const Table& table, uint32_t position) {
+  return std::ranges::count(table.shard_key, position) != 0 ||
+         std::ranges::count(table.GetPrimaryIndex().columns, position, &IndexColumn::position) != 0;
+}
+
+bool IsIndexed(const Table& table, uint32_t position) {
+  return std::ranges::count(table.shard_key, position) != 0 ||
+         std::ranges::any_of(table.indexes, [&](const Index& index) {
+           return std::ranges::count(index.columns, position, &IndexColumn::position) != 0;
+         });
+}
+
+bool DependsOnWeights(const Table& table, uint32_t position) {
+  bool is_checked = false;
+  for (const catalog::CheckConstraint& check : table.checks) {
+    const StatusOr<std::string> text = RenameColumns(check.expression, [&](const auto& name) {
+      is_checked |= table.FindColumn(name) == position;
+      return name;
+    });
+    is_checked |= !text.ok();
+  }
+  return is_checked || (!table.columns[position].type.HasMembers() && IsIndexed(table, position));
+}
+
+bool HasLegacyEquality(const DataType& type) {
+  return !type.HasMembers() &&
+         AreDifferentVersions(type.collation, GetCurrentVersion(type.collation));
+}
+
+Status ValidateReference(const Table& child, const ForeignKey& key, const Table& parent) {
+  std::vector<uint32_t> positions;
+  for (size_t i = 0; i < key.columns.size(); ++i) {
+    const std::optional<uint32_t> position = parent.FindColumn(key.parent_columns[i]);
+    if (!position.has_value()) {
+      return MakeError(kMissingParentColumn,
+                       "Failed to add the foreign key constraint. Missing column '{}' for "
+                       "constraint '{}' in the referenced table '{}'",
+                       key.parent_columns[i], key.name, parent.name);
+    }
+    const Column& column = child.columns[key.columns[i]];
+    if (!AreCompatible(column.type, parent.columns[*position].type)) {
+      return MakeError(kIncompatibleReference,
+                       "Referencing column '{}' and referenced column '{}' in foreign key "
+                       "constraint '{}' are incompatible.",
+                       column.name, key.parent_columns[i], key.name);
+    }
+    positions.push_back(*position);
+  }
+  const bool has_unique_key = std::ranges::any_of(parent.indexes, [&](const Index& index) {
+    return index.is_unique &&
+           std::ranges::equal(positions, index.columns, {}, {}, &IndexColumn::position) &&
+           std::ranges::none_of(index.columns, &IndexColumn::prefix_length);
+  });
+  if (has_unique_key) return OkStatus();
+  return MakeError(kMissingParentKey,
+                   "Failed to add the foreign key constraint. Missing unique key for constraint "
+                   "'{}' in the referenced table '{}'",
+                   key.name, parent.name);
+}
+
+StatusOr<std::string> RenameColumns(std::string_view text,
+                                    const std::function<std::string(const std::string&)>& rename) {
+  TL_ASSIGN_OR_RETURN(const sql::ExpressionPointer parsed, sql::ParseExpression(text));
+  return sql::FormatExpression(*parsed, {rename});
+}
+
+}  // namespace twinleaf::ddl

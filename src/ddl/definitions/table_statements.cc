@@ -1,0 +1,307 @@
+// CREATE, DROP, TRUNCATE and RENAME, each of which is one step.
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/errors.h"
+#include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_editor.h"
+#include "planner/errors.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using catalog::Table;
+using catalog::TablePointer;
+
+constexpr ErrorCode kNullablePrimaryKey{1171, "42000"};
+constexpr ErrorCode kTruncatedParent{1701, "42000"};
+constexpr ErrorCode kDroppedParent{3730, "HY000"};
+
+// Generated names of constraints, such as orders_ibfk_1, follow the name of their table.
+void SetTableName(const sql::TableName& name, Table& table) {
+  const auto rename = [&](std::string& constraint_name, std::string_view infix) {
+    if (constraint_name.starts_with(fmt::format("{}_{}_", table.name, infix))) {
+      constraint_name.replace(0, table.name.size(), name.name);
+    }
+  };
+  for (catalog::ForeignKey& key : table.foreign_keys) rename(key.name, "ibfk");
+  for (catalog::CheckConstraint& check : table.checks) rename(check.name, "chk");
+  RemoveDefaultQualifiers(table);
+  table.database = name.database;
+  table.name = name.name;
+}
+
+Status SetShardKey(const std::vector<std::string>& names, Table& table) {
+  if (names.empty()) return OkStatus();
+  if (table.is_reference) {
+    return MakeError(errors::kInvalidArgument, "A reference table cannot have a SHARD KEY");
+  }
+  table.has_explicit_shard_key = true;
+  for (const std::string& name : names) {
+    const std::optional<uint32_t> position = table.FindColumn(name);
+    if (!position.has_value()) {
+      return MakeError(errors::kUnknownColumn, "Unknown column '{}' in 'SHARD KEY'", name);
+    }
+    if (std::ranges::count(table.shard_key, *position) != 0) {
+      return MakeError(errors::kInvalidArgument, "Column '{}' is repeated in the SHARD KEY", name);
+    }
+    table.shard_key.push_back(*position);
+  }
+  return OkStatus();
+}
+
+StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableName& name,
+                           const catalog::Database& database, ChangeBuilder& builder) {
+  Table table{
+      .database = name.database,
+      .name = name.name,
+      .is_reference = statement.is_reference,
+      .auto_increment_start = std::max<uint64_t>(statement.options.auto_increment.value_or(1), 1),
+      .comment = statement.options.comment.value_or("")};
+  TL_ASSIGN_OR_RETURN(table.collation,
+                      ResolveCollationName(statement.options.text, database.collation));
+  const std::vector<sql::ColumnDefinition>& columns = statement.elements.columns;
+  for (const sql::ColumnDefinition& column : columns) {
+    TL_RETURN_IF_ERROR(InsertColumn(column, table.columns.size(), table, builder));
+  }
+  TL_RETURN_IF_ERROR(SetShardKey(statement.shard_key, table));
+  TL_RETURN_IF_ERROR(AddConstraints(statement.elements, table, builder));
+  for (size_t i = 0; i < columns.size(); ++i) {
+    if (columns[i].is_nullable == true && !columns[i].is_auto_increment &&
+        !table.columns[i].type.nullable) {
+      return MakeError(
+          kNullablePrimaryKey,
+          "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use "
+          "UNIQUE instead");
+    }
+  }
+  ChoosePrimaryIndex(table, builder);
+  TL_RETURN_IF_ERROR(FinishTable(table));
+  return table;
+}
+
+StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableName& name,
+                          ChangeBuilder& builder) {
+  TL_ASSIGN_OR_RETURN(const TablePointer source, builder.LockExistingTable(source_name));
+  Table table = *source;
+  table.foreign_keys.clear();
+  for (catalog::Column& column : table.columns) {
+    column.type.collation = GetCurrentVersion(column.type.collation);
+  }
+  table.auto_increment_start = 1;
+  SetTableName(name, table);
+  ReplaceStorage(table, builder);
+  return table;
+}
+
+// Foreign keys can name a table before it exists. They start to act on it in `step`.
+Status AdoptChildren(const Table& parent, Step& step, ChangeBuilder& builder) {
+  for (const auto& [id, child] : builder.catalog().tables()) {
+    for (const catalog::ForeignKey& key : child->foreign_keys) {
+      if (id == parent.id || !key.References(parent)) continue;
+      TL_RETURN_IF_ERROR(ValidateReference(*child, key, parent));
+      AddVersionChange(id, step);
+    }
+  }
+  return OkStatus();
+}
+
+// Applies renames in order to copies of the affected tables and views.
+class Renamer {
+ public:
+  explicit Renamer(ChangeBuilder& builder)
+      : builder_(builder), step_(*builder.job().add_steps()), entries_(builder.catalog()) {
+    for (const auto& [id, table] : builder.catalog().tables()) tables_[id] = table;
+    for (const auto& [database_name, database] : builder.catalog().databases()) {
+      for (const auto& [name, view] : database.views) views_[{database_name, name}] = &view;
+    }
+  }
+
+  Status Rename(const sql::TableName& from, const sql::TableName& to) {
+    TL_RETURN_IF_ERROR(builder_.GetDatabase(to.database).status());
+    const TablePointer table = FindTable(from);
+    const auto view = views_.find({from.database, from.name});
+    if (table == nullptr && view == views_.end()) {
+      return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", from.database,
+                       from.name);
+    }
+    if (FindTable(to) != nullptr || views_.contains({to.database, to.name})) {
+      return MakeTableExistsError(to);
+    }
+    if (table != nullptr) return RenameTable(*table, to);
+    catalog::View renamed = *view->second;
+    renamed.database = to.database;
+    renamed.name = to.name;
+    entries_.DeleteView(from.database, from.name);
+    entries_.PutView(renamed);
+    FenceView(from, builder_, step_);
+    views_[{to.database, to.name}] = view->second;
+    views_.erase(view);
+    return OkStatus();
+  }
+
+  void FinishStep() {
+    AddEntries(entries_, step_);
+    for (const TableId id : changed_ids_) AddDefinition(*tables_[id], step_);
+  }
+
+ private:
+  TablePointer FindTable(const sql::TableName& name) const {
+    for (const auto& [id, table] : tables_) {
+      if (table->database == name.database && table->name == name.name) return table;
+    }
+    return nullptr;
+  }
+
+  Status RenameTable(const Table& old_table, const sql::TableName& to) {
+    const auto references_old_table = [&](const catalog::ForeignKey& key) {
+      return key.References(old_table);
+    };
+    for (auto& [id, table] : tables_) {
+      if (id != old_table.id && std::ranges::none_of(table->foreign_keys, references_old_table)) {
+        continue;
+      }
+      TL_RETURN_IF_ERROR(builder_.LockTable(*table));
+      auto changed = std::make_shared<Table>(*table);
+      if (id == old_table.id) SetTableName(to, *changed);
+      for (catalog::ForeignKey& key : changed->foreign_keys) {
+        if (!references_old_table(key)) continue;
+        key.parent_database = to.database;
+        key.parent_table = to.name;
+      }
+      table = std::move(changed);
+      changed_ids_.insert(id);
+    }
+    const Table& renamed = *tables_[old_table.id];
+    for (const auto& [id, child] : tables_) {
+      for (const catalog::ForeignKey& key : child->foreign_keys) {
+        if (!key.References(renamed) || changed_ids_.contains(id)) continue;
+        TL_RETURN_IF_ERROR(ValidateReference(*child, key, renamed));
+        TL_RETURN_IF_ERROR(builder_.LockTable(*child));
+        changed_ids_.insert(id);
+      }
+    }
+    return OkStatus();
+  }
+
+  ChangeBuilder& builder_;
+  Step& step_;
+  catalog::CatalogEditor entries_;
+  std::map<TableId, TablePointer> tables_;
+  std::map<std::pair<std::string, std::string>, const catalog::View*> views_;
+  std::set<TableId> changed_ids_;
+};
+
+}  // namespace
+
+Status CheckDroppedParents(const Step& step, const ChangeBuilder& builder) {
+  if (!builder.session().foreign_key_checks) return OkStatus();
+  std::set<TableId> dropped_ids;
+  for (const TableChange& change : step.tables()) {
+    if (change.is_dropped()) dropped_ids.insert(change.table_id());
+  }
+  for (const TableId id : dropped_ids) {
+    const TablePointer parent = builder.catalog().FindTable(id);
+    for (const auto& [child, key] : builder.catalog().GetReferencingKeys(*parent)) {
+      if (dropped_ids.contains(child->id)) continue;
+      return MakeError(kDroppedParent,
+                       "Cannot drop table '{}' referenced by a foreign key constraint '{}' on "
+                       "table '{}'.",
+                       parent->name, key->name, child->name);
+    }
+  }
+  return OkStatus();
+}
+
+Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
+  TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(statement.table));
+  builder.DescribeJob("CREATE TABLE", name);
+  TL_ASSIGN_OR_RETURN(const catalog::Database* database, builder.GetDatabase(name.database));
+  if (builder.IsNameTaken(name)) {
+    return builder.ReportProblem(MakeTableExistsError(name), statement.if_not_exists);
+  }
+  TL_ASSIGN_OR_RETURN(Table table, statement.like.has_value()
+                                       ? CopyTable(*statement.like, name, builder)
+                                       : BuildTable(statement, name, *database, builder));
+  table.id = builder.AllocateId();
+  Step& step = *builder.job().add_steps();
+  AddDefinition(table, step);
+  builder.AddParentVersions(table, step);
+  return AdoptChildren(table, step, builder);
+}
+
+Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
+  Step step;
+  catalog::CatalogEditor entries(builder.catalog());
+  std::vector<std::string> missing_names;
+  std::vector<std::string> names;
+  for (const sql::TableName& written_name : statement.tables) {
+    TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(written_name));
+    names.push_back(name.name);
+    builder.DescribeJob(statement.is_view ? "DROP VIEW" : "DROP TABLE", name);
+    TL_ASSIGN_OR_RETURN(const TablePointer table, builder.LockTableIfExists(name));
+    if (table != nullptr) {
+      if (statement.is_view) return MakeWrongKindError(name, "VIEW");
+      AddDrop(*table, step);
+      builder.AddParentVersions(*table, step);
+    } else if (statement.is_view && builder.IsNameTaken(name)) {
+      entries.DeleteView(name.database, name.name);
+      FenceView(name, builder, step);
+    } else {
+      missing_names.push_back(fmt::format("{}.{}", name.database, name.name));
+    }
+  }
+  if (!missing_names.empty()) {
+    TL_RETURN_IF_ERROR(builder.ReportProblem(
+        MakeError(planner::kBadTable, "Unknown table '{}'", fmt::join(missing_names, ",")),
+        statement.if_exists));
+  }
+  if (missing_names.size() == statement.tables.size()) return OkStatus();
+  AddEntries(entries, step);
+  QualifyViewsOf(names, builder, step);
+  *builder.job().add_steps() = step;
+  return CheckDroppedParents(step, builder);
+}
+
+Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder) {
+  TL_ASSIGN_OR_RETURN(const TablePointer old_table, builder.LockExistingTable(statement.table));
+  builder.DescribeJob("TRUNCATE TABLE", {old_table->database, old_table->name});
+  for (const auto& [child, key] : builder.catalog().GetReferencingKeys(*old_table)) {
+    if (child->id == old_table->id || !builder.session().foreign_key_checks) continue;
+    return MakeError(kTruncatedParent,
+                     "Cannot truncate a table referenced in a foreign key constraint (`{}`.`{}`, "
+                     "CONSTRAINT `{}`)",
+                     child->database, child->name, key->name);
+  }
+  Table table = *old_table;
+  table.auto_increment_start = 1;
+  ReplaceStorage(table, builder);
+  TableChange& change = AddDefinition(table, *builder.job().add_steps());
+  for (const catalog::StorageId id : old_table->GetStorageIds())
+    change.add_obsolete_storage_ids(id);
+  return OkStatus();
+}
+
+Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder) {
+  Renamer renamer(builder);
+  std::vector<std::string> names;
+  for (const auto& [old_name, new_name] : statement.renames) {
+    TL_ASSIGN_OR_RETURN(const sql::TableName from, builder.Qualify(old_name));
+    TL_ASSIGN_OR_RETURN(const sql::TableName to, builder.Qualify(new_name));
+    builder.DescribeJob("RENAME TABLE", from);
+    TL_RETURN_IF_ERROR(renamer.Rename(from, to));
+    names.push_back(from.name);
+  }
+  renamer.FinishStep();
+  QualifyViewsOf(names, builder, *builder.job().mutable_steps(0));
+  return OkStatus();
+}
+
+}  // namespace twinleaf::ddl

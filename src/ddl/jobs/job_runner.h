@@ -1,0 +1,61 @@
+#ifndef TWINLEAF_DDL_JOBS_JOB_RUNNER_H_
+#define TWINLEAF_DDL_JOBS_JOB_RUNNER_H_
+
+#include <cstdint>
+#include <set>
+
+#include "base/status.h"
+#include "base/weak_pointer.h"
+#include "ddl/catalog_store.h"
+#include "ddl/context.h"
+#include "ddl/load/load_commit.h"
+#include "ddl/migrations/collation_upgrader.h"
+#include "ddl/recovery/loss_repairer.h"
+#include "io/fiber.h"
+
+namespace twinleaf::ddl {
+
+// Drives every unfinished job, each on a fiber, while this node is the master. All progress is in
+// the catalog, so a new master continues where the last one stopped. A deposed master does no
+// harm: its catalog changes are compare-and-set, and its data steps are idempotent or fenced.
+class JobRunner {
+ public:
+  // Both arguments must outlive this object.
+  JobRunner(const Resources& resources, CatalogStore& store);
+
+ private:
+  bool IsMaster() const;
+  void StartJobs();
+  // With `is_takeover`, another master or an earlier boot has run the job.
+  void RunJob(uint64_t job_id, bool is_takeover);
+  // Stores `takeover_count`, or rolls the job back if it may be what stops its masters.
+  Status RecordTakeover(uint64_t job_id, uint32_t takeover_count);
+  // Rolls `job` back with `error`. If it is too late for that, stores `error` for SHOW SCHEMA JOBS.
+  Status RecordPersistentError(const Job& job, const Status& error);
+
+  // Makes some progress with the current step of `job`, and stores it. A nonzero `takeover_count`
+  // is recorded instead of running a task.
+  Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot, uint32_t takeover_count);
+  Status FenceTables(const Step& step);
+  // Fails if `job` has left its current task.
+  Status CheckTask(const Job& job);
+  // Takes the lock of the job's `table`, which delays its writers.
+  StatusOr<execution::ExclusiveTableLock> LockTable(const Job& job, const catalog::Table& table);
+  // Runs the current task for a limited time, and updates the cursors of `job`.
+  Status RunTaskSlice(Job& job);
+  Status RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadline);
+
+  const Resources& resources_;
+  CatalogStore& store_;
+  std::set<uint64_t> running_job_ids_;
+  bool was_master_ = false;  // In the previous map.
+  LoadWatcher load_watcher_{resources_, store_};
+  LossRepairer loss_repairer_{resources_, store_};
+  CollationUpgrader collation_upgrader_{resources_, store_};
+  WeakPointerFactory<JobRunner> weak_factory_{this};
+  io::FiberGroup fibers_;
+};
+
+}  // namespace twinleaf::ddl
+
+#endif  // TWINLEAF_DDL_JOBS_JOB_RUNNER_H_

@@ -1,0 +1,149 @@
+#include "ddl/jobs/switch_completer.h"
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "base/errors.h"
+#include "ddl/jobs/row_task.h"
+#include "ddl/parallel.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+using namespace std::chrono_literals;
+using catalog::PendingSwitch;
+
+constexpr Duration kPollPeriod = 2ms;
+// The fence may be waiting for the caller's own transaction.
+constexpr Duration kSwitchTimeout = 2s;
+
+// Returns the ids of `tables`, and of those in which their foreign keys can make a writer lock
+// rows. Adds those of the parents to `parent_ids` too.
+std::set<TableId> FindLockedTables(const catalog::Catalog& catalog,
+                                   std::span<const catalog::TablePointer> tables,
+                                   std::set<TableId>& parent_ids) {
+  std::set<TableId> ids;
+  // Each table has the key through which a cascade reaches it. That parent's row is written.
+  std::set<const catalog::ForeignKey*> followed_keys;
+  std::vector<catalog::ForeignKeyReference> pending;
+  for (const catalog::TablePointer& table : tables) pending.push_back({table});
+  while (!pending.empty()) {
+    const catalog::ForeignKeyReference reference = pending.back();
+    pending.pop_back();
+    ids.insert(reference.child->id);
+    for (const catalog::ForeignKeyReference& next : catalog.GetReferencingKeys(*reference.child)) {
+      if (followed_keys.insert(next.foreign_key).second) pending.push_back(next);
+    }
+    for (const catalog::ForeignKey& key : reference.child->foreign_keys) {
+      const catalog::TablePointer parent = catalog.FindTable(key.parent_database, key.parent_table);
+      if (parent != nullptr && &key != reference.foreign_key) parent_ids.insert(parent->id);
+    }
+  }
+  ids.insert(parent_ids.begin(), parent_ids.end());
+  return ids;
+}
+
+}  // namespace
+
+Status RestartSequence(const Resources& resources, const catalog::Catalog& catalog,
+                       TableId table_id, const Step& step) {
+  const auto found = std::ranges::find(step.tasks(), RowTask::RESTART_SEQUENCE, &RowTask::kind);
+  if (found == step.tasks().end()) return OkStatus();
+  const catalog::TablePointer table = catalog.FindTable(table_id);
+  RowTask task = *found;
+  task.set_name(table->columns[*table->FindAutoIncrementColumn()].name);
+  Cursor cursor;
+  return RunTaskBatch(resources, *resources.data_client->CreateSession(), catalog, table, task,
+                      cursor, [] { return OkStatus(); });
+}
+
+Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
+                                         std::span<const catalog::TablePointer> tables,
+                                         std::span<const TableId> write_only_ids, bool is_insertion,
+                                         bool locks_former_keys) {
+  if (settled_version_ == catalog.version()) return OkStatus();
+  if (std::ranges::all_of(catalog.tables(), [](const auto& entry) {
+        return entry.second->pending_switch == PendingSwitch::kNone;
+      })) {
+    settled_version_ = catalog.version();
+    attempts_.clear();
+    return OkStatus();
+  }
+  std::set<TableId> parent_ids;
+  for (const TableId id : FindLockedTables(catalog, tables, parent_ids)) {
+    const catalog::TablePointer table = catalog.FindTable(id);
+    const bool is_named = std::ranges::count(tables, id, &catalog::Table::id) != 0;
+    const bool changes_key = table->pending_switch == PendingSwitch::kPrimaryKey;
+    const std::optional<uint32_t> id_column =
+        table->pending_switch != PendingSwitch::kNone && is_insertion && is_named
+            ? table->FindAutoIncrementColumn()
+            : std::nullopt;
+    if (!changes_key && !id_column) continue;
+    const bool locks_unwritten_rows =
+        parent_ids.contains(id) || (is_named && std::ranges::count(write_only_ids, id) == 0);
+    bool is_required = id_column && execution::NeedsLeases({*table, *id_column});
+    if (is_required) {
+      TL_ASSIGN_OR_RETURN(is_required, RestartsSequence(id));
+    }
+    Status status = WaitForSwitch(table, is_required);
+    if (status.ok()) continue;
+    if (is_required) return status;
+    if (changes_key && locks_unwritten_rows && !locks_former_keys) {
+      return MakeErrorFromText(catalog::kTableIsLoading, GetMessage(status));
+    }
+  }
+  return OkStatus();
+}
+
+bool SwitchCompleter::HasOverdueSwitch() const {
+  return std::ranges::any_of(attempts_, [](const auto& entry) {
+    return entry.second->is_overdue && entry.second->result != OkStatus();
+  });
+}
+
+// The job keeps that task until the sequence has passed all stored values.
+StatusOr<bool> SwitchCompleter::RestartsSequence(TableId table_id) {
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  return std::ranges::any_of(snapshot->jobs, [table_id](const auto& entry) {
+    const Job& job = entry.second;
+    return !HasEnded(job) && job.table_id() == table_id &&
+           std::ranges::count(job.steps(0).tasks(), RowTask::RESTART_SEQUENCE, &RowTask::kind) != 0;
+  });
+}
+
+Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool is_required) {
+  std::shared_ptr<Attempt> attempt = attempts_[table->id];
+  const bool is_first = attempt == nullptr || attempt->version != table->version;
+  if (is_first || (attempt->result && !attempt->result->ok())) {
+    attempt = attempts_[table->id] =
+        std::make_shared<Attempt>(Attempt{.version = table->version, .is_overdue = !is_first});
+    fibers_.Start([this, table, attempt] { attempt->result = RunSwitch(table); });
+  }
+  for (Duration elapsed{};
+       !attempt->result && elapsed < kSwitchTimeout && (is_required || !attempt->is_overdue);
+       elapsed += kPollPeriod) {
+    io::SleepFiber(kPollPeriod);
+  }
+  attempt->is_overdue |= !attempt->result;
+  Status status = attempt->result.value_or(
+      MakeError(errors::kRetryable, "transactions with the previous definition are still open"));
+  if (!IsTransient(status) || HasErrorCode(status, errors::kStaleSchema)) return status;
+  return MakeError(errors::kRetryable,
+                   "ALTER TABLE '{}' has not finished: {}; try restarting transaction", table->name,
+                   GetMessage(status));
+}
+
+Status SwitchCompleter::RunSwitch(const catalog::TablePointer& table) {
+  access::DataClient& client = *resources_.data_client;
+  TL_RETURN_IF_ERROR(store_.WaitForDistribution());
+  TL_RETURN_IF_ERROR(client.FenceTable({table->id, table->version}, {}));
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  for (const auto& [id, job] : snapshot->jobs) {
+    if (HasEnded(job) || job.table_id() != table->id) continue;
+    TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot->catalog, table->id, job.steps(0)));
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::ddl

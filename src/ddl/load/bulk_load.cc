@@ -1,0 +1,198 @@
+#include "ddl/load/bulk_load.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+#include "ddl/backup/owned_job.h"
+#include "ddl/load/load_stage_client.h"
+#include "ddl/parallel.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+constexpr int kMaxRetryCount = std::chrono::seconds(15) / kRetryDelay;
+// A batch writes to this share of the partitions at a time, so that it queues little on a shard.
+constexpr uint32_t kPartitionsPerWriter = 4;
+constexpr uint32_t kMaxFiberCount = 512;
+
+Status RetryTransientErrors(absl::FunctionRef<Status()> run) {
+  for (int retry_count = 0;; ++retry_count) {
+    const Status status = run();
+    if (!(IsTransient(status) || LacksMemory(status)) || retry_count == kMaxRetryCount ||
+        HasErrorCode(status, errors::kStaleSchema)) {
+      return ConvertBatchError(status);
+    }
+    io::SleepFiber(kRetryDelay);
+  }
+}
+
+// Calls `run` for each partition, and repeats it after a transient error.
+Status RunInEachPartition(const Resources& resources, uint32_t fiber_count,
+                          absl::FunctionRef<Status(PartitionId)> run) {
+  return RunInParallel(resources.environment.loop, resources.data_client->GetPartitionCount(),
+                       std::clamp(fiber_count, 1U, kMaxFiberCount), [&](size_t partition) {
+                         return RetryTransientErrors([&] { return run(partition); });
+                       });
+}
+
+// Leaves out what another load changes.
+std::string EncodeDefinition(catalog::Table table) {
+  table.version = 0;
+  table.lock.reset();
+  return catalog::EncodeTable(table);
+}
+
+}  // namespace
+
+access::LoadId PlanLoad(const catalog::Table& table, const Status& nonempty_table_error,
+                        ChangeBuilder& builder) {
+  const access::LoadId load_id = builder.AllocateId();
+  builder.DescribeJob("LOAD DATA", {table.database, table.name});
+  Job& job = builder.job();
+  job.set_table_id(table.id);
+  job.add_steps()->set_is_reversible(true);
+
+  catalog::Table lockable_table = table;
+  lockable_table.lock = {.table_id = table.id, .storage_id = load_id, .is_load = true};
+  Step& publication = *job.add_steps();
+  publication.set_is_reversible(true);
+  AddDefinition(lockable_table, publication);
+
+  // This step has no fence, so a lost pair does not keep it from finding an earlier outcome.
+  RowTask& task = *job.add_steps()->add_tasks();
+  task.set_kind(RowTask::COMMIT_LOAD);
+  task.set_storage_id(load_id);
+  if (!nonempty_table_error.ok()) task.set_failure(EncodeStatus(nonempty_table_error));
+
+  AddDefinition(lockable_table, *job.add_steps()).add_ingested_load_ids(load_id);
+  for (Step* last_step : {job.add_steps(), job.add_rollback_steps()}) {
+    TableChange& change = AddDefinition(table, *last_step);
+    change.add_obsolete_load_ids(load_id);
+    change.add_obsolete_storage_ids(load_id);
+  }
+  return load_id;
+}
+
+StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table& table,
+                               PartitionId partition, access::LoadId load_id,
+                               access::LoadStage stage,
+                               absl::FunctionRef<Status()> check_interrupt) {
+  TL_RETURN_IF_ERROR(
+      execution::StoreLoadMarker(*resources.data_client, table, partition, load_id, stage));
+  StatusOr<uint64_t> entry_count =
+      resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt);
+  TL_RETURN_IF_ERROR(execution::ExplainDuplicateEntry(entry_count.status(), table));
+  return entry_count;
+}
+
+StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job) {
+  access::LoadId load_id = 0;
+  catalog::CatalogPointer catalog;
+  Status status = job.Start([&](ChangeBuilder& builder) -> Status {
+    // This waits for another load of the table.
+    TL_RETURN_IF_ERROR(builder.LockTable(*table));
+    const catalog::TablePointer current = builder.catalog().FindTable(table->id);
+    if (current == nullptr || EncodeDefinition(*current) != EncodeDefinition(*table)) {
+      return MakeError(errors::kStaleSchema, "Table '{}' has changed", table->name);
+    }
+    load_id = PlanLoad(*current, OkStatus(), builder);
+    TL_ASSIGN_OR_RETURN(catalog, catalog::Catalog::Decode(
+                                     job.resources().control_client->GetMap()->state().catalog()));
+    return OkStatus();
+  });
+  if (HasErrorCode(status, errors::kStaleSchema)) return false;
+  TL_RETURN_IF_ERROR(status);
+
+  const catalog::TablePointer current = catalog->FindTable(table->id);
+  const StatusOr<uint64_t> row_count = load(*catalog, load_id, [&](uint64_t loaded_count) {
+    job.ReportProgress(loaded_count);
+    return job.CheckRunning();
+  });
+  status = row_count.status();
+  if (status.ok()) {
+    status = BuildRuns(*current, load_id,
+                       *row_count * CountEntriesPerRow(job.resources(), *current), job);
+  }
+  TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
+  return true;
+}
+
+uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table) {
+  return table.indexes.size() *
+         (table.is_reference ? resources.data_client->GetPartitionCount() : 1);
+}
+
+Status StoreRuns(const Resources& resources, const catalog::Table& table,
+                 const execution::RunBuilder& builder) {
+  access::DataClient& client = *resources.data_client;
+  return RunInEachPartition(
+      resources, client.GetPartitionCount() / kPartitionsPerWriter, [&](PartitionId partition) {
+        const std::string_view run = builder.GetRun(partition);
+        return run.empty() ? OkStatus() : execution::StoreRun(client, table, partition, run);
+      });
+}
+
+StatusOr<uint64_t> CopyIndexToRuns(const catalog::Table& table, const execution::RunCopy& copy,
+                                   OwnedJob& job) {
+  access::DataClient& client = *job.resources().data_client;
+  std::vector<std::string> next_keys(client.GetPartitionCount(),
+                                     execution::MakeKeyPrefix(copy.source_id));
+  uint64_t entry_count = 0;
+  const auto copy_partition = [&](PartitionId partition) -> Status {
+    for (std::string& key = next_keys[partition]; !key.empty();) {
+      TL_RETURN_IF_ERROR(job.CheckRunning());
+      TL_ASSIGN_OR_RETURN(execution::CopiedRun run,
+                          execution::CopyEntriesToRun(client, table, partition, copy, key));
+      entry_count += run.entry_count;
+      key = std::move(run.next_key);
+    }
+    return OkStatus();
+  };
+  TL_RETURN_IF_ERROR(
+      RunInEachPartition(job.resources(), next_keys.size() / kPartitionsPerWriter, copy_partition));
+  return entry_count;
+}
+
+Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t expected_entry_count,
+                 OwnedJob& job) {
+  const Resources& resources = job.resources();
+  const auto check_running = [&] { return job.CheckRunning(); };
+  // The merge reads the row store, which a staged commit reaches only after its acknowledgement.
+  // Any fence waits for those commits, and that of version 0 refuses no statement.
+  TL_RETURN_IF_ERROR(RetryTransientErrors([&]() -> Status {
+    TL_RETURN_IF_ERROR(check_running());
+    return resources.data_client->FenceTable({table.id, 0}, {});
+  }));
+  uint64_t entry_count = 0;
+  const auto build_partition = [&](PartitionId partition) -> Status {
+    TL_ASSIGN_OR_RETURN(const uint64_t count,
+                        AdvanceLoad(resources, table, partition, load_id, access::LoadStage::kBuild,
+                                    check_running));
+    entry_count += count;
+    return OkStatus();
+  };
+  TL_RETURN_IF_ERROR(RunInEachPartition(resources, kMaxFiberCount, build_partition));
+  if (entry_count == expected_entry_count) return OkStatus();
+  return MakeError(
+      errors::kInternal,
+      "No row was loaded, because the leaves have {} rows and index entries, expected {}",
+      entry_count, expected_entry_count);
+}
+
+Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
+                   const Cursor& cursor) {
+  const size_t partition_count = cursor.end_partition() - cursor.partition();
+  return RunInParallel(resources.environment.loop, partition_count, partition_count,
+                       [&](size_t index) {
+                         const PartitionId partition = cursor.partition() + index;
+                         if (task.kind() == RowTask::CHECK_LOADED_KEYS) {
+                           return execution::CheckLoadedKeys(*resources.data_client, table,
+                                                             partition, task.storage_id());
+                         }
+                         return AdvanceLoad(resources, table, partition, task.storage_id(),
+                                            access::LoadStage::kIngest, OkStatus)
+                             .status();
+                       });
+}
+
+}  // namespace twinleaf::ddl

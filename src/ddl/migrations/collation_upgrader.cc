@@ -1,0 +1,220 @@
+#include "ddl/migrations/collation_upgrader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/errors.h"
+#include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_editor.h"
+#include "ddl/parallel.h"
+#include "io/await_callback.h"
+#include "topology/partition_rules.h"
+
+namespace twinleaf::ddl {
+namespace {
+
+constexpr std::string_view kOperation = "UPGRADE COLLATION";
+constexpr Duration kMaxRetryDelay = std::chrono::seconds(10);
+
+// The catalog has this entry once the job of the column has been rolled back.
+std::string MakeFailureKey(const catalog::Table& table, uint32_t position) {
+  return fmt::format("failed_upgrade/{}/{}", table.id, table.columns[position].id);
+}
+
+bool HasLegacyChild(const catalog::Catalog& catalog, const catalog::Table& table,
+                    uint32_t position) {
+  for (const auto& [child, key] : catalog.GetReferencingKeys(table)) {
+    for (size_t i = 0; i < key->columns.size(); ++i) {
+      if (table.FindColumn(key->parent_columns[i]) == position &&
+          HasLegacyEquality(child->columns[key->columns[i]].type)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+bool HasValidSuccessor(const catalog::Column& column) {
+  DataType type = column.type;
+  type.collation = GetCurrentVersion(type.collation);
+  return !type.HasMembers() || ValidateColumnType(type, column.name).ok();
+}
+
+bool AreAllCopiesAvailable(const topology::ClusterMap& map) {
+  const auto get_leaf = MakeLeafLookup(map.state());
+  return std::ranges::all_of(map.state().partitions(), [&](const topology::Partition& partition) {
+    return IsServing(partition, get_leaf) && partition.unrepaired_epoch() == 0 &&
+           CountAvailableCopies(partition, get_leaf) == partition.copies_size();
+  });
+}
+
+}  // namespace
+
+std::vector<CollationUpgrade> ListCollationUpgrades(const catalog::Catalog& catalog,
+                                                    const topology::CatalogState& state,
+                                                    const CollationScopes& colliding_scopes) {
+  std::vector<CollationUpgrade> upgrades;
+  for (const auto& [id, table] : catalog.tables()) {
+    if (!table->CheckUniqueKeys().ok()) continue;
+    CollationUpgrade in_place{table};
+    CollationUpgrade keys{.table = table, .rewrites_rows = true};
+    for (uint32_t position = 0; position < table->columns.size(); ++position) {
+      const catalog::Column& column = table->columns[position];
+      if (column.is_hidden || column.type.collation == GetCurrentVersion(column.type.collation) ||
+          state.entries().contains(MakeFailureKey(*table, position)) ||
+          colliding_scopes.contains({table->database, column.type.collation}) ||
+          !HasValidSuccessor(column) || HasLegacyChild(catalog, *table, position)) {
+        continue;
+      }
+      if (!DependsOnWeights(*table, position)) {
+        in_place.positions.push_back(position);
+      } else if (IsKeyColumn(*table, position)) {
+        keys.positions.push_back(position);
+      } else {
+        upgrades.push_back({table, {position}, /*rewrites_rows=*/true});
+      }
+    }
+    if (!in_place.positions.empty()) upgrades.push_back(std::move(in_place));
+    if (!keys.positions.empty()) upgrades.push_back(std::move(keys));
+  }
+  std::ranges::stable_sort(upgrades, {}, &CollationUpgrade::rewrites_rows);
+  return upgrades;
+}
+
+Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
+  const catalog::Table& table = *upgrade.table;
+  TL_RETURN_IF_ERROR(builder.LockTable(table));
+  builder.DescribeJob(kOperation, {table.database, table.name});
+  Job& job = builder.job();
+  job.set_table_id(table.id);
+  TL_RETURN_IF_ERROR(PlanCurrentWeights(upgrade.table, upgrade.positions, builder));
+  for (Step& step : *job.mutable_rollback_steps()) {
+    for (const uint32_t position : upgrade.positions) {
+      (*step.mutable_puts())[MakeFailureKey(table, position)] = "1";
+    }
+  }
+  return builder.LockChangedTables();
+}
+
+bool HasSpaceForRewrite(const topology::ClusterStatus& status) {
+  const auto has_space = [&](const topology::Copy& copy) {
+    const auto usage = status.disk_usages.find(copy.node_id());
+    return usage != status.disk_usages.end() &&
+           usage->second.free_bytes() / 2 >= usage->second.stored_bytes();
+  };
+  return std::ranges::all_of(status.map->state().partitions(), [&](const auto& partition) {
+    return std::ranges::all_of(partition.copies(), has_space);
+  });
+}
+
+CollationUpgrader::CollationUpgrader(const Resources& resources, CatalogStore& store)
+    : resources_(resources), store_(store), fibers_(resources.environment.loop) {
+  const auto handle_map_change = [upgrader = weak_factory_.GetPointer()] {
+    if (upgrader) upgrader->HandleMapChange();
+  };
+  resources.control_client->AddMapListener(handle_map_change);
+  resources.environment.loop->Post(handle_map_change);
+}
+
+std::vector<CollationUpgrade> CollationUpgrader::ListDueUpgrades() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  const topology::CatalogState& state = map->state().catalog();
+  if (map->state().master_id() != resources_.control_client->GetNodeId() ||
+      settled_version_ == state.version()) {
+    return {};
+  }
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  const auto is_running_upgrade = [](const auto& entry) {
+    return !HasEnded(entry.second) && entry.second.operation() == kOperation;
+  };
+  if (!snapshot.ok() || std::ranges::any_of((*snapshot)->jobs, is_running_upgrade)) return {};
+  std::vector<CollationUpgrade> upgrades = ListCollationUpgrades(
+      *(*snapshot)->catalog, state, key_checker_.ListCollidingScopes(*(*snapshot)->catalog));
+  if (upgrades.empty()) {
+    settled_version_ = state.version();
+  } else if (!AreAllCopiesAvailable(*map)) {
+    upgrades.clear();
+  }
+  return upgrades;
+}
+
+uint64_t CollationUpgrader::FindJobToPostpone() {
+  const topology::ClusterMapPointer map = resources_.control_client->GetMap();
+  if (map->state().master_id() != resources_.control_client->GetNodeId()) return 0;
+  const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
+  if (!snapshot.ok()) return 0;
+  for (const auto& [id, job] : (*snapshot)->jobs) {
+    if (job.operation() == kOperation && IsReversible(job) && !AreAllCopiesAvailable(*map))
+      return id;
+  }
+  return 0;
+}
+
+Status CollationUpgrader::PostponeJob(uint64_t job_id) {
+  return store_.UpdateJob(job_id, [](Job job, JobEditor& editor) {
+    if (!IsReversible(job))
+      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+    for (Step& step : *job.mutable_rollback_steps()) step.clear_puts();
+    return editor.RollBackJob(
+        std::move(job),
+        MakeError(errors::kInterrupted, "The job starts again once all copies are available"));
+  });
+}
+
+void CollationUpgrader::HandleMapChange() {
+  const auto has_work = [this] { return FindJobToPostpone() != 0 || !ListDueUpgrades().empty(); };
+  if (is_running_ || !has_work()) return;
+  is_running_ = true;
+  fibers_.Start([this, has_work] {
+    Status logged_status;
+    for (Duration delay = kRetryDelay; has_work(); delay = std::min(2 * delay, kMaxRetryDelay)) {
+      const uint64_t version = resources_.control_client->GetMap()->state().catalog().version();
+      const uint64_t job_id = FindJobToPostpone();
+      const Status status = job_id != 0 ? PostponeJob(job_id) : StartNextJob();
+      if (delay == kMaxRetryDelay && !status.ok() && std::exchange(logged_status, status) != status)
+        spdlog::warn("The upgrade of legacy collations waits: {:?}", GetMessage(status));
+      store_.WaitForChange(version, delay);
+    }
+    is_running_ = false;
+  });
+}
+
+Status CollationUpgrader::StartNextJob() {
+  const bool has_space = HasSpaceForRewrite(io::AwaitCallback<topology::ClusterStatus>(
+      [&](auto callback) { resources_.control_client->QueryClusterStatus(callback); }));
+  TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
+  TL_RETURN_IF_ERROR(key_checker_.CheckKeys(resources_, *snapshot->catalog));
+  // A later version can have further keys.
+  if (resources_.control_client->GetMap()->state().catalog().version() !=
+      snapshot->catalog->version())
+    return OkStatus();
+  const SessionContext session{.allow_zero_dates = true, .allow_zero_date_parts = true};
+  const WallTime now = resources_.environment.clock->GetWallTime();
+  Status status;
+  for (const CollationUpgrade& upgrade : ListDueUpgrades()) {
+    if (upgrade.rewrites_rows && !has_space) {
+      return MakeError(errors::kRetryable,
+                       "a leaf has not reported free disk space of twice the size of its data");
+    }
+    ChangeBuilder builder(*snapshot, session, now);
+    status = PlanChange(upgrade, builder);
+    if (HasErrorCode(status, errors::kLockWaitTimeout)) continue;
+    if (status.ok()) {
+      TL_RETURN_IF_ERROR(
+          JobEditor(*snapshot, builder.editor(), now).StartJob(builder.job()).status());
+    } else {
+      spdlog::warn("Table {:?} keeps legacy collations: {:?}",
+                   upgrade.table->database + "." + upgrade.table->name, GetMessage(status));
+      for (const uint32_t position : upgrade.positions) {
+        builder.editor().PutEntry(MakeFailureKey(*upgrade.table, position), "1");
+      }
+    }
+    return store_.Submit(builder.editor());
+  }
+  return status;
+}
+
+}  // namespace twinleaf::ddl

@@ -1,0 +1,85 @@
+#include "ddl/recovery/move_history.h"
+
+#include <tuple>
+#include <utility>
+
+namespace twinleaf::ddl {
+
+using execution::MoveRecord;
+using execution::RepairTransaction;
+using execution::StoredEntry;
+
+void MoveHistory::AddHolders(std::span<const StoredEntry> stored_records) {
+  for (const StoredEntry& stored : stored_records) {
+    const PartitionId id = execution::ParseMoveRecordKey(stored.key).first;
+    if (GetPartition(id).unrepaired_epoch() != 0) holders_[id].insert(stored.partition);
+  }
+}
+
+std::vector<PartitionId> MoveHistory::ListHolders() const {
+  std::set<PartitionId> ids;
+  for (const auto& [id, holders] : holders_) ids.insert(holders.begin(), holders.end());
+  return {ids.begin(), ids.end()};
+}
+
+StatusOr<MoveHistory::Records> MoveHistory::ReadRecords(const std::string& prefix,
+                                                        std::span<const StoredEntry> entries,
+                                                        RepairTransaction& transaction) const {
+  std::vector<StoredEntry> addresses;
+  std::vector<size_t> entry_indexes;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const auto holders = holders_.find(entries[i].partition);
+    if (holders == holders_.end()) continue;
+    for (const PartitionId holder : holders->second) {
+      addresses.push_back(
+          {holder, execution::MakeMoveRecordKey(prefix, entries[i].partition, entries[i].key)});
+      entry_indexes.push_back(i);
+    }
+  }
+  TL_ASSIGN_OR_RETURN(const auto values, transaction.ReadValues(addresses));
+  Records records(entries.size());
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (!values[i]) continue;
+    TL_ASSIGN_OR_RETURN(MoveRecord record, MoveRecord::Decode(*values[i]));
+    // The copy has caught up with the records of an earlier outage.
+    if (record.epoch < GetPartition(entries[entry_indexes[i]].partition).unrepaired_epoch())
+      continue;
+    std::optional<MoveRecord>& latest = records[entry_indexes[i]];
+    if (!latest ||
+        std::tie(latest->timestamp, latest->kind) < std::tie(record.timestamp, record.kind)) {
+      latest = std::move(record);
+    }
+  }
+  return records;
+}
+
+Status MoveHistory::ReplayRecords(const std::string& prefix,
+                                  std::span<const StoredEntry> stored_records,
+                                  RepairTransaction& transaction) const {
+  std::vector<StoredEntry> rows;
+  for (const StoredEntry& stored : stored_records) {
+    auto [partition, key] = execution::ParseMoveRecordKey(stored.key);
+    rows.push_back({partition, std::move(key)});
+  }
+  TL_ASSIGN_OR_RETURN(Records records, ReadRecords(prefix, rows, transaction));
+  for (size_t i = 0; i < rows.size(); ++i) {
+    std::optional<MoveRecord>& record = records[i];
+    // A record from after the FORCE concerns a table that was open until another FORCE closed it.
+    if (!record || record->kind == MoveRecord::Kind::kReplayed ||
+        record->epoch >= GetPartition(rows[i].partition).loss_epoch() ||
+        record->Encode() != stored_records[i].value) {
+      continue;
+    }
+    rows[i].value = std::exchange(record->payload, {});
+    if (std::exchange(record->kind, MoveRecord::Kind::kReplayed) == MoveRecord::Kind::kArrival) {
+      transaction.PutEntry(rows[i]);
+    } else {
+      transaction.DeleteEntry(rows[i]);
+    }
+    // Another FORCE takes this note back together with the row.
+    transaction.PutEntry({rows[i].partition, stored_records[i].key, record->Encode()});
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::ddl

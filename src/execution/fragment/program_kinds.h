@@ -1,0 +1,51 @@
+#ifndef TWINLEAF_EXECUTION_FRAGMENT_PROGRAM_KINDS_H_
+#define TWINLEAF_EXECUTION_FRAGMENT_PROGRAM_KINDS_H_
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "access/program.h"
+#include "base/bytes.h"
+#include "base/status.h"
+
+// The programs that this library runs on leaves.
+namespace twinleaf::execution {
+
+enum class ProgramKind : uint8_t {
+  kFragment,
+  kMutations,
+  kSequence,
+  kRowBatch,
+  kBackupScan,
+  kKeyCheck,
+  kRunCopy,
+  kTableLock,
+  kLoadGuard,
+  kOwnWrites,
+  kFenceProbe,
+  kRepair,
+};
+
+// Returns the first bytes of the code of a program: the format version and `kind`.
+std::string MakeProgramHeader(ProgramKind kind);
+
+using LoadedProgramPointer = std::shared_ptr<const access::LoadedProgram>;
+
+// Each is defined beside the code that calls the program. `reader` is positioned after the header.
+StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader);
+LoadedProgramPointer LoadMutationProgram();
+LoadedProgramPointer LoadSequenceProgram();
+LoadedProgramPointer LoadBackupScanProgram();
+LoadedProgramPointer LoadKeyCheckProgram();
+LoadedProgramPointer LoadOwnWritesProgram();
+LoadedProgramPointer LoadRunCopyProgram();
+LoadedProgramPointer LoadRepairProgram();
+LoadedProgramPointer LoadFenceProbeProgram();
+StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_FRAGMENT_PROGRAM_KINDS_H_

@@ -1,0 +1,85 @@
+#ifndef TWINLEAF_EXECUTION_MAINTENANCE_BULK_LOAD_H_
+#define TWINLEAF_EXECUTION_MAINTENANCE_BULK_LOAD_H_
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "access/data_session.h"
+#include "access/sorted_run.h"
+#include "catalog/table.h"
+#include "execution/table_codec.h"
+
+// The data steps of a load through sorted runs (access/sorted_run.h). A function that takes a
+// DataClient is one short transaction, must be called on a fiber, and can be repeated.
+namespace twinleaf::execution {
+
+// Identifies a run within a load by the input lines that it has. Errors name them.
+struct LineRange {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+// Turns rows into one run for each partition. It may be used on any thread.
+class RunBuilder {
+ public:
+  // `table` must outlive the builder, and all its indexes must be public.
+  // If `is_included` is not empty, it has an element for each index, and selects the entries.
+  RunBuilder(const catalog::Table& table, uint32_t partition_count,
+             const std::vector<bool>& is_included = {});
+
+  // `row` has all columns.
+  void AddRow(RowView row);
+
+  // `earlier_run_count` is the number of builders of the load that precede this one.
+  void Finish(access::LoadId load_id, LineRange lines, uint64_t earlier_run_count);
+
+  // Returns the argument of StoreRun() for `partition`; empty if it gets no entry.
+  std::string_view GetRun(PartitionId partition) const {
+    return runs_[runs_.size() == 1 ? 0 : partition];
+  }
+
+ private:
+  IndexCodec primary_codec_;
+  std::vector<IndexCodec> codecs_;
+  std::vector<access::RunWriter> writers_;  // Only one for a reference table.
+  std::vector<std::string> runs_;
+  std::string key_;
+  std::string value_;
+};
+
+Status StoreRun(access::DataClient& client, const catalog::Table& table, PartitionId partition,
+                std::string_view run);
+
+// The entries of the storage `source_id` become entries of the index `target_id` in a load.
+struct RunCopy {
+  access::LoadId load_id = 0;
+  catalog::StorageId source_id = 0;
+  catalog::StorageId target_id = 0;
+};
+
+struct CopiedRun {
+  uint64_t entry_count = 0;
+  std::string next_key;  // The first key of the next run, or empty after the last.
+};
+
+// Stores one run with the entries from `first_key` on. The source must not change between two
+// calls.
+StatusOr<CopiedRun> CopyEntriesToRun(access::DataClient& client, const catalog::Table& table,
+                                     PartitionId partition, const RunCopy& copy,
+                                     std::string_view first_key);
+
+Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,
+                       PartitionId partition, access::LoadId load_id, access::LoadStage stage);
+
+// Fails with error 1062 if a unique key of the load's runs exists in `partition`.
+Status CheckLoadedKeys(access::DataClient& client, const catalog::Table& table,
+                       PartitionId partition, access::LoadId load_id);
+
+// Turns an access::DuplicateEntry into error 1062. Returns any other status unchanged.
+Status ExplainDuplicateEntry(const Status& status, const catalog::Table& table);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_MAINTENANCE_BULK_LOAD_H_

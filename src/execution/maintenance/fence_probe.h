@@ -1,0 +1,21 @@
+#ifndef TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_
+#define TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_
+
+#include <vector>
+
+#include "access/data_session.h"
+#include "base/status.h"
+
+namespace twinleaf::execution {
+
+// No table has this id. Its fence is the catalog version that last replaced or dropped a view.
+inline constexpr TableId kViewFenceId = 0;
+
+// Fails with errors::kStaleSchema if a finished schema change has fenced one of `versions`. It is
+// for a statement that reaches no leaf with them, and needs only one available partition. Must be
+// called on a fiber.
+Status ProbeFences(access::DataClient& client, std::vector<access::TableVersion> versions);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_

@@ -1,0 +1,278 @@
+#include "execution/maintenance/schema_change.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "execution/errors.h"
+#include "execution/fragment/program_kinds.h"
+#include "execution/recovery/move_record.h"
+#include "execution/sequences/sequence_allocators.h"
+#include "execution/write/row_writer.h"
+#include "execution/write/write_graph.h"
+
+namespace twinleaf::execution {
+namespace {
+
+constexpr size_t kMaxBatchSize = size_t{1} << 20;
+// Clients wait for the locks of a batch, so it gives up soon. With such a short lock wait it is
+// also the one that ends a deadlock.
+constexpr access::StatementOptions kRowBatchOptions{
+    .timeout = std::chrono::milliseconds(300), .lock_wait_timeout = std::chrono::milliseconds(30)};
+constexpr Duration kMaxLockWaitTimeout = std::chrono::milliseconds(120);
+
+// Locks the next rows of a partition. It adds their entries to a local index if the code names one,
+// and otherwise outputs them. The last output record is the row count and the next key.
+class RowBatchProgram : public access::LoadedProgram {
+ public:
+  RowBatchProgram(catalog::TablePointer table, size_t local_index)
+      : writer_(std::move(table)), local_index_(local_index) {}
+
+  Status Run(access::ProgramContext& context) const override {
+    ByteReader arguments(context.GetSharedArguments());
+    const uint64_t max_row_count = arguments.ReadVarint();
+    const auto mode =
+        arguments.ReadBool() ? access::LockMode::kExclusive : access::LockMode::kShared;
+    KeyRange range = MakePrefixRange(writer_.codecs().front().key_prefix());
+    range.begin = std::max<std::string_view>(range.begin, arguments.ReadString());
+
+    access::PartitionAccess& partition = context.GetPartition(0);
+    const bool adds_data = arguments.ReadBool();
+    LocalEntryWriter entries(partition, /*partition_count=*/1);
+    const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+    uint64_t row_count = 0;
+    size_t batch_size = 0;
+    std::string value;
+    Row row;
+    bool holds_locks = false;
+    bool has_more = cursor->Next();
+    if (has_more && adds_data && partition.IsDiskNearlyFull()) {
+      return MakeError(
+          errors::kIo,
+          "No space left on device: the schema change does not fit the leaf of partition {}",
+          partition.GetPartitionId());
+    }
+    for (; has_more && row_count < max_row_count && batch_size < kMaxBatchSize;
+         has_more = cursor->Next()) {
+      // A batch that holds locks ends instead of waiting, or it could deadlock with a client.
+      Status status = partition.Lock(
+          cursor->key(), mode, holds_locks ? access::LockWait::kNoWait : access::LockWait::kWait);
+      if (holds_locks && HasErrorCode(status, errors::kLockNotAvailable)) break;
+      TL_RETURN_IF_ERROR(status);
+      holds_locks = true;
+      TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(cursor->key(), &value));
+      if (!exists) continue;
+      ++row_count;
+      batch_size += value.size();
+      if (local_index_ == 0) {
+        ByteWriter writer(&context.GetOutput());
+        writer.WriteBool(true);
+        writer.WriteString(value);
+      } else {
+        TL_RETURN_IF_ERROR(writer_.codecs().front().DecodeValue(value, &row));
+        TL_RETURN_IF_ERROR(
+            TableWriter::BackfillEntry(writer_.codecs()[local_index_], row, entries));
+      }
+      TL_RETURN_IF_ERROR(context.FlushOutputIfFull());
+    }
+    TL_RETURN_IF_ERROR(cursor->status());
+    ByteWriter writer(&context.GetOutput());
+    writer.WriteBool(false);
+    writer.WriteVarint(row_count);
+    writer.WriteString(has_more ? cursor->key() : "");
+    return OkStatus();
+  }
+
+ private:
+  TableWriter writer_;
+  size_t local_index_;
+};
+
+// One batch of a pass over a table.
+struct RowBatch {
+  const catalog::TablePointer& table;
+  uint32_t max_row_count = 0;
+  // If nonzero, the leaf fills the index at this position, and returns no rows.
+  size_t local_index = 0;
+  bool adds_data = false;  // Then it fails on a nearly full disk, which would stop the leaf.
+  bool locks_exclusively = false;
+  // The program for the mutations that the visitor makes.
+  ProgramPointer mutation_program = MakeMutationProgram({{table->id, table->version}});
+};
+
+using RowVisitor = absl::FunctionRef<Status(const Row&, EntryWriter&)>;
+
+StatusOr<CallResultPointer> StartRowBatch(const RowBatch& batch, std::string_view start_key,
+                                          std::span<const access::Target> targets, bool is_last,
+                                          CallChannel& channel) {
+  std::string code = MakeProgramHeader(ProgramKind::kRowBatch);
+  ByteWriter(&code).WriteVarint(batch.local_index);
+  code += EncodeTable(*batch.table);
+  const auto program = std::make_shared<access::Program>(
+      access::Program::Kind::kWrite,
+      std::vector<access::TableVersion>{{batch.table->id, batch.table->version}}, std::move(code));
+  std::string arguments;
+  ByteWriter writer(&arguments);
+  writer.WriteVarint(batch.max_row_count);
+  writer.WriteBool(batch.locks_exclusively);
+  writer.WriteString(start_key);
+  writer.WriteBool(batch.adds_data);
+
+  return channel.Call(program, arguments, targets, is_last);
+}
+
+Status CallRowBatch(const RowBatch& batch, CallChannel& channel, RowVisitor visit,
+                    TablePosition& position) {
+  const access::Target target{position.partition};
+  TL_ASSIGN_OR_RETURN(
+      const CallResultPointer result,
+      StartRowBatch(batch, position.key, {&target, 1}, batch.local_index != 0, channel));
+  const IndexCodec primary(*batch.table, batch.table->GetPrimaryIndex());
+  RemoteEntryWriter entries(channel, batch.mutation_program);
+  Row row;
+  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) -> Status {
+    if (reader.ReadBool()) {
+      TL_RETURN_IF_ERROR(primary.DecodeValue(reader.ReadString(), &row));
+      return visit(row, entries);
+    }
+    position.row_count += reader.ReadVarint();
+    position.key = reader.ReadString();
+    return OkStatus();
+  }));
+  return entries.Finish();
+}
+
+StatusOr<bool> RunRowBatch(const RowBatch& batch, access::DataClient& client,
+                           access::DataSession& session, RowVisitor visit,
+                           TablePosition& position) {
+  const uint32_t partition_count = client.GetPartitionCount();
+  if (position.partition >= partition_count) return false;
+  TablePosition next = position;
+  // The first copy of a reference table stands for all, except that each has its own index entries.
+  if (!batch.table->is_reference || batch.local_index != 0 || position.partition == 0) {
+    access::StatementOptions options = kRowBatchOptions;
+    options.timeout *= 1 << position.timeout_shift;
+    options.lock_wait_timeout =
+        std::min(options.lock_wait_timeout * (1 << position.timeout_shift), kMaxLockWaitTimeout);
+    CallChannel channel(&session, partition_count, options);
+    TL_RETURN_IF_ERROR(channel.Finish(CallRowBatch(batch, channel, visit, next)));
+  }
+  if (next.key.empty()) ++next.partition;
+  position = std::move(next);
+  return position.partition < partition_count;
+}
+
+}  // namespace
+
+StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader) {
+  const uint64_t local_index = reader.ReadVarint();
+  TL_ASSIGN_OR_RETURN(catalog::TablePointer table, catalog::DecodeTable(reader.remaining()));
+  if (local_index >= table->indexes.size()) return MakeMalformedError("row batch program");
+  return std::make_shared<RowBatchProgram>(std::move(table), local_index);
+}
+
+KeyRange GetStorageRange(catalog::StorageId id) { return MakePrefixRange(MakeKeyPrefix(id)); }
+
+StatusOr<bool> HasRows(access::DataClient& client, const catalog::TablePointer& table) {
+  std::vector<access::Target> targets(client.GetPartitionCount());
+  for (PartitionId id = 0; id < targets.size(); ++id) targets[id].partition = id;
+  const std::unique_ptr<access::DataSession> session = client.CreateSession();
+  CallChannel channel(session.get(), targets.size());
+  bool has_rows = false;
+  TL_RETURN_IF_ERROR(channel.Finish([&]() -> Status {
+    // A batch of no rows locks nothing, and returns the first key as the next one.
+    TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                        StartRowBatch({table}, "", targets, /*is_last=*/true, channel));
+    return ReadRecords(*result, [&](ByteReader& reader) {
+      reader.ReadBool();
+      reader.ReadVarint();
+      has_rows |= !reader.ReadString().empty();
+      return OkStatus();
+    });
+  }()));
+  return has_rows;
+}
+
+StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
+                                                    const catalog::Table& table) {
+  const std::optional<uint32_t> position = table.FindAutoIncrementColumn();
+  if (!position.has_value()) return AutoIncrementValue{table.auto_increment_start};
+  // The read changes nothing, so no fence needs to refuse it.
+  catalog::Table unfenced_table = table;
+  unfenced_table.version = UINT64_MAX;
+  TL_ASSIGN_OR_RETURN(const SequenceAllocators::Summary summary,
+                      SequenceAllocators(client, {unfenced_table, *position}).RaiseAll(0));
+  return AutoIncrementValue{std::max(table.auto_increment_start, summary.highest),
+                            summary.lease_count.has_value()};
+}
+
+StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,
+                                  const catalog::TablePointer& table, const catalog::Index& index,
+                                  uint32_t max_row_count, TablePosition& position) {
+  const size_t index_position =
+      std::ranges::find(table->indexes, index.id, &catalog::Index::id) - table->indexes.begin();
+  const IndexCodec codec(*table, table->indexes.at(index_position));
+  const IndexCodec primary(*table, table->GetPrimaryIndex());
+  return RunRowBatch(
+      {table, max_row_count, index.is_global ? 0 : index_position, /*adds_data=*/true}, client,
+      session,
+      [&](const Row& row, EntryWriter& entries) -> Status {
+        TL_RETURN_IF_ERROR(TableWriter::BackfillEntry(codec, row, entries));
+        return codec.StoresRows() ? RecordCopy(primary, codec, row, entries) : OkStatus();
+      },
+      position);
+}
+
+StatusOr<bool> ValidateForeignKeyBatch(access::DataClient& client, access::DataSession& session,
+                                       const catalog::Catalog& catalog,
+                                       const catalog::TablePointer& table,
+                                       const catalog::ForeignKey& key, uint32_t max_row_count,
+                                       TablePosition& position) {
+  WriteGraph graph;
+  TL_ASSIGN_OR_RETURN(const WritableTable* child,
+                      graph.AddTarget({.table = table}, /*changes_rows=*/false, catalog));
+  const auto link = std::ranges::find(child->parents, key.name,
+                                      [](const ParentLink& parent) { return parent.key->name; });
+  if (link == child->parents.end()) {
+    return MakeError(errors::kInternal, "Table '{}' does not enforce foreign key '{}'", table->name,
+                     key.name);
+  }
+  return RunRowBatch(
+      {.table = table, .max_row_count = max_row_count, .mutation_program = graph.MakeProgram()},
+      client, session,
+      [&](const Row& row, EntryWriter& entries) {
+        return RequireParent(*link, child->writer.codecs().front(), row,
+                             ParentCheck::kExistingChild, entries);
+      },
+      position);
+}
+
+StatusOr<bool> ValidateRowBatch(access::DataClient& client, access::DataSession& session,
+                                const catalog::TablePointer& table,
+                                absl::FunctionRef<Status(RowView)> validate, uint32_t max_row_count,
+                                TablePosition& position) {
+  return RunRowBatch(
+      {table, max_row_count}, client, session,
+      [&](const Row& row, EntryWriter& /*entries*/) { return validate(row); }, position);
+}
+
+StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& session,
+                               const catalog::TablePointer& table,
+                               absl::FunctionRef<Status(std::span<Value>)> update,
+                               uint32_t max_row_count, TablePosition& position) {
+  const TableWriter writer(table);
+  return RunRowBatch(
+      {.table = table,
+       .max_row_count = max_row_count,
+       .adds_data = true,
+       .locks_exclusively = true},
+      client, session,
+      [&](const Row& row, EntryWriter& entries) -> Status {
+        Row new_row = row;
+        TL_RETURN_IF_ERROR(update(new_row));
+        return writer.UpdateRow(row, new_row, entries);
+      },
+      position);
+}
+
+}  // namespace twinleaf::execution

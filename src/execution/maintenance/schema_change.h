@@ -1,0 +1,78 @@
+#ifndef TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_CHANGE_H_
+#define TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_CHANGE_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "access/data_session.h"
+#include "base/key_range.h"
+#include "base/status.h"
+#include "catalog/catalog.h"
+#include "types/value.h"
+
+// The data steps of schema changes. Each call is one short transaction on `session`, which must
+// not be in a transaction, and must be made on a fiber. Repeat a call after errors::kRetryable,
+// errors::kOutcomeUnknown, errors::kLockWaitTimeout or errors::kStatementTimeout.
+namespace twinleaf::execution {
+
+// Returns the keys of an index or of a sequence, for DataClient::FenceTable().
+KeyRange GetStorageRange(catalog::StorageId id);
+
+// Returns whether any partition has a row of `table`.
+StatusOr<bool> HasRows(access::DataClient& client, const catalog::TablePointer& table);
+
+struct AutoIncrementValue {
+  // Above every value that was generated or inserted before, as far as the available allocators
+  // know.
+  uint64_t next = 1;
+  bool has_all_allocators = true;
+};
+// Returns `table.auto_increment_start` if the table has no AUTO_INCREMENT column.
+StatusOr<AutoIncrementValue> ReadAutoIncrementValue(access::DataClient& client,
+                                                    const catalog::Table& table);
+
+// The progress of a pass over the rows of a table. A job can store it and resume from it. A batch
+// stays within one partition.
+struct TablePosition {
+  PartitionId partition = 0;  // Equals the partition count at the end.
+  std::string key;            // Where the next batch starts in `partition`; empty at its start.
+  uint64_t row_count = 0;     // The rows of all batches so far.
+  // How often the timeouts are doubled, because the next row alone has exceeded them.
+  uint32_t timeout_shift = 0;
+};
+
+// Adds the entries of `index`, an index of `table` in state kWriteOnly, for the next rows, at most
+// about `max_row_count`, and advances `position`. Older versions of `table` must have been fenced.
+// Returns whether rows remain. Fails with error 1062 if the index is unique and a key repeats.
+StatusOr<bool> BackfillIndexBatch(access::DataClient& client, access::DataSession& session,
+                                  const catalog::TablePointer& table, const catalog::Index& index,
+                                  uint32_t max_row_count, TablePosition& position);
+
+// The same for `key`, a foreign key of `table` in state kWriteOnly. Fails with error 1452 if a row
+// has no parent.
+StatusOr<bool> ValidateForeignKeyBatch(access::DataClient& client, access::DataSession& session,
+                                       const catalog::Catalog& catalog,
+                                       const catalog::TablePointer& table,
+                                       const catalog::ForeignKey& key, uint32_t max_row_count,
+                                       TablePosition& position);
+
+// The same for any condition, such as a CHECK or NOT NULL: `validate` gets all columns of each row.
+StatusOr<bool> ValidateRowBatch(access::DataClient& client, access::DataSession& session,
+                                const catalog::TablePointer& table,
+                                absl::FunctionRef<Status(RowView)> validate, uint32_t max_row_count,
+                                TablePosition& position);
+
+// Stores each row again after `update` has changed it, and maintains the indexes. `update` must not
+// change the primary key or the shard key. Foreign keys and CHECK constraints are not tested.
+StatusOr<bool> RewriteRowBatch(access::DataClient& client, access::DataSession& session,
+                               const catalog::TablePointer& table,
+                               absl::FunctionRef<Status(std::span<Value>)> update,
+                               uint32_t max_row_count, TablePosition& position);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_CHANGE_H_

@@ -1,0 +1,207 @@
+#include "execution/recovery/repair_access.h"
+
+#include <chrono>
+#include <map>
+#include <utility>
+
+#include "base/errors.h"
+#include "execution/errors.h"
+#include "execution/fragment/program_kinds.h"
+
+namespace twinleaf::execution {
+namespace {
+
+constexpr size_t kMaxScanSize = size_t{1} << 20;
+constexpr size_t kMaxSmallRangeSize = 32 << 10;
+constexpr size_t kEntryOverhead = 128;
+// With such a short lock wait, no client is the victim of a deadlock with the repair.
+constexpr access::StatementOptions kRepairOptions{
+    .is_repair = true, .lock_wait_timeout = std::chrono::milliseconds(100)};
+
+enum class Operation : uint8_t { kScan, kRead, kPut, kDelete };
+
+void AppendOperation(Operation operation, std::string_view key, std::string_view operand,
+                     std::string* arguments) {
+  ByteWriter writer(arguments);
+  writer.WriteFixed(operation);
+  writer.WriteString(key);
+  writer.WriteString(operand);
+}
+
+// Its output is the partition, the key and the value of each entry that it has read. Only
+// FindPartitionsWithEntries() passes shared arguments.
+class RepairProgram : public access::LoadedProgram {
+ public:
+  Status Run(access::ProgramContext& context) const override {
+    if (ByteReader range(context.GetSharedArguments()); !range.empty()) {
+      return MeasureRange({std::string(range.ReadString()), std::string(range.remaining())},
+                          context);
+    }
+    for (ByteReader arguments(context.GetPartitionArguments(0)); !arguments.empty();) {
+      TL_RETURN_IF_ERROR(RunOperation(arguments, context));
+    }
+    return OkStatus();
+  }
+
+ private:
+  static Status RunOperation(ByteReader& arguments, access::ProgramContext& context) {
+    access::PartitionAccess& partition = context.GetPartition(0);
+    const auto operation = arguments.ReadFixed<Operation>();
+    const std::string_view key = arguments.ReadString();
+    const std::string_view operand = arguments.ReadString();
+    if (!arguments.ok()) return MakeMalformedError("repair request");
+    switch (operation) {
+      case Operation::kScan:
+        return ScanRange({std::string(key), std::string(operand)}, arguments.ReadVarint(), context);
+      case Operation::kRead: {
+        TL_RETURN_IF_ERROR(partition.Lock(key, access::LockMode::kShared, access::LockWait::kWait));
+        std::string value;
+        TL_ASSIGN_OR_RETURN(const bool exists, partition.Get(key, &value));
+        return exists ? WriteEntry(key, value, context) : OkStatus();
+      }
+      case Operation::kPut:
+        return partition.Put(key, operand);
+      case Operation::kDelete:
+        return partition.Delete(key);
+    }
+    return MakeMalformedError("repair request");
+  }
+
+  static Status ScanRange(const KeyRange& range, uint64_t remaining_count,
+                          access::ProgramContext& context) {
+    const std::unique_ptr<Cursor> cursor =
+        context.GetPartition(0).Scan(range, ScanDirection::kForward);
+    for (size_t size = 0; remaining_count > 0 && size < kMaxScanSize && cursor->Next();
+         --remaining_count) {
+      size += cursor->value().size();
+      TL_RETURN_IF_ERROR(WriteEntry(cursor->key(), cursor->value(), context));
+    }
+    return cursor->status();
+  }
+
+  static Status MeasureRange(const KeyRange& range, access::ProgramContext& context) {
+    for (size_t i = 0; i < context.GetPartitionCount(); ++i) {
+      access::PartitionAccess& partition = context.GetPartition(i);
+      const std::unique_ptr<Cursor> cursor = partition.Scan(range, ScanDirection::kForward);
+      size_t size = 0;
+      while (size <= kMaxSmallRangeSize && cursor->Next()) {
+        size += cursor->key().size() + cursor->value().size() + kEntryOverhead;
+      }
+      TL_RETURN_IF_ERROR(cursor->status());
+      if (size == 0) continue;
+      ByteWriter writer(&context.GetOutput());
+      writer.WriteVarint(partition.GetPartitionId());
+      writer.WriteBool(size <= kMaxSmallRangeSize);
+    }
+    return OkStatus();
+  }
+
+  static Status WriteEntry(std::string_view key, std::string_view value,
+                           access::ProgramContext& context) {
+    ByteWriter writer(&context.GetOutput());
+    writer.WriteVarint(context.GetPartition(0).GetPartitionId());
+    writer.WriteString(key);
+    writer.WriteString(value);
+    return context.FlushOutputIfFull();
+  }
+};
+
+StoredEntry ReadEntry(ByteReader& reader) {
+  return {static_cast<PartitionId>(reader.ReadVarint()), std::string(reader.ReadString()),
+          std::string(reader.ReadString())};
+}
+
+}  // namespace
+
+LoadedProgramPointer LoadRepairProgram() { return std::make_shared<RepairProgram>(); }
+
+RepairTransaction::RepairTransaction(access::DataClient& client, const catalog::Table& table)
+    : table_version_{table.id, table.version},
+      session_(client.CreateSession()),
+      channel_(session_.get(), client.GetPartitionCount(), kRepairOptions) {}
+
+StatusOr<std::vector<StoredEntry>> RepairTransaction::ScanEntries(PartitionId partition,
+                                                                  const KeyRange& range,
+                                                                  uint32_t max_count) {
+  std::string arguments;
+  AppendOperation(Operation::kScan, range.begin, range.end, &arguments);
+  ByteWriter(&arguments).WriteVarint(max_count);
+  const access::Target target{partition, arguments};
+  const ProgramPointer program = MakeProgram(access::Program::Kind::kScan);
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                      channel_.Call(program, "", {&target, 1}, /*is_last=*/true));
+  std::vector<StoredEntry> entries;
+  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) {
+    entries.push_back(ReadEntry(reader));
+    return OkStatus();
+  }));
+  return entries;
+}
+
+StatusOr<std::map<PartitionId, bool>> RepairTransaction::FindPartitionsWithEntries(
+    std::span<const PartitionId> partitions, const KeyRange& range) {
+  std::string arguments;
+  ByteWriter(&arguments).WriteString(range.begin);
+  arguments += range.end;
+  std::vector<access::Target> targets;
+  targets.reserve(partitions.size());
+  for (const PartitionId id : partitions) targets.push_back({id});
+  const ProgramPointer program = MakeProgram(access::Program::Kind::kScan);
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                      channel_.Call(program, arguments, targets, /*is_last=*/true));
+  std::map<PartitionId, bool> is_small;
+  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) {
+    const auto id = static_cast<PartitionId>(reader.ReadVarint());
+    is_small[id] = reader.ReadBool();
+    return OkStatus();
+  }));
+  return is_small;
+}
+
+StatusOr<std::vector<std::optional<std::string>>> RepairTransaction::ReadValues(
+    std::span<const StoredEntry> entries) {
+  std::vector<std::optional<std::string>> values(entries.size());
+  if (entries.empty()) return values;
+  PartitionArguments arguments;
+  std::map<std::pair<PartitionId, std::string>, std::vector<size_t>> indexes;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    AppendOperation(Operation::kRead, entries[i].key, "", &arguments[entries[i].partition]);
+    indexes[{entries[i].partition, entries[i].key}].push_back(i);
+  }
+  const ProgramPointer program = MakeProgram(access::Program::Kind::kWrite);
+  TL_ASSIGN_OR_RETURN(const CallResultPointer result,
+                      channel_.Call(program, "", MakeTargets(arguments), /*is_last=*/false));
+  TL_RETURN_IF_ERROR(ReadRecords(*result, [&](ByteReader& reader) {
+    const StoredEntry entry = ReadEntry(reader);
+    for (const size_t index : indexes[{entry.partition, entry.key}]) values[index] = entry.value;
+    return OkStatus();
+  }));
+  return values;
+}
+
+void RepairTransaction::PutEntry(const StoredEntry& entry) {
+  AppendOperation(Operation::kPut, entry.key, entry.value, &writes_[entry.partition]);
+}
+
+void RepairTransaction::DeleteEntry(const StoredEntry& entry) {
+  AppendOperation(Operation::kDelete, entry.key, "", &writes_[entry.partition]);
+}
+
+Status RepairTransaction::SendWrites() {
+  const PartitionArguments writes = std::exchange(writes_, {});
+  return channel_
+      .Call(MakeProgram(access::Program::Kind::kWrite), "", MakeTargets(writes), /*is_last=*/false)
+      .status();
+}
+
+Status RepairTransaction::Finish(Status status) {
+  if (status.ok() && has_writes()) status = SendWrites();
+  return channel_.Finish(std::move(status));
+}
+
+ProgramPointer RepairTransaction::MakeProgram(access::Program::Kind kind) const {
+  return std::make_shared<access::Program>(kind, std::vector{table_version_},
+                                           MakeProgramHeader(ProgramKind::kRepair));
+}
+
+}  // namespace twinleaf::execution

@@ -1,0 +1,94 @@
+#ifndef TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_
+#define TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "catalog/table.h"
+
+// An update of a row's key is a deletion and an insertion, of which FORCE can take back only one.
+// So the transaction also stores lineage entries, in the same partitions: they identify the row
+// across any number of moves, and keep it in the partition that it has left.
+// ddl/recovery/lineage_replay.h reads them, and docs/storage-format.md specifies the format.
+namespace twinleaf::execution {
+
+class EntryWriter;
+
+// Where a row was before its first move. This identifies the row.
+struct RowOrigin {
+  void Write(ByteWriter& writer) const;
+
+  PartitionId partition = 0;
+  std::string key;
+  uint64_t previous_timestamp = 0;  // Of the move by which another row had left `key`, or zero.
+  uint64_t timestamp = 0;           // Of the first move.
+};
+
+// The lineage entries of an index that stores rows have one key range for each of these.
+enum class LineageKind : uint8_t {
+  // The last move from or to a key, in that key's partition. Only an arrival has an origin.
+  kKeyState,
+  // One move. Its target partition has the entry without the row, and other partitions with it.
+  kMove,
+  // A repair has decided which row has this key.
+  kRepairedKey,
+};
+
+struct LineageEntry {
+  std::string Encode() const;
+  static StatusOr<LineageEntry> Decode(std::string_view bytes);
+
+  // Increases with each move of a row, and with each move from or to a key.
+  uint64_t timestamp = 0;
+  std::optional<RowOrigin> origin;
+  std::string row;
+};
+
+// The parts of an entry's key that follow its prefix.
+struct LineageKey {
+  std::string Encode(catalog::StorageId index_id, LineageKind kind) const;
+  static LineageKey Decode(std::string_view bytes);
+
+  PartitionId partition = 0;
+  std::string_view row_key;
+  uint64_t timestamp = 0;  // Only for kMove.
+};
+
+// The prefix of all lineage entries. The entry with just this key has the highest timestamp of
+// those that were deleted from its partition.
+std::string MakeLineagePrefix();
+std::string MakeLineagePrefix(catalog::StorageId index_id);
+std::string MakeLineagePrefix(catalog::StorageId index_id, LineageKind kind);
+
+// The source and the target are equal for a row that only enters, leaves or stays in the index.
+struct RowMove {
+  struct Address {
+    bool operator==(const Address&) const = default;
+
+    PartitionId partition = 0;
+    std::string key;
+  };
+
+  std::string MakeStateKey(const Address& address) const {
+    return LineageKey{address.partition, address.key}.Encode(index_id, LineageKind::kKeyState);
+  }
+
+  catalog::StorageId index_id = 0;
+  Address source;
+  Address target;
+  std::string row;                    // Empty if the row leaves the index.
+  std::optional<PartitionId> holder;  // A partition of another pair that also stores the move.
+  uint64_t timestamp = 0;             // About the microseconds since 1970.
+  bool needs_earlier_move = false;    // Nothing is stored for a row that has never moved.
+};
+
+// Stores `move`. It reads the two entries of RowMove::MakeStateKey().
+Status WriteLineage(RowMove move, EntryWriter& entries);
+
+}  // namespace twinleaf::execution
+
+#endif  // TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_

@@ -1,0 +1,216 @@
+#include "expression/aggregates/accumulator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+
+#include "expression/function.h"
+#include "types/comparison.h"
+#include "types/errors.h"
+
+namespace twinleaf::expression {
+namespace {
+
+// Returns DOUBLE with more digits after the point than `argument`, if that has a fixed number.
+DataType MakeDoubleType(const DataType& argument, int added_digits) {
+  DataType type = DataType::Double();
+  type.scale = std::min<int>(GetArithmeticType(argument).scale + added_digits, kFloatingScale);
+  return type;
+}
+
+class Count final : public Accumulator {
+ public:
+  Count() {
+    result_type = DataType::BigInt().WithNullable(false);
+    column_step = InlineStep::kCountColumn;
+  }
+
+  void Accumulate(const Value& /*value*/, AggregateState& state) const override { ++state.count; }
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    return Value::Int(static_cast<int64_t>(state.count));
+  }
+};
+
+// SUM and AVG of integers and decimals.
+class ExactSum final : public Accumulator {
+ public:
+  ExactSum(const DataType& argument, bool is_average) : is_average_(is_average) {
+    // The digits that MySQL reserves for the sum of any number of rows.
+    constexpr int kSumDigits = 22;
+    const int precision = GetNumericPrecision(argument);
+    // An average has enough digits for a DOUBLE. The binder gives it the type of AVG.
+    constexpr int kAverageDigits = 18;
+    result_type =
+        is_average ? DataType::Numeric(precision + kAverageDigits, argument.scale + kAverageDigits)
+                   : DataType::Numeric(precision + kSumDigits, argument.scale);
+    conversion = Conversion::kNumber;
+    column_step = InlineStep::kSumColumn;
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    ++state.count;
+    if (state.value.is_null() && value.kind() == ValueKind::kDecimal) {
+      state.value = value;
+    } else if (!state.value.TryAddToDecimal(value)) {
+      state.value.SetDecimal(ConvertToDecimal(state.value) + ConvertToDecimal(value));
+    }
+  }
+
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    if (state.count == 0) return Value::Null();
+    const Decimal sum = state.value.GetDecimal();
+    // At the largest scale, no later step can round the last digit.
+    const int scale = result_type.scale + (result_type.scale == kMaxDecimalScale ? 1 : 0);
+    return Value::FromDecimal((is_average_ ? sum.Divide(Decimal(state.count, 0), scale) : sum)
+                                  .Rescale(result_type.scale));
+  }
+
+ private:
+  bool is_average_;
+};
+
+class DoubleSum final : public Accumulator {
+ public:
+  DoubleSum(const DataType& argument, bool is_average) : is_average_(is_average) {
+    result_type = MakeDoubleType(argument, is_average ? kDivisionScaleIncrement : 0);
+    conversion = Conversion::kDouble;
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    state.value.SetDouble((state.count++ == 0 ? 0 : state.value.GetDouble()) + value.GetDouble());
+  }
+
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    if (state.count == 0) return Value::Null();
+    const double sum = state.value.GetDouble();
+    if (!std::isfinite(sum))
+      return MakeError(errors::kResultOutOfRange, "DOUBLE value is out of range in a sum");
+    return Value::Double(is_average_ ? sum / static_cast<double>(state.count) : sum);
+  }
+
+ private:
+  bool is_average_;
+};
+
+// MAX if `sign` is 1, MIN if it is -1, and the first value if it is 0.
+class Extreme final : public Accumulator {
+ public:
+  Extreme(const DataType& argument, int sign) : sign_(sign) {
+    // MIN and MAX compare ENUM and SET as text.
+    result_type = sign == 0 ? argument.WithNullable(true) : MergeTypes(argument, DataType::Null());
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    if (state.count++ == 0 ||
+        (sign_ != 0 && sign_ * CompareValues(value, state.value, result_type) > 0))
+      state.value = value;
+  }
+
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    if (state.value.kind() != ValueKind::kDecimal) return state.value;
+    return Value::FromDecimal(state.value.GetDecimal().Rescale(result_type.scale));
+  }
+
+ private:
+  int sign_;
+};
+
+template <typename Operation, uint64_t Identity>
+class BitCombination final : public Accumulator {
+ public:
+  BitCombination() {
+    result_type = DataType::BigInt(true).WithNullable(false);
+    conversion = Conversion::kBits;
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    state.value.SetUint(
+        Operation()(state.count++ == 0 ? Identity : state.value.GetUint(), value.GetUint()));
+  }
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    return state.count == 0 ? Value::Uint(Identity) : state.value;
+  }
+};
+
+// Welford's algorithm, with Chan's formula to merge states. The state is a string of Moments.
+class Variance final : public Accumulator {
+ public:
+  Variance(bool is_sample, bool is_deviation) : is_sample_(is_sample), is_deviation_(is_deviation) {
+    result_type = DataType::Double();
+    conversion = Conversion::kDouble;
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    Moments moments = Load(state);
+    const double difference = value.GetDouble() - moments.mean;
+    moments.mean += difference / static_cast<double>(++state.count);
+    moments.squared_deviations += difference * (value.GetDouble() - moments.mean);
+    Store(moments, state);
+  }
+
+  void Merge(const AggregateState& other, AggregateState& state) const override {
+    Moments moments = Load(state);
+    const Moments added = Load(other);
+    const double share =
+        static_cast<double>(other.count) / static_cast<double>(state.count + other.count);
+    const double difference = added.mean - moments.mean;
+    moments.mean += difference * share;
+    moments.squared_deviations += added.squared_deviations + difference *
+                                                                 static_cast<double>(state.count) *
+                                                                 difference * share;
+    state.count += other.count;
+    Store(moments, state);
+  }
+
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    const uint64_t correction = is_sample_ ? 1 : 0;
+    if (state.count <= correction) return Value::Null();
+    const double variance =
+        Load(state).squared_deviations / static_cast<double>(state.count - correction);
+    if (!std::isfinite(variance))
+      return MakeError(errors::kResultOutOfRange, "DOUBLE value is out of range in a variance");
+    return Value::Double(is_deviation_ ? std::sqrt(variance) : variance);
+  }
+
+ private:
+  struct Moments {
+    double mean = 0;
+    double squared_deviations = 0;
+  };
+
+  static Moments Load(const AggregateState& state) {
+    ByteReader reader(state.value.GetString());
+    return {reader.ReadFixed<double>(), reader.ReadFixed<double>()};
+  }
+  static void Store(const Moments& moments, AggregateState& state) {
+    state.value.SetString({reinterpret_cast<const char*>(&moments), sizeof(moments)});
+  }
+
+  bool is_sample_;
+  bool is_deviation_;
+};
+
+}  // namespace
+
+std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type) {
+  if (name == "count") return std::make_unique<Count>();
+  if (name == "sum" || name == "avg") {
+    if (GetArithmeticType(argument_type).IsFloatingPoint())
+      return std::make_unique<DoubleSum>(argument_type, name == "avg");
+    return std::make_unique<ExactSum>(argument_type, name == "avg");
+  }
+  if (name == "min") return std::make_unique<Extreme>(argument_type, -1);
+  if (name == "max") return std::make_unique<Extreme>(argument_type, 1);
+  if (name == "any_value") return std::make_unique<Extreme>(argument_type, 0);
+  if (name == "bit_and") return std::make_unique<BitCombination<std::bit_and<>, ~uint64_t{0}>>();
+  if (name == "bit_or") return std::make_unique<BitCombination<std::bit_or<>, 0>>();
+  if (name == "bit_xor") return std::make_unique<BitCombination<std::bit_xor<>, 0>>();
+  const bool is_deviation =
+      name == "std" || name == "stddev" || name == "stddev_pop" || name == "stddev_samp";
+  if (is_deviation || name == "variance" || name == "var_pop" || name == "var_samp") {
+    return std::make_unique<Variance>(name.ends_with("_samp"), is_deviation);
+  }
+  return nullptr;
+}
+
+}  // namespace twinleaf::expression

@@ -1,0 +1,38 @@
+#ifndef TWINLEAF_EXPRESSION_AGGREGATES_ACCUMULATOR_H_
+#define TWINLEAF_EXPRESSION_AGGREGATES_ACCUMULATOR_H_
+
+#include <memory>
+#include <string_view>
+
+#include "expression/aggregates/aggregate.h"
+#include "expression/coercion/operand.h"
+
+// The algorithms of the aggregate functions. Internal to this library.
+namespace twinleaf::expression {
+
+// An aggregate function with a state of constant size, over the values of one argument.
+class Accumulator {
+ public:
+  virtual ~Accumulator() = default;
+
+  // `value` is NULL only for any_value.
+  virtual void Accumulate(const Value& value, AggregateState& state) const = 0;
+  // `other` has at least one row.
+  virtual void Merge(const AggregateState& other, AggregateState& state) const {
+    const uint64_t count = state.count + other.count;
+    Accumulate(other.value, state);
+    state.count = count;
+  }
+  virtual StatusOr<Value> Finish(const AggregateState& state) const { return state.value; }
+
+  DataType result_type;
+  Conversion conversion = Conversion::kNone;   // Of the argument.
+  InlineStep column_step = InlineStep::kNone;  // If the argument is a column.
+};
+
+// Returns null if `name`, in lower case, is no such function.
+std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type);
+
+}  // namespace twinleaf::expression
+
+#endif  // TWINLEAF_EXPRESSION_AGGREGATES_ACCUMULATOR_H_

@@ -1,0 +1,405 @@
+#include "expression/aggregates/aggregate.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "expression/aggregates/accumulator.h"
+#include "expression/function.h"
+#include "expression/functions/json_builder.h"
+#include "expression/key_index.h"
+#include "types/errors.h"
+#include "types/json.h"
+#include "types/row_encoding.h"
+#include "types/utf8.h"
+
+namespace twinleaf::expression {
+namespace {
+
+Status MakeInvalidPartialError() {
+  return MakeError(errors::kCorruption, "Invalid partial aggregate state");
+}
+
+// Feeds each row to an Accumulator. The partial state is the count and the value.
+class StreamingAggregate final : public Aggregate {
+ public:
+  StreamingAggregate(AggregateCall aggregate_call, std::unique_ptr<Accumulator> accumulator)
+      : Aggregate(std::move(aggregate_call), accumulator->result_type),
+        accumulator_(std::move(accumulator)),
+        accepts_null_(call().name == "any_value") {
+    if (call().arguments.empty()) {
+      inline_step_ = InlineStep::kCountRow;
+      return;
+    }
+    operand_ = MakeOperand(call().arguments[0], accumulator_->conversion);
+    if (operand_->kind() != ExpressionKind::kColumn) return;
+    inline_step_ = accumulator_->column_step;
+    inline_slot_ = operand_->index();
+  }
+
+  Status Add(RowView row, EvaluationContext& context, AggregateState& state) const override {
+    if (TryAddInline(row, state)) return OkStatus();
+    context.CountWork(operand_->node_count());
+    Value scratch;
+    const Value& value = operand_->Compute(row, context, scratch);
+    if (!context.error.ok()) [[unlikely]] {
+      return context.TakeError();
+    }
+    if (!value.is_null() || accepts_null_) accumulator_->Accumulate(value, state);
+    return OkStatus();
+  }
+
+  Value ExportPartial(const AggregateState& state) const override {
+    std::string bytes;
+    ByteWriter writer(&bytes);
+    writer.WriteVarint(state.count);
+    WriteValue(state.value, writer);
+    return Value::String(bytes);
+  }
+
+  Status MergePartial(const Value& partial, EvaluationContext& /*context*/,
+                      AggregateState& state) const override {
+    ByteReader reader(partial.GetString());
+    AggregateState other;
+    other.count = reader.ReadVarint();
+    ReadValue(reader, &other.value);
+    if (!reader.ok()) return MakeInvalidPartialError();
+    if (other.count > 0) accumulator_->Merge(other, state);
+    return OkStatus();
+  }
+
+  Status Finalize(const AggregateState& state, EvaluationContext& /*context*/,
+                  Value* result) const override {
+    TL_ASSIGN_OR_RETURN(*result, accumulator_->Finish(state));
+    return OkStatus();
+  }
+
+ private:
+  std::unique_ptr<Accumulator> accumulator_;
+  bool accepts_null_;
+  ExpressionPtr operand_;  // Null for COUNT(*).
+};
+
+// Keeps the values of the arguments and of the ORDER BY keys of every row, or of every distinct
+// row. Those rows are the partial state, so a value that two partitions hold counts once.
+class CollectingAggregate : public Aggregate {
+ public:
+  Status Add(RowView row, EvaluationContext& context, AggregateState& state) const final {
+    Rows& rows = GetRows(state);
+    for (size_t i = 0; i < columns_.size(); ++i) {
+      TL_RETURN_IF_ERROR(columns_[i]->Evaluate(row, context, &rows.candidate[i]));
+      if (skips_nulls_ && i < call().arguments.size() && rows.candidate[i].is_null())
+        return OkStatus();
+    }
+    return AddCandidate(rows, context);
+  }
+
+  Value ExportPartial(const AggregateState& state) const final {
+    return Value::String(GetEncodedRows(state));
+  }
+
+  Status MergePartial(const Value& partial, EvaluationContext& context,
+                      AggregateState& state) const final {
+    Rows& rows = GetRows(state);
+    for (ByteReader reader(partial.GetString()); !reader.empty();) {
+      ReadValues(reader, rows.candidate);
+      if (!reader.ok()) return MakeInvalidPartialError();
+      context.CountWork(kWorkPerMergedRow);
+      TL_RETURN_IF_ERROR(AddCandidate(rows, context));
+    }
+    return OkStatus();
+  }
+
+ protected:
+  CollectingAggregate(AggregateCall aggregate_call, DataType type, bool skips_nulls)
+      : Aggregate(std::move(aggregate_call), std::move(type)),
+        columns_(call().arguments),
+        skips_nulls_(skips_nulls) {
+    for (const AggregateCall::OrderKey& key : call().order_by) columns_.push_back(key.expression);
+    for (const ExpressionPtr& argument : call().arguments) key_layout_.AddPart(argument->type());
+  }
+
+  // Calls `visit` with each collected row, which it may change, until it fails.
+  template <typename Visitor>
+  Status VisitRows(const AggregateState& state, Visitor visit) const {
+    Row row(columns_.size());
+    for (ByteReader reader(GetEncodedRows(state)); !reader.empty();) {
+      ReadValues(reader, row);
+      TL_RETURN_IF_ERROR(visit(row));
+    }
+    return OkStatus();
+  }
+
+  const DataType& GetColumnType(size_t index) const { return columns_[index]->type(); }
+
+ private:
+  static constexpr uint64_t kWorkPerMergedRow = 16;
+  static constexpr size_t kMinGrownTableSize = 32768;
+
+  struct Rows : AggregateState::Collection {
+    explicit Rows(const KeyLayout& layout) : distinct_keys(layout) {}
+
+    std::string encoded;
+    KeyIndex distinct_keys;
+    Row candidate;
+  };
+
+  static std::string_view GetEncodedRows(const AggregateState& state) {
+    return state.collection == nullptr ? std::string_view()
+                                       : static_cast<const Rows&>(*state.collection).encoded;
+  }
+
+  Rows& GetRows(AggregateState& state) const {
+    if (state.collection == nullptr) {
+      auto rows = std::make_unique<Rows>(key_layout_);
+      rows->candidate.resize(columns_.size());
+      rows->heap_size = sizeof(Rows) + columns_.size() * sizeof(Value);
+      state.collection = std::move(rows);
+    }
+    return static_cast<Rows&>(*state.collection);
+  }
+
+  // Rehashes a large `table` as a long step, just before an insertion would.
+  template <typename Table>
+  static void GrowTable(Table& table, EvaluationContext& context) {
+    if (table.size() < kMinGrownTableSize || table.size() < table.capacity() / 8 * 7) return;
+    context.RunStep({.work = table.size() * kWorkPerMergedRow},
+                    [&] { table.reserve(table.capacity()); });
+  }
+
+  Status AddCandidate(Rows& rows, EvaluationContext& context) const {
+    if (call().distinct) {
+      KeyIndex& keys = rows.distinct_keys;
+      const size_t key_count = keys.size();
+      rows.heap_size -= keys.GetHeapSize();
+      GrowTable(keys.scalar_table(), context);
+      GrowTable(keys.encoded_table(), context);
+      const bool is_new = keys.FindOrInsert(rows.candidate) == key_count;
+      rows.heap_size += keys.GetHeapSize();
+      if (!is_new) return context.TakeError();
+    }
+    const size_t old_capacity = rows.encoded.capacity();
+    ByteWriter writer(&rows.encoded);
+    WriteValues(rows.candidate, writer);
+    rows.heap_size += rows.encoded.capacity() - old_capacity;
+    return context.TakeError();
+  }
+
+  ExpressionList columns_;
+  KeyLayout key_layout_;  // Of the arguments.
+  bool skips_nulls_;
+};
+
+class DistinctAggregate final : public CollectingAggregate {
+ public:
+  DistinctAggregate(AggregateCall aggregate_call, std::unique_ptr<Accumulator> accumulator)
+      : CollectingAggregate(std::move(aggregate_call), accumulator->result_type, true),
+        accumulator_(std::move(accumulator)) {}
+
+  Status Finalize(const AggregateState& state, EvaluationContext& context,
+                  Value* result) const override {
+    AggregateState total;
+    const bool converts = NeedsConversion(GetColumnType(0), accumulator_->conversion);
+    // Different texts can be the same number.
+    absl::flat_hash_set<double> numbers;
+    TL_RETURN_IF_ERROR(VisitRows(state, [&](Row& row) {
+      if (converts)
+        ApplyConversion(GetColumnType(0), accumulator_->conversion, context, row.data());
+      const bool is_repeated = converts && row[0].kind() == ValueKind::kDouble &&
+                               !numbers.insert(row[0].GetDouble()).second;
+      if (!row[0].is_null() && !is_repeated) accumulator_->Accumulate(row[0], total);
+      return context.TakeError();
+    }));
+    TL_ASSIGN_OR_RETURN(*result, accumulator_->Finish(total));
+    return OkStatus();
+  }
+
+ private:
+  std::unique_ptr<Accumulator> accumulator_;
+};
+
+class GroupConcat final : public CollectingAggregate {
+ public:
+  GroupConcat(AggregateCall aggregate_call, Collation collation)
+      : CollectingAggregate(std::move(aggregate_call), DataType::Text(kLongTextLength, collation),
+                            true) {}
+
+  Status Finalize(const AggregateState& state, EvaluationContext& context,
+                  Value* result) const override {
+    std::vector<Item> items;
+    TL_RETURN_IF_ERROR(VisitRows(state, [&](Row& row) {
+      items.push_back(MakeItem(row, context));
+      return context.TakeError();
+    }));
+    std::ranges::stable_sort(items, {}, &Item::sort_key);
+    const size_t max_size = std::min<size_t>(context.group_concat_max_length, kMaxStringSize);
+    std::string text;
+    for (size_t i = 0; i < items.size(); ++i) {
+      text.append(i == 0 ? "" : call().separator).append(items[i].text);
+      if (text.size() <= max_size) continue;
+      size_t size = max_size;
+      while (!type().IsBinaryString() && size > 0 && (text[size] & 0xc0) == 0x80) --size;
+      text.resize(size);
+      TL_RETURN_IF_ERROR(context.Report(
+          MakeError(errors::kGroupConcatTruncated, "Row {} was cut by GROUP_CONCAT()", i + 1)));
+      break;
+    }
+    *result = items.empty() ? Value::Null() : Value::String(text);
+    return OkStatus();
+  }
+
+ private:
+  struct Item {
+    std::string sort_key;
+    std::string text;
+  };
+
+  Item MakeItem(Row& row, EvaluationContext& context) const {
+    Item item;
+    const size_t argument_count = call().arguments.size();
+    for (size_t i = argument_count; i < row.size(); ++i) {
+      AppendKeyPart(row[i], GetColumnType(i), call().order_by[i - argument_count].order,
+                    &item.sort_key);
+    }
+    for (size_t i = 0; i < argument_count; ++i) {
+      // MySQL returns distinct values in ascending order.
+      if (call().distinct)
+        AppendKeyPart(row[i], GetColumnType(i), SortOrder::kAscending, &item.sort_key);
+      ApplyConversion(GetColumnType(i), Conversion::kText, context, &row[i]);
+      item.text += row[i].GetString();
+    }
+    return item;
+  }
+};
+
+// JSON_ARRAYAGG with one argument, and JSON_OBJECTAGG with two.
+class JsonAggregate final : public CollectingAggregate {
+ public:
+  explicit JsonAggregate(AggregateCall aggregate_call)
+      : CollectingAggregate(std::move(aggregate_call), DataType::Json(), false) {}
+
+  Status Finalize(const AggregateState& state, EvaluationContext& context,
+                  Value* result) const override {
+    JsonBuilder builder;
+    const size_t last = call().arguments.size() - 1;
+    TL_RETURN_IF_ERROR(VisitRows(state, [&](Row& row) {
+      JsonDocument member = ConvertToJson(row[last], GetColumnType(last), context.time_zone);
+      context.CountWork(EstimateCallCost(CostModel::kJson, row).work);
+      TL_RETURN_IF_ERROR(context.TakeError());
+      if (last == 0) return builder.AddElement(std::move(member));
+      if (row[0].is_null())
+        return MakeError(errors::kJsonNullKey, "JSON documents may not contain NULL member names.");
+      ApplyConversion(GetColumnType(0), Conversion::kText, context, row.data());
+      TL_RETURN_IF_ERROR(context.TakeError());
+      return builder.SetMember(row[0].GetString(), std::move(member));
+    }));
+    TL_ASSIGN_OR_RETURN(*result, builder.TakeValue());
+    return OkStatus();
+  }
+};
+
+bool AcceptsArgumentCount(const AggregateCall& call) {
+  const size_t count = call.arguments.size();
+  if (call.name == "count") return call.distinct ? count >= 1 : count <= 1;
+  if (call.name == "group_concat") return count >= 1;
+  return count == (call.name == "json_objectagg" ? 2 : 1);
+}
+
+}  // namespace
+
+bool IsAggregateName(std::string_view name) {
+  const std::string lower_name = ToLowerAscii(name);
+  return lower_name == "group_concat" || lower_name == "json_arrayagg" ||
+         lower_name == "json_objectagg" ||
+         (lower_name != "any_value" && MakeAccumulator(lower_name, {}) != nullptr);
+}
+
+StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
+  call.name = ToLowerAscii(call.name);
+  if (!IsAggregateName(call.name) && call.name != "any_value") {
+    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", call.name);
+  }
+  if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && call.name != "group_concat")) {
+    return MakeError(errors::kSyntax,
+                     "Incorrect arguments in the call to the aggregate function '{}'", call.name);
+  }
+  if (call.name == "group_concat") {
+    const DerivedCollation derived = DeriveCollation(call.arguments, call.name);
+    return std::make_shared<GroupConcat>(std::move(call), derived.collation);
+  }
+  if (call.name.starts_with("json_")) return std::make_shared<JsonAggregate>(std::move(call));
+  const DataType argument_type = call.arguments.empty() ? DataType() : call.arguments[0]->type();
+  if (call.name.starts_with("bit_") && argument_type.IsBinaryString() &&
+      !argument_type.IsHexLiteral()) {
+    return MakeUnsupportedError("bit operations on binary strings");
+  }
+  std::unique_ptr<Accumulator> accumulator = MakeAccumulator(call.name, argument_type);
+  if (call.distinct && call.name != "min" && call.name != "max") {
+    return std::make_shared<DistinctAggregate>(std::move(call), std::move(accumulator));
+  }
+  return std::make_shared<StreamingAggregate>(std::move(call), std::move(accumulator));
+}
+
+bool AreEqual(const Aggregate& left, const Aggregate& right) {
+  const AggregateCall& first = left.call();
+  const AggregateCall& second = right.call();
+  return first.name == second.name && first.distinct == second.distinct &&
+         first.separator == second.separator &&
+         std::ranges::equal(
+             first.arguments, second.arguments,
+             [](const auto& one, const auto& other) { return AreEqual(*one, *other); }) &&
+         std::ranges::equal(
+             first.order_by, second.order_by, [](const auto& one, const auto& other) {
+               return one.order == other.order && AreEqual(*one.expression, *other.expression);
+             });
+}
+
+std::string FormatAggregate(const Aggregate& aggregate) {
+  const AggregateCall& call = aggregate.call();
+  std::string text =
+      call.name + (call.distinct ? "(distinct " : "(") + (call.arguments.empty() ? "*" : "");
+  std::string_view separator;
+  for (const ExpressionPtr& argument : call.arguments)
+    text.append(std::exchange(separator, ", ")).append(FormatExpression(*argument));
+  separator = " order by ";
+  for (const AggregateCall::OrderKey& key : call.order_by) {
+    text.append(std::exchange(separator, ", ")).append(FormatExpression(*key.expression));
+    if (key.order == SortOrder::kDescending) text += " desc";
+  }
+  return text + ")";
+}
+
+void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer,
+                    EncodingDictionary& dictionary) {
+  const AggregateCall& call = aggregate.call();
+  writer.WriteString(call.name);
+  writer.WriteBool(call.distinct);
+  writer.WriteString(call.separator);
+  writer.WriteVarint(call.arguments.size());
+  for (const ExpressionPtr& argument : call.arguments)
+    WriteExpression(*argument, writer, dictionary);
+  writer.WriteVarint(call.order_by.size());
+  for (const AggregateCall::OrderKey& key : call.order_by) {
+    writer.WriteBool(key.order == SortOrder::kDescending);
+    WriteExpression(*key.expression, writer, dictionary);
+  }
+}
+
+StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader, EncodingDictionary& dictionary) {
+  AggregateCall call;
+  call.name = reader.ReadString();
+  call.distinct = reader.ReadBool();
+  call.separator = reader.ReadString();
+  for (size_t i = reader.ReadCount(); i > 0; --i) {
+    TL_ASSIGN_OR_RETURN(call.arguments.emplace_back(), ReadExpression(reader, dictionary));
+  }
+  for (size_t i = reader.ReadCount(); i > 0; --i) {
+    AggregateCall::OrderKey& key = call.order_by.emplace_back();
+    key.order = reader.ReadBool() ? SortOrder::kDescending : SortOrder::kAscending;
+    TL_ASSIGN_OR_RETURN(key.expression, ReadExpression(reader, dictionary));
+  }
+  if (!reader.ok()) return MakeError(errors::kCorruption, "Invalid encoded aggregate");
+  return MakeAggregate(std::move(call));
+}
+
+}  // namespace twinleaf::expression

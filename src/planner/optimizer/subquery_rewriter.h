@@ -1,0 +1,46 @@
+#ifndef TWINLEAF_PLANNER_OPTIMIZER_SUBQUERY_REWRITER_H_
+#define TWINLEAF_PLANNER_OPTIMIZER_SUBQUERY_REWRITER_H_
+
+#include <vector>
+
+#include "planner/binder/bound_query.h"
+
+namespace twinleaf::planner {
+
+// Converts between the correlated and the uncorrelated form of semi-joins and anti-joins, so that
+// the side with fewer rows drives lookups in the other.
+class SubqueryRewriter {
+ public:
+  explicit SubqueryRewriter(PlanningState& state) : state_(state) {}
+
+  // Turns `columns IN (uncorrelated query)` into a join with the query's distinct rows, so that
+  // either side can drive index lookups in the other. It takes over that query. Returns false for
+  // any other `conjunct`.
+  bool TryConvertToJoin(const Expression& conjunct, JoinGroup& group);
+
+  // Rewrites the EXISTS and NOT IN among the conditions of `group`. With `has_limit`, only the
+  // first rows of `group` are needed. It changes no query, and new sources live as long as this
+  // object.
+  void RewriteConditions(JoinGroup& group, bool has_limit);
+
+  // Returns the query of `source`, which is_subquery, without DISTINCT. Returns null unless that
+  // only filters and joins tables.
+  static BoundQueryPointer RemoveDistinct(const Source& source);
+
+ private:
+  // Adds the distinct correlation keys of the EXISTS `subquery` to `group`, if they are estimated
+  // to be at most `max_row_count`. Returns whether it did.
+  bool TryDecorrelate(const BoundSubquery& subquery, double max_row_count, JoinGroup& group);
+
+  // Returns the EXISTS that equals the IN expression `node`, if that cannot be NULL and an index
+  // serves its lookups. Otherwise returns null.
+  Expression TryCorrelate(const Expression& node);
+
+  PlanningState& state_;
+  // The optimizer remembers plans by these addresses, so they must not be reused.
+  std::vector<SourcePointer> sources_;
+};
+
+}  // namespace twinleaf::planner
+
+#endif  // TWINLEAF_PLANNER_OPTIMIZER_SUBQUERY_REWRITER_H_

@@ -1,0 +1,453 @@
+// Plans INSERT, REPLACE and LOAD DATA.
+
+#include <algorithm>
+#include <ranges>
+
+#include "planner/errors.h"
+#include "planner/statement_planner.h"
+#include "planner/writes/upsert_reads.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using TargetRead = plan::Insert::TargetRead;
+
+bool IsDefault(const sql::Expression& node) {
+  return node.kind == sql::Expression::Kind::kDefault && node.arguments.empty();
+}
+
+StatusOr<uint32_t> FindTargetColumn(const catalog::Table& table, const std::string& name) {
+  if (const std::optional<uint32_t> position = table.FindColumn(name)) return *position;
+  return MakeUnknownColumnError({.name = name}, "field list");
+}
+
+// Returns the positions of the columns `names`, or of all visible columns if there are none.
+StatusOr<std::vector<uint32_t>> FindTargetColumns(const catalog::Table& table,
+                                                  const std::vector<std::string>& names) {
+  std::vector<uint32_t> positions;
+  for (const std::string& name : names) {
+    TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, name));
+    if (std::ranges::find(positions, position) != positions.end()) {
+      return MakeError(kColumnSpecifiedTwice, "Column '{}' specified twice", name);
+    }
+    positions.push_back(position);
+  }
+  for (uint32_t position = 0; names.empty() && position < table.columns.size(); ++position) {
+    if (!table.columns[position].is_hidden) positions.push_back(position);
+  }
+  return positions;
+}
+
+Status MakeValueCountError(size_t row_number) {
+  return MakeError(kValueCountMismatch, "Column count doesn't match value count at row {}",
+                   row_number);
+}
+
+// Adds the columns of the FROM clause of `query` that those of `target` do not hide. After
+// grouping, only the selected ones remain.
+void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Namespace& columns) {
+  if (query.from_columns == nullptr) return;
+  const auto add_column = [&](ScopeColumn column, std::vector<ScopeColumn>& list) {
+    if (query.is_grouped) {
+      const auto output = std::ranges::find_if(
+          query.outputs, [&](const Output& item) { return IsSameValue(item.value, column.value); });
+      if (output == query.outputs.end()) return;
+    }
+    list.push_back(std::move(column));
+  };
+  for (const ScopeColumn& column : query.from_columns->unqualified) {
+    if (!target.FindColumn(column.name)) add_column(column, columns.unqualified);
+  }
+  for (const ScopeColumn& column : query.from_columns->qualified) {
+    if (column.table_alias != target.name) add_column(column, columns.qualified);
+  }
+}
+
+// Gives an unordered scan of one table the order of its index, which it has on a single server. The
+// rows may refer to the ids that they get in that order.
+void OrderByScannedIndex(const SlotTable& slots, BoundQuery& query) {
+  const auto has_subquery = [](const Expression& condition) {
+    return condition->HasAny(expression::kUsesSubqueries);
+  };
+  if (!query.order.empty() || query.limit || query.is_grouped || query.is_distinct ||
+      !query.windows.empty() || query.from.sources.size() != 1 ||
+      query.from.sources[0]->kind != Source::Kind::kTable ||
+      std::ranges::any_of(query.from.conditions, has_subquery)) {
+    return;
+  }
+  const Source& source = *query.from.sources[0];
+  for (const uint32_t index : {ChooseAccessPath(source, query.from.conditions, {}).index, 0U}) {
+    for (const catalog::IndexColumn& column : source.table->indexes[index].columns) {
+      query.order.push_back({slots.MakeReference(source.first_slot + column.position)});
+    }
+    if (index == 0) break;
+  }
+}
+
+bool ReadsVariable(const sql::Expression& node, std::string_view name) {
+  return (node.kind == sql::Expression::Kind::kUserVariable &&
+          catalog::AreNamesEqual(node.name, name)) ||
+         std::ranges::any_of(node.arguments, [&](const sql::ExpressionPointer& argument) {
+           return argument != nullptr && ReadsVariable(*argument, name);
+         });
+}
+
+// Any other column keeps the bytes of a variable that has the type of UTF-8 text.
+bool IsAssignedToLatin1(std::string_view variable_name, const sql::LoadDataStatement& load,
+                        const catalog::Table& table) {
+  return std::ranges::any_of(load.assignments, [&](const sql::Assignment& assignment) {
+    const std::optional<uint32_t> position = table.FindColumn(assignment.column->name);
+    if (!position || !ReadsVariable(*assignment.value, variable_name)) return false;
+    const DataType& type = table.columns[*position].type;
+    return type.IsString() && GetCollationInfo(type.collation).character_set_name == "latin1";
+  });
+}
+
+// Returns `value` as `column` stores it, or null if that is nested too deeply.
+Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
+  using expression::MakeConstant;
+  return expression::MakeCall("assign_to_column", {value, MakeConstant(Value::Null(), column.type),
+                                                   MakeConstant(Value::String(column.name)),
+                                                   MakeConstant(Value::Int(0))})
+      .value_or(nullptr);
+}
+
+// Replaces the references in `value` to columns of the table `source` by their `values`.
+StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& source,
+                                       const ExpressionList& values, PlanningState& state) {
+  if (!ReadsAny(value, source.slots)) return value;
+  bool is_supported = !value->HasAny(expression::kUsesSubqueries);
+  TL_ASSIGN_OR_RETURN(
+      Expression result, expression::Rewrite(value, [&](const Expression& node) {
+        if (!IsColumn(node) || !source.slots.contains(node->index())) {
+          return Expression();
+        }
+        const Expression& given = values[node->index() - source.first_slot];
+        is_supported &=
+            given && !given->HasAny(expression::kVolatile) && !ReadsAny(given, source.slots);
+        const Expression stored =
+            is_supported
+                ? MakeStoredValue(given, source.table->columns[node->index() - source.first_slot])
+                : nullptr;
+        is_supported = stored != nullptr;
+        return is_supported ? stored : node;
+      }));
+  TL_RETURN_IF_ERROR(state.ChargeCopy(result));
+  if (is_supported) return result;
+  return MakeUnsupportedError(
+      "an inserted value that depends on a later, omitted or nondeterministic column");
+}
+
+// As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
+// the rows of its first use. `reads` are the tables of the assignments of `target`.
+TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
+                           const plan::WriteTarget& target, const catalog::Catalog& catalog,
+                           bool has_one_row, bool is_read_in_advance) {
+  const catalog::Table& table = *target.table;
+  const auto is_assigned = [&](const catalog::IndexColumn& column) {
+    return std::ranges::count(target.assignments, column.position, &plan::Assignment::column) > 0;
+  };
+  // A foreign key action needs the earlier writes on the leaves.
+  const bool sends_writes =
+      !catalog.GetReferencingKeys(table).empty() &&
+      std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+        return index.is_unique && std::ranges::any_of(index.columns, is_assigned);
+      });
+  std::vector<Source*> derived_reads;
+  bool has_direct_read = false;
+  for (const Binder::TableRead& read : reads) {
+    if (read.source->table->id != table.id) continue;
+    has_direct_read |= !read.is_in_derived_table;
+    if (read.is_in_derived_table) derived_reads.push_back(read.source.get());
+  }
+  if (!has_direct_read && derived_reads.empty()) return TargetRead::kNone;
+  if (is_read_in_advance && !sends_writes) return TargetRead::kInitial;
+  if (!has_direct_read && !sends_writes) return TargetRead::kFirst;
+  for (Source* source : derived_reads) source->is_read_once = !has_one_row;
+  return TargetRead::kLatest;
+}
+
+}  // namespace
+
+StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
+    const sql::TableName& name, bool is_replace) {
+  TL_ASSIGN_OR_RETURN(const sql::TableName full_name, binder_.QualifyName(name));
+  const catalog::TablePointer table = context_.catalog->FindTable(full_name.database, name.name);
+  if (table == nullptr) {
+    if (context_.catalog->FindView(full_name.database, name.name) != nullptr) {
+      return MakeUnsupportedError("changing rows through a view");
+    }
+    return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", full_name.database,
+                     name.name);
+  }
+  binder_.RecordTableUse(full_name, TableOperation::kInsert);
+  if (is_replace) binder_.RecordTableUse(full_name, TableOperation::kDelete);
+  InsertTarget target{.from = binder_.BindTable(table, name.name, Source::Kind::kTable)};
+  target.source = target.from.group.sources[0];
+  target.row = MakeRowScope(*target.source, state_.slots);
+  target.defaults.resize(table->columns.size());
+  return target;
+}
+
+Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& values) {
+  const catalog::Table& table = *target.source->table;
+  for (uint32_t position = 0; position < values.size(); ++position) {
+    if (values[position] != nullptr) continue;
+    Expression& default_value = target.defaults[position];
+    if (default_value == nullptr) {
+      TL_ASSIGN_OR_RETURN(default_value, binder_.BindDefault(table.columns[position], target.row));
+    }
+    TL_ASSIGN_OR_RETURN(values[position],
+                        SubstituteColumns(default_value, *target.source, values, state_));
+  }
+  return OkStatus();
+}
+
+StatusOr<ExpressionList> StatementPlanner::BindValueRow(const sql::ExpressionList& nodes,
+                                                        InsertTarget& target) {
+  ExpressionList values(target.defaults.size());
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    if (IsDefault(*nodes[i])) continue;
+    const DataType& type = target.source->table->columns[target.columns[i]].type;
+    TL_ASSIGN_OR_RETURN(const Expression value,
+                        binder_.BindColumnValue(*nodes[i], type, target.row));
+    TL_ASSIGN_OR_RETURN(values[target.columns[i]],
+                        SubstituteColumns(value, *target.source, values, state_));
+  }
+  TL_RETURN_IF_ERROR(CompleteRow(target, values));
+  return values;
+}
+
+Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
+                                    const InsertTarget& target, const BoundQuery* query,
+                                    plan::Insert& insert) {
+  const Source& source = *target.source;
+  const catalog::Table& table = *source.table;
+  insert.on_duplicate = plan::Insert::OnDuplicate::kUpdate;
+  binder_.RecordTableUse({table.database, table.name}, TableOperation::kUpdate);
+  binder_.SetProposedRow(&source, insert.proposed_row[0]);
+  Scope scope{.columns = target.from.columns};
+  const auto add_column = [&](const std::string& alias, const std::string& name,
+                              uint32_t position) {
+    ScopeColumn column{.table_alias = alias,
+                       .name = name,
+                       .value = expression::MakeColumn(
+                           insert.proposed_row[position],
+                           table.columns[position].type.WithNullable(true), alias + "." + name)};
+    if (!table.FindColumn(name)) scope.columns.unqualified.push_back(column);
+    scope.columns.qualified.push_back(std::move(column));
+  };
+  const std::vector<std::string>& aliases = statement.column_aliases;
+  if (!aliases.empty() && aliases.size() != target.columns.size()) {
+    return MakeError(kColumnListMismatch, "The row alias has {} columns, expected {}",
+                     aliases.size(), target.columns.size());
+  }
+  for (size_t i = 0; i < target.columns.size() && !statement.row_alias.empty(); ++i) {
+    const uint32_t position = target.columns[i];
+    add_column(statement.row_alias, aliases.empty() ? table.columns[position].name : aliases[i],
+               position);
+  }
+  if (query != nullptr) AddSourceColumns(*query, table, scope.columns);
+  std::map<std::string, DataType> source_variables = state_.assigned_variables;
+  const size_t first_variable_read = state_.variable_reads.size();
+  const ptrdiff_t first_read = std::ssize(binder_.table_reads());
+  const ptrdiff_t first_subquery = std::ssize(state_.subqueries);
+  for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
+    TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
+                        FindColumn(target.from.columns, *assignment.column, "field list"));
+    if (assigned == nullptr) return MakeUnknownColumnError(*assignment.column, "field list");
+    TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, assignment.column->name));
+    TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
+                        BindAssignment(source, position, *assignment.value, scope));
+  }
+  for (const std::string& name : std::span(state_.variable_reads).subspan(first_variable_read)) {
+    if (const auto variable = source_variables.extract(name))
+      insert.row_variables.push_back({name, state_.slots.Add(variable.mapped(), "@" + name)});
+  }
+  std::vector reads(binder_.table_reads().begin() + first_read, binder_.table_reads().end());
+  const std::ranges::subrange subqueries(state_.subqueries.begin() + first_subquery,
+                                         state_.subqueries.end());
+  bool is_read_in_advance = query != nullptr;
+  for (BoundSubquery& subquery : subqueries) {
+    if (!HasTable(subquery.query->from, table.id)) continue;
+    if (query != nullptr) {
+      result_.is_cacheable = false;  // The plan depends on the values of LIMIT.
+      subquery.is_read_in_advance = IsReadInAdvance(subquery, table.id, context_.parameters);
+      is_read_in_advance &= subquery.is_read_in_advance;
+    }
+    const std::vector<const Source*> repeated = FindRepeatedReads(subquery, table.id);
+    for (Binder::TableRead& read : reads)
+      read.is_in_derived_table &= std::ranges::count(repeated, read.source.get()) == 0;
+  }
+  insert.target_read =
+      PlanTargetReads(reads, insert.target, *context_.catalog,
+                      query == nullptr && statement.rows.size() == 1, is_read_in_advance);
+  for (BoundSubquery& subquery : subqueries) {
+    if (insert.target_read == TargetRead::kInitial) subquery.is_read_in_advance = false;
+    if (insert.target_read == TargetRead::kLatest && !subquery.outer_slots.empty())
+      subquery.is_deterministic = false;
+  }
+  for (const plan::Assignment& assignment : insert.target.assignments) {
+    if (ReadsAny(assignment.value, source.slots)) {
+      binder_.RecordTableUse({table.database, table.name}, TableOperation::kSelect);
+    }
+  }
+  return BindAutomaticAssignments(source, insert.target);
+}
+
+StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target,
+                                                      const ExpressionList* values, bool is_replace,
+                                                      bool is_ignore) {
+  auto& insert = result_.statement.body.emplace<plan::Insert>();
+  insert.is_ignore = is_ignore;
+  if (is_replace) insert.on_duplicate = plan::Insert::OnDuplicate::kReplace;
+  for (const catalog::Column& column : target.source->table->columns) {
+    const DataType& type = values ? (*values)[insert.proposed_row.size()]->type() : column.type;
+    insert.proposed_row.push_back(state_.slots.Add(type, "new." + column.name));
+  }
+  TL_RETURN_IF_ERROR(BindRowRules(*target.source, insert.target));
+  return &insert;
+}
+
+Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& values,
+                                      plan::Insert& insert) {
+  BoundQuery query{.from = std::move(rows)};
+  for (size_t i = 0; i < values.size(); ++i) {
+    query.outputs.push_back({values[i], insert.proposed_row[i], {}});
+  }
+  insert.source = optimizer_.PlanRoot(query);
+  return Finish(&insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
+                {&insert.target, 1});
+}
+
+Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
+                                         InsertTarget& target) {
+  std::vector<DataType> column_types;
+  column_types.reserve(target.columns.size());
+  for (const uint32_t position : target.columns)
+    column_types.push_back(target.source->table->columns[position].type);
+  binder_.SetTargetColumns(*statement.query, column_types);
+  TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
+  if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
+  binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
+  const bool needs_order = query->order.empty() && target.source->table->ReferencesItself();
+  if (needs_order) OrderByScannedIndex(state_.slots, *query);
+  ExpressionList values(target.defaults.size());
+  for (size_t i = 0; i < target.columns.size(); ++i) {
+    const Output& output = query->outputs[i];
+    values[target.columns[i]] =
+        expression::MakeColumn(output.slot, output.column.type, state_.slots.GetName(output.slot));
+    // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
+    if (output.value->IsCall("set_user_variable") && query->having && !query->order.empty() &&
+        !statement.on_duplicate_key_update.empty()) {
+      Expression& value = values[target.columns[i]];
+      TL_ASSIGN_OR_RETURN(
+          value, expression::MakeCall("set_user_variable", {output.value->arguments()[0], value}));
+    }
+  }
+  TL_RETURN_IF_ERROR(CompleteRow(target, values));
+  TL_ASSIGN_OR_RETURN(plan::Insert * insert,
+                      StartInsert(target, &values, statement.is_replace, statement.is_ignore));
+  if (!statement.on_duplicate_key_update.empty()) {
+    TL_RETURN_IF_ERROR(BindUpsert(statement, target, query.get(), *insert));
+  }
+  // Otherwise a parent may exist already, and an earlier write of it could fail.
+  insert->writes_parents_first =
+      needs_order && insert->on_duplicate == plan::Insert::OnDuplicate::kFail;
+  return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
+}
+
+Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
+  if (statement.is_ignore) binder_.AllowImplicitDefaults();
+  TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(statement.table, statement.is_replace));
+  TL_ASSIGN_OR_RETURN(target.columns, FindTargetColumns(*target.source->table, statement.columns));
+  if (statement.query != nullptr) return PlanInsertQuery(statement, target);
+
+  const bool has_no_values = statement.columns.empty() && statement.rows[0].empty();
+  plan::Values values;
+  for (const sql::ExpressionList& nodes : statement.rows) {
+    if (nodes.size() != (has_no_values ? 0 : target.columns.size())) {
+      return MakeValueCountError(values.rows.size() + 1);
+    }
+    TL_ASSIGN_OR_RETURN(values.rows.emplace_back(), BindValueRow(nodes, target));
+  }
+  TL_ASSIGN_OR_RETURN(plan::Insert * insert,
+                      StartInsert(target, nullptr, statement.is_replace, statement.is_ignore));
+  if (state_.assigns_variables) {
+    insert->evaluation_order = target.columns;
+    for (uint32_t position = 0; position < target.defaults.size(); ++position) {
+      if (std::ranges::count(target.columns, position) == 0)
+        insert->evaluation_order.push_back(position);
+    }
+  }
+  const bool rows_read_target = !CheckSubqueryTables(*target.source->table).ok();
+  if (!statement.on_duplicate_key_update.empty()) {
+    TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
+  }
+  if (Status status = CheckSubqueryTables(*target.source->table); !status.ok()) {
+    if (binder_.unaliased_subquery_tables().contains(target.source->table->id)) return status;
+    // In MySQL, the subquery of each row would see the rows before it.
+    if (rows_read_target && statement.rows.size() > 1)
+      return MakeUnsupportedError("a subquery of the target table in an INSERT of several rows");
+  }
+  for (ExpressionList& row : values.rows) {
+    for (Expression& value : row) value = optimizer_.LowerForAggregator(value);
+  }
+  values.slots = insert->proposed_row;
+  insert->source = MakeNode(std::move(values));
+  return Finish(&insert->source, {}, {&insert->target, 1});
+}
+
+Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
+  TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(load.table, load.is_replace));
+  const catalog::Table& table = *target.source->table;
+  std::vector<std::string> column_names;
+  for (const sql::ExpressionPointer& field : load.fields) {
+    if (field->kind == sql::Expression::Kind::kColumn) column_names.push_back(field->name);
+  }
+  TL_ASSIGN_OR_RETURN(target.columns, FindTargetColumns(table, column_names));
+
+  auto file = std::make_shared<catalog::Table>();
+  file->name = load.file_name;
+  file->columns.resize(load.fields.empty() ? target.columns.size() : load.fields.size());
+  for (size_t i = 0; i < file->columns.size(); ++i) {
+    file->columns[i].name = fmt::format("field{}", i + 1);
+    file->columns[i].type = DataType::Text(kLongTextLength);
+    if (load.fields.empty() || load.fields[i]->kind != sql::Expression::Kind::kUserVariable)
+      continue;
+    Collation& collation = file->columns[i].type.collation;
+    if (load.character_set == "latin1") collation = Collation::kLatin1SwedishCi;
+    if (load.character_set == "binary" && IsAssignedToLatin1(load.fields[i]->name, load, table)) {
+      collation = Collation::kBinary;
+    }
+  }
+  BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
+  ExpressionList values(table.columns.size());
+  auto position = target.columns.begin();
+  for (size_t i = 0; i < file->columns.size(); ++i) {
+    const Expression& field = fields.columns.qualified[i].value;
+    if (load.fields.empty() || load.fields[i]->kind == sql::Expression::Kind::kColumn) {
+      values[*position++] = field;
+    } else {
+      binder_.SubstituteUserVariable(load.fields[i]->name, field);
+    }
+  }
+  for (const sql::Assignment& assignment : load.assignments) {
+    TL_ASSIGN_OR_RETURN(const uint32_t column, FindTargetColumn(table, assignment.column->name));
+    if (IsDefault(*assignment.value)) {
+      values[column] = nullptr;
+      continue;
+    }
+    TL_ASSIGN_OR_RETURN(const Expression value,
+                        binder_.BindExpression(*assignment.value, target.row));
+    TL_ASSIGN_OR_RETURN(values[column], SubstituteColumns(value, *target.source, values, state_));
+  }
+  TL_RETURN_IF_ERROR(CompleteRow(target, values));
+  TL_ASSIGN_OR_RETURN(plan::Insert * insert,
+                      StartInsert(target, &values, load.is_replace, load.is_ignore));
+  return FinishInsert(std::move(fields.group), values, *insert);
+}
+
+}  // namespace twinleaf::planner

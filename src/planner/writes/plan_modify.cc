@@ -1,0 +1,389 @@
+// Plans UPDATE and DELETE, and binds what every written row is subject to.
+
+#include <algorithm>
+#include <map>
+
+#include "expression/coercion/call_coercion.h"
+#include "planner/errors.h"
+#include "planner/optimizer/access_path.h"
+#include "planner/optimizer/row_estimates.h"
+#include "planner/statement_planner.h"
+
+namespace twinleaf::planner {
+namespace {
+
+// Returns the stored table that `column` belongs to.
+StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view statement_name) {
+  if (column.source != nullptr && column.source->kind == Source::Kind::kTable) return column.source;
+  if (column.source == nullptr && !column.database.empty()) {
+    return MakeUnsupportedError("changing rows through a view");
+  }
+  return MakeError(kTableNotUpdatable, "The target table {} of the {} is not updatable",
+                   column.table_alias, statement_name);
+}
+
+// Unique keys are checked row by row, so the result of an UPDATE of one depends on the order of its
+// rows. So does a DELETE from a table that references itself. Returns the order in which a single
+// server would find them: that of the changed key if only that key is searched, or else that of the
+// primary key. Returns none if no order matters.
+std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
+                                            const plan::WriteTarget& target) {
+  const auto source = std::ranges::find_if(from.sources, [&](const SourcePointer& item) {
+    return item->kind == Source::Kind::kTable && item->first_slot == target.row[0];
+  });
+  if (source == from.sources.end()) return {};
+  const catalog::Table& table = *target.table;
+  const auto is_assigned = [&](uint32_t position) {
+    return std::ranges::count(target.assignments, position, &plan::Assignment::column) > 0;
+  };
+  const ExpressionList conjuncts =
+      FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), (*source)->slots));
+  const auto is_searched = [&](uint32_t index) {
+    return !FindIndexRanges(**source, index, conjuncts).empty();
+  };
+
+  std::optional<uint32_t> ordering_index;
+  for (uint32_t i = 0; i < table.indexes.size() && ordering_index.value_or(0) == 0; ++i) {
+    const catalog::Index& index = table.indexes[i];
+    const bool spans_partitions =
+        index.is_global || std::ranges::any_of(table.shard_key, is_assigned);
+    if ((i == 0 || index.is_unique) && index.state == catalog::SchemaState::kPublic &&
+        spans_partitions &&
+        std::ranges::any_of(index.columns, is_assigned, &catalog::IndexColumn::position)) {
+      ordering_index = is_searched(i) && !is_searched(0) ? i : 0;
+    }
+  }
+  if (target.assignments.empty() && table.ReferencesItself()) ordering_index = 0;
+  std::vector<plan::SortKey> keys;
+  if (!ordering_index) return keys;
+  for (const catalog::IndexColumn& column : table.indexes[*ordering_index].columns) {
+    keys.push_back({target.row[column.position]});
+  }
+  return keys;
+}
+
+// Returns whether an assignment of `target` reads the column of an earlier one.
+bool ReadsAssignedColumn(const plan::WriteTarget& target) {
+  SlotSet assigned_slots;
+  for (const plan::Assignment& assignment : target.assignments) {
+    if (ReadsAny(assignment.value, assigned_slots)) return true;
+    assigned_slots.insert(target.row[assignment.column]);
+  }
+  return false;
+}
+
+// Returns the conditions of `from` that read only `source`, once its columns replace those that
+// equal them.
+ExpressionList DeriveOwnConditions(const Source& source, const JoinGroup& from) {
+  std::map<Slot, Expression> own_columns;
+  ExpressionList conditions;
+  for (const Expression& condition : from.conditions) {
+    const ExpressionList& operands = condition->arguments();
+    if (!condition->IsCall("=") || !std::ranges::all_of(operands, IsColumn)) {
+      conditions.push_back(condition);
+      continue;
+    }
+    for (size_t side = 0; side < 2; ++side) {
+      if (source.slots.contains(operands[side]->index()))
+        own_columns[operands[1 - side]->index()] = operands[side];
+    }
+  }
+  ExpressionList rewritten;
+  for (Expression& condition : conditions) {
+    condition = expression::Rewrite(condition, [&](const Expression& node) {
+                  return IsColumn(node) && !source.slots.contains(node->index())
+                             ? own_columns[node->index()]
+                             : nullptr;
+                }).value_or(condition);
+    if (std::ranges::none_of(
+            rewritten, [&](const Expression& other) { return IsSameValue(other, condition); }))
+      rewritten.push_back(condition);
+  }
+  return FindUsableConjuncts(rewritten, Subtract(from.GetSlots(), source.slots));
+}
+
+bool HasLimit(const SourcePointer& source) {
+  return source->query != nullptr && source->query->limit && !source->is_subquery;
+}
+
+// MySQL swaps the sides of such a join.
+bool HasRightJoin(const sql::TableReference& tables) {
+  return tables.kind == sql::TableReference::Kind::kJoin &&
+         (tables.join_kind == sql::JoinKind::kRight || HasRightJoin(*tables.left) ||
+          HasRightJoin(*tables.right));
+}
+
+// Returns whether `tables` has an inner join with a derived table without FROM.
+bool HasConstantRow(const sql::TableReference& tables) {
+  if (tables.kind == sql::TableReference::Kind::kJoin) {
+    return (tables.join_kind != sql::JoinKind::kRight && HasConstantRow(*tables.left)) ||
+           (tables.join_kind != sql::JoinKind::kLeft && !tables.is_straight &&
+            HasConstantRow(*tables.right));
+  }
+  const auto* select =
+      tables.query != nullptr ? std::get_if<sql::Select>(&tables.query->body) : nullptr;
+  return select != nullptr && select->from == nullptr;
+}
+
+// Returns the source with which a single server would start: the one with the fewest rows by its
+// own conditions, and among those the first one whose lookup by the others gains least.
+const Source* FindFirstSource(JoinGroup from) {
+  SimplifyJoins(from);
+  const Source* first = nullptr;
+  std::pair<double, bool> best_rank;
+  for (const SourcePointer& source : from.sources) {
+    if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
+    // No condition moves below a limit. Such a table ranks just after the lookups of one key.
+    constexpr double kLimitedRowCount = 2000;
+    const double row_count = HasLimit(source)
+                                 ? kLimitedRowCount
+                                 : EstimateRows(*source, DeriveOwnConditions(*source, from), {});
+    const bool has_key_lookup =
+        source->kind == Source::Kind::kTable &&
+        std::ranges::any_of(source->table->indexes, [&](const catalog::Index& index) {
+          return IsUniqueKeyFixed(index, *source, from.conditions);
+        });
+    const std::pair rank(row_count, has_key_lookup);
+    if (first == nullptr || rank < best_rank) {
+      first = source.get();
+      best_rank = rank;
+    }
+  }
+  return first;
+}
+
+size_t CountSources(const JoinGroup& group, const catalog::Table& table) {
+  size_t count = 0;
+  for (const SourcePointer& source : group.sources) {
+    count += source->table.get() == &table ? 1 : CountSources(source->group, table);
+  }
+  return count;
+}
+
+// MySQL updates the first table of a join as it reads it, with assignments from left to right,
+// unless the join reads it again. It computes the values for all other tables from the old rows.
+bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
+  return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
+}
+
+// The tables after that first table in FROM read its new row. A wrong guess of that table would
+// lose the amount of a transfer, so this applies only if a constant key selects its row, and its
+// assignments precede their readers. Its target then moves to the front. `sources` has an element
+// for each of `targets`, and `early_reads` has the slots that are read before their assignment.
+void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
+                      const SlotSet& early_reads, std::vector<plan::WriteTarget>& targets) {
+  for (size_t first = 0; first < targets.size() && targets.size() > 1; ++first) {
+    const Source& source = *sources[first];
+    SlotSet assigned_slots;
+    for (const plan::Assignment& assignment : targets[first].assignments)
+      assigned_slots.insert(targets[first].row[assignment.column]);
+    const auto reads_new_row = [&](const plan::WriteTarget& target) {
+      return target.row[0] > source.first_slot &&
+             std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
+               return ReadsAny(assignment.value, assigned_slots);
+             });
+    };
+    const ExpressionList own_conditions =
+        FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
+    const auto is_constant_key = [&](const catalog::Index& index) {
+      return IsUniqueKeyFixed(index, source, own_conditions);
+    };
+    if (std::ranges::none_of(targets, reads_new_row) ||
+        !Intersect(early_reads, source.slots).empty() ||
+        std::ranges::none_of(source.table->indexes, is_constant_key) ||
+        !IsUpdatedDuringJoin(source, from)) {
+      continue;
+    }
+    for (plan::WriteTarget& target : targets) target.reads_first_target = reads_new_row(target);
+    if (first != 0) std::swap(targets[0], targets[first]);
+    return;
+  }
+}
+
+Status CheckJoinHasNoLimit(const sql::TableReference& tables,
+                           const std::vector<sql::OrderItem>& order, const sql::Limit& limit) {
+  if (tables.kind != sql::TableReference::Kind::kJoin || (order.empty() && !limit.count)) {
+    return OkStatus();
+  }
+  return MakeError(kIncorrectUsage, "Incorrect usage of a multiple-table statement and {}",
+                   order.empty() ? "LIMIT" : "ORDER BY");
+}
+
+}  // namespace
+
+Status StatementPlanner::BindRowRules(const Source& source, plan::WriteTarget& target) {
+  const catalog::Table& table = *source.table;
+  target.table = source.table;
+  target.row.assign(source.slots.begin(), source.slots.end());
+  Scope row = MakeRowScope(source, state_.slots);
+  for (uint32_t position = 0; position < table.columns.size(); ++position) {
+    const std::optional<std::string>& text = table.columns[position].generation_expression;
+    if (!text) continue;
+    TL_ASSIGN_OR_RETURN(Expression value, binder_.BindStoredExpression(*text, row));
+    target.generated_columns.push_back({position, std::move(value)});
+  }
+  for (const catalog::CheckConstraint& check : table.checks) {
+    if (!check.is_enforced || check.state == catalog::SchemaState::kDeleteOnly) continue;
+    TL_ASSIGN_OR_RETURN(Expression condition, binder_.BindStoredExpression(check.expression, row));
+    target.checks.push_back({check.name, std::move(condition)});
+  }
+  return OkStatus();
+}
+
+StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source, uint32_t position,
+                                                            const sql::Expression& value,
+                                                            Scope& scope) {
+  const catalog::Column& column = source.table->columns[position];
+  plan::Assignment assignment{position, nullptr};
+  if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
+    Scope row = MakeRowScope(source, state_.slots);
+    TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindDefault(column, row));
+    if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
+    return assignment;
+  }
+  TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindColumnValue(value, column.type, scope));
+  return assignment;
+}
+
+Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::WriteTarget& target) {
+  const std::vector<catalog::Column>& columns = source.table->columns;
+  Scope empty_scope;
+  for (uint32_t position = 0; position < columns.size(); ++position) {
+    if (!columns[position].on_update_expression ||
+        std::ranges::find(target.assignments, position, &plan::Assignment::column) !=
+            target.assignments.end()) {
+      continue;
+    }
+    TL_ASSIGN_OR_RETURN(
+        Expression value,
+        binder_.BindStoredExpression(*columns[position].on_update_expression, empty_scope));
+    TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
+    target.automatic_assignments.push_back({position, std::move(value)});
+  }
+  return OkStatus();
+}
+
+Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const {
+  const std::vector<TableId>& tables = binder_.subquery_tables();
+  if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
+  return MakeError(kTargetTableInSubquery,
+                   "You can't specify target table '{}' for update in FROM clause", target.name);
+}
+
+Status StatementPlanner::AddModifyTarget(Source& source, TableOperation operation,
+                                         plan::Modify& modify) {
+  source.lock.emplace();
+  source.is_written = true;
+  binder_.RecordTableUse({source.table->database, source.table->name}, operation);
+  return BindRowRules(source, modify.targets.emplace_back());
+}
+
+Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify) {
+  SlotSet read_slots;
+  for (const Expression& condition : query.from.conditions) CollectSlots(condition, &read_slots);
+  for (const OrderKey& key : query.order) CollectSlots(key.value, &read_slots);
+  SlotSet required;
+  for (const plan::WriteTarget& target : modify.targets) {
+    TL_RETURN_IF_ERROR(CheckSubqueryTables(*target.table));
+    required.insert(target.row.begin(), target.row.end());
+    for (const plan::Assignment& item : target.assignments) CollectSlots(item.value, &read_slots);
+  }
+  modify.has_joins = query.from.sources.size() > 1 || !state_.subqueries.empty();
+  if (!modify.has_joins && read_slots.empty()) {
+    // A statement that reads no column needs no SELECT privilege.
+    std::erase_if(result_.table_uses,
+                  [](const TableUse& use) { return use.operation == TableOperation::kSelect; });
+  }
+  state_.default_lock = plan::RowLock{access::LockMode::kShared};
+  modify.source = optimizer_.PlanRoot(query);
+  result_.is_unrestricted_write = state_.locks_whole_table && !query.limit;
+  const auto* remote = std::get_if<plan::Remote>(&modify.source->operation);
+  if (query.order.empty() && (remote == nullptr || remote->route.SpansPartitions())) {
+    if (std::vector<plan::SortKey> keys = ChooseWriteOrder(query.from, modify.targets[0]);
+        !keys.empty()) {
+      modify.source = MakeNode(plan::Sort{.input = modify.source, .keys = std::move(keys)});
+    }
+  }
+  auto& body = result_.statement.body.emplace<plan::Modify>(std::move(modify));
+  return Finish(&body.source, std::move(required), body.targets);
+}
+
+Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
+  if (update.is_ignore) binder_.AllowImplicitDefaults();
+  TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*update.tables, update.order_by, update.limit));
+  const Binder::CommonTables common_tables(binder_, update.with, nullptr);
+  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*update.tables, nullptr));
+  BoundQuery query{.from = std::move(from.group)};
+  Scope scope{.columns = std::move(from.columns), .query = &query};
+  plan::Modify modify{.is_ignore = update.is_ignore};
+  std::vector<Source*> sources;
+  SlotSet foreign_reads;  // By the assignments so far, of other tables than their own.
+  SlotSet early_reads;
+  for (const sql::Assignment& assignment : update.assignments) {
+    TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*assignment.column, scope));
+    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
+    const size_t index = std::ranges::find(sources, source) - sources.begin();
+    if (index == sources.size()) {
+      if (std::ranges::any_of(sources,
+                              [&](Source* other) { return other->table == source->table; })) {
+        return MakeUnsupportedError("updating one table under two aliases");
+      }
+      sources.push_back(source);
+      TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kUpdate, modify));
+    }
+    TL_ASSIGN_OR_RETURN(modify.targets[index].assignments.emplace_back(),
+                        BindAssignment(*source, column.position, *assignment.value, scope));
+    const Slot slot = source->first_slot + column.position;
+    if (foreign_reads.contains(slot)) early_reads.insert(slot);
+    AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
+           &foreign_reads);
+  }
+  TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
+  const auto starts_with_derived_row = [&] {
+    return HasConstantRow(*update.tables) ||
+           std::ranges::any_of(query.from.sources, [&](const SourcePointer& source) {
+             if (!HasLimit(source) || !source->earlier_slots.empty()) return false;
+             result_.is_cacheable = false;
+             return HasAtMostOneRow(*source->query, context_.parameters);
+           });
+  };
+  for (size_t i = 0; i < sources.size(); ++i) {
+    modify.targets[i].reads_old_values =
+        update.tables->kind == sql::TableReference::Kind::kJoin &&
+        ReadsAssignedColumn(modify.targets[i]) &&
+        (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
+    TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
+  }
+  if (sources.size() > 1 && !HasRightJoin(*update.tables) && !starts_with_derived_row())
+    ShareFirstTarget(sources, query.from, early_reads, modify.targets);
+  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
+  return PlanModify(query, std::move(modify));
+}
+
+Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
+  TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*deletion.tables, deletion.order_by, deletion.limit));
+  const Binder::CommonTables common_tables(binder_, deletion.with, nullptr);
+  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*deletion.tables, nullptr));
+  BoundQuery query{.from = std::move(from.group)};
+  Scope scope{.columns = std::move(from.columns), .query = &query};
+  plan::Modify modify{.is_delete = true, .is_ignore = deletion.is_ignore};
+  for (const sql::TableName& name : deletion.targets.empty() ? from.aliases : deletion.targets) {
+    const auto column = std::ranges::find_if(scope.columns.qualified, [&](const ScopeColumn& item) {
+      return item.table_alias == name.name &&
+             (name.database.empty() || item.database == name.database);
+    });
+    if (column == scope.columns.qualified.end()) {
+      return MakeError(kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE", name.name);
+    }
+    TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(*column, "DELETE"));
+    if (source->lock) return MakeError(kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
+    TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kDelete, modify));
+    modify.targets.back().generated_columns.clear();
+    modify.targets.back().checks.clear();
+  }
+  TL_RETURN_IF_ERROR(binder_.BindWhere(deletion.where, scope));
+  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
+  return PlanModify(query, std::move(modify));
+}
+
+}  // namespace twinleaf::planner

@@ -1,0 +1,102 @@
+#include "replication/catch_up/snapshot_receiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "replication/restart/copy_archive.h"
+#include "storage/write_batch.h"
+
+namespace twinleaf::replication {
+
+SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer,
+                                   const Section& first_section,
+                                   CompletionHandler completion_handler)
+    : context_(context),
+      copy_(copy),
+      peer_(peer),
+      session_(first_section.session),
+      needs_archive_(first_section.kind == Section::Kind::kArchive),
+      completion_handler_(std::move(completion_handler)),
+      loader_(context->store->CreateLoader(copy->log.id())) {}
+
+bool SnapshotReceiver::HandleSection(const Section& section) {
+  if (position_) return false;
+  if (section.kind == Section::Kind::kArchive) return true;
+  if (section.kind == Section::Kind::kSnapshotRows) {
+    pending_rows_.emplace_back(section.payload);
+  } else if (section.kind == Section::Kind::kSnapshotMetadata) {
+    encoded_metadata_.append(section.payload);
+    SendCredit();
+  } else {
+    const auto add_entry = [this](const storage::Mutation& entry) {
+      metadata_.emplace(entry.key, entry.value);
+    };
+    if (!storage::VisitMutations(std::exchange(encoded_metadata_, {}), add_entry)) return false;
+    position_ = section.position;
+  }
+  if (!is_busy_) RunNextStep();
+  return true;
+}
+
+void SnapshotReceiver::Cancel() {
+  is_cancelled_ = true;
+  if (!is_busy_) RunNextStep();
+}
+
+void SnapshotReceiver::RunNextStep() {
+  if (is_cancelled_) return std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
+  is_busy_ = !pending_rows_.empty() || position_;
+  if (!pending_rows_.empty()) {
+    RunLoaderStep(
+        [this, rows = std::move(pending_rows_.front())] { return loader_->AddRows(rows); },
+        [this] {
+          SendCredit();
+          RunNextStep();
+        });
+    pending_rows_.pop_front();
+  } else if (position_ && needs_archive_) {
+    ArchiveCopy(context_, copy_->log, [this](const Status& status) {
+      if (context_->RequireSuccess(status)) FinishSnapshot();
+    });
+  } else if (position_) {
+    FinishSnapshot();
+  }
+}
+
+void SnapshotReceiver::RunLoaderStep(absl::AnyInvocable<Status()> step, Task next_step) {
+  context_->blocking_tasks->Run(std::move(step), [this, next_step = std::move(next_step)](
+                                                     const Status& status) mutable {
+    if (HasErrorCode(status, storage::kNoSpaceForCopy)) {
+      spdlog::error("partition {}: the disk has no room for a new copy, so the old one stays: {}",
+                    copy_->log.id(), GetMessage(status));
+      std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);
+    } else if (context_->RequireSuccess(status)) {
+      next_step();
+    }
+  });
+}
+
+void SnapshotReceiver::SendCredit() {
+  peer_->Send({Section::Kind::kSnapshotCredit, copy_->log.id(), session_});
+}
+
+// After a crash between the two steps, PartitionLog::Replay() skips the old copy's records.
+void SnapshotReceiver::FinishSnapshot() {
+  RunLoaderStep([this] { return loader_->Finish(metadata_, *position_); },
+                [this] { context_->DiscardLog(copy_->log, [this] { ReplaceCopy(); }); });
+}
+
+void SnapshotReceiver::ReplaceCopy() {
+  if (!context_->RequireSuccess(context_->store->DropPartition(copy_->log.id()))) return;
+  RunLoaderStep([this] { return loader_->Publish(); }, [this] { Install(); });
+}
+
+void SnapshotReceiver::Install() {
+  context_->store->InstallPartition(copy_->log.id(), std::move(metadata_), *position_);
+  copy_->log.Reset(*position_);
+  copy_->is_corrupt = false;
+  std::exchange(completion_handler_, nullptr)(/*is_installed=*/true);
+}
+
+}  // namespace twinleaf::replication

@@ -1,0 +1,60 @@
+#ifndef TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_RECEIVER_H_
+#define TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_RECEIVER_H_
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "replication/shard_context.h"
+
+namespace twinleaf::replication {
+
+// Replaces a copy that is not in sync with the snapshot of one session. The copy stays unchanged
+// until the whole snapshot is durable. If the disk has no room for both, the snapshot is abandoned;
+// any other failure of the disk terminates the node.
+class SnapshotReceiver {
+ public:
+  using CompletionHandler = absl::AnyInvocable<void(bool is_installed)>;
+
+  // `completion_handler` runs once, when no worker uses this object any more. It may destroy this
+  // object, and nothing else may. Without an installation, it must close the session.
+  SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer, const Section& first_section,
+                   CompletionHandler completion_handler);
+  SnapshotReceiver(const SnapshotReceiver&) = delete;
+  SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
+
+  // Takes any section of the snapshot, also the first. Returns false if it is malformed or
+  // unexpected.
+  bool HandleSection(const Section& section);
+
+  // May run the completion handler. An installation that has begun continues.
+  void Cancel();
+
+ private:
+  void RunNextStep();
+  // Runs `step` of the loader on a worker, and then `next_step` if it has succeeded.
+  void RunLoaderStep(absl::AnyInvocable<Status()> step, Task next_step);
+  void SendCredit();
+  void FinishSnapshot();
+  void ReplaceCopy();
+  void Install();
+
+  ShardContext* context_;
+  CopyState* copy_;
+  Peer* peer_;
+  const SessionId session_;
+  const bool needs_archive_;
+  CompletionHandler completion_handler_;
+  std::unique_ptr<storage::PartitionLoader> loader_;
+  std::deque<std::string> pending_rows_;
+  std::string encoded_metadata_;
+  storage::Metadata metadata_;
+  std::optional<LogPosition> position_;  // Known once the end has arrived.
+  bool is_busy_ = false;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace twinleaf::replication
+
+#endif  // TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_RECEIVER_H_

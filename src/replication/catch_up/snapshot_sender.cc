@@ -1,0 +1,86 @@
+#include "replication/catch_up/snapshot_sender.h"
+
+#include <utility>
+
+namespace twinleaf::replication {
+namespace {
+
+constexpr int kInitialCreditCount = 4;
+constexpr size_t kMetadataPartSize = size_t{256} << 10;
+constexpr uint64_t kEstimatePeriod = 16;  // In chunks.
+
+}  // namespace
+
+SnapshotSender::SnapshotSender(ShardContext* context, const PartitionLog& log, Peer* peer,
+                               SessionId session, StatusCallback failure_handler)
+    : context_(context),
+      peer_(peer),
+      partition_(log.id()),
+      session_(session),
+      position_(log.committed()),
+      failure_handler_(std::move(failure_handler)),
+      scan_(std::make_shared<PartitionScan>(*context->store, log.id())),
+      credit_count_(kInitialCreditCount),
+      pacing_timer_(context->environment.loop) {
+  ++context_->outgoing_snapshot_count;
+  ScheduleRead();
+}
+
+SnapshotSender::~SnapshotSender() { --context_->outgoing_snapshot_count; }
+
+void SnapshotSender::HandleCredit() {
+  ++credit_count_;
+  ScheduleRead();
+}
+
+void SnapshotSender::ScheduleRead() {
+  if (is_reading_ || credit_count_ == 0 || scan_ == nullptr) return;
+  if (scan_->is_finished()) return SendMetadata();
+  is_reading_ = true;
+  const Duration delay = context_->snapshot_pacer.ReserveChunk(context_->GetTime());
+  delay > Duration::zero() ? pacing_timer_.Start(delay, [this] { ReadRows(); }) : ReadRows();
+}
+
+void SnapshotSender::ReadRows() {
+  const auto remaining_size = std::make_shared<uint64_t>(remaining_size_);
+  context_->blocking_tasks->Run(
+      [scan = scan_, remaining_size, is_estimate_due = chunk_count_++ % kEstimatePeriod == 0] {
+        TL_RETURN_IF_ERROR(scan->ReadChunk());
+        if (is_estimate_due) *remaining_size = scan->EstimateRemainingSize();
+        return OkStatus();
+      },
+      [sender = weak_factory_.GetPointer(), remaining_size](const Status& status) {
+        if (!sender) return;
+        sender->remaining_size_ = *remaining_size;
+        sender->HandleRowsRead(status);
+      });
+}
+
+void SnapshotSender::HandleRowsRead(const Status& status) {
+  if (!status.ok()) return std::exchange(failure_handler_, nullptr)(status);
+  is_reading_ = false;
+  if (!scan_->rows().empty()) {
+    --credit_count_;
+    peer_->Send({Section::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
+  }
+  ScheduleRead();
+}
+
+// The metadata includes the rows of commits in progress, so it can exceed the size of a message.
+void SnapshotSender::SendMetadata() {
+  const std::string_view metadata = scan_->metadata();
+  for (; sent_metadata_size_ < metadata.size(); sent_metadata_size_ += kMetadataPartSize) {
+    if (credit_count_ == 0) return;
+    --credit_count_;
+    peer_->Send({Section::Kind::kSnapshotMetadata,
+                 partition_,
+                 session_,
+                 {},
+                 0,
+                 metadata.substr(sent_metadata_size_, kMetadataPartSize)});
+  }
+  peer_->Send({Section::Kind::kSnapshotEnd, partition_, session_, position_});
+  scan_ = nullptr;
+}
+
+}  // namespace twinleaf::replication

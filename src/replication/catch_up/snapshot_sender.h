@@ -1,0 +1,52 @@
+#ifndef TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_SENDER_H_
+#define TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_SENDER_H_
+
+#include <memory>
+
+#include "base/weak_pointer.h"
+#include "replication/partition_scan.h"
+#include "replication/shard_context.h"
+
+namespace twinleaf::replication {
+
+// Sends the committed state of a partition, as of its construction, within one session. A worker
+// reads the rows, and the replica's credits limit how many are in flight. Destruction cancels it.
+class SnapshotSender {
+ public:
+  // `failure_handler` runs if the rows cannot be read, and may destroy this object.
+  SnapshotSender(ShardContext* context, const PartitionLog& log, Peer* peer, SessionId session,
+                 StatusCallback failure_handler);
+  SnapshotSender(const SnapshotSender&) = delete;
+  SnapshotSender& operator=(const SnapshotSender&) = delete;
+  ~SnapshotSender();
+
+  void HandleCredit();
+
+  // An estimate of the bytes that have not been read yet.
+  uint64_t remaining_size() const { return remaining_size_; }
+
+ private:
+  void ScheduleRead();
+  void ReadRows();
+  void HandleRowsRead(const Status& status);
+  void SendMetadata();
+
+  ShardContext* context_;
+  Peer* peer_;
+  const PartitionId partition_;
+  const SessionId session_;
+  const LogPosition position_;
+  StatusCallback failure_handler_;
+  std::shared_ptr<PartitionScan> scan_;  // Null after the end has been sent.
+  int credit_count_;
+  uint64_t chunk_count_ = 0;
+  uint64_t remaining_size_ = 0;
+  size_t sent_metadata_size_ = 0;
+  bool is_reading_ = false;
+  io::Timer pacing_timer_;
+  WeakPointerFactory<SnapshotSender> weak_factory_{this};
+};
+
+}  // namespace twinleaf::replication
+
+#endif  // TWINLEAF_REPLICATION_CATCH_UP_SNAPSHOT_SENDER_H_

@@ -1,0 +1,34 @@
+#ifndef TWINLEAF_REPLICATION_MIGRATIONS_UPGRADE_EVIDENCE_H_
+#define TWINLEAF_REPLICATION_MIGRATIONS_UPGRADE_EVIDENCE_H_
+
+#include <cstdint>
+#include <map>
+
+#include "topology/cluster_map.h"
+
+// Release 0.2.0 had no witnesses, so no other node knows the position of a copy that has served
+// alone under it. The map's history can still show that its disk is old. See
+// journal/bug-upgrade-solo-leaf-old-disk.md.
+namespace twinleaf::replication {
+
+// What a leaf shard has found on its disk at the start of this boot.
+struct DiskContents {
+  uint64_t map_version = 0;  // Zero without a saved map.
+  // A master of a later release than 0.2.0 has written that map.
+  bool has_upgraded_map = false;
+  std::map<PartitionId, Epoch> last_epochs;
+};
+
+// A primary of a later release has witnesses or a dropped replica before it serves alone.
+inline bool PredatesWitnesses(const topology::Partition& partition) {
+  return partition.witness_version() == 0 && partition.drop_epoch() == 0;
+}
+
+// Returns why the only copies of `shard` that predate witnesses must not serve, or NO_REFUSAL.
+// `state` has the shard's present boot.
+topology::Partition::Refusal CheckUnwitnessedDisk(const topology::ClusterState& state,
+                                                  rpc::Endpoint shard, const DiskContents& disk);
+
+}  // namespace twinleaf::replication
+
+#endif  // TWINLEAF_REPLICATION_MIGRATIONS_UPGRADE_EVIDENCE_H_

@@ -1,0 +1,137 @@
+#include "replication/pair/peer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "replication/timing.h"
+
+namespace twinleaf::replication {
+namespace {
+
+using Urgency = storage::LogWriter::Urgency;
+
+// A larger message would delay the replica's first sync, and could exceed the transport's limit.
+constexpr size_t kMaxBatchedSize = size_t{1} << 20;
+
+}  // namespace
+
+Peer::Peer(const io::Environment& environment, rpc::Transport* transport,
+           topology::ControlClient* control, rpc::Endpoint endpoint)
+    : environment_(environment), transport_(transport), control_(control), endpoint_(endpoint) {}
+
+bool Peer::IsUnresponsive() const { return silent_tick_count_ >= kUnresponsiveTickCount; }
+
+void Peer::Send(const Section& section) {
+  Queue(section, Urgency::kImmediate);
+  ScheduleFlush();
+}
+
+void Peer::Queue(const Section& section, Urgency urgency) {
+  has_immediate_output_ |= urgency == Urgency::kImmediate;
+  ByteWriter writer(&output_);
+  WriteSection(section, writer);
+  if (output_.size() > kMaxBatchedSize) Flush();
+}
+
+void Peer::SendQueuedSections() {
+  if (has_immediate_output_) ScheduleFlush();
+}
+
+void Peer::ScheduleFlush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  // The reference keeps the peer until its last kClose has been sent.
+  environment_.loop->DeferFlush([peer = shared_from_this()] {
+    peer->is_flush_scheduled_ = false;
+    peer->Flush();
+  });
+}
+
+void Peer::Flush() {
+  transport_->Send(endpoint_, rpc::Service::kReplication, [this](ByteWriter& writer) {
+    writer.WriteVarint(control_->GetMap()->version());
+    writer.WriteFixed<int64_t>(environment_.clock->GetMonotonicTime().time_since_epoch().count());
+    writer.WriteFixed(boot_id_);
+    writer.WriteFixed(received_send_time_);
+    writer.WriteRaw(output_);
+  });
+  output_.clear();
+  has_immediate_output_ = false;
+  if (output_.capacity() > 4 * kMaxBatchedSize) output_.shrink_to_fit();
+}
+
+void Peer::HandleMessage(const rpc::Message& message, SectionHandler handler) {
+  ByteReader reader(message.payload);
+  const uint64_t map_version = reader.ReadVarint();
+  const auto send_time = reader.ReadFixed<int64_t>();
+  const auto echoed_boot_id = reader.ReadFixed<BootId>();
+  const MonotonicTime echoed_time{Duration(reader.ReadFixed<int64_t>())};
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  boot_id_ = message.sender_boot_id;
+  received_send_time_ = send_time;
+  grant_expiry_ = now + kGrantDuration;
+  silent_tick_count_ = 0;
+  while (!reader.empty()) {
+    const Section section = ReadSection(reader);
+    if (reader.ok()) handler(section);
+  }
+  if (!reader.ok()) [[unlikely]] {
+    spdlog::error("node {:016x} sent a malformed replication message", endpoint_.node_id);
+    return transport_->CloseLink(endpoint_);
+  }
+  if (echoed_boot_id == transport_->GetBootId() && echoed_time <= now) {
+    lease_expiry_ = echoed_time + kLeaseDuration;
+  }
+  if (map_version > control_->GetMap()->version()) {
+    control_->ReportNewerMap(endpoint_.node_id, map_version);
+  }
+}
+
+void Peer::HandleLinkFailure() {
+  output_.clear();
+  boot_id_ = 0;
+  lease_expiry_ = MonotonicTime::min();
+  if (std::exchange(silent_tick_count_, kUnresponsiveTickCount) < kUnresponsiveTickCount) {
+    control_->ReportUnresponsiveNode(endpoint_.node_id);
+  }
+}
+
+void Peer::HandleTick() {
+  // A frozen peer reads nothing, so heartbeats for it would only accumulate.
+  if (transport_->GetPendingOutputSize(endpoint_) < kMaxBatchedSize) ScheduleFlush();
+  if (++silent_tick_count_ >= kReconnectTickCount) {
+    silent_tick_count_ = kUnresponsiveTickCount;
+    transport_->CloseLink(endpoint_);
+  }
+  if (!IsUnresponsive()) return;
+  const topology::Node* node = control_->GetMap()->FindNode(endpoint_.node_id);
+  if (node != nullptr && !node->is_down()) control_->ReportUnresponsiveNode(endpoint_.node_id);
+}
+
+std::shared_ptr<Peer> PeerTable::GetOrCreate(rpc::Endpoint endpoint) {
+  std::shared_ptr<Peer> peer = Find(endpoint);
+  if (peer == nullptr) {
+    peer = std::make_shared<Peer>(environment_, transport_, control_, endpoint);
+    peers_[endpoint] = peer;
+  }
+  return peer;
+}
+
+std::shared_ptr<Peer> PeerTable::Find(rpc::Endpoint endpoint) const {
+  const auto entry = peers_.find(endpoint);
+  return entry == peers_.end() ? nullptr : entry->second.lock();
+}
+
+void PeerTable::SendQueuedSections() {
+  for (const auto& [endpoint, reference] : peers_) {
+    if (const std::shared_ptr<Peer> peer = reference.lock()) peer->SendQueuedSections();
+  }
+}
+
+void PeerTable::HandleTick() {
+  std::erase_if(peers_, [](const auto& entry) { return entry.second.expired(); });
+  for (const auto& [endpoint, peer] : peers_) peer.lock()->HandleTick();
+}
+
+}  // namespace twinleaf::replication

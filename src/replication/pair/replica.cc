@@ -1,0 +1,186 @@
+#include "replication/pair/replica.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "replication/restart/epoch_continuation.h"
+#include "topology/partition_rules.h"
+
+namespace twinleaf::replication {
+
+Replica::Replica(ShardContext* context, CopyState* copy)
+    : context_(context),
+      copy_(copy),
+      log_(copy->log),
+      primary_epoch_(context->GetPartition(log_.id()).primary_epoch()),
+      peer_(context->peers->GetOrCreate(*context->control->GetMap()->FindPrimary(log_.id()))) {}
+
+bool Replica::Stop() {
+  is_stopped_ = true;
+  if (context_->options.safeguards.checks_epoch || snapshot_receiver_ != nullptr) CloseSession();
+  return snapshot_receiver_ == nullptr;
+}
+
+const topology::Copy& Replica::GetOwnCopy() const {
+  // The map can change shortly before this role is stopped.
+  const topology::Copy* copy =
+      topology::FindCopy(context_->GetPartition(log_.id()), context_->local.node_id);
+  return copy != nullptr ? *copy : topology::Copy::default_instance();
+}
+
+bool Replica::IsUnverified() const {
+  return GetOwnCopy().in_sync() && GetOwnCopy().boot_id() != context_->boot_id;
+}
+
+void Replica::HandleSection(const Peer& sender, const Section& section) {
+  if (&sender != peer_.get() || is_stopped_) return;
+  if (section.kind == Section::Kind::kProbe) return HandleProbe(section);
+  if (section.session != session_ || session_ == 0) return;
+  if (section.kind == Section::Kind::kProgress) {
+    total_size_ = section.position.lsn == 0 ? 0 : received_size_ + section.position.lsn;
+    return;
+  }
+  received_size_ += section.payload.size();
+  const bool is_valid =
+      section.IsPartOfSnapshot() ? HandleSnapshotSection(section) : HandleRecord(section);
+  if (!is_valid) CloseSession();
+}
+
+void Replica::HandleLinkFailure(rpc::Endpoint endpoint) {
+  if (endpoint == peer_->endpoint()) CloseSession();
+}
+
+bool Replica::CanOpenSession() {
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  return snapshot_receiver_ == nullptr && partition.primary_epoch() == primary_epoch_ &&
+         topology::FindCopy(partition, context_->local.node_id) != nullptr &&
+         context_->IsEpochCurrent(log_);
+}
+
+void Replica::HandleProbe(const Section& section) {
+  wire::Probe probe;
+  if (section.session == session_ || !ParsePayload(section.payload, &probe) ||
+      probe.primary_epoch() != primary_epoch_) {
+    return;
+  }
+  CloseSession();
+  needs_probe_ = !CanOpenSession();
+  if (needs_probe_) return;
+  session_ = section.session;
+  received_size_ = total_size_ = 0;
+  SendProbeReply(probe);
+}
+
+void Replica::AddTail(const wire::Probe& probe, wire::ProbeReply* reply) const {
+  const Lsn committed_lsn = log_.committed().lsn;
+  std::vector<LogPosition> epoch_ends;
+  for (const wire::Position& end : probe.epoch_ends()) epoch_ends.push_back(DecodePosition(end));
+  Lsn lsn = std::max(committed_lsn, log_.FindCommonLsn(epoch_ends));
+  reply->set_omitted_record_count(lsn - committed_lsn);
+  for (size_t size = 0; lsn < log_.last().lsn && size < context_->options.max_probe_tail_size;) {
+    const storage::LogRecord record = log_.GetRecord(++lsn);
+    wire::ProbeReply::Record* entry = reply->add_tail();
+    entry->set_epoch(record.position.epoch);
+    entry->set_batch(std::string(record.batch));
+    size += record.batch.size();
+  }
+}
+
+void Replica::SendProbeReply(const wire::Probe& probe) {
+  has_reported_ingestion_ = false;
+  matched_lsn_ = primary_committed_lsn_ = acknowledged_lsn_ = 0;
+  has_requested_snapshot_ = copy_->is_corrupt && !GetOwnCopy().in_sync();
+  wire::ProbeReply reply;
+  EncodePosition(log_.committed(), reply.mutable_committed());
+  for (const LogPosition end : log_.GetEpochEnds()) EncodePosition(end, reply.add_epoch_ends());
+  if (probe.has_unverified_end() && DecodePosition(probe.unverified_end()) < log_.last()) {
+    AddTail(probe, &reply);
+  }
+  reply.set_continuations(ReadContinuations(*context_->store, log_));
+  reply.set_needs_snapshot(has_requested_snapshot_);
+  reply.set_has_lost_records(context_->log_writer->HasLostRecordsOf(GetOwnCopy().boot_id()));
+  peer_->Send({Section::Kind::kProbeReply, log_.id(), session_, {}, 0, reply.SerializeAsString()});
+}
+
+bool Replica::HandleRecord(const Section& section) {
+  const Lsn lsn = section.position.lsn;
+  if (snapshot_receiver_ != nullptr) return false;
+  const bool is_lazy = section.kind == Section::Kind::kLazyRecord;
+  if (is_lazy || section.kind == Section::Kind::kRecord) {
+    if (lsn != matched_lsn_ + 1 || lsn <= log_.committed().lsn) return false;
+    log_.Append(section.position, section.payload, *context_->log_writer,
+                is_lazy ? Urgency::kLazy : Urgency::kImmediate);
+  } else if (lsn > log_.last().lsn) {
+    return false;
+  }
+  if (section.kind == Section::Kind::kRecord || matched_lsn_ == 0) awaited_lsn_ = lsn;
+  matched_lsn_ = lsn;
+  primary_committed_lsn_ = section.committed_lsn;
+  AdvanceCommit();
+  return true;
+}
+
+bool Replica::HandleSnapshotSection(const Section& section) {
+  if (snapshot_receiver_ == nullptr) {
+    matched_lsn_ = 0;
+    snapshot_receiver_ = std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section,
+                                                            [this](bool is_installed) {
+                                                              snapshot_receiver_ = nullptr;
+                                                              if (!is_installed) CloseSession();
+                                                              if (session_ != 0)
+                                                                SendProbeReply(wire::Probe());
+                                                              context_->schedule_advance();
+                                                            });
+  }
+  return snapshot_receiver_->HandleSection(section);
+}
+
+void Replica::AdvanceCommit() {
+  const Lsn stored_lsn = std::min(matched_lsn_, log_.durable_lsn());
+  const Lsn committed_lsn = std::min(primary_committed_lsn_, stored_lsn);
+  if (!context_->RequireSuccess(log_.Commit(committed_lsn))) return;
+  const bool is_ingesting = log_.committed().lsn < committed_lsn;
+  if (session_ != 0 && std::exchange(has_reported_ingestion_, is_ingesting) != is_ingesting) {
+    peer_->Send(
+        {is_ingesting ? Section::Kind::kIngesting : Section::Kind::kIngested, log_.id(), session_});
+  }
+  if (stored_lsn > acknowledged_lsn_) {
+    TL_CHECK(session_ != 0, "partition {}: LSN {} is matched without a session", log_.id(),
+             stored_lsn);
+    const Section section{Section::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}};
+    // A queued section leaves with the next heartbeat at the latest.
+    acknowledged_lsn_ < awaited_lsn_ ? peer_->Send(section) : peer_->Queue(section, Urgency::kLazy);
+    acknowledged_lsn_ = stored_lsn;
+  }
+}
+
+void Replica::CloseSession() {
+  if (session_ == 0) return;
+  copy_->grant_expiries[peer_->endpoint().node_id] = peer_->grant_expiry();
+  peer_->Send({Section::Kind::kClose, log_.id(), session_});
+  session_ = 0;
+  matched_lsn_ = 0;
+  if (snapshot_receiver_ != nullptr) snapshot_receiver_->Cancel();
+}
+
+void Replica::Advance() {
+  if (is_stopped_) return;
+  if (copy_->is_corrupt && !GetOwnCopy().in_sync() && !has_requested_snapshot_) CloseSession();
+  if (needs_probe_ && CanOpenSession()) {
+    needs_probe_ = false;
+    peer_->Send({Section::Kind::kClose, log_.id()});
+  }
+}
+
+void Replica::FillStatus(topology::CopyStatus* status) const {
+  if (session_ == 0 || peer_->IsUnresponsive()) return;
+  if (GetOwnCopy().in_sync() && !IsUnverified()) {
+    status->set_state(topology::CopyStatus::REPLICATING);
+  } else {
+    status->set_state(topology::CopyStatus::CATCHING_UP);
+    status->set_copied_bytes(received_size_);
+    if (total_size_ != 0) status->set_total_bytes(std::max(total_size_, received_size_));
+  }
+}
+
+}  // namespace twinleaf::replication

@@ -1,0 +1,132 @@
+#ifndef TWINLEAF_STORAGE_LOG_LOG_WRITER_H_
+#define TWINLEAF_STORAGE_LOG_LOG_WRITER_H_
+
+#include <absl/functional/any_invocable.h>
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/blocking_tasks.h"
+#include "io/environment.h"
+#include "storage/log/log_recovery.h"
+
+namespace twinleaf::storage {
+
+struct LogOptions {
+  // Segments start small and grow to this size.
+  uint64_t max_segment_size = uint64_t{16} << 20;
+  // Obsolete segments are kept for reuse up to this total size.
+  uint64_t max_recycled_size = uint64_t{160} << 20;
+  // If the directory holds no log, its records count as lost.
+  bool must_exist = false;
+};
+
+// The write-ahead log that the partitions of one shard share. Records are collected into a frame
+// while the previous frame is written. A failed write or sync terminates the node, because the
+// state of the file is unknown afterwards. Used only on the loop, and lives until that stops.
+class LogWriter {
+ public:
+  enum class Urgency {
+    kImmediate,  // Written at the end of the loop iteration, or after the write in flight.
+    kLazy,       // Written with the next immediate record, or after 50 ms.
+  };
+  using ChunkCallback = absl::AnyInvocable<void(StatusOr<LogChunk>)>;
+
+  // Recovers the log in `path` as RecoverLog() does, and starts a new segment. Blocks.
+  static StatusOr<std::unique_ptr<LogWriter>> Open(const io::Environment& environment,
+                                                   const std::string& path, BootId boot_id,
+                                                   const LogOptions& options, RecordVisitor visit);
+
+  // `write_handler` runs when the write of a frame starts, and `durability_handler` after
+  // durable_frame() has advanced.
+  void SetHandlers(Task write_handler, Task durability_handler);
+
+  // Returns the frame that holds `record`. The records of one task are in the same frame, and so
+  // survive a crash together or not at all.
+  FrameNumber Append(const LogRecord& record, Urgency urgency);
+
+  FrameNumber durable_frame() const { return durable_frame_; }
+  // Returns the frame of the most recent record.
+  FrameNumber GetLastFrame() const { return HasBufferedRecords() ? open_frame_ : open_frame_ - 1; }
+
+  // Makes recovery ignore the records of `partition` so far, and remembers `epoch` in their
+  // stead. `callback` runs once that is durable.
+  void DiscardPartition(PartitionId partition, Epoch epoch, Task callback);
+
+  // Returns the highest epoch that was passed to DiscardPartition(), or zero.
+  Epoch GetDiscardEpoch(PartitionId partition) const;
+
+  // Makes recovery start at the segment of `frame`, whose predecessors are durable. Then releases
+  // the segments before that one, except for the last `retained_size` bytes of them, and runs
+  // `callback`.
+  void Truncate(FrameNumber frame, uint64_t retained_size, Task callback);
+
+  // Returns the bytes of the segments that a recovery would replay, without the current one.
+  uint64_t GetReplaySize() const;
+
+  // Returns the start of the segment of `frame`, or of the oldest one if that has been released.
+  LogOffset GetSegmentStart(FrameNumber frame) const;
+  FrameNumber GetFirstRetainedFrame() const { return segments_.front().first_frame; }
+
+  // Reads durable frames from `start`, which is a segment's start or a chunk's end. Fails if they
+  // are released or damaged, or there are none. `callback` runs in a later task.
+  void ReadChunk(LogOffset start, ChunkCallback callback);
+
+  // Returns whether records that the boot `boot_id` had stored may have been lost to damage.
+  bool HasLostRecordsOf(BootId boot_id) const;
+  // Call it when nothing depends on the records of a boot before the damage any more.
+  void ForgetLoss();
+
+ private:
+  struct PreparedSegment {
+    SegmentNumber number = 0;
+    uint64_t file_size = 0;
+    std::unique_ptr<io::File> file;
+  };
+
+  LogWriter(const io::Environment& environment, const std::string& path, const LogOptions& options);
+
+  bool HasBufferedRecords() const { return buffer_.size() > kFrameHeaderSize; }
+  const SegmentInfo* FindSegment(FrameNumber frame) const;
+  void ScheduleWrite();
+  void StartWrite();
+  void HandleWritten(const Status& status, uint64_t end_offset);
+  void SwitchSegment(PreparedSegment segment);
+  void PrepareNextSegment();
+  void ReleaseSegments(uint64_t retained_size);
+  void SaveManifest(Task callback);
+  void StartManifestWrite();
+
+  const io::Environment environment_;
+  const LogDirectory directory_;
+  const LogOptions options_;
+  Task write_handler_;
+  Task durability_handler_;
+
+  LogManifest manifest_;
+  std::vector<Task> manifest_callbacks_;  // They wait for the next write of the manifest.
+  bool is_writing_manifest_ = false;
+
+  std::deque<SegmentInfo> segments_;  // The last one is the current segment.
+  std::unique_ptr<io::File> file_;
+  std::optional<PreparedSegment> next_segment_;
+  bool is_preparing_segment_ = false;
+  std::vector<SegmentInfo> recyclable_segments_;
+
+  std::string buffer_;  // The frame `open_frame_`, which takes new records.
+  FrameNumber open_frame_ = 1;
+  FrameNumber durable_frame_ = 0;
+  bool is_write_requested_ = false;
+  bool is_writing_ = false;
+  io::Timer lazy_timer_;
+  io::Timer window_timer_;  // Pending while a requested write waits for more records.
+  MonotonicTime write_start_time_;
+  io::BlockingTasks blocking_tasks_;
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_LOG_LOG_WRITER_H_

@@ -1,0 +1,385 @@
+#include "storage/rocksdb/rocksdb_row_store.h"
+
+#include <rocksdb/db.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "base/node_memory.h"
+#include "io/fiber.h"
+#include "io/linux/file_descriptor.h"
+#include "io/linux/file_prefetcher.h"
+#include "storage/checkpointing_row_store.h"
+#include "storage/disk_reserve.h"
+#include "storage/rocksdb/block_load_monitor.h"
+#include "storage/rocksdb/compaction_monitor.h"
+#include "storage/rocksdb/rocksdb_ingester.h"
+#include "storage/rocksdb/rocksdb_loader.h"
+#include "storage/rocksdb/rocksdb_options.h"
+#include "storage/rocksdb/rocksdb_reader.h"
+#include "storage/rocksdb/space_reclaimer.h"
+#include "storage/rocksdb/store_salvage.h"
+#include "storage/rocksdb/table_files.h"
+#include "storage/rocksdb/uncached_snapshot.h"
+#include "storage/row_cache/row_cache.h"
+
+namespace twinleaf::storage {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMebibyte = size_t{1} << 20;
+// The program, its threads and its buffers, which do not shrink with the memory limit.
+constexpr size_t kFixedMemorySize = 64 * kMebibyte;
+// For memory limits under 128 MiB, which the fixed memory and the statements can exceed anyway.
+constexpr size_t kMinStoreMemorySize = 20 * kMebibyte;
+// With one write buffer, the disk space that a shard keeps free: two segments of the log.
+constexpr size_t kReservedLogSize = 32 * kMebibyte;
+constexpr char kSalvageSuffix[] = ".salvaged";
+constexpr size_t kMaxStagedSize = 8 << 10;
+constexpr Duration kSpaceCheckPeriod = std::chrono::milliseconds(2);
+constexpr Duration kStallCheckPeriod = std::chrono::milliseconds(20);
+
+// Returns what the stores of a leaf may take together. The rest is for statements and messages.
+size_t GetStoreMemorySize(size_t memory_limit) {
+  const size_t share = memory_limit / 32 * 21;
+  return std::max(share - std::min(share, kFixedMemorySize),
+                  std::min(kMinStoreMemorySize, memory_limit / 32 * 15));
+}
+
+class RocksDbRowStore final : public CheckpointingRowStore {
+ public:
+  RocksDbRowStore(std::shared_ptr<rocksdb::Env> file_environment,
+                  std::unique_ptr<rocksdb::DB> database, CompactionMonitor* compaction_monitor,
+                  std::string load_directory, const io::Environment& environment,
+                  size_t cache_capacity)
+      : file_environment_(std::move(file_environment)),
+        database_(std::move(database)),
+        compaction_monitor_(*compaction_monitor),
+        load_directory_(std::move(load_directory)),
+        environment_(environment),
+        reader_(
+            database_.get(), [this] { return WriteStagedMutations(); }, environment,
+            cache_capacity),
+        ingester_(database_.get(), load_directory_ + "/run-", environment.loop),
+        reclaimer_(database_.get()) {
+    write_options_.disableWAL = true;
+  }
+
+  // Visits the first key of each partition, which is its state.
+  Status RestoreStates() {
+    rocksdb::ReadOptions options;
+    options.total_order_seek = true;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    for (std::string target;;) {
+      TL_RETURN_IF_ERROR(ConvertStatus(
+          MoveIterator(*iterator, /*is_cache_only=*/false, [&] { iterator->Seek(target); })));
+      if (!iterator->Valid()) return OkStatus();
+      ByteReader key(iterator->key().ToStringView());
+      const auto partition = key.ReadBigEndian<PartitionId>();
+      if (key.remaining() != kStateKey) {
+        return MakeError(errors::kCorruption, "partition {} has rows but no checkpoint", partition);
+      }
+      TL_RETURN_IF_ERROR(RestoreState(partition, iterator->value().ToStringView()));
+      target = EncodeRocksDbRangeEnd(partition, "");
+    }
+  }
+
+  StatusOr<bool> Get(PartitionId partition, std::string_view key, ReadMode mode,
+                     std::string* value) override {
+    return reader_.Get(partition, key, mode, value);
+  }
+
+  std::unique_ptr<Cursor> Scan(PartitionId partition, const KeyRange& range,
+                               ScanDirection direction, ReadMode mode) override {
+    return reader_.Scan(partition, range, direction, mode);
+  }
+
+  std::shared_ptr<RowReader> CreateSnapshot() override { return reader_.CreateSnapshot(); }
+
+  std::shared_ptr<RowReader> CreateUncachedSnapshot() override {
+    // The reads of an ordinary snapshot return the error of the write.
+    return WriteStagedMutations().ok() ? CreateUncachedRocksDbSnapshot(database_.get())
+                                       : CreateSnapshot();
+  }
+
+  std::optional<MissingBlock> RunNonBlockingRead(absl::FunctionRef<void()> read) override {
+    return ReadWithoutWaiting(read);
+  }
+
+  bool WaitForBlock(const MissingBlock& block) override {
+    if (!prefetcher_) prefetcher_ = io::FilePrefetcher::Create(environment_.loop);
+    const auto event = std::make_shared<io::FiberEvent>();
+    if (*prefetcher_ == nullptr ||
+        !(*prefetcher_)
+             ->Prefetch(block.file->get(), block.offset, block.size,
+                        [event, file = block.file] { event->Notify(); })) {
+      return false;
+    }
+    event->Wait();
+    return true;
+  }
+
+  uint64_t EstimateSize(PartitionId partition, std::string_view first_key) const override {
+    return EstimateRangeSize(
+        *database_, {EncodeRocksDbKey(partition, first_key), EncodeRocksDbRangeEnd(partition, "")});
+  }
+
+  std::unique_ptr<PartitionLoader> CreateLoader(PartitionId partition) override {
+    return CreateRocksDbLoader(database_.get(), &reclaimer_, environment_.disk, partition,
+                               fmt::format("{}/{}-", load_directory_, ++loader_count_));
+  }
+
+  void InstallPartition(PartitionId partition, Metadata metadata, LogPosition position) override {
+    reader_.InvalidatePartition(partition);
+    CheckpointingRowStore::InstallPartition(partition, std::move(metadata), position);
+  }
+
+  bool IsWriteStalled() const override {
+    return CountImmutableMemtables() > kMaxImmutableMemtableCount ||
+           compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth;
+  }
+
+  bool IsWriteBacklogged() const override {
+    return CountImmutableMemtables() > kMaxImmutableMemtableCount / 2 ||
+           compaction_monitor_.GetLevel0Depth() > kMaxLevel0Depth / 2;
+  }
+
+  Status GetBackgroundError() const override {
+    return compaction_monitor_.GetCompactionError(environment_.clock->GetMonotonicTime(),
+                                                  [this] { return GetFreeDiskSize(); });
+  }
+
+  uint64_t GetStoredSize() const override {
+    uint64_t size = 0;
+    database_->GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &size);
+    return size;
+  }
+
+  uint64_t GetFreeDiskSize() const override {
+    uint64_t size = 0;
+    return file_environment_->GetFreeSpace(load_directory_, &size).ok() ? size : 0;
+  }
+
+  bool IsDiskNearlyFull() const override {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    if (now < next_space_check_time_) return false;
+    uint64_t size = 0;
+    if (file_environment_->GetFreeSpace(load_directory_, &size).ok() && size == 0) return true;
+    next_space_check_time_ = now + kSpaceCheckPeriod;
+    return false;
+  }
+
+ private:
+  uint64_t CountImmutableMemtables() const {
+    const MonotonicTime now = environment_.clock->GetMonotonicTime();
+    if (now >= next_stall_check_time_) {
+      next_stall_check_time_ = now + kStallCheckPeriod;
+      database_->GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &immutable_count_);
+    }
+    return immutable_count_;
+  }
+
+  void StageMutation(PartitionId partition, const Mutation& mutation) override {
+    const std::string key = EncodeRocksDbKey(partition, mutation.key);
+    reader_.HandleMutation(partition, mutation, key);
+    switch (mutation.kind) {
+      case Mutation::Kind::kPut:
+        staged_status_.Update(ConvertStatus(staged_batch_.Put(key, mutation.value)));
+        break;
+      case Mutation::Kind::kDelete:
+        staged_status_.Update(ConvertStatus(staged_batch_.Delete(key)));
+        break;
+      case Mutation::Kind::kAppend:
+      case Mutation::Kind::kMoveToRow:
+        break;  // Only for metadata.
+      case Mutation::Kind::kIngest:
+        reader_.InvalidatePartition(partition);
+        [[fallthrough]];
+      case Mutation::Kind::kDeleteRange:
+        ingester_.CancelLoads(partition, {std::string(mutation.key), std::string(mutation.value)});
+        if (const std::string end = EncodeRocksDbRangeEnd(partition, mutation.value); key < end) {
+          staged_status_.Update(ConvertStatus(staged_batch_.DeleteRange(key, end)));
+          staged_range_deletions_.push_back({key, end});
+        }
+        break;
+    }
+  }
+
+  void RunLoadStage(PartitionId partition, access::LoadId load_id, access::LoadStage stage,
+                    bool needs_marker, LoadCallback callback) override {
+    // The next write returns an error of this one.
+    WriteStagedMutations().IgnoreError();
+    ingester_.AdvanceLoad(partition, load_id, stage, needs_marker, std::move(callback));
+  }
+
+  bool IsIngested(PartitionId partition, access::LoadId load_id) const override {
+    return ingester_.IsIngested(partition, load_id);
+  }
+
+  Status WriteStagedMutations() override {
+    TL_RETURN_IF_ERROR(staged_status_);
+    if (staged_batch_.Count() == 0) return OkStatus();
+    staged_status_ = ConvertStatus(database_->Write(write_options_, &staged_batch_));
+    // Releases make the node purge its allocator, and a replica has no statements that cause any.
+    MemoryReservation batch_memory;
+    batch_memory.ForceResize(staged_batch_.GetDataSize());
+    // Clear() keeps the buffer.
+    if (staged_batch_.GetDataSize() > kMebibyte) staged_batch_ = rocksdb::WriteBatch();
+    staged_batch_.Clear();
+    for (KeyRange& range : staged_range_deletions_) reclaimer_.ReclaimRange(std::move(range));
+    staged_range_deletions_.clear();
+    return staged_status_;
+  }
+
+  // A call of RocksDB costs more than a row, and the cache answers most reads without it. A
+  // range deletion frees space only once it is written.
+  Status FinishRecord() override {
+    return staged_batch_.GetDataSize() < kMaxStagedSize && staged_range_deletions_.empty()
+               ? staged_status_
+               : WriteStagedMutations();
+  }
+
+  // Caches the empty key range, so that the pages hold the rows to come until they are evicted.
+  void HandleNewPartition(PartitionId partition) override {
+    reader_.Scan(partition, {}, ScanDirection::kForward, ReadMode::kCacheOnly)->Next();
+  }
+
+  void Flush(StatusCallback callback) override {
+    environment_.workers->Submit(
+        [this, status = WriteStagedMutations(), callback = std::move(callback)]() mutable {
+          rocksdb::FlushOptions options;
+          options.allow_write_stall = true;
+          if (status.ok()) status = ConvertStatus(database_->Flush(options));
+          environment_.loop->Post(
+              [status, callback = std::move(callback)]() mutable { callback(status); });
+        });
+  }
+
+  const std::shared_ptr<rocksdb::Env> file_environment_;
+  const std::unique_ptr<rocksdb::DB> database_;
+  CompactionMonitor& compaction_monitor_;  // The database owns it.
+  const std::string load_directory_;
+  const io::Environment environment_;
+  RowCache reader_;
+  RocksDbIngester ingester_;
+  SpaceReclaimer reclaimer_;
+  std::optional<std::unique_ptr<io::FilePrefetcher>> prefetcher_;  // Created on first use.
+  rocksdb::WriteOptions write_options_;
+  rocksdb::WriteBatch staged_batch_;
+  std::vector<KeyRange> staged_range_deletions_;
+  Status staged_status_;  // The first error of a write, which all later calls return.
+  uint64_t loader_count_ = 0;
+  mutable MonotonicTime next_stall_check_time_;
+  mutable MonotonicTime next_space_check_time_;
+  mutable uint64_t immutable_count_ = 0;
+};
+
+// Creates the directories and checks the format version.
+Status PrepareDirectory(io::Disk& disk, const std::string& directory,
+                        const std::string& load_directory) {
+  TL_RETURN_IF_ERROR(disk.CreateDirectories(load_directory));
+  const std::string path = directory + "/format";
+  Status status = io::ReadCheckedFile(disk, path, kFormatVersion).status();
+  if (!HasErrorCode(status, errors::kFileNotFound)) return status;
+  return io::WriteCheckedFile(disk, path, kFormatVersion, "");
+}
+
+StatusOr<std::unique_ptr<rocksdb::DB>> OpenDatabase(const rocksdb::Options& options,
+                                                    const std::string& directory) {
+  // RocksDB would create an empty database, and delete the table files as obsolete.
+  std::vector<std::string> names;
+  TL_RETURN_IF_ERROR(ConvertStatus(options.env->GetChildren(directory, &names)));
+  if (std::ranges::count(names, "CURRENT") == 0 &&
+      std::ranges::any_of(names, [](const std::string& name) { return name.ends_with(".sst"); })) {
+    return MakeError(errors::kCorruption, "{} has table files but no file CURRENT", directory);
+  }
+  rocksdb::DB* database = nullptr;
+  TL_RETURN_IF_ERROR(ConvertStatus(rocksdb::DB::Open(options, directory, &database)));
+  return std::unique_ptr<rocksdb::DB>(database);
+}
+
+// While a snapshot with sequence number 0 exists, a compaction of RocksDB 7.8 drops all keys with
+// that number, which ingested files get. So no snapshot may precede the first write.
+Status RaiseSequenceNumberAboveZero(rocksdb::DB& database) {
+  if (database.GetLatestSequenceNumber() > 0) return OkStatus();
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  return ConvertStatus(database.Delete(options, EncodeRocksDbKey(0, /*key=*/"")));
+}
+
+}  // namespace
+
+RocksDbStoreFactory::RocksDbStoreFactory(size_t memory_limit, size_t shard_count) {
+  const size_t total_size = GetStoreMemorySize(memory_limit);
+  // Indexes and filters take about a fiftieth of the files' size. Under a large limit they get
+  // the share that the write buffers no longer need.
+  const size_t block_cache_size = total_size / (total_size < 2048 * kMebibyte ? 5 : 3);
+  block_cache_ = CreateBlockCache(block_cache_size);
+  const size_t shard_size = (total_size - block_cache_size) / shard_count;
+  write_buffer_size_ = std::clamp(shard_size / 10, kMebibyte, 64 * kMebibyte);
+  row_cache_size_ = shard_size - std::min(shard_size, kMaxWriteBufferCount * write_buffer_size_);
+  reserved_disk_size_ = shard_count * (kReservedLogSize + write_buffer_size_);
+  file_environment_ = CreateEnvironmentWithReserve(GetTableFileEnvironment(), reserved_disk_size_);
+}
+
+StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenStore(
+    const std::string& directory, const io::Environment& environment) const {
+  io::Disk& disk = *environment.disk;
+  const std::string salvage_directory = directory + kSalvageSuffix;
+  const bool is_salvaged =
+      HasErrorCode(disk.ListDirectory(directory).status(), errors::kFileNotFound) &&
+      disk.ListDirectory(salvage_directory).ok();
+  if (!is_salvaged) {
+    StatusOr<std::unique_ptr<RowStore>> store = OpenIntactStore(directory, environment);
+    if (!HasErrorCode(store.status(), errors::kCorruption)) return store;
+    spdlog::error("cannot open the row store in {}: {}", directory, GetMessage(store.status()));
+    const uint64_t read_error_count = GetDiskReadErrorCount();
+    const Status salvage_status = SalvageStore(directory, salvage_directory, environment);
+    // The disk may recover, and a start does not know whether it has the only copies.
+    if (GetDiskReadErrorCount() != read_error_count) {
+      return MakeErrorFromText(errors::kIo, GetMessage(store.status()));
+    }
+    TL_RETURN_IF_ERROR(salvage_status);
+    TL_RETURN_IF_ERROR(QuarantineDirectory(disk, directory));
+  }
+  TL_RETURN_IF_ERROR(disk.RenameFile(salvage_directory, directory));
+  return OpenIntactStore(directory, environment);
+}
+
+StatusOr<std::unique_ptr<RowStore>> RocksDbStoreFactory::OpenIntactStore(
+    const std::string& directory, const io::Environment& environment) const {
+  const std::string load_directory = directory + "/load";
+  TL_RETURN_IF_ERROR(PrepareDirectory(*environment.disk, directory, load_directory));
+  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+                                                file_environment_.get(), environment.workers);
+  const auto compaction_monitor = std::make_shared<CompactionMonitor>(reserved_disk_size_);
+  options.listeners = {compaction_monitor};
+  TL_ASSIGN_OR_RETURN(std::unique_ptr<rocksdb::DB> database, OpenDatabase(options, directory));
+  TL_RETURN_IF_ERROR(RaiseSequenceNumberAboveZero(*database));
+  TL_RETURN_IF_ERROR(RecoverLoadDirectory(*database, *environment.disk, load_directory));
+  auto store = std::make_unique<RocksDbRowStore>(file_environment_, std::move(database),
+                                                 compaction_monitor.get(), load_directory,
+                                                 environment, row_cache_size_);
+  TL_RETURN_IF_ERROR(store->RestoreStates());
+  return store;
+}
+
+Status RocksDbStoreFactory::SalvageStore(const std::string& source_directory,
+                                         const std::string& target_directory,
+                                         const io::Environment& environment) const {
+  rocksdb::Options options = MakeRocksDbOptions(write_buffer_size_, block_cache_,
+                                                file_environment_.get(), environment.workers);
+  options.disable_auto_compactions = true;
+  TL_ASSIGN_OR_RETURN(const auto source, OpenDatabase(options, source_directory));
+  std::error_code error;
+  std::filesystem::remove_all(target_directory, error);
+  if (error) return MakeSystemError(error.value(), "cannot remove " + target_directory);
+  TL_ASSIGN_OR_RETURN(const auto target, OpenIntactStore(target_directory, environment));
+  return CopyIntactPartitions(*source, *target);
+}
+
+}  // namespace twinleaf::storage

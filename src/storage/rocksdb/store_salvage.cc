@@ -1,0 +1,78 @@
+#include "storage/rocksdb/store_salvage.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/errors.h"
+#include "storage/checkpointing_row_store.h"
+#include "storage/rocksdb/rocksdb_reader.h"
+
+namespace twinleaf::storage {
+namespace {
+
+constexpr char kQuarantineSuffix[] = ".damaged";
+
+Status CopyPartition(RocksDbReader& source, PartitionId partition, RowStore& target) {
+  std::string state;
+  TL_ASSIGN_OR_RETURN(const bool exists, source.Get(partition, CheckpointingRowStore::kStateKey,
+                                                    ReadMode::kBlocking, &state));
+  if (!exists) return OkStatus();
+  Metadata metadata;
+  TL_ASSIGN_OR_RETURN(const LogPosition position,
+                      CheckpointingRowStore::DecodeState(partition, state, &metadata));
+  const std::unique_ptr<PartitionLoader> loader = target.CreateLoader(partition);
+  const std::unique_ptr<Cursor> rows =
+      source.ScanEncodedRange({EncodeRocksDbKey(partition, CheckpointingRowStore::kFirstRowKey),
+                               EncodeRocksDbRangeEnd(partition, "")},
+                              ScanDirection::kForward, ReadMode::kBlocking);
+  for (std::string batch; rows->Next(); batch.clear()) {
+    AppendMutation({.key = rows->key().substr(kPartitionPrefixSize), .value = rows->value()},
+                   &batch);
+    TL_RETURN_IF_ERROR(loader->AddRows(batch));
+  }
+  TL_RETURN_IF_ERROR(rows->status());
+  TL_RETURN_IF_ERROR(loader->Finish(metadata, position));
+  TL_RETURN_IF_ERROR(loader->Publish());
+  target.InstallPartition(partition, std::move(metadata), position);
+  return OkStatus();
+}
+
+}  // namespace
+
+Status QuarantineDirectory(io::Disk& disk, const std::string& directory) {
+  std::string target = directory + kQuarantineSuffix;
+  for (int number = 2; disk.ListDirectory(target).ok(); ++number) {
+    target = fmt::format("{}{}-{}", directory, kQuarantineSuffix, number);
+  }
+  spdlog::error("the row store is damaged: moving {} to {}", directory, target);
+  return disk.RenameFile(directory, target);
+}
+
+bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory) {
+  return disk.ListDirectory(directory + kQuarantineSuffix).ok();
+}
+
+Status CopyIntactPartitions(rocksdb::DB& source, RowStore& target) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  source.GetLiveFilesMetaData(&files);
+  PartitionId last_partition = 0;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    last_partition =
+        std::max(last_partition, ByteReader(file.largestkey).ReadBigEndian<PartitionId>());
+  }
+  RocksDbReader reader(&source, nullptr);
+  for (PartitionId partition = 0; partition <= last_partition; ++partition) {
+    const Status status = CopyPartition(reader, partition, target);
+    if (HasErrorCode(status, errors::kCorruption)) {
+      spdlog::error("partition {}: cannot salvage a copy: {}", partition, GetMessage(status));
+    } else {
+      TL_RETURN_IF_ERROR(status);
+    }
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::storage

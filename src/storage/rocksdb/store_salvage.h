@@ -1,0 +1,24 @@
+#ifndef TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_
+#define TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_
+
+#include <rocksdb/db.h>
+
+#include <string>
+
+#include "io/disk.h"
+#include "storage/row_store.h"
+
+// Keeps what is intact in a damaged store. All functions block.
+namespace twinleaf::storage {
+
+// Renames `directory` to the first unused name of `directory`.damaged, `directory`.damaged-2 and so
+// on. An earlier one may hold the only copy of some rows.
+Status QuarantineDirectory(io::Disk& disk, const std::string& directory);
+bool HasQuarantinedDirectory(io::Disk& disk, const std::string& directory);
+
+// Copies each partition whose checkpoint and rows can all be read from `source` to `target`.
+Status CopyIntactPartitions(rocksdb::DB& source, RowStore& target);
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_ROCKSDB_STORE_SALVAGE_H_

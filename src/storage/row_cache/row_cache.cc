@@ -1,0 +1,160 @@
+#include "storage/row_cache/row_cache.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace twinleaf::storage {
+namespace {
+
+// Long scans replace at most the tree's capacity in this period, and a tenth of it at once. Pages
+// that are read more often than that stay.
+constexpr Duration kScanReplacementPeriod = std::chrono::seconds(600);
+// Shares of the tree's capacity, with upper bounds.
+constexpr size_t kPostedFillShare = 16;
+constexpr size_t kMaxPostedFillSize = 2 << 20;
+constexpr size_t kRecentWriteShare = 32;
+constexpr size_t kMaxRecentWriteSize = 8 << 20;
+// A fill with more changed keys is dropped, because each one takes a read of RocksDB on the loop.
+constexpr size_t kMaxRepeatedWriteCount = 64;
+
+}  // namespace
+
+class RowCache::Snapshot final : public PageReader {
+ public:
+  Snapshot(RowCache* cache, Status write_status)
+      : PageReader(&cache->pages_),
+        cache_(*cache),
+        cache_reference_(cache->self_),
+        version_(cache->version_++),
+        write_status_(std::move(write_status)),
+        source_(cache->database_, cache->database_->GetSnapshot()) {}
+
+ private:
+  PageTree::Version GetVersion() const override { return version_; }
+
+  StatusOr<RocksDbReader*> GetSource() override {
+    TL_RETURN_IF_ERROR(write_status_);
+    return &source_;
+  }
+
+  bool AdmitLongScan(size_t size) override { return cache_.AdmitLongScan(size); }
+
+  void OfferFill(const PageFill& fill) override {
+    const size_t size = sizeof(fill) + fill.rows.size();
+    if (cache_.posted_fill_size_ >
+        std::min(cache_.pages_.capacity() / kPostedFillShare, kMaxPostedFillSize)) {
+      return;
+    }
+    cache_.posted_fill_size_ += size;
+    cache_.environment_.loop->Post([reference = cache_reference_, version = version_, fill, size] {
+      if (RowCache* cache = *reference) {
+        cache->InstallSnapshotFill(fill, version);
+        cache->posted_fill_size_ -= size;
+      }
+    });
+  }
+
+  RowCache& cache_;
+  const std::shared_ptr<RowCache*> cache_reference_;
+  const PageTree::Version version_;
+  const Status write_status_;
+  RocksDbReader source_;
+};
+
+RowCache::RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
+                   const io::Environment& environment, size_t capacity)
+    : PageReader(&pages_),
+      database_(database),
+      source_(database, nullptr),
+      write_mutations_(std::move(write_mutations)),
+      environment_(environment),
+      pages_(capacity, environment.workers),
+      scan_admission_time_(MonotonicTime::min()) {}
+
+std::shared_ptr<RowReader> RowCache::CreateSnapshot() {
+  return std::make_shared<Snapshot>(this, write_mutations_());
+}
+
+void RowCache::HandleMutation(PartitionId partition, const Mutation& mutation,
+                              std::string_view encoded_key) {
+  if (mutation.kind >= Mutation::Kind::kDeleteRange) {
+    pages_.DeleteRange({std::string(encoded_key), EncodeRocksDbRangeEnd(partition, mutation.value)},
+                       version_);
+    ForgetRecentWrites();
+    return;
+  }
+  const auto value =
+      mutation.kind == Mutation::Kind::kPut ? std::optional(mutation.value) : std::nullopt;
+  pages_.Update(encoded_key, value, version_);
+  RecordWrite(partition, encoded_key);
+}
+
+void RowCache::InvalidatePartition(PartitionId partition) {
+  pages_.Evict(GetPartitionKeyRange(partition));
+  ForgetRecentWrites();
+}
+
+StatusOr<RocksDbReader*> RowCache::GetSource() {
+  TL_RETURN_IF_ERROR(write_mutations_());
+  return &source_;
+}
+
+bool RowCache::AdmitLongScan(size_t size) {
+  if (!pages_.IsFull()) return true;
+  const MonotonicTime now = environment_.clock->GetMonotonicTime();
+  const MonotonicTime time =
+      std::max(scan_admission_time_.load(), now - kScanReplacementPeriod / 10);
+  if (time > now) return false;
+  const double share = static_cast<double>(size) / static_cast<double>(pages_.capacity());
+  scan_admission_time_ =
+      time + std::chrono::duration_cast<Duration>(kScanReplacementPeriod * share);
+  return true;
+}
+
+void RowCache::OfferFill(const PageFill& fill) {
+  pages_.Fill(fill.range, fill.DecodeRows(), version_);
+}
+
+void RowCache::InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version) {
+  if (snapshot_version < min_fill_version_) return;
+  std::vector<std::string_view> changed_keys;
+  const std::vector<RecentWrite>& writes = recent_writes_[fill.partition];
+  for (auto write = writes.rbegin(); write != writes.rend() && write->version > snapshot_version;
+       ++write) {
+    if (!fill.range.Contains(write->encoded_key)) continue;
+    if (std::ranges::find(changed_keys, write->encoded_key) != changed_keys.end()) continue;
+    if (changed_keys.size() == kMaxRepeatedWriteCount) return;
+    changed_keys.push_back(write->encoded_key);
+  }
+  if (!changed_keys.empty() && !write_mutations_().ok()) return;
+  // No snapshot has `version_` yet, so none sees the pages before their repair.
+  pages_.Fill(fill.range, fill.DecodeRows(), changed_keys.empty() ? snapshot_version : version_);
+  std::string value;
+  for (const std::string_view key : changed_keys) {
+    const StatusOr<bool> exists =
+        source_.Get(fill.partition, key.substr(kPartitionPrefixSize), ReadMode::kCacheOnly, &value);
+    if (!exists.ok()) {
+      pages_.Evict(fill.range);
+      return;
+    }
+    pages_.Update(key, *exists ? std::optional<std::string_view>(value) : std::nullopt, version_);
+  }
+}
+
+void RowCache::RecordWrite(PartitionId partition, std::string_view encoded_key) {
+  const bool has_snapshots = self_.use_count() > 1;
+  if (!has_snapshots ||
+      recent_write_size_ > std::min(pages_.capacity() / kRecentWriteShare, kMaxRecentWriteSize)) {
+    ForgetRecentWrites();
+    return;
+  }
+  recent_writes_[partition].push_back({version_, std::string(encoded_key)});
+  recent_write_size_ += sizeof(RecentWrite) + encoded_key.size();
+}
+
+void RowCache::ForgetRecentWrites() {
+  min_fill_version_ = version_;
+  if (std::exchange(recent_write_size_, 0) > 0) recent_writes_.clear();
+}
+
+}  // namespace twinleaf::storage

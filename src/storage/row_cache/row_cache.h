@@ -1,0 +1,86 @@
+#ifndef TWINLEAF_STORAGE_ROW_CACHE_ROW_CACHE_H_
+#define TWINLEAF_STORAGE_ROW_CACHE_ROW_CACHE_H_
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/any_invocable.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/environment.h"
+#include "storage/row_cache/page_reader.h"
+#include "storage/write_batch.h"
+
+namespace twinleaf::storage {
+
+// Reads the latest rows of a RocksDB database, and snapshots of them, through a write-through
+// PageTree. It has the rows and ranges that were read, and the partitions that began empty here.
+// Used on the loop of its environment.
+class RowCache final : public PageReader {
+ public:
+  // The owner reports every mutation of `database`, and may write it later: `write_mutations` must
+  // write all that have been reported.
+  RowCache(rocksdb::DB* database, absl::AnyInvocable<Status()> write_mutations,
+           const io::Environment& environment, size_t capacity);
+  RowCache(const RowCache&) = delete;
+  RowCache& operator=(const RowCache&) = delete;
+  ~RowCache() override { *self_ = nullptr; }
+
+  // See RowStore::CreateSnapshot().
+  std::shared_ptr<RowReader> CreateSnapshot();
+
+  // `encoded_key` is the RocksDB key of `mutation.key`.
+  void HandleMutation(PartitionId partition, const Mutation& mutation,
+                      std::string_view encoded_key);
+
+  // Forgets the rows of `partition`, which have changed without mutations.
+  void InvalidatePartition(PartitionId partition);
+
+ private:
+  class Snapshot;
+
+  struct RecentWrite {
+    PageTree::Version version;
+    std::string encoded_key;
+  };
+
+  PageTree::Version GetVersion() const override { return version_; }
+  StatusOr<RocksDbReader*> GetSource() override;
+  bool AdmitLongScan(size_t size) override;  // Thread-safe.
+  void OfferFill(const PageFill& fill) override;
+  void OfferRow(PartitionId /*partition*/, const Cursor::Entry& row) override {
+    pages_.FillRow(row, version_);
+  }
+
+  // Installs rows that a snapshot has read, and repeats the writes to them since then.
+  void InstallSnapshotFill(const PageFill& fill, PageTree::Version snapshot_version);
+  void RecordWrite(PartitionId partition, std::string_view encoded_key);
+  void ForgetRecentWrites();
+
+  rocksdb::DB* const database_;
+  RocksDbReader source_;
+  absl::AnyInvocable<Status()> write_mutations_;
+  const io::Environment environment_;
+
+  PageTree pages_;
+  // Of the next write, and of the next snapshot, which increments it.
+  PageTree::Version version_ = 1;
+  // Shared with each snapshot and with the fills that snapshots have posted.
+  const std::shared_ptr<RowCache*> self_ = std::make_shared<RowCache*>(this);
+  std::atomic<size_t> posted_fill_size_ = 0;
+  // Each long scan that evicts pages moves this on; see AdmitLongScan().
+  std::atomic<MonotonicTime> scan_admission_time_;
+  // The writes that snapshots from `min_fill_version_` on may lack, in order.
+  absl::flat_hash_map<PartitionId, std::vector<RecentWrite>> recent_writes_;
+  size_t recent_write_size_ = 0;
+  PageTree::Version min_fill_version_ = 0;
+};
+
+}  // namespace twinleaf::storage
+
+#endif  // TWINLEAF_STORAGE_ROW_CACHE_ROW_CACHE_H_

@@ -1,0 +1,123 @@
+#include "transaction/coordinator/commit_decision.h"
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/check.h"
+#include "base/errors.h"
+#include "transaction/timed_wait.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using Action = Resolve::Action;
+using namespace std::chrono_literals;
+
+// Longer than a failover. With the detection of the failure it is shorter than kOutcomeTimeout, so
+// readers of the transaction's rows get no error.
+constexpr Duration kVoteTimeout = 2s;
+// Twice the time that a failover may take, and well below the retention of outcomes.
+constexpr Duration kClientTimeout = 20s;
+
+// The resolver's callbacks share it with the client's fiber, which can end first.
+struct ResolutionProgress {
+  Router* router = nullptr;
+  DoubtfulCommit commit;
+  io::FiberEvent event;
+  std::optional<Resolution> outcome;
+  std::shared_ptr<const void> undecided_commits;  // See StatementWaiter.
+};
+
+void Decide(ResolutionProgress& progress, Resolution resolution) {
+  TL_CHECK(!progress.outcome.has_value(), "a transaction is decided twice");
+  const DoubtfulCommit& commit = progress.commit;
+  if (resolution.state == TransactionState::kPrepared) {
+    resolution.state = TransactionState::kCommitted;
+  }
+  if (resolution.state == TransactionState::kCommitted) {
+    AnnounceCommit(*progress.router, commit.transaction,
+                   std::max(commit.vote_timestamp, resolution.timestamp), commit.participants);
+  } else if (resolution.state == TransactionState::kAborted) {
+    AnnounceAbort(*progress.router, commit.transaction, commit.participants);
+  }
+  progress.outcome = std::move(resolution);
+  progress.undecided_commits = nullptr;
+  progress.event.Notify();
+}
+
+// Any earlier vote may now be withdrawn, so a commit needs a new answer of every participant.
+void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
+  const DoubtfulCommit& commit = progress->commit;
+  progress->router->resolver().Start(
+      Action::kWithdrawVote, {progress->router->coordinator_id(), commit.transaction}, commit.clock,
+      commit.participants, Resolver::kNoTimeout,
+      [progress](Resolution resolution, auto) { Decide(*progress, std::move(resolution)); });
+}
+
+}  // namespace
+
+bool IsInDoubt(const Router& router, const Request& request) {
+  if (!request.status.ok()) return HasErrorCode(request.status, kInDoubt);
+  return std::ranges::any_of(request.partitions, [&](PartitionId partition) {
+    return router.FindLink(partition) != request.link;
+  });
+}
+
+Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit commit) {
+  TL_CHECK(!commit.missing_votes.empty() &&
+           commit.missing_votes.size() <= commit.participants.size());
+  const auto progress = std::make_shared<ResolutionProgress>();
+  progress->router = &router;
+  progress->commit = std::move(commit);
+  progress->undecided_commits = waiter.undecided_commits.expired()
+                                    ? std::make_shared<const bool>()
+                                    : waiter.undecided_commits.lock();
+  waiter.undecided_commits = progress->undecided_commits;
+  router.resolver().Start(Action::kQuery, {router.coordinator_id(), progress->commit.transaction},
+                          progress->commit.clock, progress->commit.missing_votes, kVoteTimeout,
+                          [progress](Resolution resolution, auto) {
+                            resolution.state == TransactionState::kUnavailable
+                                ? RequestWithdrawal(progress)
+                                : Decide(*progress, std::move(resolution));
+                          });
+  WaitUntil(router.environment().loop, progress->event, kClientTimeout,
+            [&] { return progress->outcome.has_value(); });
+  return std::move(progress->outcome).value_or(Resolution());
+}
+
+void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,
+                    std::span<const PartitionId> participants) {
+  if (participants.size() == 1) return ForgetOutcome(router, transaction, participants[0]);
+  router.resolver().Start(Action::kCommit, {router.coordinator_id(), transaction}, commit_timestamp,
+                          participants, Resolver::kNoTimeout,
+                          [&router, transaction](const Resolution& resolution,
+                                                 std::span<const PartitionId> partitions) {
+                            if (resolution.state != TransactionState::kCommitted) return;
+                            if (resolution.is_outcome_needed) return;
+                            for (const PartitionId id : partitions) {
+                              ForgetOutcome(router, transaction, id);
+                            }
+                          });
+}
+
+void AnnounceAbort(Router& router, Timestamp transaction,
+                   std::span<const PartitionId> participants) {
+  if (participants.size() == 1) return;
+  router.resolver().Start(Action::kAbort, {router.coordinator_id(), transaction}, 0, participants,
+                          Resolver::kNoTimeout, [](const Resolution&, auto) {});
+}
+
+Status MakeOutcomeUnknownError(TransactionState state, PartitionId partition) {
+  return MakeError(errors::kOutcomeUnknown,
+                   "the transaction may or may not be committed: partition {} {}", partition,
+                   state == TransactionState::kExpired ? "no longer has its outcome"
+                                                       : "did not get a primary in time");
+}
+
+void ForgetOutcome(Router& router, Timestamp transaction, PartitionId partition) {
+  if (Link* link = router.FindLink(partition)) router.Defer(*link, Forget{partition, transaction});
+}
+
+}  // namespace twinleaf::transaction

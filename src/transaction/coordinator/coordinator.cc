@@ -1,0 +1,138 @@
+#include "transaction/coordinator/coordinator.h"
+
+#include <algorithm>
+#include <chrono>
+#include <map>
+
+#include "transaction/coordinator/map_counter.h"
+#include "transaction/coordinator/request_batch.h"
+#include "transaction/coordinator/router.h"
+#include "transaction/coordinator/session.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+// Each raise is a new version of the catalog.
+constexpr Duration kCounterRaisePeriod = std::chrono::milliseconds(500);
+
+class RoutingCoordinator final : public Coordinator {
+ public:
+  RoutingCoordinator(const io::Environment& environment, rpc::Transport* transport,
+                     topology::ControlClient* control)
+      : control_(control), router_(environment, transport, control) {}
+
+  uint32_t GetPartitionCount() const override { return router_.partition_count(); }
+
+  std::unique_ptr<access::DataSession> CreateSession() override {
+    return std::make_unique<Session>(&router_, &move_record_placer_);
+  }
+
+  Status FenceTable(access::TableVersion minimum,
+                    std::span<const KeyRange> obsolete_ranges) override {
+    Fence message{.minimum = {minimum.table_id, minimum.version}};
+    for (const KeyRange& range : obsolete_ranges) {
+      message.obsolete_ranges.push_back({range.begin, range.end});
+    }
+    return FenceAllPartitions(message);
+  }
+
+  Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
+    Fence message{
+        .minimum = {owner.table_id, owner.version},
+        .change_log = {log.key_prefix, {log.tracked_prefixes.begin(), log.tracked_prefixes.end()}}};
+    return FenceAllPartitions(message);
+  }
+
+  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
+    Fence message{.minimum = {minimum.table_id, minimum.version}, .ingested_load_id = load_id};
+    return FenceAllPartitions(message);
+  }
+
+  Status WaitForTransactions(TableId table_id) override {
+    Fence message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
+    return FenceAllPartitions(message);
+  }
+
+  Status RaiseMapCounter(uint32_t id, uint64_t value) override {
+    return MapCounter(router_.environment().clock, control_, id).Raise(value);
+  }
+
+  StatusOr<uint64_t> ReadMapCounter(uint32_t id) override {
+    return MapCounter(router_.environment().clock, control_, id).Read();
+  }
+
+  void RaiseMapCounterLater(uint32_t id, uint64_t value) override {
+    const auto [entry, is_new] = pending_counters_.try_emplace(id);
+    entry->second = std::max(entry->second, value);
+    if (!is_new) return;
+    fibers_.Start([this, id] {
+      for (uint64_t raised = 0; raised < pending_counters_[id];) {
+        const uint64_t target = pending_counters_[id];
+        if (RaiseMapCounter(id, target).ok()) raised = target;
+        io::SleepFiber(kCounterRaisePeriod);
+      }
+      pending_counters_.erase(id);
+    });
+  }
+
+  StatusOr<uint64_t> ReadLocalMapCounter(uint32_t id) override {
+    return MapCounter(router_.environment().clock, control_, id).GetLocalValue();
+  }
+
+ private:
+  Status FenceAllPartitions(Fence& message) {
+    List<PartitionId> partitions;
+    for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);
+    for (RetryState retry;;) {
+      TL_ASSIGN_OR_RETURN(partitions, SendFences(message, partitions));
+      if (partitions.empty()) return OkStatus();
+      TL_RETURN_IF_ERROR(router_.WaitBeforeRetry(partitions[0], retry));
+    }
+  }
+
+  // Returns the partitions that need another attempt.
+  StatusOr<List<PartitionId>> SendFences(Fence& message, const List<PartitionId>& partitions) {
+    StatementWaiter waiter;
+    RequestBatch batch(&router_, &waiter);
+    List<PartitionId> remaining;
+    for (const PartitionId id : partitions) {
+      Link* link = router_.FindLink(id);
+      IsUsable(link) ? batch.AddTarget(link, id) : remaining.push_back(id);
+    }
+    for (Request& request : batch.requests()) {
+      router_.StartRequest(request);
+      message.request_id = request.id;
+      message.partitions.clear();
+      for (const PartitionId id : request.target_indexes) {
+        message.partitions.push_back(router_.GetEpoch(id));
+      }
+      request.link->channel.Send(message);
+    }
+    batch.WaitForAll();
+    for (const Request& request : batch.requests()) {
+      if (NeedsRerouting(request)) {
+        remaining.insert(remaining.end(), request.target_indexes.begin(),
+                         request.target_indexes.end());
+      } else {
+        TL_RETURN_IF_ERROR(request.status);
+      }
+    }
+    return remaining;
+  }
+
+  topology::ControlClient* control_;
+  Router router_;
+  const MoveRecordPlacer move_record_placer_{&router_, control_, this};
+  std::map<uint32_t, uint64_t> pending_counters_;
+  io::FiberGroup fibers_{router_.environment().loop};
+};
+
+}  // namespace
+
+std::unique_ptr<Coordinator> Coordinator::Create(const io::Environment& environment,
+                                                 rpc::Transport* transport,
+                                                 topology::ControlClient* control) {
+  return std::make_unique<RoutingCoordinator>(environment, transport, control);
+}
+
+}  // namespace twinleaf::transaction

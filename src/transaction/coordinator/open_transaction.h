@@ -1,0 +1,101 @@
+#ifndef TWINLEAF_TRANSACTION_COORDINATOR_OPEN_TRANSACTION_H_
+#define TWINLEAF_TRANSACTION_COORDINATOR_OPEN_TRANSACTION_H_
+
+#include <absl/container/btree_map.h>
+
+#include <span>
+#include <vector>
+
+#include "transaction/coordinator/request_batch.h"
+#include "transaction/coordinator/router.h"
+
+namespace twinleaf::transaction {
+
+// A coordinator's record of where a transaction has branches. Destruction rolls it back, unless
+// Commit() has handed it to the participants.
+class OpenTransaction {
+ public:
+  // How much of a branch a former primary has. See CopyMovedWrites().
+  struct CopyPosition {
+    uint64_t next_index = 0;   // See FetchWrites.
+    uint64_t call_number = 0;  // The last call whose writes the copy can have.
+  };
+
+  explicit OpenTransaction(Router* router)
+      : router_(router), start_timestamp_(router->clock().CreateTimestamp()) {}
+  OpenTransaction(const OpenTransaction&) = delete;
+  OpenTransaction& operator=(const OpenTransaction&) = delete;
+  ~OpenTransaction();
+
+  // Notes that call `call_number` is being sent on `link`.
+  void AddCall(Link* link, uint64_t call_number);
+
+  // Notes the branches that the reply of `request` lists.
+  void AddBranches(const Request& request);
+
+  // Returns the link of the branch on `partition`, or null.
+  Link* FindBranchLink(PartitionId partition) const;
+
+  // Returns errors::kRetryable if a link has failed since the transaction first used it.
+  Status CheckLinks() const;
+  // Asks the primaries of all branches but that on `confirmed`. OK means that the transaction has
+  // kept its locks until this call; any other result is errors::kRetryable.
+  Status CheckLocks(std::optional<PartitionId> confirmed, StatementWaiter* waiter) const;
+
+  // Returns the lowest partition with a branch. There must be one.
+  PartitionId GetAnchor() const { return branch_links_.begin()->first; }
+
+  // See Rollback.
+  void UndoCalls(uint64_t first_call_number, bool releases_locks = false);
+
+  // Returns once each leaf shard has rolled back, or is suspected.
+  void RollbackAndWait(StatementWaiter* waiter);
+
+  // Returns OK, errors::kRetryable if nothing was applied, or errors::kOutcomeUnknown. OK means
+  // that the transaction has kept all its locks until this call. Call it once.
+  Status Commit(StatementWaiter* waiter);
+
+  // Ends the commit of the sorted `participants`, whose requests to prepare were sent with `batch`
+  // when the clock was `clock`. Returns what Commit() does, or the error of a participant.
+  Status FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
+                      RequestBatch& batch);
+
+  Timestamp start_timestamp() const { return start_timestamp_; }
+  uint64_t GetLastCallNumber() const;
+  bool has_branches() const { return !branch_links_.empty(); }
+
+  uint64_t last_dependent_call_number = 0;  // See Prepare.
+  // The programs with Effect::kLockOnly that have succeeded.
+  std::vector<access::Program::Id> lock_program_ids;
+  // The partitions in which it has increments.
+  absl::InlinedVector<PartitionId, 4> increment_partitions;
+  // The partitions in which it has got a lock from a transaction that was still committing.
+  absl::InlinedVector<PartitionId, 4> handover_partitions;
+  // UndoCalls() removes those whose copies it outdates.
+  absl::btree_map<PartitionId, CopyPosition> copy_positions;
+
+ private:
+  struct UsedLink {
+    Link* link = nullptr;
+    uint64_t generation = 0;
+    uint64_t last_call_number = 0;
+  };
+
+  Status CheckPrimaries() const;
+  void SendRollbacks();
+  // Returns errors::kRetryable unless all shards have staged their large branches.
+  Status StageBranches(StatementWaiter* waiter) const;
+  void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
+                    RequestBatch& batch);
+
+  Router* router_;
+  const Timestamp start_timestamp_;
+  absl::InlinedVector<UsedLink, 4> links_;
+  absl::btree_map<PartitionId, Link*> branch_links_;
+  bool has_writes_ = false;
+  bool needs_staging_ = false;
+};
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_COORDINATOR_OPEN_TRANSACTION_H_

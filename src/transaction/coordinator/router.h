@@ -1,0 +1,261 @@
+#ifndef TWINLEAF_TRANSACTION_COORDINATOR_ROUTER_H_
+#define TWINLEAF_TRANSACTION_COORDINATOR_ROUTER_H_
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "access/program.h"
+#include "base/node_memory.h"
+#include "io/environment.h"
+#include "io/fiber.h"
+#include "replication/pair/acknowledgement_tracker.h"
+#include "topology/control_client.h"
+#include "transaction/coordinator/scan_admission.h"
+#include "transaction/protocol/channel.h"
+#include "transaction/resolver.h"
+
+namespace twinleaf::transaction {
+
+// A coordinator's connection to one leaf shard. It lives as long as the coordinator.
+struct Link {
+  Channel channel;
+  // Counts the failures. The shard's open branches and snapshots belong to one generation.
+  uint64_t generation = 0;
+  uint32_t request_count = 0;     // In flight.
+  uint32_t request_limit = 0;     // See Reply::request_limit.
+  uint32_t scan_parallelism = 1;  // See Reply::scan_parallelism.
+  bool is_low_on_space = false;   // See Reply::is_low_on_space.
+  uint32_t primary_count = 0;
+  uint32_t prepare_count = 0;  // The sum of Request::prepare_count in flight.
+  int silent_tick_count = 0;
+  // The link has failed or is silent. New statements are refused until the shard answers.
+  bool is_suspected = false;
+  // The shard has answered since the link last failed or took over from a failed one.
+  bool has_answered = false;
+  bool needs_ping = false;
+  bool is_down_in_map = false;
+  MonotonicTime suspicion_time;
+  MonotonicTime reply_time = MonotonicTime::min();  // Of the latest Reply.
+  MonotonicTime stall_time = MonotonicTime::min();  // See Router::NoteStalledLeaf().
+  // When a statement other than a scan was last shed, and how many the shard has not been told of.
+  MonotonicTime shedding_time = MonotonicTime::min();
+  uint64_t unreported_shed_count = 0;
+  // By slot, the version of the slot that the shard has.
+  std::vector<uint32_t> program_versions;
+  // Scratch space of RequestBatch.
+  size_t batch_index = 0;
+};
+
+// One message to a shard and its replies. It must not move while it is in flight.
+struct Request {
+  bool is_in_flight() const { return id != 0; }
+
+  Link* link = nullptr;
+  List<uint32_t> target_indexes;  // For the sender's use.
+  uint64_t id = 0;
+  uint64_t fencing_token = 0;
+  uint32_t prepare_count = 0;       // The branches that it asks to log a vote.
+  io::FiberEvent* event = nullptr;  // Notified of each reply, and when the link is suspected.
+  // Nonzero only for an autocommit write. The shard raises it while the write waits, so that the
+  // expiry of older outcomes does not make this one's unknown.
+  Timestamp min_commit_timestamp = 0;
+
+  bool has_reply = false;
+  Status status;  // kInDoubt after a link failure.
+  Timestamp timestamp = 0;
+  bool has_writes = false;
+  bool has_increments = false;
+  bool has_previous_writer = false;
+  bool needs_staging = false;
+  std::string write_conflicts;
+  List<PartitionId> partitions;
+  // The unread chunks of a read, or the outputs of a write by index in `partitions`.
+  List<std::string> outputs;
+  std::string current_chunk;      // For the sender's use.
+  uint64_t split_chunk_size = 0;  // See Reply. It applies to the first of `outputs`.
+  // Accounts for the OutputPart messages of a call.
+  MemoryReservation* output_memory = nullptr;
+  Status output_status;
+  uint32_t call_part_credit = 1;  // See CallPart.
+};
+
+// The progress of one statement's retries.
+struct RetryState {
+  int attempt_count = 0;
+  MonotonicTime start_time;
+};
+
+// Knows where the partitions are, matches replies to requests, and watches the links that have
+// requests in flight. The others carry no traffic at all.
+class Router {
+ public:
+  Router(const io::Environment& environment, rpc::Transport* transport,
+         topology::ControlClient* control);
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+
+  // Returns null if the partition has no primary. `partition` is below partition_count().
+  Link* FindLink(PartitionId partition) const { return routes_[partition].link; }
+  PartitionEpoch GetEpoch(PartitionId partition) const {
+    return {partition, routes_[partition].epoch};
+  }
+
+  // Sleeps briefly and returns OK if a statement that `partition` did not accept should try again.
+  // Otherwise returns errors::kRetryable: soon during a failover, and only after seconds during a
+  // planned move.
+  Status WaitBeforeRetry(PartitionId partition, RetryState& retry);
+
+  // Returns OK once the shard of `partition` has room for a new statement, after at most
+  // `*remaining_wait_count` short sleeps. Otherwise sheds the statement with errors::kRetryable.
+  // Scans are shed as long as other statements are.
+  Status WaitForAdmission(PartitionId partition, bool is_scan, int* remaining_wait_count);
+
+  // Waits, for a limited time, while `link` has so many prepares in flight that further ones would
+  // keep its shard from answering pings.
+  void WaitForPrepareCapacity(const Link& link) const;
+
+  // Sleeps for `minimum` to twice that.
+  void SleepWithJitter(Duration minimum) const;
+
+  // Returns whether nothing suggests that `partition` would refuse a statement.
+  bool IsAvailable(PartitionId partition) const;
+
+  // Returns whether a write that commits at once may be sent on `link` without a ping before it.
+  // Its outcome could stay unknown if the shard has long been dead, or if its clock has jumped.
+  bool IsConfirmed(const Link& link) const;
+
+  // Notes that a leaf has failed a read because it cannot reach its replica or its disk. Without a
+  // master, no map says so.
+  void NoteStalledLeaf(NodeId leaf_id);
+  // Returns whether that has recently happened to the primary of `partition`.
+  bool HasStalledLeaf(PartitionId partition) const;
+
+  // Notes that `partition` serves.
+  void NoteSuccess(PartitionId partition) {
+    routes_[partition].failure_time = kNever;
+    routes_[partition].last_refusal_time = kNever;
+  }
+
+  // Assigns `request.id`, which the caller sends next. Deadlock probes for `transaction` follow it.
+  void StartRequest(Request& request, Timestamp transaction = 0);
+
+  // Cancels a request in flight and ignores its further replies.
+  void AbandonRequest(Request& request);
+
+  // Returns the slot of `program`, and defines it on `link` if necessary. A Call must follow.
+  uint32_t DefineProgramOnLink(Link& link, const access::Program& program);
+
+  template <typename Message>
+  void Defer(Link& link, const Message& message) {
+    link.channel.Defer(message);
+    ScheduleTick();
+  }
+
+  const io::Environment& environment() const { return environment_; }
+  uint32_t partition_count() const { return routes_.size(); }
+  uint64_t catalog_version() const { return control_->GetMap()->state().catalog().version(); }
+  // The map, if it has partitions that are closed until their repair has ended, or else null.
+  const topology::ClusterMapPointer& repair_map() const { return repair_map_; }
+  uint64_t coordinator_id() const { return coordinator_id_; }
+  HybridClock& clock() { return clock_; }
+  Resolver& resolver() { return resolver_; }
+  ScanAdmission& scan_admission() { return scan_admission_; }
+  size_t link_count() const { return links_.size(); }
+
+ private:
+  static constexpr MonotonicTime kNever = MonotonicTime::min();
+
+  struct Route {
+    Link* link = nullptr;
+    Epoch epoch = 0;
+    // The map says that the primary is running, but does not serve.
+    bool is_refused = false;
+    // When the partition was last known to be failing over, unless it has served since.
+    MonotonicTime failure_time = kNever;
+    // When a planned move was last requested, seen in progress or completed.
+    MonotonicTime move_time = kNever;
+    NodeId move_target_id = 0;
+    // Of the present series of refusals.
+    MonotonicTime first_refusal_time = kNever;
+    MonotonicTime last_refusal_time = kNever;
+  };
+
+  // A request id is a slot's index plus a multiple of kRequestSlotCount.
+  struct RequestSlot {
+    Request* request = nullptr;
+    Timestamp transaction = 0;
+    uint64_t last_id = 0;
+  };
+
+  struct ProgramSlot {
+    access::Program::Id id;
+    uint32_t version = 0;
+  };
+
+  Link& FindOrCreateLink(rpc::Endpoint endpoint);
+  void HandleMessages(const rpc::Message& message);
+  // Returns null unless the request is in flight on `link`.
+  Request* FindRequest(const Link& link, uint64_t request_id) const;
+  void Handle(Link& link, const AcknowledgeCallPart& acknowledgement);
+  void Handle(Link& link, const OutputPart& part);
+  void Handle(Link& link, const Reply& reply);
+  void Handle(Link& link, const ResolveReply& reply);
+  void Handle(Link& link, const Ping& ping);
+  void Handle(Link& link, const DeadlockProbe& probe);
+  void RecordPosition(const Reply::Partition& partition);
+  void FinishRequest(Request& request);
+
+  bool MayRouteBy(const topology::ClusterMap& map) const;
+  void HandleMapChanged();
+  void HandleLinkFailure(rpc::Endpoint endpoint);
+  void SuspectLink(Link& link);
+  void SendPing(Link& link);
+  // Tells all shards of timestamps that are ahead of the wall clocks, so that none commits below
+  // them.
+  void AnnounceClock();
+  void ScheduleTick();
+  void Tick();
+  bool TickLink(Link& link);
+
+  io::Environment environment_;
+  rpc::Transport* transport_;
+  topology::ControlClient* control_;
+  const uint64_t coordinator_id_;
+  HybridClock clock_;
+  MonotonicTime clock_announcement_time_ = kNever;
+  Timestamp announced_timestamp_ = 0;
+  replication::AcknowledgementTracker acknowledgements_;
+  Resolver resolver_;
+  ScanAdmission scan_admission_;
+
+  topology::ClusterMapPointer repair_map_;
+  std::vector<Route> routes_;  // By partition.
+  std::vector<std::unique_ptr<Link>> links_;
+  absl::flat_hash_map<rpc::Endpoint, Link*> links_by_endpoint_;
+
+  std::vector<RequestSlot> request_slots_;
+  std::vector<uint32_t> free_request_slots_;
+
+  absl::flat_hash_map<access::Program::Id, uint32_t> program_slots_by_id_;
+  std::vector<ProgramSlot> program_slots_;
+  uint32_t next_program_slot_ = 1;
+
+  // The probes that were forwarded since `probe_window_start_`.
+  absl::btree_set<std::tuple<TransactionId, TransactionId, TransactionId>> recent_probes_;
+  MonotonicTime probe_window_start_;
+
+  uint64_t tick_count_ = 0;
+  io::Timer tick_timer_;
+  // No lease from before this router's start is still valid.
+  bool has_outlived_leases_ = false;
+  io::Timer start_timer_;
+};
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_COORDINATOR_ROUTER_H_

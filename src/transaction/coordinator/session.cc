@@ -1,0 +1,209 @@
+#include "transaction/coordinator/session.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "transaction/protocol/deadlock_error.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+constexpr int kMaxAdmissionWaitCount = 3;
+
+}  // namespace
+
+void Session::BeginTransaction(access::Isolation isolation) {
+  state_.waiter.interruption = OkStatus();
+  is_in_transaction_ = true;
+  state_.repair_map = router_->repair_map();
+  isolation_ = isolation;
+  reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
+}
+
+Status Session::Commit() {
+  const std::unique_ptr<OpenTransaction> transaction = std::move(state_.transaction);
+  Rollback();
+  return transaction == nullptr ? OkStatus() : transaction->Commit(&state_.waiter);
+}
+
+void Session::Rollback() {
+  is_in_transaction_ = false;
+  reference_copy_.reset();
+  reads_.EndTransaction();
+  state_.transaction = nullptr;
+}
+
+void Session::RollbackAndWait() {
+  const std::unique_ptr<OpenTransaction> transaction = std::move(state_.transaction);
+  Rollback();
+  if (transaction != nullptr) transaction->RollbackAndWait(&state_.waiter);
+}
+
+Status Session::RollbackToSavepoint(uint64_t savepoint) {
+  if (state_.transaction != nullptr) state_.transaction->UndoCalls(savepoint + 1);
+  return OkStatus();
+}
+
+PartitionId Session::ChooseAvailablePartition() {
+  if (state_.transaction != nullptr && state_.transaction->has_branches())
+    return ChooseReferenceCopy(state_.transaction->GetAnchor());
+  const uint32_t count = std::max(router_->partition_count(), 1U);
+  const PartitionId first = (*router_->environment().random)() % count;
+  PartitionId fallback = first;
+  has_chosen_partition_ = true;
+  for (PartitionId i = 0; i < router_->partition_count(); ++i) {
+    const PartitionId partition = (first + i) % count;
+    if (router_->IsAvailable(partition) && !state_.IsClosed(partition) &&
+        reads_.CanRead(partition)) {
+      if (!router_->HasStalledLeaf(partition)) return partition;
+      fallback = partition;
+    }
+  }
+  return fallback;
+}
+
+PartitionId Session::ChooseReferenceCopy(PartitionId preferred) {
+  if (!reference_copy_) reference_copy_ = preferred;
+  return *reference_copy_;
+}
+
+void Session::BeginStatement(const access::StatementOptions& options) {
+  is_single_call_ = options.is_single_call;
+  is_restartable_ = options.is_restartable;
+  reads_.BeginStatement(options);
+  needs_outcome_ = options.needs_outcome;
+  state_.is_repair = options.is_repair;
+  if (!is_in_transaction_ || state_.repair_map == nullptr) {
+    state_.repair_map = router_->repair_map();
+  }
+  deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
+  if (options.restarts_after_deadlock && state_.transaction == nullptr) {
+    deadlock_flag_ = Call::kRestartsAfterDeadlock;
+  } else if (options.restarts_after_deadlock && options.locks_all_copies) {
+    deadlock_flag_ = Call::kHasRevocableLocks;
+    earlier_lock_program_count_ = state_.transaction->lock_program_ids.size();
+  }
+  locks_all_copies_ = options.locks_all_copies;
+  is_admitted_ = false;
+  lock_wait_timeout_ = options.lock_wait_timeout;
+  first_statement_call_number_ = last_call_number_ + 1;
+  state_.waiter.interruption = OkStatus();
+  if (options.timeout == Duration::max()) return;
+  timeout_timer_.Start(options.timeout, [this] {
+    state_.waiter.interruption.Update(
+        MakeError(errors::kStatementTimeout,
+                  "Query execution was interrupted, maximum statement execution time exceeded"));
+    state_.waiter.event.Notify();
+  });
+}
+
+StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
+    const std::shared_ptr<const access::Program>& program, std::string_view shared_arguments,
+    std::span<const access::Target> targets) {
+  confirmed_partition_.reset();
+  const bool can_use_other_copy = std::exchange(has_chosen_partition_, false) && is_restartable_ &&
+                                  targets.size() == 1 &&
+                                  program->kind != access::Program::Kind::kWrite;
+  TL_RETURN_IF_ERROR(state_.failure);
+  TL_RETURN_IF_ERROR(state_.waiter.interruption);
+  if (state_.transaction != nullptr)
+    TL_RETURN_IF_ERROR(state_.NoteFailure(state_.transaction->CheckLinks()));
+  for (const access::Target& target : targets) {
+    if (target.partition < router_->partition_count()) continue;
+    return state_.NoteFailure(
+        MakeError(errors::kRetryable, "partition {} is not in the cluster map", target.partition));
+  }
+  state_.running_program = program.get();
+  const absl::Cleanup end_call = [this] { state_.running_program = nullptr; };
+  for (const access::Target& target : targets) {
+    if (state_.IsClosed(target.partition))
+      return state_.NoteFailure(state_.CheckIsOpen(target.partition));
+  }
+  const Invocation invocation{*program, shared_arguments, targets};
+  if (!std::exchange(is_admitted_, true))
+    TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
+  if (state_.transaction != nullptr)
+    TL_RETURN_IF_ERROR(state_.NoteFailure(SettleLocks(invocation)));
+  auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
+                                                               : reads_.CallRead(invocation);
+  if (!result.ok()) {
+    const auto is_healthy = [&](PartitionId id) {
+      return router_->IsAvailable(id) && !router_->HasStalledLeaf(id);
+    };
+    if (can_use_other_copy && state_.failure.ok() && state_.transaction == nullptr &&
+        HasErrorCode(result.status(), errors::kRetryable) && !is_healthy(targets[0].partition) &&
+        is_healthy(ChooseAvailablePartition())) {
+      return MakeError(errors::kRestartStatement, "the chosen partition {} is unavailable",
+                       targets[0].partition);
+    }
+    // The locks of a refused first statement protect nothing, and would keep the scarce memory.
+    if (deadlock_flag_ == Call::kRestartsAfterDeadlock && is_in_transaction_ &&
+        HasErrorCode(result.status(), errors::kTransactionTooLarge)) {
+      state_.transaction = nullptr;
+    }
+    if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
+      return state_.NoteFailure(result.status());
+    }
+    state_.transaction = nullptr;
+    has_lost_deadlock_ = true;
+    return MakeDeadlockRestartError();
+  }
+  for (const access::Target& target : targets) router_->NoteSuccess(target.partition);
+  if (program->kind == access::Program::Kind::kWrite && !targets.empty() &&
+      program->effect != access::Program::Effect::kLockOnly) {
+    ChooseReferenceCopy(targets[0].partition);
+    if (targets.size() == 1) confirmed_partition_ = targets[0].partition;
+  }
+  return result;
+}
+
+Status Session::EndStatement(Status status) {
+  timeout_timer_.Cancel();
+  state_.waiter.interruption = OkStatus();
+  reads_.EndStatement();
+  status = state_.NoteFailure(std::move(status));
+  const bool will_restart = HasErrorCode(status, errors::kRestartStatement);
+  if (!will_restart) contended_copy_.reset();
+  // The answer, or the error, may depend on a write that a lost lock would have excluded.
+  if (is_in_transaction_ && state_.transaction != nullptr) {
+    state_.NoteFailure(state_.transaction->CheckLocks(confirmed_partition_, &state_.waiter))
+        .IgnoreError();
+  }
+  if (state_.transaction == nullptr) reference_copy_.reset();
+  if (!state_.failure.ok()) {
+    Rollback();
+    return std::exchange(state_.failure, OkStatus());
+  }
+  if (state_.transaction == nullptr) return status;
+  if (!is_in_transaction_) {
+    if (status.ok()) return Commit();
+    RollbackAndWait();
+  } else if (!status.ok()) {
+    const bool releases_locks = will_restart && deadlock_flag_ == Call::kHasRevocableLocks;
+    state_.transaction->UndoCalls(first_statement_call_number_, releases_locks);
+    if (releases_locks) state_.transaction->lock_program_ids.resize(earlier_lock_program_count_);
+  }
+  return status;
+}
+
+void Session::Interrupt() {
+  state_.waiter.interruption.Update(
+      MakeError(errors::kInterrupted, "Query execution was interrupted"));
+  state_.waiter.event.Notify();
+}
+
+Status Session::AdmitCall(const Invocation& invocation) {
+  // A transaction that holds locks is what others wait for.
+  if (state_.transaction != nullptr && state_.transaction->has_branches()) return OkStatus();
+  const bool is_scan = invocation.program.kind == access::Program::Kind::kScan;
+  int remaining_wait_count = kMaxAdmissionWaitCount;
+  for (const access::Target& target : invocation.targets) {
+    TL_RETURN_IF_ERROR(router_->WaitForAdmission(target.partition, is_scan, &remaining_wait_count));
+  }
+  return OkStatus();
+}
+
+}  // namespace twinleaf::transaction

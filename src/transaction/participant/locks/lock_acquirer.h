@@ -1,0 +1,72 @@
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_LOCKS_LOCK_ACQUIRER_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_LOCKS_LOCK_ACQUIRER_H_
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string_view>
+
+#include "access/program.h"
+#include "transaction/participant/shard_state.h"
+
+namespace twinleaf::transaction {
+
+// Ends a wait for an exclusive lock, so that the program runs again with increments.
+inline constexpr ErrorCode kSharingAllowed{60029, "HY000"};
+
+Status MakeLockWaitTimeoutError();
+
+// Takes the locks of one call on one branch, and suspends the fiber while they conflict. It applies
+// the lock wait timeout, starts deadlock probes, and charges the branch for the memory.
+class LockAcquirer {
+ public:
+  // The arguments must outlive this object.
+  LockAcquirer(ShardState& shard, Branch& branch, const Call& call)
+      : shard_(shard), branch_(branch), locks_(branch.partition->locks()), call_(call) {}
+
+  // These return errors::kLockNotAvailable for a conflict under kNoWait. The branch must not have
+  // been interrupted.
+  Status AcquireKey(std::string_view key, access::LockMode mode, access::LockWait wait);
+  // See LockTable::AcquireRange() for `held_index`.
+  Status AcquireRange(const KeyRange& range, access::LockMode mode, access::LockWait wait,
+                      std::optional<size_t>* held_index);
+
+  // Waits, as for a lock, until a branch with increments on `key` ends. Returns false if there is
+  // none. The branch must not hold `key`. All these waits of a call share one timeout.
+  StatusOr<bool> WaitForIncrement(std::string_view key);
+
+  // These apply to the next lock only. The first lets a committing writer hand it over. With the
+  // second, its wait ends with kSharingAllowed once `history` allows increments.
+  void AcceptHandover() { may_accept_handover_ = true; }
+  void WatchHistory(const IncrementHistory* history) { watched_history_ = history; }
+
+  Duration GetWaitTimeout() const;
+
+ private:
+  // Repeats `try_acquire`, a call of the lock table, until it succeeds.
+  Status Acquire(access::LockWait wait, absl::FunctionRef<bool()> try_acquire);
+  // Waits until the branch has no awaited lock.
+  Status WaitForLock(MonotonicTime deadline);
+  // The same under kNoWait. It waits only for a holder whose client may have seen it commit.
+  Status WaitForCommittingHolder();
+  // Returns whether the branch has got `key` from its previous writer.
+  bool TakeFromPreviousWriter(std::string_view key, access::LockMode mode);
+  // Returns whether the queue that the branch has just joined has been too long for a while.
+  bool IsQueueOverloaded() const;
+  bool MayHoldLocks() const { return call_.HasFlag(Call::kHoldsLocks) || branch_.HoldsLocks(); }
+  MonotonicTime GetTime() const { return shard_.environment.clock->GetMonotonicTime(); }
+
+  ShardState& shard_;
+  Branch& branch_;
+  LockTable& locks_;
+  const Call& call_;
+  const IncrementHistory* watched_history_ = nullptr;
+  bool may_accept_handover_ = false;
+  // Shared by all kNoWait requests of the call.
+  std::optional<MonotonicTime> commit_wait_deadline_;
+  std::optional<MonotonicTime> increment_wait_deadline_;
+};
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_LOCKS_LOCK_ACQUIRER_H_

@@ -1,0 +1,334 @@
+#include "transaction/participant/locks/lock_table.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "base/check.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using access::LockMode;
+
+// After this many, a waiter gets priority, so that it cannot starve.
+constexpr uint32_t kMaxBypassCount = 8;
+// Bounds the search for an indirect wait. A longer one is left to the deadlock detector.
+constexpr int kMaxWaitChainLength = 8;
+
+// Returns the position of a new waiter with priority.
+auto PassWaiters(Lock& lock) {
+  auto position = std::ranges::find(lock.waiters, false, &LockOwner::has_priority);
+  if (position != lock.waiters.end() && ++lock.bypass_count > kMaxBypassCount) {
+    lock.bypass_count = 0;
+    position++->has_priority = true;
+  }
+  return position;
+}
+
+bool IsCompatible(const Lock& lock, const LockOwner& owner, LockMode mode) {
+  if (lock.holders.empty()) return true;
+  const bool has_one_holder = lock.holders.size() == 1;
+  if (lock.mode != LockMode::kExclusive) {
+    return lock.mode == mode || (has_one_holder && lock.holders[0] == &owner);
+  }
+  return lock.holders.back() == &owner ||
+         (has_one_holder && lock.holders[0]->offers_handover && owner.accepts_handover);
+}
+
+void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
+  const bool is_upgrade = lock.mode == LockMode::kShared && mode != lock.mode;
+  lock.mode = lock.holders.empty() || lock.mode == mode ? mode : LockMode::kExclusive;
+  if (lock.HasHolder(owner)) {
+    if (is_upgrade) owner.upgraded_locks.push_back(&lock);
+    return;
+  }
+  lock.holders.push_back(&owner);
+  owner.held_locks.push_back(&lock);
+  TL_CHECK(lock.mode != LockMode::kExclusive || lock.holders.size() == 1 ||
+           (lock.holders.size() == 2 && lock.holders[0]->offers_handover));
+}
+
+bool AreConflicting(LockMode left, LockMode right) {
+  return left != right || left == LockMode::kExclusive;
+}
+
+KeyRange MakeKeyRange(std::string_view key) { return {std::string(key), std::string(key) + '\0'}; }
+
+void WakeFirstWaiter(Lock& lock) {
+  LockOwner& waiter = lock.waiters.front();
+  lock.waiters.pop_front();
+  --lock.waiter_count;
+  waiter.awaited_lock = nullptr;
+  waiter.event.Notify();
+}
+
+void WakeBlockedRequests(const LockOwner& blocker) {
+  while (blocker.owner_lock != nullptr && !blocker.owner_lock->waiters.empty()) {
+    WakeFirstWaiter(*blocker.owner_lock);
+  }
+}
+
+}  // namespace
+
+// Either list can be very long.
+bool Lock::HasHolder(const LockOwner& owner) const {
+  return holders.size() <= owner.held_locks.size() ? std::ranges::count(holders, &owner) > 0
+                                                   : std::ranges::count(owner.held_locks, this) > 0;
+}
+
+bool Lock::IsHeldBy(const LockOwner& owner, LockMode required_mode) const {
+  return (mode == required_mode || mode == LockMode::kExclusive) && HasHolder(owner);
+}
+
+bool LockTable::Acquire(LockOwner& owner, std::string_view key, LockMode mode,
+                        access::LockWait wait, bool has_priority) {
+  TL_CHECK(owner.awaited_lock == nullptr);
+  const auto entry = locks_.lower_bound(key);
+  const bool is_locked = entry != locks_.end() && entry->first == key;
+  if (is_locked && entry->second->IsHeldBy(owner, mode)) return true;
+  if (!held_ranges_.empty() || !blocked_ranges_.empty()) [[unlikely]] {
+    const KeyRange range = MakeKeyRange(key);
+    if (held_ranges_.CoversRange(range, {&owner, mode})) return true;
+    if (LockOwner* blocker = FindRangeBlocker(owner, range, mode)) {
+      if (wait == access::LockWait::kWait) BlockRequest(owner, range, mode, *blocker);
+      return false;
+    }
+    WithdrawRequest(owner);
+  }
+  if (!is_locked) {
+    auto lock = std::make_unique<Lock>();
+    lock->key = key;
+    Grant(*lock, owner, mode);
+    const std::string_view stored_key = lock->key;
+    locks_.try_emplace(entry, stored_key, std::move(lock));
+    return true;
+  }
+  Lock& lock = *entry->second;
+  const bool is_holder = lock.HasHolder(owner);
+  if (IsCompatible(lock, owner, mode) && (is_holder || lock.waiters.empty())) {
+    Grant(lock, owner, mode);
+    return true;
+  }
+  if (wait == access::LockWait::kNoWait) return false;
+  auto position = is_holder ? lock.waiters.begin() : lock.waiters.end();
+  if (has_priority && !is_holder) position = PassWaiters(lock);
+  if (position == lock.waiters.begin() && IsCompatible(lock, owner, mode)) {
+    Grant(lock, owner, mode);
+    return true;
+  }
+  owner.awaited_lock = &lock;
+  owner.awaited_mode = mode;
+  owner.has_priority = has_priority || is_holder;
+  lock.waiters.insert(position, owner);
+  ++lock.waiter_count;
+  return false;
+}
+
+bool LockTable::AcquireRange(LockOwner& owner, const KeyRange& range, LockMode mode,
+                             std::optional<size_t>* held_index) {
+  TL_CHECK(owner.awaited_lock == nullptr && mode != LockMode::kIncrement);
+  if (held_ranges_.CoversRange(range, {&owner, mode})) return true;
+  LockOwner* blocker = FindRangeBlocker(owner, range, mode);
+  if (blocker == nullptr) blocker = FindKeyBlocker(owner, range, mode);
+  if (blocker != nullptr) {
+    BlockRequest(owner, range, mode, *blocker);
+    return false;
+  }
+  WithdrawRequest(owner);
+  if (!held_index->has_value()) {
+    *held_index = owner.held_ranges.size();
+    GrantRange(owner, range, mode);
+    return true;
+  }
+  held_ranges_.AddClaim(range, {&owner, mode});
+  KeyRange& held = owner.held_ranges[**held_index].keys;
+  if (range.begin < held.begin) {
+    held.begin = range.begin;
+  } else {
+    held.end = range.end;
+  }
+  return true;
+}
+
+void LockTable::GrantRange(LockOwner& owner, const KeyRange& range, LockMode mode) {
+  held_ranges_.AddClaim(range, {&owner, mode});
+  owner.held_ranges.push_back({range, mode});
+}
+
+bool LockTable::HasRangeLock(LockOwner& owner, std::string_view key) const {
+  return !owner.held_ranges.empty() &&
+         held_ranges_.CoversRange(MakeKeyRange(key), {&owner, LockMode::kShared});
+}
+
+LockOwner* LockTable::FindRangeBlocker(LockOwner& owner, const KeyRange& range,
+                                       LockMode mode) const {
+  const auto is_conflicting = [&](RangeMap::Claim claim) {
+    return claim.owner != &owner && AreConflicting(claim.mode, mode);
+  };
+  if (LockOwner* holder = held_ranges_.FindOwner(range, is_conflicting)) return holder;
+  const uint64_t sequence_number = owner.blocked_request != nullptr
+                                       ? owner.blocked_request->sequence_number
+                                       : blocked_request_count_;
+  return blocked_ranges_.FindOwner(range, [&](RangeMap::Claim claim) {
+    return is_conflicting(claim) &&
+           claim.owner->blocked_request->sequence_number < sequence_number &&
+           !BlocksRequest(owner, *claim.owner);
+  });
+}
+
+LockOwner* LockTable::FindKeyBlocker(const LockOwner& owner, const KeyRange& range, LockMode mode) {
+  for (auto entry = locks_.lower_bound(range.begin);
+       entry != locks_.end() && range.Contains(entry->first); ++entry) {
+    Lock& lock = *entry->second;
+    if (lock.IsHeldBy(owner, mode)) continue;
+    if (!AreConflicting(lock.mode, mode)) {
+      // A waiter has passed the range locks, and gets the key without another check.
+      if (lock.waiters.empty()) continue;
+      return &lock.waiters.front();
+    }
+    // The latest holder is likely to end last.
+    for (LockOwner* holder : std::views::reverse(lock.holders)) {
+      if (holder != &owner) return holder;
+    }
+    Grant(lock, *lock.holders[0], LockMode::kExclusive);
+  }
+  return nullptr;
+}
+
+bool LockTable::BlocksRequest(const LockOwner& owner, const LockOwner& waiter) const {
+  const Lock* awaited_lock = waiter.awaited_lock;
+  for (int i = 0; i < kMaxWaitChainLength && awaited_lock != nullptr; ++i) {
+    if (std::ranges::count(awaited_lock->holders, &owner) > 0) return true;
+    awaited_lock = awaited_lock->holders[0]->awaited_lock;
+  }
+  const BlockedRequest& request = *waiter.blocked_request;
+  const auto is_blocking_claim = [&](RangeMap::Claim claim) {
+    return claim.owner == &owner && AreConflicting(claim.mode, request.mode);
+  };
+  return held_ranges_.FindOwner(request.keys, is_blocking_claim) != nullptr ||
+         std::ranges::any_of(std::views::reverse(owner.held_locks), [&](const Lock* lock) {
+           return AreConflicting(lock->mode, request.mode) && request.keys.Contains(lock->key);
+         });
+}
+
+void LockTable::BlockRequest(LockOwner& owner, const KeyRange& range, LockMode mode,
+                             LockOwner& blocker) {
+  if (owner.blocked_request == nullptr) {
+    owner.blocked_request =
+        std::make_unique<BlockedRequest>(BlockedRequest{{range, mode}, blocked_request_count_++});
+    blocked_ranges_.AddClaim(range, {&owner, mode});
+  }
+  AwaitOwner(owner, blocker);
+}
+
+void LockTable::AwaitOwner(LockOwner& owner, LockOwner& blocker) {
+  TL_CHECK(owner.awaited_lock == nullptr && &owner != &blocker);
+  if (blocker.owner_lock == nullptr) {
+    blocker.owner_lock = std::make_unique<Lock>();
+    blocker.owner_lock->holders.push_back(&blocker);
+  }
+  owner.awaited_lock = blocker.owner_lock.get();
+  owner.awaited_lock->waiters.push_back(owner);
+  ++owner.awaited_lock->waiter_count;
+}
+
+void LockTable::WithdrawRequest(LockOwner& owner) {
+  if (owner.blocked_request == nullptr) return;
+  blocked_ranges_.RemoveClaim(owner.blocked_request->keys, {&owner, owner.blocked_request->mode});
+  owner.blocked_request = nullptr;
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::CancelWait(LockOwner& owner) {
+  WithdrawRequest(owner);
+  Lock* lock = std::exchange(owner.awaited_lock, nullptr);
+  if (lock == nullptr) return;
+  owner.unlink();
+  --lock->waiter_count;
+  if (!lock->is_owner_lock()) AdvanceQueue(*lock);
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::ReleaseAll(LockOwner& owner) {
+  CancelWait(owner);
+  ++release_count_;
+  for (const LockedRange& range : owner.held_ranges) {
+    held_ranges_.RemoveClaim(range.keys, {&owner, range.mode});
+  }
+  owner.held_ranges.clear();
+  for (Lock* lock : owner.held_locks) Release(*lock, owner);
+  owner.held_locks.clear();
+  owner.upgraded_locks.clear();
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::OfferHandover(LockOwner& owner) {
+  owner.offers_handover = true;
+  for (Lock* lock : owner.held_locks) AdvanceQueue(*lock);
+}
+
+void LockTable::ReleaseKey(LockOwner& owner, size_t held_index) {
+  TL_CHECK(held_index < owner.held_locks.size());
+  Lock& lock = *owner.held_locks[held_index];
+  // Its waiters would get a key of that range.
+  if (HasRangeLock(owner, lock.key)) return;
+  owner.held_locks.erase(owner.held_locks.begin() + held_index);
+  if (!owner.upgraded_locks.empty() && owner.upgraded_locks.back() == &lock) {
+    owner.upgraded_locks.pop_back();
+  }
+  Release(lock, owner);
+  WakeBlockedRequests(owner);
+}
+
+void LockTable::RollBackLocks(LockOwner& owner, const LockSavepoint& savepoint) {
+  TL_CHECK(owner.awaited_lock == nullptr);
+  if (owner.held_ranges.size() > savepoint.range_count) {
+    // Overlapping ranges share their claims.
+    for (const auto& [keys, mode] : owner.held_ranges)
+      held_ranges_.RemoveClaim(keys, {&owner, mode});
+    owner.held_ranges.resize(savepoint.range_count);
+    for (const auto& [keys, mode] : owner.held_ranges) held_ranges_.AddClaim(keys, {&owner, mode});
+  }
+  for (; owner.upgraded_locks.size() > savepoint.upgrade_count; owner.upgraded_locks.pop_back()) {
+    owner.upgraded_locks.back()->mode = LockMode::kShared;
+    AdvanceQueue(*owner.upgraded_locks.back());
+  }
+  for (size_t i = owner.held_locks.size(); i-- > savepoint.key_count;) {
+    Lock& lock = *owner.held_locks[i];
+    if (!HasRangeLock(owner, lock.key)) {
+      ReleaseKey(owner, i);
+      continue;
+    }
+    // Its waiters have passed the range lock, which is a shared one: else the key would have none.
+    lock.mode = LockMode::kShared;
+    AdvanceQueue(lock);
+  }
+  WakeBlockedRequests(owner);
+}
+
+Lock* LockTable::FindLock(std::string_view key) const {
+  const auto entry = locks_.find(key);
+  return entry == locks_.end() ? nullptr : entry->second.get();
+}
+
+void LockTable::Release(Lock& lock, const LockOwner& owner) {
+  const auto holder = std::ranges::find(lock.holders, &owner);
+  TL_CHECK(holder != lock.holders.end());
+  lock.holders.erase(holder);
+  AdvanceQueue(lock);
+}
+
+void LockTable::AdvanceQueue(Lock& lock) {
+  while (!lock.waiters.empty()) {
+    LockOwner& waiter = lock.waiters.front();
+    if (!IsCompatible(lock, waiter, waiter.awaited_mode)) return;
+    if (!waiter.has_priority) lock.bypass_count = 0;
+    Grant(lock, waiter, waiter.awaited_mode);
+    ++lock.grant_count;
+    WakeFirstWaiter(lock);
+  }
+  if (lock.holders.empty()) locks_.erase(locks_.find(lock.key));
+}
+
+}  // namespace twinleaf::transaction

@@ -1,0 +1,136 @@
+#include "transaction/participant/shard_state.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+const std::shared_ptr<Partition> kNoPartition;
+
+}  // namespace
+
+Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
+    : shard_(shard),
+      peer_id_(peer.id),
+      request_id_(request_id),
+      fencing_token_(peer.GetFencingToken(request_id)),
+      start_time_(shard->environment.clock->GetMonotonicTime()) {
+  peer.operations[request_id] = this;
+}
+
+Operation::~Operation() {
+  shard_->statistics.total_duration += shard_->environment.clock->GetMonotonicTime() - start_time_;
+  if (Peer* peer = FindPeer()) peer->operations.erase(request_id_);
+}
+
+Peer* Operation::FindPeer() const { return shard_->FindPeer(peer_id_); }
+
+void Operation::SendReply(Reply& reply) const {
+  reply.request_id = request_id_;
+  if (Peer* peer = FindPeer()) shard_->SendReply(*peer, reply);
+}
+
+void Operation::SendStatus(Status status) const {
+  Reply reply{.status = std::move(status)};
+  SendReply(reply);
+}
+
+Status Operation::CheckFencingToken() const {
+  if (fencing_token_ == 0) return OkStatus();
+  const Peer* peer = FindPeer();
+  const topology::Node* node =
+      peer == nullptr ? nullptr
+                      : shard_->control->GetMap()->FindNode(peer->channel.endpoint().node_id);
+  if (node != nullptr && node->failure_map_version() <= fencing_token_) return OkStatus();
+  return MakeError(errors::kRetryable,
+                   "the transaction was rolled back: the session has lost its user-level locks, "
+                   "because its aggregator was declared down");
+}
+
+Peer* ShardState::FindPeer(PeerId id) const {
+  const auto entry = peers.find(id);
+  return entry == peers.end() ? nullptr : entry->second.get();
+}
+
+const std::shared_ptr<Partition>& ShardState::FindPartition(PartitionId id) const {
+  const auto entry = partitions.find(id);
+  return entry == partitions.end() ? kNoPartition : entry->second;
+}
+
+const std::shared_ptr<Partition>& ShardState::FindServingPartition(PartitionEpoch target) const {
+  const std::shared_ptr<Partition>& partition = FindPartition(target.id);
+  return partition != nullptr && partition->AcceptsEpoch(target.epoch) ? partition : kNoPartition;
+}
+
+void ShardState::SendReply(Peer& peer, Reply& reply) const {
+  if (reply.timestamp == 0) reply.timestamp = clock.latest();
+  reply.request_limit = load_monitor.request_limit();
+  // A request that waits for a lock is no load, and must not use up its coordinator's limit.
+  if (reply.request_limit != 0) reply.request_limit += peer.lock_waiter_count;
+  reply.scan_parallelism = options.scan_parallelism;
+  reply.is_low_on_space = is_low_on_space;
+  peer.channel.Send(reply);
+}
+
+void ShardState::SendStatus(Peer& peer, uint64_t request_id, Status status) const {
+  Reply reply{request_id, std::move(status)};
+  SendReply(peer, reply);
+}
+
+void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const {
+  peer.channel.Defer(Ping{true, control->GetMap()->version()});
+  Reply reply{request_id, MakeError(kNotServing, "its primary is not serving yet or any more")};
+  reply.partitions.push_back({partition});
+  const std::shared_ptr<Partition>& primary = FindPartition(partition);
+  reply.is_draining = primary != nullptr && primary->is_writable() && primary->drain_timestamp != 0;
+  SendReply(peer, reply);
+}
+
+Status ShardState::SettlePreviousWriter(Branch& branch) {
+  const WriteSet::State state = std::exchange(branch.previous_writer, nullptr)->state();
+  const std::optional<Branch::CallWrites> fallback = std::exchange(branch.fallback_writes, {});
+  if (!fallback || state == WriteSet::State::kCommitted ||
+      !options.safeguards.checks_previous_writer) {
+    return OkStatus();
+  }
+  if (state == WriteSet::State::kAborted) {
+    branch.ReplaceCallWrites(*fallback);
+    return OkStatus();
+  }
+  Status status = MakeLostBranchError(branch.partition->id());
+  branches.EndBranch(branch, status);
+  return status;
+}
+
+void ShardState::AdvanceClock(const Partition& partition) {
+  const Timestamp ceiling = partition.inherited_ceiling();
+  const Timestamp now = clock.CreateTimestamp();
+  if (now >= ceiling) return;
+  const Duration delay = std::min<Duration>(
+      std::chrono::microseconds(ceiling - now),
+      partition.start_time + kMaxCeilingLead - environment.clock->GetMonotonicTime());
+  if (delay > Duration::zero()) io::SleepFiber(delay);
+  clock.ObserveTimestamp(ceiling);
+}
+
+Status MakeLostBranchError(PartitionId partition) {
+  return MakeError(errors::kRetryable,
+                   "the transaction lost its locks and writes in partition {}: the primary or the "
+                   "connection to it has changed",
+                   partition);
+}
+
+Status MakeUndecidedRowError() {
+  return MakeError(errors::kRetryable,
+                   "a row belongs to a prepared transaction that waits for an unavailable "
+                   "partition");
+}
+
+Status MakeCancelledError() {
+  return MakeError(errors::kInterrupted, "Query execution was interrupted");
+}
+
+}  // namespace twinleaf::transaction

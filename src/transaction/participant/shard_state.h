@@ -1,0 +1,185 @@
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_SHARD_STATE_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_SHARD_STATE_H_
+
+#include <absl/container/btree_map.h>
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "absl/container/flat_hash_set.h"
+#include "io/environment.h"
+#include "replication/replicated_log.h"
+#include "topology/control_client.h"
+#include "transaction/participant/admission/load_monitor.h"
+#include "transaction/participant/admission/write_backlog.h"
+#include "transaction/participant/branch.h"
+#include "transaction/participant/commit/refusal_log.h"
+#include "transaction/participant/options.h"
+#include "transaction/participant/partition.h"
+#include "transaction/participant/program_cache.h"
+#include "transaction/participant/versions/snapshot.h"
+#include "transaction/protocol/channel.h"
+
+namespace twinleaf::transaction {
+
+class Operation;
+struct ShardState;
+
+// How long a statement waits for the outcome of a prepared row. It covers a failover.
+inline constexpr Duration kOutcomeTimeout = std::chrono::seconds(5);
+
+// What a shard holds for one coordinator. A link failure discards all of it.
+struct Peer {
+  // Returns zero if the request has none. Valid while the request's message is handled.
+  uint64_t GetFencingToken(uint64_t request_id) const {
+    return last_token.request_id == request_id ? last_token.map_version : 0;
+  }
+
+  PeerId id = 0;
+  uint64_t coordinator_id = 0;
+  Channel channel;
+  std::vector<CachedProgramPointer> programs;                      // By slot.
+  absl::btree_map<uint64_t, Operation*> operations;                // By request id.
+  absl::btree_map<uint64_t, std::shared_ptr<Snapshot>> snapshots;  // By snapshot id.
+  FencingToken last_token;
+  // The latest Ping::clock_query that was sent, and the latest that was answered.
+  Timestamp last_clock_query = 0;
+  Timestamp answered_clock_query = 0;
+  // A snapshot has waited for such an answer in vain, so the next ones do not.
+  bool is_clock_overdue = false;
+  int lock_waiter_count = 0;
+  int silent_tick_count = 0;
+  int progress_tick_count = 0;    // Since the last Operation::ReportProgress().
+  bool has_sent_request = false;  // Since the last tick.
+};
+
+// A request that is answered after its message handler has returned. While it exists, its
+// coordinator can cancel it and is expected to answer pings.
+class Operation {
+ public:
+  Operation(ShardState* shard, Peer& peer, uint64_t request_id);
+  Operation(const Operation&) = delete;
+  Operation& operator=(const Operation&) = delete;
+  virtual ~Operation();
+
+  virtual void Cancel() { is_cancelled_ = true; }
+  // Called every few seconds.
+  virtual void ReportProgress() {}
+  virtual void HandleChunkAcknowledged() {}
+  virtual void HandleCallPart(std::string_view /*bytes*/) {}
+
+  // Does nothing if the link has failed since the request.
+  void SendReply(Reply& reply) const;
+  void SendStatus(Status status) const;
+
+  // Returns null if the link has failed since the request.
+  Peer* FindPeer() const;
+
+  // Returns errors::kRetryable if the request has a fencing token that is no longer valid.
+  Status CheckFencingToken() const;
+
+  bool is_cancelled() const { return is_cancelled_; }
+
+  MemoryReservation memory;  // Of a large request.
+
+ private:
+  ShardState* shard_;
+  PeerId peer_id_;
+  uint64_t request_id_;
+  uint64_t fencing_token_;
+  MonotonicTime start_time_;
+  bool is_cancelled_ = false;
+};
+
+// The collaborators of an engine. Everything that is pointed to must outlive it.
+struct EngineDependencies {
+  io::Environment environment;
+  std::vector<io::Environment> scan_environments;  // At least one.
+  rpc::Transport* transport = nullptr;
+  topology::ControlClient* control = nullptr;
+  storage::RowStore* store = nullptr;
+  replication::ReplicatedLog* log = nullptr;
+  access::ProgramLoader program_loader = nullptr;
+  access::FieldCodec field_codec;
+};
+
+// Since the start of the shard. See topology::RequestLoad.
+struct RequestStatistics {
+  uint64_t request_count = 0;
+  Duration total_duration{};
+};
+
+// The state that the parts of an engine share. Used only on the shard's loop.
+struct ShardState : EngineDependencies {
+  ShardState(EngineDependencies dependencies, const EngineOptions& engine_options)
+      : EngineDependencies(std::move(dependencies)), options(engine_options) {}
+
+  // Return null if there is none.
+  Peer* FindPeer(PeerId id) const;
+  const std::shared_ptr<Partition>& FindPartition(PartitionId id) const;
+
+  // Returns null if the partition is not served here, or not for that epoch.
+  const std::shared_ptr<Partition>& FindServingPartition(PartitionEpoch target) const;
+
+  // Completes the fields that every reply has.
+  void SendReply(Peer& peer, Reply& reply) const;
+  void SendStatus(Peer& peer, uint64_t request_id, Status status) const;
+
+  // Answers kNotServing, and tells the coordinator which map this shard has.
+  void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
+
+  // Forgets the previous writer of `branch`, whose state is final. After an abort, the branch's
+  // fallback writes take effect. Returns errors::kRetryable and ends the branch if that has built
+  // on writes whose partition has stopped.
+  Status SettlePreviousWriter(Branch& branch);
+
+  // Brings the clock to the ceiling that `partition` has inherited, which must precede its first
+  // write or pin. Waits for the wall clock to get there, at most for the first kMaxCeilingLead of
+  // the term: a clock that ran ahead would order commits after later ones on other leaves.
+  void WaitForClock(const Partition& partition) {
+    if (!HasClockReached(partition)) AdvanceClock(partition);
+  }
+  bool HasClockReached(const Partition& partition) const {
+    return clock.latest() >= partition.inherited_ceiling() ||
+           !options.safeguards.restores_timestamp_ceiling;
+  }
+
+  Visibility MakeVisibility(Visibility::Kind kind, Timestamp timestamp = 0) const {
+    return {kind, timestamp, options.safeguards.waits_for_prepared_rows};
+  }
+
+  const EngineOptions options;
+  HybridClock clock{environment.clock};
+  absl::btree_map<PartitionId, std::shared_ptr<Partition>> partitions;
+  io::LongWorkScheduler long_work{environment};
+  BranchTable branches{&options, &long_work};
+  // The disk has no room to spare for lineage entries, unless a copy is stale.
+  bool is_low_on_space = false;
+  MonotonicTime next_space_check_time;
+  // The tables with rows so large that only a few threads at a time should read them.
+  absl::flat_hash_set<TableId> large_row_tables;
+  absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
+  LoadMonitor load_monitor;
+  WriteBacklog write_backlog{environment.clock};
+  RefusalLog refusals;
+  RequestStatistics statistics;
+  // Since when the map says that this leaf is stopping.
+  std::optional<MonotonicTime> stop_time;
+
+ private:
+  void AdvanceClock(const Partition& partition);
+};
+
+// The error of a statement whose branch has been lost with its primary or its link.
+Status MakeLostBranchError(PartitionId partition);
+
+// The error of a statement that has waited for kOutcomeTimeout.
+Status MakeUndecidedRowError();
+
+Status MakeCancelledError();
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_SHARD_STATE_H_

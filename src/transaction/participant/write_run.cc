@@ -1,0 +1,525 @@
+#include "transaction/participant/write_run.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "access/sorted_run.h"
+#include "base/errors.h"
+#include "storage/write_batch.h"
+#include "topology/partition_rules.h"
+#include "transaction/participant/locks/locking_cursor.h"
+#include "transaction/timed_wait.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using access::IncrementResult;
+
+constexpr uint32_t kStepsPerTurn = 512;
+constexpr size_t kBytesPerStep = 1024;
+// Larger arguments and rows are copied at most once in a turn.
+constexpr size_t kMaxUnyieldingCopySize = size_t{2} << 20;
+constexpr size_t kComputedRowsPerStep = 8;
+constexpr size_t kOutputReservationStep = 256 << 10;
+// All workers together, with a few copies each, could exceed the memory budget with larger values.
+constexpr size_t kLargeValueDivisor = 64;
+constexpr size_t kMaxOutputSize = size_t{64} << 20;
+// The memory of a buffered write beyond its key and value.
+constexpr size_t kEntryOverhead = 96;
+// The keys of access::kMoveRecordStorageId; see docs/storage-format.md.
+constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
+// They have an allowance of this many times a branch's limits, so that they lower none.
+constexpr size_t kMoveRecordLimitFactor = 6;
+// Per branch. Lookups among them are linear.
+constexpr size_t kMaxIncrementCount = 32;
+// After this many waits for other increments, an update queues for the exclusive lock.
+constexpr int kMaxIncrementWaitCount = 64;
+constexpr size_t kFirstBatchRowCount = 8;
+constexpr size_t kMaxBatchRowCount = 256;
+constexpr size_t kMaxBatchSize = 256 << 10;
+
+// Ends a read at the first write set whose outcome it needs.
+class NonBlockingController final : public ReadController {
+ public:
+  Status CountRows(size_t) override { return OkStatus(); }
+  Status WaitForOutcome(WriteSet& write_set) override {
+    blocker = &write_set;
+    return MakeErrorFromText(errors::kInternal, "");
+  }
+
+  WriteSet* blocker = nullptr;
+};
+
+}  // namespace
+
+// The program can suspend between two rows, which invalidates the cursors of the row store and the
+// overlay. So rows are copied in batches, each from one state.
+class WriteRun::BatchingCursor final : public RewindableCursor {
+ public:
+  BatchingCursor(WriteRun* run, KeyRange range, ScanDirection direction, Status status = OkStatus())
+      : run_(run), range_(std::move(range)), direction_(direction) {
+    status_ = std::move(status);
+    const WriteBuffer* writes = run->branch_->writes.get();
+    if (writes == nullptr) return;
+    size_t copied_size = 0;
+    for (auto entry = writes->lower_bound(range_.begin);
+         entry != writes->end() && range_.Contains(entry->first); ++entry) {
+      copied_size += kEntryOverhead + (entry->second ? entry->second->size() : 0);
+      if (copied_size > kMaxBatchSize) {
+        shared_writes_ = run->branch_->writes;
+        return;
+      }
+      own_writes_.insert(own_writes_.end(), *entry);
+    }
+  }
+
+  bool Next() override {
+    if (status_.ok()) status_ = run_->CountStep();
+    previous_key_ = std::exchange(key_, {});
+    if (status_.ok() && unread_.empty() && !is_exhausted_) status_ = ReadBatch();
+    if (!status_.ok() || unread_.empty()) return false;
+    key_ = unread_.ReadString();
+    value_ = unread_.ReadString();
+    run_->step_count_ += value_.size() / kBytesPerStep;
+    return true;
+  }
+
+  bool IsStale() const override {
+    return run_->partition_.locks().release_count() != release_count_;
+  }
+
+  void Rewind() override {
+    key_ = previous_key_;
+    unread_ = ByteReader({});
+    is_exhausted_ = false;
+    batch_row_count_ = kFirstBatchRowCount;
+  }
+
+ private:
+  Status ReadBatch() {
+    if (!previous_key_.empty() && direction_ == ScanDirection::kForward) {
+      range_.begin.assign(previous_key_).push_back('\0');
+    } else if (!previous_key_.empty()) {
+      range_.end.assign(previous_key_);
+    }
+    previous_key_ = {};
+    release_count_ = run_->partition_.locks().release_count();
+    TL_RETURN_IF_ERROR(run_->ReadLatest(
+        shared_writes_ != nullptr ? shared_writes_.get() : &own_writes_, [this](RowView& view) {
+          batch_.clear();
+          ByteWriter writer(&batch_);
+          const std::unique_ptr<Cursor> cursor = view.Scan(range_, direction_);
+          for (size_t i = 0; i < batch_row_count_ && batch_.size() < kMaxBatchSize; ++i) {
+            if (!cursor->Next()) {
+              is_exhausted_ = cursor->status().ok();
+              // An obstacle matters only if the program reads as far as it.
+              return batch_.empty() ? cursor->status() : OkStatus();
+            }
+            writer.WriteString(cursor->key());
+            writer.WriteString(cursor->value());
+          }
+          return OkStatus();
+        }));
+    unread_ = ByteReader(batch_);
+    batch_row_count_ = std::min(4 * batch_row_count_, kMaxBatchRowCount);
+    return OkStatus();
+  }
+
+  WriteRun* run_;
+  KeyRange range_;  // What is left to read.
+  ScanDirection direction_;
+  WriteBuffer own_writes_;
+  // Replaces a large `own_writes_`. The branch copies it only if the program writes during the
+  // scan.
+  std::shared_ptr<const WriteBuffer> shared_writes_;
+  std::string batch_;
+  ByteReader unread_{{}};
+  std::string_view previous_key_;  // Empty if `range_` starts after it.
+  uint64_t release_count_ = 0;     // Of the lock table, before `batch_` was read.
+  size_t batch_row_count_ = kFirstBatchRowCount;
+  bool is_exhausted_ = false;
+};
+
+template <typename Reader>
+Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
+  Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
+  visibility.assumed_set = branch_->previous_writer.get();
+  visibility.is_assumed_visible = sees_previous_writes_;
+  for (int block_wait_count = 0;;) {
+    NonBlockingController controller;
+    RowView view({partition_.id(), shard_.store, storage::ReadMode::kCacheOnly,
+                  &partition_.overlay(), own_writes},
+                 visibility, &controller);
+    Status status;
+    const auto missing_block = shard_.store->RunNonBlockingRead([&] { status = read(view); });
+    if (HasErrorCode(status, errors::kCacheMiss) && missing_block &&
+        ++block_wait_count <= storage::kMaxBlockWaitCount &&
+        shard_.store->WaitForBlock(*missing_block)) {
+      TL_RETURN_IF_ERROR(branch_->interruption);
+      continue;
+    }
+    std::optional<Snapshot> snapshot;
+    if (HasErrorCode(status, errors::kCacheMiss)) {
+      snapshot.emplace(*shard_.store);
+      snapshot->Pin(branch_->partition);
+      snapshot->Seal(visibility);
+      view = snapshot->CreateView(partition_.id(), storage::ReadMode::kBlocking, own_writes,
+                                  &controller);
+      io::RunOnWorker(*shard_.environment.workers, [&] {
+        status = read(view);
+        std::string value;
+        for (const std::string_view key : announced_keys_) {
+          // This only fills the cache; the program's own read reports an error.
+          snapshot->rows()
+              .Get(partition_.id(), key, storage::ReadMode::kBlocking, &value)
+              .IgnoreError();
+        }
+      });
+      announced_keys_.clear();
+      TL_RETURN_IF_ERROR(branch_->interruption);
+    }
+    if (status.ok()) {
+      dependency_lsn_ = std::max(dependency_lsn_, view.dependency_lsn());
+      return status;
+    }
+    if (controller.blocker == nullptr) return partition_.ReportReadError(std::move(status));
+    TL_RETURN_IF_ERROR(WaitForOutcome(*controller.blocker));
+  }
+}
+
+// A lock that is handed over lets the program run before the outcome of the row's previous writer
+// is known. Its result is revealed only if that outcome makes no difference to it.
+Status WriteRun::Run(const CachedProgramPointer& cached_program) {
+  program_ = cached_program.get();
+  if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
+    // Yields before the arguments are decoded, and at the first step after that.
+    WaitForTimeSlice();
+    TL_RETURN_IF_ERROR(branch_->interruption);
+    step_count_ = kStepsPerTurn;
+  }
+  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
+  if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
+  const access::LoadedProgram& program = **cached_program->code;
+  if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
+    allows_increments_ = cached_program->increment_history.AllowsSharing();
+    if (!allows_increments_) locks_.WatchHistory(&cached_program->increment_history);
+    branch_->escrow.AddCall(cached_program, call_.call_number);
+  }
+  if (call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ &&
+      !branch_->escrow.has_increments()) {
+    locks_.AcceptHandover();
+  }
+  Status status = program.Run(*this);
+  if (HasErrorCode(status, kSharingAllowed)) {
+    allows_increments_ = true;
+    DiscardResult();
+    status = program.Run(*this);
+  }
+  if (branch_->previous_writer == nullptr) return status;
+  Branch::CallWrites first_writes = branch_->CopyCallWrites(call_.call_number);
+  if (status.ok() && RepeatWithPreviousWrites(program)) {
+    branch_->fallback_writes = std::move(first_writes);
+    return status;
+  }
+  DiscardResult();
+  TL_RETURN_IF_ERROR(branch_->interruption);
+  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
+  return program.Run(*this);
+}
+
+bool WriteRun::RepeatWithPreviousWrites(const access::LoadedProgram& program) {
+  const std::string first_output = std::move(*output_);
+  const bool had_writes = branch_->HasWrites();
+  DiscardResult();
+  sees_previous_writes_ = true;
+  // Once the writes are in the row store, the first run may have seen them after all.
+  return !branch_->previous_writer->IsFinal() && program.Run(*this).ok() &&
+         *output_ == first_output && branch_->HasWrites() == had_writes;
+}
+
+void WriteRun::DiscardResult() {
+  output_->clear();
+  branch_->UndoCalls(call_.call_number);
+}
+
+Status WriteRun::WaitForPreviousWriter() {
+  if (branch_->previous_writer == nullptr) return OkStatus();
+  if (branch_->WaitForPreviousWriter(shard_.environment.loop, locks_.GetWaitTimeout())) {
+    return shard_.SettlePreviousWriter(*branch_);
+  }
+  return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
+}
+
+void WriteRun::WaitForTimeSlice() {
+  shard_.write_backlog.AddWaiter(&call_, program_);
+  shard_.long_work.Yield();
+  shard_.write_backlog.RemoveWaiter(&call_, program_);
+}
+
+Status WriteRun::CountStep() {
+  if (++step_count_ >= kStepsPerTurn) [[unlikely]] {
+    step_count_ = 0;
+    WaitForTimeSlice();
+  }
+  return branch_->interruption;
+}
+
+Status WriteRun::CountComputedRows(size_t row_count) {
+  step_count_ += row_count / kComputedRowsPerStep;
+  return FlushOutputIfFull();
+}
+
+Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+  shard_.write_backlog.AddWaiter(&call_, program_);
+  Status status = shard_.long_work.RunInterruptibleStep(
+      "A step of the statement", memory_size, step, [this] { return branch_->interruption; });
+  shard_.write_backlog.RemoveWaiter(&call_, program_);
+  return status;
+}
+
+Status WriteRun::FlushOutputIfFull() {
+  if (output_->size() > kMaxOutputSize) {
+    return MakeError(errors::kTransactionTooLarge,
+                     "a locking statement returns more than {} bytes from partition {}",
+                     kMaxOutputSize, partition_.id());
+  }
+  if (output_->size() > output_memory_.size() + kOutputReservationStep &&
+      !output_memory_.TryResize(output_->size())) {
+    return MakeMemoryError("The result of a locking read", output_->size());
+  }
+  // Doubling would hold two copies. Unused capacity is never touched, so it is not resident.
+  if (output_->size() > kMaxUnyieldingCopySize) output_->reserve(kMaxOutputSize);
+  return CountStep();
+}
+
+StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
+  TL_RETURN_IF_ERROR(CountStep());
+  // The reference keeps the buffer unchanged while a worker reads it.
+  const std::shared_ptr<const WriteBuffer> own_writes = branch_->writes;
+  bool exists = false;
+  TL_RETURN_IF_ERROR(ReadLatest(own_writes.get(), [&](RowView& view) {
+    TL_ASSIGN_OR_RETURN(exists, view.Get(key, value));
+    return OkStatus();
+  }));
+  step_count_ += value->size() / kBytesPerStep;
+  return exists;
+}
+
+std::unique_ptr<Cursor> WriteRun::Scan(const KeyRange& range, ScanDirection direction) {
+  return std::make_unique<BatchingCursor>(this, range, direction);
+}
+
+std::unique_ptr<Cursor> WriteRun::ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                              const access::RangeLock& lock) {
+  // The cursor must see the branch's increments, as writes.
+  Status status = LockIncrementedKeys();
+  return std::make_unique<LockingCursor>(
+      std::make_unique<BatchingCursor>(this, range, direction, std::move(status)), range, direction,
+      lock, &locks_);
+}
+
+Status WriteRun::WaitForOutcome(WriteSet& write_set) {
+  // The partition can release `write_set` as soon as it is final.
+  const auto is_final = std::make_shared<bool>(false);
+  write_set.AddWaiter([is_final, weak_branch = std::weak_ptr(branch_)] {
+    *is_final = true;
+    if (const BranchPointer branch = weak_branch.lock()) branch->event.Notify();
+  });
+  if (!WaitUntil(shard_.environment.loop, branch_->event, kOutcomeTimeout,
+                 [&] { return *is_final || !branch_->interruption.ok(); })) {
+    return MakeUndecidedRowError();
+  }
+  return branch_->interruption;
+}
+
+bool WriteRun::IsDiskNearlyFull() const { return shard_.store->IsDiskNearlyFull(); }
+
+bool WriteRun::HasIncrements(std::string_view key) const {
+  return branch_->escrow.HasIncrements(key);
+}
+
+StatusOr<IncrementResult> WriteRun::TryIncrement(
+    std::string_view key, std::span<const access::Increment> increments,
+    absl::FunctionRef<bool(std::string_view)> accepts_value) {
+  Branch& branch = *branch_;
+  LockTable& locks = partition_.locks();
+  const transaction::Lock* lock = locks.FindLock(key);
+  const bool was_holder = lock != nullptr && lock->HasHolder(branch);
+  if (!AllowsIncrements() ||
+      branch.escrow.increments().size() + increments.size() > kMaxIncrementCount ||
+      (was_holder && (!allows_increments_ || lock->mode != access::LockMode::kIncrement)) ||
+      locks.HasRangeLock(branch, key)) {
+    return IncrementResult::kNeedsLock;
+  }
+  // A program that may not share its row still must not keep a row that it does not change.
+  const auto mode =
+      allows_increments_ ? access::LockMode::kIncrement : access::LockMode::kExclusive;
+  for (int wait_count = 0; wait_count < kMaxIncrementWaitCount; ++wait_count) {
+    TL_RETURN_IF_ERROR(AcquireLock(key, mode, access::LockWait::kWait));
+    if (branch.previous_writer != nullptr) break;
+    const auto admission = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
+                                           increments, accepts_value);
+    partition_.escrow().UnpinCounter(branch.escrow);
+    TL_RETURN_IF_ERROR(admission.status());
+    const std::optional<IncrementResult> result = *admission;
+    if (result == IncrementResult::kApplied || result == IncrementResult::kUnchanged ||
+        was_holder) {
+      return result.value_or(IncrementResult::kNeedsLock);
+    }
+    if (result != IncrementResult::kNoMatch && locks.FindLock(key)->holders.size() == 1) break;
+    // Also before an exclusive lock: two holders that both needed one would deadlock.
+    locks.ReleaseKey(branch, branch.held_locks.size() - 1);
+    if (result) return *result;
+    TL_ASSIGN_OR_RETURN(const bool has_waited, locks_.WaitForIncrement(key));
+    if (!has_waited) break;
+  }
+  return IncrementResult::kNeedsLock;
+}
+
+StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
+    Counter& counter, std::span<const access::Increment> increments,
+    absl::FunctionRef<bool(std::string_view)> accepts_value) {
+  TL_RETURN_IF_ERROR(LoadValue(counter));
+  if (!counter.value || !accepts_value(*counter.value)) return IncrementResult::kNeedsLock;
+  dependency_lsn_ = std::max(dependency_lsn_, counter.value_lsn);
+  if (!allows_increments_ ||
+      !counter.CanAdmitIncrements(increments, shard_.field_codec,
+                                  shard_.options.safeguards.counts_undecided_increments)) {
+    if (counter.CanMatch(increments, shard_.field_codec)) return std::nullopt;
+    return call_.HasFlag(Call::kKeepsUnchangedRows) ? IncrementResult::kNeedsLock
+                                                    : IncrementResult::kNoMatch;
+  }
+  TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
+      *branch_, increments.size() * (counter.key.size() + counter.value->size() + kEntryOverhead)));
+  for (const access::Increment& increment : increments) {
+    EscrowTable::AddIncrement(branch_->escrow, increment, call_.call_number);
+  }
+  const bool changes_row = std::ranges::any_of(
+      increments, [](const access::Increment& increment) { return increment.amount != 0; });
+  return changes_row ? IncrementResult::kApplied : IncrementResult::kUnchanged;
+}
+
+Status WriteRun::LoadValue(Counter& counter) {
+  if (counter.value) return OkStatus();
+  const std::string key = counter.key;  // The counter can end with the branch, during the read.
+  std::string value;
+  TL_ASSIGN_OR_RETURN(const bool exists, Get(key, &value));
+  // During the read, another holder may have loaded the value and committed a change of it.
+  if (exists && !counter.value) {
+    counter.value = std::move(value);
+    counter.value_lsn = dependency_lsn_;
+  }
+  return OkStatus();
+}
+
+Status WriteRun::LockIncrementedKeys() {
+  while (branch_->escrow.has_increments()) {
+    const std::string key = branch_->escrow.increments().front().counter->key;
+    TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  }
+  // A rollback to a savepoint removes increments, but keeps their locks.
+  std::vector<std::string> keys;
+  for (const auto* lock : branch_->held_locks) {
+    if (lock->mode == access::LockMode::kIncrement) keys.push_back(lock->key);
+  }
+  for (const std::string& key : keys) {
+    TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  }
+  return OkStatus();
+}
+
+Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+  if (!HasIncrements(key)) return AcquireLock(key, mode, wait);
+  Branch& branch = *branch_;
+  branch.escrow.ReportCalls(std::numeric_limits<uint64_t>::max());
+  Status status = AcquireLock(key, mode, wait);
+  // The lock may have been granted although the wait was interrupted.
+  if (branch.has_ended() ||
+      partition_.locks().FindLock(key)->mode != access::LockMode::kExclusive) {
+    return status;
+  }
+  const Lsn lsn = partition_.escrow().ConvertIncrements(
+      branch.escrow, key, shard_.field_codec, [&](std::string_view value, uint64_t call_number) {
+        branch.WriteForEarlierCall(key, value, call_number);
+      });
+  dependency_lsn_ = std::max(dependency_lsn_, lsn);
+  return status;
+}
+
+Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+  TL_RETURN_IF_ERROR(CountStep());
+  if (key.starts_with(kMoveRecordPrefix) && partition_.locks().FindLock(key) == nullptr)
+      [[unlikely]] {
+    RaiseSizeLimit(key.size());
+  }
+  return locks_.AcquireKey(key, mode, wait);
+}
+
+uint64_t WriteRun::CreateMoveTimestamp() {
+  if (shard_.is_low_on_space &&
+      !topology::HasStaleCopy(shard_.control->GetMap()->GetPartition(partition_.id()))) {
+    return 0;
+  }
+  return shard_.clock.CreateTimestamp();
+}
+
+void WriteRun::RaiseSizeLimit(size_t size) {
+  branch_->extra_size_limit = std::min(branch_->extra_size_limit + size + kEntryOverhead,
+                                       kMoveRecordLimitFactor * shard_.options.max_branch_size);
+}
+
+Status WriteRun::LockConditionally(std::string_view key, access::LockMode mode,
+                                   access::LockWait wait,
+                                   absl::FunctionRef<StatusOr<bool>()> should_keep) {
+  const size_t held_count = branch_->held_locks.size();
+  return PartitionAccess::LockConditionally(key, mode, wait, [&]() -> StatusOr<bool> {
+    const bool is_new = branch_->held_locks.size() > held_count;
+    TL_ASSIGN_OR_RETURN(const bool is_kept, should_keep());
+    if (is_new && !is_kept && !branch_->has_ended()) {
+      partition_.locks().ReleaseKey(*branch_, held_count);
+    }
+    return is_kept;
+  });
+}
+
+Status WriteRun::Write(std::string_view key, std::optional<std::string_view> value) {
+  if (key.empty() || storage::IsMetadataKey(key)) {
+    return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
+  }
+  const size_t size = key.size() + value.value_or("").size();
+  // The runs of a load would fill the disks of both leaves, and could not be merged anyway.
+  if (key[0] == access::kLoadKeyPrefix && size > key.size() && shard_.store->IsDiskNearlyFull())
+      [[unlikely]] {
+    return MakeError(errors::kIo,
+                     "No space left on device: the leaf of partition {} has only the space that is "
+                     "reserved for its log",
+                     partition_.id());
+  }
+  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
+  if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
+    RaiseSizeLimit(size);
+    branch_->extra_key_limit = std::min(
+        branch_->extra_key_limit + 1, kMoveRecordLimitFactor * shard_.options.max_branch_key_count);
+  }
+  TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
+  if (branch_->writes != nullptr &&
+      branch_->writes->size() >= shard_.options.max_branch_key_count + branch_->extra_key_limit &&
+      !branch_->writes->contains(key)) {
+    return MakeError(errors::kTransactionTooLarge,
+                     "the transaction writes more than {} rows and index entries in partition {}",
+                     shard_.options.max_branch_key_count, partition_.id());
+  }
+  TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(*branch_, size + kEntryOverhead));
+  step_count_ += size / kBytesPerStep;
+  if (size > kMaxBatchSize && size > GetMemoryBudget() / kLargeValueDivisor) [[unlikely]] {
+    for (const access::TableVersion& table : branch_->tables)
+      shard_.large_row_tables.insert(table.table_id);
+  }
+  branch_->Write(
+      key, value,
+      call_.HasFlag(Call::kAutocommit) || call_.HasFlag(Call::kPrepares) ? 0 : call_.call_number);
+  return OkStatus();
+}
+
+}  // namespace twinleaf::transaction

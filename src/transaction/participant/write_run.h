@@ -1,0 +1,125 @@
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_
+
+#include <algorithm>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "access/program.h"
+#include "transaction/participant/locks/lock_acquirer.h"
+#include "transaction/participant/shard_state.h"
+#include "transaction/participant/versions/row_view.h"
+
+namespace twinleaf::transaction {
+
+// One run of a write program on one branch, on a fiber of the shard's loop. It reads the latest
+// state, pending records included, so that successive writes to one row share a sync.
+class WriteRun final : public access::ProgramContext, public access::PartitionAccess {
+ public:
+  // The arguments must outlive the run.
+  WriteRun(ShardState* shard, const BranchPointer& branch, const Call& call, size_t target_index,
+           std::string* output)
+      : shard_(*shard),
+        branch_(branch),
+        partition_(*branch->partition),
+        call_(call),
+        target_index_(target_index),
+        output_(output),
+        locks_(*shard, *branch, call) {}
+
+  // The record that must be committed before the run's result is revealed, or zero.
+  // A plain read that follows must see the commits of the previous holders of its locks.
+  Lsn dependency_lsn() const {
+    if (call_.HasFlag(Call::kPrepares)) return dependency_lsn_;
+    return std::max(dependency_lsn_, partition_.locks().early_release_lsn());
+  }
+  MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
+
+  // Runs `program`, or does what Call::kSettlesLocks asks for.
+  Status Run(const CachedProgramPointer& cached_program);
+
+  size_t GetPartitionCount() const override { return 1; }
+  access::PartitionAccess& GetPartition(size_t) override { return *this; }
+  std::string_view GetSharedArguments() const override { return call_.shared_arguments; }
+  std::string_view GetPartitionArguments(size_t) const override {
+    return call_.targets[target_index_].arguments;
+  }
+  std::string& GetOutput() override { return *output_; }
+  Status FlushOutputIfFull() override;
+  Status CountComputedRows(size_t row_count) override;
+  Status RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) override;
+
+  PartitionId GetPartitionId() const override { return partition_.id(); }
+  StatusOr<bool> Get(std::string_view key, std::string* value) override;
+  void AnnounceKeys(std::span<const std::string_view> keys) override {
+    announced_keys_.assign(keys.begin(), keys.end());
+  }
+  std::unique_ptr<Cursor> Scan(const KeyRange& range, ScanDirection direction) override;
+  Status Lock(std::string_view key, access::LockMode mode, access::LockWait wait) override;
+  std::unique_ptr<Cursor> ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                      const access::RangeLock& lock) override;
+  Status LockConditionally(std::string_view key, access::LockMode mode, access::LockWait wait,
+                           absl::FunctionRef<StatusOr<bool>()> should_keep) override;
+  Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
+  Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
+  uint64_t CreateMoveTimestamp() override;
+  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  StatusOr<access::IncrementResult> TryIncrement(
+      std::string_view key, std::span<const access::Increment> increments,
+      absl::FunctionRef<bool(std::string_view)> accepts_value) override;
+  bool HasIncrements(std::string_view key) const override;
+  bool IsDiskNearlyFull() const override;
+
+ private:
+  class BatchingCursor;
+
+  // Lets other requests run now and then, and returns the reason if the run has been interrupted.
+  Status CountStep();
+  void WaitForTimeSlice();
+
+  // Returns the result of `read(view)`, which it repeats after a cache miss, on a worker, and
+  // after the outcome of a prepared row is known. `read` never suspends.
+  template <typename Reader>
+  Status ReadLatest(const WriteBuffer* own_writes, Reader read);
+
+  Status WaitForOutcome(WriteSet& write_set);
+  Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
+  // Returns whether `program`, which has just succeeded without the previous writer's changes, has
+  // the same result with them. The branch then has the writes of the second run.
+  bool RepeatWithPreviousWrites(const access::LoadedProgram& program);
+  void DiscardResult();
+  Status WaitForPreviousWriter();
+  // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
+  Status LockIncrementedKeys();
+  // The part of TryIncrement() that runs under the lock of `counter`, which the branch has pinned.
+  // Returns nothing if the result depends on undecided increments, or a bound is exceeded.
+  StatusOr<std::optional<access::IncrementResult>> AdmitIncrements(
+      Counter& counter, std::span<const access::Increment> increments,
+      absl::FunctionRef<bool(std::string_view)> accepts_value);
+  // Sets the value of the pinned `counter`, unless it is known or the key does not exist.
+  Status LoadValue(Counter& counter);
+  void RaiseSizeLimit(size_t size);
+  Status Write(std::string_view key, std::optional<std::string_view> value);
+
+  ShardState& shard_;
+  const BranchPointer& branch_;
+  Partition& partition_;
+  const Call& call_;
+  const CachedProgram* program_ = nullptr;  // Set by Run().
+  const size_t target_index_;
+  std::string* output_;
+  LockAcquirer locks_;
+  std::vector<std::string_view> announced_keys_;
+  Lsn dependency_lsn_ = 0;
+  size_t step_count_ = 0;  // Since the last yield. A step takes about a microsecond.
+  MemoryReservation output_memory_;
+  bool allows_increments_ = false;
+  bool sees_previous_writes_ = false;
+};
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_

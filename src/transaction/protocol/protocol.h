@@ -1,0 +1,548 @@
+#ifndef TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
+#define TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "access/program.h"
+#include "base/identifiers.h"
+#include "base/time.h"
+#include "transaction/protocol/codec.h"
+#include "transaction/protocol/hybrid_clock.h"
+
+// The messages between coordinators and leaf shards, and among leaf shards. An rpc payload is a
+// sequence of messages, so those that are not urgent travel with the next one that is.
+namespace twinleaf::transaction {
+
+// The request was not started: the shard does not serve Reply::partitions[0] at present.
+inline constexpr ErrorCode kNotServing{60020, "HY000"};
+// The request may or may not have been applied.
+inline constexpr ErrorCode kInDoubt{60021, "HY000"};
+
+// The period of the timers that watch links and waiters. Timeouts count ticks instead of reading
+// the clock, so a node that was paused does not take its own pause for a failure of its peers.
+inline constexpr Duration kTickPeriod = std::chrono::milliseconds(50);
+constexpr int CountTicks(Duration duration) { return static_cast<int>(duration / kTickPeriod); }
+
+// The programs that a link can name without sending their code. Slot 0 is for one call only.
+inline constexpr uint32_t kProgramSlotCount = 2048;
+
+// Of CallPart and OutputPart.
+inline constexpr size_t kMessagePartSize = 256 << 10;
+// Of Call::chunk_window.
+inline constexpr size_t kChunkUnit = 32 << 10;
+// A larger chunk is sent in parts, so that other replies can pass between them.
+inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
+
+// See Prepare::participants.
+inline constexpr size_t kMaxSharedParticipantCount = 64;
+
+inline uint64_t MakeCoordinatorId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
+
+struct TransactionId {
+  auto operator<=>(const TransactionId&) const = default;
+
+  uint64_t coordinator_id = 0;
+  // Unique within the coordinator. Of two transactions, the one with the higher value is younger.
+  Timestamp start_timestamp = 0;
+  TL_ENCODED_FIELDS(coordinator_id, start_timestamp)
+};
+
+// A partition, and its epoch in the sender's map.
+struct PartitionEpoch {
+  PartitionId id = 0;
+  Epoch epoch = 0;
+  TL_ENCODED_FIELDS(id, epoch)
+};
+
+enum class MessageType : uint8_t {
+  kPing,
+  kReset,
+  kDefineProgram,
+  kCall,
+  kReply,
+  kAcknowledgeChunk,
+  kCancel,
+  kPinSnapshot,
+  kSealSnapshot,
+  kReleaseSnapshot,
+  kRollback,
+  kPrepare,
+  kResolve,
+  kResolveReply,
+  kForget,
+  kFence,
+  kDeadlockProbe,
+  kReportShedding,
+  kFencingToken,
+  kCallPart,
+  kAcknowledgeCallPart,
+  kOutputPart,
+  kFetchWrites,
+  kStoreWrites,
+};
+
+// In both directions, and only while the sender waits for the receiver.
+struct Ping {
+  static constexpr MessageType kType = MessageType::kPing;
+  bool is_answer = false;
+  uint64_t map_version = 0;
+  uint64_t request_id = 0;  // If it is nonzero, the answer is a Reply.
+  Timestamp clock = 0;      // The shard raises its own to this.
+  // If a shard sends it, the coordinator's answer repeats it and has `clock`.
+  Timestamp clock_query = 0;
+
+  TL_ENCODED_FIELDS(is_answer, map_version, request_id, clock, clock_query)
+};
+
+// The coordinator has seen a link failure. The shard ends what it holds for that coordinator,
+// including requests that crossed over to the new link before the failure was reported.
+struct Reset {
+  static constexpr MessageType kType = MessageType::kReset;
+  TL_ENCODED_FIELDS()
+};
+
+struct DefineProgram {
+  struct Table {
+    TableId id = 0;
+    uint64_t version = 0;
+    TL_ENCODED_FIELDS(id, version)
+  };
+
+  static DefineProgram Describe(uint32_t slot, const access::Program& program) {
+    DefineProgram definition{slot, program.kind, {}, program.code};
+    for (const access::TableVersion& table : program.tables) {
+      definition.tables.push_back({table.table_id, table.version});
+    }
+    return definition;
+  }
+
+  static constexpr MessageType kType = MessageType::kDefineProgram;
+  uint32_t slot = 0;
+  access::Program::Kind kind{};
+  List<Table> tables;
+  std::string_view code;
+  TL_ENCODED_FIELDS(slot, kind, tables, code)
+};
+
+// Runs a program on partitions of one shard.
+struct Call {
+  struct Target {
+    PartitionEpoch partition;
+    // The transaction has a branch on the partition; the call fails if it has been lost.
+    bool has_branch = false;
+    std::string_view arguments;
+    TL_ENCODED_FIELDS(partition, has_branch, arguments)
+  };
+  enum Flag : uint16_t {
+    // A write of one target that is a whole transaction and commits at once.
+    kAutocommit = 1,
+    // The transaction may hold locks, here or elsewhere.
+    kHoldsLocks = 2,
+    // This read is the snapshot's last.
+    kReleasesSnapshot = 4,
+    // The catalog has changed since the snapshot was pinned.
+    kHasNewerCatalog = 8,
+    // The program may use PartitionAccess::TryIncrement(), if its history allows that. After
+    // Reply::has_increments, the coordinator sends kSettlesLocks before any call other than an
+    // insertion or an increment.
+    kAllowsIncrements = 16,
+    // A write that runs no program. It waits for the targets' previous writers, and locks the keys
+    // of their increments exclusively.
+    kSettlesLocks = 32,
+    // The only call of a transaction with several participants. It never waits for a lock. If all
+    // its targets succeed, it goes on like Prepare, and has the reply of that.
+    kPrepares = 64,
+    // The program changes one row, and may get its lock from a transaction that is still
+    // committing.
+    // After Reply::has_previous_writer, the coordinator sends kSettlesLocks before any call that
+    // could read without a lock.
+    kAllowsHandover = 128,
+    // An increment that changes no row keeps its lock too.
+    kKeepsUnchangedRows = 256,
+    // As the victim of a deadlock, the statement would run again without an error.
+    kRestartsAfterDeadlock = 512,
+    // The statement has been such a victim, and this is its last attempt.
+    kIsLastAttempt = 1024,
+    // As the victim of a deadlock, the call fails with errors::kRestartStatement and keeps its
+    // branches. Rollback::releases_locks can then release what it has locked.
+    kHasRevocableLocks = 2048,
+  };
+  bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
+  size_t GetArgumentSize() const {
+    size_t size = shared_arguments.size();
+    for (const Target& target : targets) size += target.arguments.size();
+    return size;
+  }
+
+  static constexpr MessageType kType = MessageType::kCall;
+  uint64_t request_id = 0;
+  uint32_t program_slot = 0;
+  uint16_t flags = 0;
+  Timestamp transaction = 0;  // The start timestamp, or zero.
+  // For writes.
+  Timestamp clock = 0;
+  uint64_t call_number = 0;  // Increases within the transaction.
+  uint64_t lock_wait_milliseconds = 0;
+  // For reads. Without a snapshot they see the shard's present state. With `read_timestamp`, they
+  // fail with errors::kRestartStatement unless they would have seen the same at that time.
+  uint64_t snapshot_id = 0;  // A write reports its conflicts with this snapshot.
+  Timestamp read_timestamp = 0;
+  uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
+  std::string_view shared_arguments;
+  List<Target> targets;
+  // With kPrepares. See Prepare.
+  PartitionId anchor = 0;
+  List<PartitionId> participants;
+  TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
+                    lock_wait_milliseconds, snapshot_id, read_timestamp, chunk_window,
+                    shared_arguments, targets, anchor, participants)
+};
+
+// Precedes each request of a session that has a token. See DataSession::SetFencingToken().
+struct FencingToken {
+  static constexpr MessageType kType = MessageType::kFencingToken;
+  uint64_t request_id = 0;
+  uint64_t map_version = 0;
+  TL_ENCODED_FIELDS(request_id, map_version)
+};
+
+// A part of a large call, which is an encoded DefineProgram followed by a Call. Other messages pass
+// between the parts, and later ones can overtake the call.
+struct CallPart {
+  static constexpr MessageType kType = MessageType::kCallPart;
+  uint64_t request_id = 0;
+  uint64_t offset = 0;
+  uint64_t total_size = 0;
+  uint64_t code_size = 0;  // Of the program.
+  std::string_view bytes;
+  TL_ENCODED_FIELDS(request_id, offset, total_size, code_size, bytes)
+};
+
+// Permits `credit` more parts. The first one follows the reservation of the call's memory.
+struct AcknowledgeCallPart {
+  static constexpr MessageType kType = MessageType::kAcknowledgeCallPart;
+  uint64_t request_id = 0;
+  uint32_t credit = 0;
+  TL_ENCODED_FIELDS(request_id, credit)
+};
+
+// Answers Call, PinSnapshot, Prepare, Fence, FetchWrites and StoreWrites.
+struct Reply {
+  struct Partition {
+    PartitionId id = 0;
+    // The position of the last committed record, or zeros.
+    Epoch epoch = 0;
+    Lsn lsn = 0;
+    std::string_view output;  // Of a write program.
+    TL_ENCODED_FIELDS(id, epoch, lsn, output)
+  };
+
+  // See access::WriteConflicts.
+  struct WriteConflict {
+    PartitionId partition = 0;
+    std::string_view key;
+    TL_ENCODED_FIELDS(partition, key)
+  };
+
+  static constexpr MessageType kType = MessageType::kReply;
+  uint64_t request_id = 0;
+  Status status;
+  // The highest prepare timestamp for Prepare; otherwise at least every timestamp that was read.
+  Timestamp timestamp = 0;
+  // The requests that the coordinator may have in flight to this shard; zero means no limit.
+  uint32_t request_limit = 0;
+  uint32_t scan_parallelism = 1;  // See EngineOptions.
+  bool has_more_chunks = false;
+  bool has_writes = false;
+  bool has_increments = false;
+  bool has_previous_writer = false;  // See Branch::previous_writer.
+  bool needs_staging = false;        // See Prepare::only_stages.
+  // With kNotServing: a planned move holds back new transactions, for a limited time.
+  bool is_draining = false;
+  bool is_low_on_space = false;  // See ShardState.
+  std::string_view chunk;
+  std::string_view write_conflicts;  // A sequence of WriteConflict.
+  // If it is nonzero, `chunk` and the next ones are parts of a chunk of this size. All earlier
+  // chunks have been acknowledged.
+  uint64_t split_chunk_size = 0;
+  // For a write, its targets if it was started, so that they have branches, even if it failed.
+  // The target that has failed is then the first.
+  List<Partition> partitions;
+  // For a read, its targets. It may reveal a write whose own reply has reached no aggregator.
+  List<Partition> read_positions;
+  TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
+                    has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
+                    split_chunk_size, partitions, read_positions, needs_staging, is_draining,
+                    is_low_on_space)
+};
+
+// Large outputs of a write program precede their Reply, which omits them.
+struct OutputPart {
+  static constexpr MessageType kType = MessageType::kOutputPart;
+  uint64_t request_id = 0;
+  uint32_t target_index = 0;
+  uint64_t total_size = 0;  // Of the target's output.
+  std::string_view bytes;
+  TL_ENCODED_FIELDS(request_id, target_index, total_size, bytes)
+};
+
+struct AcknowledgeChunk {
+  static constexpr MessageType kType = MessageType::kAcknowledgeChunk;
+  uint64_t request_id = 0;
+  TL_ENCODED_FIELDS(request_id)
+};
+
+// Asks for an early end of a request. A write is still answered.
+struct Cancel {
+  static constexpr MessageType kType = MessageType::kCancel;
+  uint64_t request_id = 0;
+  TL_ENCODED_FIELDS(request_id)
+};
+
+// The first round of a snapshot. The reply lists the partitions that were pinned.
+struct PinSnapshot {
+  static constexpr MessageType kType = MessageType::kPinSnapshot;
+  uint64_t request_id = 0;
+  uint64_t snapshot_id = 0;
+  // The snapshot omits partitions, so its timestamp may miss an acknowledged commit.
+  bool is_partial = false;
+  List<PartitionEpoch> partitions;
+  List<PartitionId> missing_partitions;  // As in SealSnapshot, as far as they are known.
+  TL_ENCODED_FIELDS(request_id, snapshot_id, is_partial, partitions, missing_partitions)
+};
+
+// The second round: fixes the snapshot's timestamp. It shares a send with the first read.
+struct SealSnapshot {
+  static constexpr MessageType kType = MessageType::kSealSnapshot;
+  uint64_t snapshot_id = 0;
+  Timestamp timestamp = 0;
+  bool is_partial = false;
+  // Sorted. Empty unless the snapshot was meant to have all partitions.
+  List<PartitionId> missing_partitions;
+  TL_ENCODED_FIELDS(snapshot_id, timestamp, is_partial, missing_partitions)
+};
+
+// Asks for some of the buffered writes of an open branch, from the entry `first_index` of its undo
+// log on. Reply::chunk is the index of the next entry, as a varint, and then a string with a batch
+// of mutations, which is empty at the end.
+struct FetchWrites {
+  static constexpr MessageType kType = MessageType::kFetchWrites;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  uint64_t first_index = 0;
+  TL_ENCODED_FIELDS(request_id, transaction, partition, first_index)
+};
+
+// Gives such a batch to the former primary that has the transaction's snapshot.
+struct StoreWrites {
+  static constexpr MessageType kType = MessageType::kStoreWrites;
+  uint64_t request_id = 0;
+  uint64_t snapshot_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  bool is_first = false;  // It replaces the earlier batches.
+  std::string_view batch;
+  TL_ENCODED_FIELDS(request_id, snapshot_id, transaction, partition, is_first, batch)
+};
+
+struct ReleaseSnapshot {
+  static constexpr MessageType kType = MessageType::kReleaseSnapshot;
+  uint64_t snapshot_id = 0;
+  TL_ENCODED_FIELDS(snapshot_id)
+};
+
+// Undoes the calls from `first_call_number` on. Zero ends the transaction, which is allowed after
+// Prepare only if some participant can never be prepared.
+struct Rollback {
+  static constexpr MessageType kType = MessageType::kRollback;
+  Timestamp transaction = 0;
+  uint64_t first_call_number = 0;
+  // Applies to the calls with Call::kHasRevocableLocks. No client may have seen their results.
+  bool releases_locks = false;
+  TL_ENCODED_FIELDS(transaction, first_call_number, releases_locks)
+};
+
+// Logs the branches on `partitions`; each record is a vote. The transaction is committed once all
+// participants have votes that will not be withdrawn. A sole participant commits at once.
+struct Prepare {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  Timestamp clock = 0;
+  List<PartitionId> partitions;
+  // The participant that logs the list of all participants and decides without the coordinator.
+  PartitionId anchor = 0;
+  // If there are more than kMaxSharedParticipantCount, only the anchor's shard gets them.
+  List<PartitionId> participants;
+  // The calls up to this one were followed by another than an insertion or an increment.
+  uint64_t last_dependent_call_number = 0;
+  // The branches log nothing: the reply confirms, under the lease, that they still had their locks.
+  // They then end, unless `keeps_branches` is set.
+  bool is_read_only = false;
+  bool keeps_branches = false;
+  // Large branches are staged, and none votes. In such a first round no reader waits for the rows.
+  bool only_stages = false;
+  TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
+                    last_dependent_call_number, is_read_only, keeps_branches, only_stages)
+};
+
+// Idempotent. Each partition answers with a ResolveReply that describes committed log records.
+struct Resolve {
+  enum class Action : uint8_t {
+    // Asks for the state. A transaction that is not prepared or committed never will be.
+    kQuery,
+    // Like kQuery, and makes an anchor that is prepared find the outcome.
+    kQueryAnchor,
+    // Like kQuery, but a prepared branch first logs that its vote is counted, or that it is
+    // withdrawn, which aborts it. The first of these requests wins; kPrepared means "counted".
+    // Only the anchor asks to count, and only the coordinator asks to withdraw.
+    kCountVote,
+    kWithdrawVote,
+    kCommit,
+    kAbort,
+  };
+
+  static constexpr MessageType kType = MessageType::kResolve;
+  uint64_t operation_id = 0;
+  Action action = Action::kQuery;
+  TransactionId transaction;
+  // The commit timestamp for kCommit; for a query, a lower bound of it.
+  Timestamp timestamp = 0;
+  List<PartitionEpoch> partitions;
+  TL_ENCODED_FIELDS(operation_id, action, transaction, timestamp, partitions)
+};
+
+enum class TransactionState : uint8_t {
+  kUnavailable,  // The shard cannot answer for the partition now.
+  kPrepared,
+  kCommitted,
+  kAborted,
+  kExpired,  // Aborted, or committed so long ago that the outcome has been deleted.
+};
+
+struct ResolveReply {
+  static constexpr MessageType kType = MessageType::kResolveReply;
+  uint64_t operation_id = 0;
+  TransactionState state = TransactionState::kUnavailable;
+  Timestamp timestamp = 0;
+  Reply::Partition partition;
+  // For Action::kCommit: a dropped copy, which FORCE can promote, may have only the prepare record.
+  bool is_outcome_needed = false;
+  TL_ENCODED_FIELDS(operation_id, state, timestamp, partition, is_outcome_needed)
+};
+
+// Nobody will ask the partition about the transaction again.
+struct Forget {
+  static constexpr MessageType kType = MessageType::kForget;
+  PartitionId partition = 0;
+  Timestamp transaction = 0;
+  TL_ENCODED_FIELDS(partition, transaction)
+};
+
+// See access::DataClient::FenceTable().
+struct Fence {
+  struct Range {
+    std::string_view begin;
+    std::string_view end;
+    TL_ENCODED_FIELDS(begin, end)
+  };
+
+  // See access::ChangeLog. It is also a stored format: MetadataKind::kChangeLog.
+  struct ChangeLog {
+    std::string_view key_prefix;  // Empty if the fence starts no log.
+    List<std::string_view> tracked_prefixes;
+    TL_ENCODED_FIELDS(key_prefix, tracked_prefixes)
+  };
+
+  static constexpr MessageType kType = MessageType::kFence;
+  uint64_t request_id = 0;
+  DefineProgram::Table minimum;
+  List<Range> obsolete_ranges;
+  List<PartitionEpoch> partitions;
+  ChangeLog change_log;
+  uint32_t ingested_load_id = 0;        // Zero for none.
+  bool waits_for_all_versions = false;  // See access::DataClient::WaitForTransactions().
+  TL_ENCODED_FIELDS(request_id, minimum, obsolete_ranges, partitions, change_log, ingested_load_id,
+                    waits_for_all_versions)
+};
+
+// States that `initiator` waits, directly or not, for `target`. A shard sends it to the
+// coordinator of `target`, which forwards it to the shards on which `target` is running.
+struct DeadlockProbe {
+  static constexpr MessageType kType = MessageType::kDeadlockProbe;
+  TransactionId initiator;
+  TransactionId target;
+  TransactionId youngest;  // Of the transactions on the path so far.
+  uint32_t hop_count = 0;
+  // Of `youngest`, which is the youngest of those with the highest rank.
+  uint8_t victim_rank = 0;
+  TL_ENCODED_FIELDS(initiator, target, youngest, hop_count, victim_rank)
+};
+
+// For the shard's statistics. It answers with a Reply to no request, which has the current limit.
+struct ReportShedding {
+  static constexpr MessageType kType = MessageType::kReportShedding;
+  uint64_t statement_count = 0;
+  TL_ENCODED_FIELDS(statement_count)
+};
+
+template <typename Message>
+void EncodeMessage(const Message& message, ByteWriter& writer) {
+  writer.WriteFixed(Message::kType);
+  Encode(message, writer);
+}
+
+// A copy of a message that owns the bytes of its views.
+template <typename Message>
+class OwnedMessage {
+ public:
+  explicit OwnedMessage(const Message& message) : message_(message) {
+    size_t size = 0;
+    VisitStrings(message_, [&](std::string_view view) { size += view.size(); });
+    if (size > sizeof(inline_bytes_)) heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);
+    char* bytes = heap_bytes_ != nullptr ? heap_bytes_.get() : inline_bytes_;
+    VisitStrings(message_, [&](std::string_view& view) {
+      view = {bytes, view.copy(bytes, view.size())};
+      bytes += view.size();
+    });
+  }
+  OwnedMessage(const OwnedMessage&) = delete;
+  OwnedMessage& operator=(const OwnedMessage&) = delete;
+
+  const Message& operator*() const { return message_; }
+  const Message* operator->() const { return &message_; }
+
+ private:
+  Message message_;
+  char inline_bytes_[128];
+  std::unique_ptr<char[]> heap_bytes_;
+};
+
+// Calls `handle(message)` for each message of `payload`. Returns false if one is malformed or is
+// not among `Messages`.
+template <typename... Messages, typename Handler>
+bool DispatchMessages(std::string_view payload, Handler handle) {
+  for (ByteReader reader(payload); !reader.empty();) {
+    const auto type = reader.ReadFixed<MessageType>();
+    const auto dispatch = [&]<typename Message>() {
+      Message message;
+      Decode(reader, message);
+      if (reader.ok()) handle(message);
+      return reader.ok();
+    };
+    if (!((type == Messages::kType && dispatch.template operator()<Messages>()) || ...)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace twinleaf::transaction
+
+#endif  // TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
