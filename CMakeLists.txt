@@ -25,5 +25,5 @@ include(cmake/targets.cmake)
 enable_testing()
 
 # One library per directory. docs/architecture.md gives the order of their dependencies.
-twinleaf_add_subdirectories(src/* bench tests/* tests/unit/*)
+twinleaf_add_subdirectories(src/* bench tests/* tests/support/* tests/unit/*)
 add_subdirectory(packaging)

@@ -12,4 +12,4 @@ kept checks only if a column is converted, and computes new columns in the order
 **Open.** No fix was tried. MySQL refuses the first with 1832 or 1833 and the second with 3819, and computes defaults by
 position.
 
-**Test.** Three tests in `tests/cluster/test_altered_constraints.py` are expected to fail.
+**Test.** Three tests in `tests/cluster/schema/test_altered_constraints.py` are expected to fail.

@@ -9,4 +9,4 @@
 **Fix.** Conditions that assign session state run between the sort and the limit, if an index has that order. Such a
 statement can lock all rows that its other conditions match, so `SKIP LOCKED` keeps its former plan.
 
-**Test.** `tests/sql/answers/assigning_conditions.test` and `tests/cluster/test_assigning_conditions.py`.
+**Test.** `tests/sql/answers/assigning_conditions.test` and `tests/cluster/transactions/test_assigning_conditions.py`.

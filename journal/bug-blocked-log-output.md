@@ -9,4 +9,4 @@
 **Fix.** A thread of its own writes them. Messages beyond a backlog of 1 MiB are dropped and counted, and a killed node
 can lose its last ones.
 
-**Test.** `tests/cluster/test_blocked_log.py`.
+**Test.** `tests/cluster/recovery/test_blocked_log.py`.

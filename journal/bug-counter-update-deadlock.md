@@ -9,4 +9,4 @@
 **Fix:** A transaction that already shares the row records an increment of zero. Two sharers whose comparisons
 each depend on the other's outcome have no serial order, so that remains a real deadlock.
 
-**Test:** `test_adding_zero_to_a_shared_row_does_not_wait` in `tests/cluster/test_increments.py`.
+**Test:** `test_adding_zero_to_a_shared_row_does_not_wait` in `tests/cluster/transactions/test_increments.py`.

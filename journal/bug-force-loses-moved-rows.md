@@ -42,6 +42,6 @@ took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement
 | `ALTER TABLE` has moved the row, after the time of a forced old disk | Each key change of a healthy cluster would have to keep the whole table twice for a day |
 | `ALTER TABLE` has moved the row while two pairs were stale, both are forced, and a column of the new key was updated | One of them can hold the other's record of where the row went. Every pair would need every record |
 
-**Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/test_forced_recovery.py,
+**Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/recovery/test_forced_recovery.py,
 which has the expected failures of the last three cases. That of the first is in
 `MovedRowsOutlastAnOldDiskOnlyWithinTheRetention`.

@@ -10,4 +10,4 @@
 **Fix.** These functions reserve memory as the result grows, and fail with error 1041 or 1301. A search for one path
 stops at it.
 
-**Test.** `tests/cluster/test_function_limits.py`.
+**Test.** `tests/cluster/limits/test_function_limits.py`.

@@ -11,4 +11,4 @@ deadlock with that holder.
 **Fix:** A rejected insertion keeps no lock on the entry. It locks the row, and repeats its batch if that has
 gone. Only error 1062 costs more round trips.
 
-**Test:** `test_insertion_of_a_locked_key_waits_for_its_deletion` in `tests/cluster/test_locking.py`.
+**Test:** `test_insertion_of_a_locked_key_waits_for_its_deletion` in `tests/cluster/transactions/test_locking.py`.

@@ -9,4 +9,4 @@ rose from 0.
 
 **Fix.** It also wakes the scan when the credit becomes full.
 
-**Test.** `test_scan_returns_large_rows_that_follow_small_ones` in tests/cluster/test_large_rows.py.
+**Test.** `test_scan_returns_large_rows_that_follow_small_ones` in tests/cluster/limits/test_large_rows.py.

@@ -13,5 +13,5 @@ how many entries it has merged, and the statement fails unless the sum equals wh
 record in each partition. The other readers were checked: backups and index builds read through the engine, which sees
 staged commits; DROP and TRUNCATE delete after a fence; refills and checksums take the staged parts with the rows.
 
-**Test.** `test_load_keeps_a_large_last_row` and `test_restore_keeps_a_large_row` in tests/cluster/test_large_rows.py,
+**Test.** `test_load_keeps_a_large_last_row` and `test_restore_keeps_a_large_row` in tests/cluster/limits/test_large_rows.py,
 and `IngestionTest.ReportsOnlyTheEntriesThatItHasMerged`.

@@ -12,4 +12,4 @@ matched the aliases of merged views.
 names of its own query. A recursion's clause locks its last block. At first, outer clauses reached its steps too; an
 independent test showed that `SKIP LOCKED` then hid whole subtrees.
 
-**Test.** `tests/cluster/test_nested_locking.py`.
+**Test.** `tests/cluster/transactions/test_nested_locking.py`.

@@ -16,4 +16,4 @@ Two transactions that each insert a child and then update its parent now deadloc
 In MySQL that happens only if the foreign key references the primary key.
 
 **Test:** `test_locked_parent_blocks_new_children_whichever_key_finds_it`,
-`test_uncommitted_child_locks_its_parent_whichever_key_finds_it` in `tests/cluster/test_locking.py`.
+`test_uncommitted_child_locks_its_parent_whichever_key_finds_it` in `tests/cluster/transactions/test_locking.py`.

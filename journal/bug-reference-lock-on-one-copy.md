@@ -9,4 +9,4 @@ cascade deleted them.
 
 **Fix:** Its exclusive lock goes to all copies.
 
-**Test:** `test_locked_row_of_reference_table_blocks_new_children` in `tests/cluster/test_locking.py`.
+**Test:** `test_locked_row_of_reference_table_blocks_new_children` in `tests/cluster/transactions/test_locking.py`.

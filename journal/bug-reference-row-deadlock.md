@@ -21,4 +21,4 @@ an independent model-run test of the fix (`test_update_of_a_reference_row_only_w
 out and let those with a lock on another copy pass, which a leaf cannot tell apart. Not attempted.
 
 **Tests:** `test_waiting_update_of_a_parent_does_not_block_further_children` and
-`test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` in `tests/cluster/test_locking.py`; `RevocableLockTest`.
+`test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder` in `tests/cluster/transactions/test_locking.py`; `RevocableLockTest`.

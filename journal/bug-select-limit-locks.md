@@ -9,4 +9,4 @@ row.
 
 **Fix:** The planner applies the setting as a `LIMIT`, and it is part of the plan's cache key.
 
-**Test:** `test_select_limit_locks_only_returned_rows` in `tests/cluster/test_locking.py`.
+**Test:** `test_select_limit_locks_only_returned_rows` in `tests/cluster/transactions/test_locking.py`.

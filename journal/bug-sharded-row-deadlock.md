@@ -14,4 +14,4 @@ more round trips. Rejected on paper: a shared lock on the entry still blocks the
 keeping the lock of a row's former partition deadlocks when it moves back.
 
 **Test:** `test_waiter_for_a_row_never_blocks_its_holder`, `test_updates_of_a_moving_row_only_queue` in
-`tests/cluster/test_locking.py`.
+`tests/cluster/transactions/test_locking.py`.

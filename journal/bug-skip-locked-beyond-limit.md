@@ -11,4 +11,4 @@ used no candidates at all.
 **Fix:** The candidate's keys are part of the join condition, and the derived columns of the order are part of
 the candidate.
 
-**Test:** `test_skip_locked_locks_no_match_beyond_its_limit` in `tests/cluster/test_locking.py`.
+**Test:** `test_skip_locked_locks_no_match_beyond_its_limit` in `tests/cluster/transactions/test_locking.py`.

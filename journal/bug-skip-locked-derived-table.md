@@ -12,4 +12,4 @@ anti-join.
 the inner side of an outer join, or has a limit on a table that is also locked outside it, unless `OF` names it. A first
 attempt left out every joined table with a limit, and an independent test then claimed jobs twice.
 
-**Test:** `test_skip_locked_does_not_change_the_values_of_a_derived_table` in `tests/cluster/test_locking.py`.
+**Test:** `test_skip_locked_does_not_change_the_values_of_a_derived_table` in `tests/cluster/transactions/test_locking.py`.

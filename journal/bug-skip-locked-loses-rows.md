@@ -8,4 +8,4 @@
 
 **Fix:** The candidates of a join are buffered first.
 
-**Test:** `test_skip_locked_returns_every_unlocked_row_of_a_hash_join` in `tests/cluster/test_locking.py`.
+**Test:** `test_skip_locked_returns_every_unlocked_row_of_a_hash_join` in `tests/cluster/transactions/test_locking.py`.

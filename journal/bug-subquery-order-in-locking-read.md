@@ -9,4 +9,4 @@
 **Fix:** It is cleared.
 
 **Test:** `test_order_of_a_subquery_does_not_replace_that_of_a_locking_read` in
-`tests/cluster/test_locking.py`.
+`tests/cluster/transactions/test_locking.py`.

@@ -29,4 +29,4 @@ in the releases. No test shows it.
 
 By reading, a default that the repair after `FORCE` computes again does not poll. Nothing can cancel that repair anyway.
 
-**Test.** `tests/cluster/test_function_limits.py`.
+**Test.** `tests/cluster/limits/test_function_limits.py`.

@@ -10,4 +10,4 @@ half of a transfer under READ COMMITTED.
 **Fix:** The planner never puts scans with and without a lock into one fragment. Such joins cost a further
 call.
 
-**Test:** `test_unlocked_tables_of_a_locking_read_use_the_snapshot` in `tests/cluster/test_locking.py`.
+**Test:** `test_unlocked_tables_of_a_locking_read_use_the_snapshot` in `tests/cluster/transactions/test_locking.py`.

@@ -88,7 +88,7 @@ over a third of the samples were page faults of new memory, as the runs pass thr
 the block cache.
 
 ## Faults
-Besides the tests in `tests/cluster/test_bulk_load.py`, 32 appends to a table with a global unique
+Besides the tests in `tests/cluster/operations/test_bulk_load.py`, 32 appends to a table with a global unique
 index each met a SIGKILL of one leaf, both leaves or the master, while copying, checking or ingesting.
 All succeeded, with the expected number of rows and index entries, and no copies differed. The
 simulator's workload has no such load.

@@ -24,7 +24,7 @@ Twinleaf takes range locks at every isolation level, so all its levels are held 
 ## Checking the checker
 
 It also runs with MySQL as the server under test. That corrected two wrong guesses, which the generator
-now avoids and `tests/cluster/test_repeatable_read.py` covers:
+now avoids and `tests/cluster/transactions/test_repeatable_read.py` covers:
 
 - A rollback to a savepoint that precedes the transaction's first statement drops MySQL's snapshot and
   locks (3 of 300 histories). Twinleaf kept both, so a retry loop on such a savepoint read the same stale

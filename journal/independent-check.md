@@ -28,10 +28,10 @@ and crash reports in the logs.
 | Transactions | Atomic across partitions; one snapshot per statement or REPEATABLE READ transaction; 1213 rolls back everything (the client sends `COMMIT` after it) | Every history |
 | Operations | A graceful restart and a rebalance cause no client error; moves continue under a new master | `leaf-graceful-restart`, `rebalance*` |
 | Operations | All nodes start in any order | `everything-kill` |
-| Operations | A spare takes over; a planned `DETACH`; a forced election | Not here: `tests/cluster/test_operations.py` |
+| Operations | A spare takes over; a planned `DETACH`; a forced election | Not here: `tests/cluster/operations/test_operations.py` |
 | Control plane | Each rule of failure detection; no false promotion | `leaf-*`, `disk-stall`; the event log after each scenario |
 | Replication | `CHECK REPLICAS` finds equal copies | After each scenario |
-| Replication | A damaged row store is repaired | Not here: `tests/cluster/test_replication.py` |
+| Replication | A damaged row store is repaired | Not here: `tests/cluster/recovery/test_replication.py` |
 | Schema changes | Online, through leaf and master failures; in effect everywhere on return; indexes match their tables | `schema-changes` |
 | Backup | One snapshot with every earlier write, through failures | `backup` |
 | Constraints | Unique keys hold across partitions; reference copies agree; `AUTO_INCREMENT` is unique and survives the loss of a pair | `reference-and-unique`, every history |

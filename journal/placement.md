@@ -37,7 +37,7 @@ Scripted simulator tests that limit a planned move's pause to 500 ms found the f
 
 Starting three racks one after another on real processes aborted all leaves of the first rack: deleting
 a moved copy is a range deletion, which corrupted RocksDB's memtable while insert hints were on. The
-simulator has its own row store. `tests/cluster/test_deployment.py` keeps that scenario.
+simulator has its own row store. `tests/cluster/operations/test_deployment.py` keeps that scenario.
 
 ## Cost of a version
 

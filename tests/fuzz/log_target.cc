@@ -6,7 +6,7 @@
 #include "base/check.h"
 #include "storage/log/log_recovery.h"
 #include "tests/fuzz/targets.h"
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::fuzz {
 namespace {

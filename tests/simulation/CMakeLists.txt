@@ -1,3 +1,4 @@
+add_subdirectory(aggregator)
 add_subdirectory(harness)
 
 # Runs ranges of seeds; docs/simulator.md describes it.

@@ -3,7 +3,7 @@
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 #include "topology/placement.h"
 
 namespace twinleaf::simulation {

@@ -4,7 +4,7 @@
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 // What open transactions see of planned moves and graceful stops.
 namespace twinleaf::simulation {

@@ -1,7 +1,7 @@
 #include "base/errors.h"
 #include "tests/simulation/control_plane_fixture.h"
 #include "tests/simulation/harness/availability_probe.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 // Restarts with old disks, with the real control plane, witnesses and aggregators.
 namespace twinleaf::simulation {

@@ -5,8 +5,8 @@
 #include "tests/simulation/harness/availability_probe.h"
 #include "tests/simulation/harness/data_workload.h"
 #include "tests/simulation/harness/randomized_run.h"
-#include "tests/workloads/list_workload.h"
-#include "tests/workloads/transfer_workload.h"
+#include "tests/support/workloads/list_workload.h"
+#include "tests/support/workloads/transfer_workload.h"
 
 // What clients see of failures, with the real control plane and pair protocol.
 namespace twinleaf::simulation {

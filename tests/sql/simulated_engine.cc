@@ -1,6 +1,6 @@
 #include "base/check.h"
-#include "tests/simulated_aggregator/simulated_aggregators.h"
 #include "tests/sql/engine.h"
+#include "tests/support/simulated_aggregator/simulated_aggregators.h"
 
 namespace twinleaf::sql_runner {
 namespace {

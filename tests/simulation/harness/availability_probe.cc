@@ -6,7 +6,7 @@
 #include <string>
 
 #include "base/errors.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 namespace twinleaf::simulation {
 

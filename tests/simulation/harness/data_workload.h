@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "tests/simulation/harness/workload.h"
-#include "tests/workloads/workload.h"
+#include "tests/support/workloads/workload.h"
 
 namespace twinleaf::simulation {
 

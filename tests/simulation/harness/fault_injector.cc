@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 namespace twinleaf::simulation {
 

@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "base/status.h"
-#include "tests/simulated_io/simulator.h"
 #include "tests/simulation/harness/map_checker.h"
 #include "tests/simulation/harness/simulated_node.h"
+#include "tests/support/simulated_io/simulator.h"
 
 // A whole cluster of production nodes in one thread, reproducible from a seed.
 //

@@ -7,7 +7,7 @@
 
 #include "execution/fragment/leaf_program.h"
 #include "execution/write/increment_update.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 namespace twinleaf::simulation {
 namespace {

@@ -10,8 +10,8 @@
 #include "base/status.h"
 #include "io/fiber.h"
 #include "node/node.h"
-#include "tests/simulated_io/simulator.h"
 #include "tests/simulation/harness/simulated_platform.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::simulation {
 

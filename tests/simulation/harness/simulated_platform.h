@@ -6,9 +6,9 @@
 #include <string>
 
 #include "node/node.h"
-#include "tests/simulated_storage/memory_row_store.h"
 #include "tests/simulation/harness/delaying_control_client.h"
 #include "tests/simulation/harness/instrumented_data_client.h"
+#include "tests/support/simulated_storage/memory_row_store.h"
 
 namespace twinleaf::simulation {
 

@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/table_codec.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
 
 namespace twinleaf::simulation {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "tests/simulation/harness/catalog_workload.h"
 #include "tests/simulation/harness/data_workload.h"
-#include "tests/workloads/list_workload.h"
-#include "tests/workloads/order_workload.h"
-#include "tests/workloads/transfer_workload.h"
+#include "tests/support/workloads/list_workload.h"
+#include "tests/support/workloads/order_workload.h"
+#include "tests/support/workloads/transfer_workload.h"
 
 namespace twinleaf::simulation {
 

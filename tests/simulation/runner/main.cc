@@ -15,7 +15,7 @@
 
 #include "tests/simulation/harness/fault_injector.h"
 #include "tests/simulation/harness/randomized_run.h"
-#include "tests/sql_workloads/sql_workload.h"
+#include "tests/support/sql_workloads/sql_workload.h"
 
 namespace twinleaf::simulation {
 namespace {

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "ddl/migrations/collation_upgrader.h"
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

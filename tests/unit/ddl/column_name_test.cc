@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

@@ -10,7 +10,7 @@
 
 #include "base/errors.h"
 #include "ddl/recovery/rewrite_history.h"
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

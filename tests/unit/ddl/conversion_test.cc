@@ -7,7 +7,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/statements.h"
 #include "sql/parser.h"
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

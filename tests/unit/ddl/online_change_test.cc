@@ -11,7 +11,7 @@
 
 #include "base/errors.h"
 #include "ddl/names.h"
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "sql/formatter.h"
 #include "sql/parser.h"
-#include "tests/stepped_database/stepped_database.h"
+#include "tests/support/stepped_database/stepped_database.h"
 
 namespace twinleaf::ddl {
 namespace {

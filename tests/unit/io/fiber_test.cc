@@ -5,7 +5,7 @@
 
 #include <string>
 
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::io {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "io/buffered_stream.h"
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::io {
 namespace {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "tests/simulated_aggregator/simulated_aggregators.h"
+#include "tests/support/simulated_aggregator/simulated_aggregators.h"
 
 namespace twinleaf::planner {
 namespace {

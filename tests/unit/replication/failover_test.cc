@@ -7,7 +7,7 @@
 #include "replication/partition_log.h"
 #include "replication/timing.h"
 #include "storage/write_batch.h"
-#include "tests/simulated_storage/memory_row_store.h"
+#include "tests/support/simulated_storage/memory_row_store.h"
 #include "tests/unit/replication/test_cluster.h"
 
 namespace twinleaf::replication {

@@ -9,7 +9,7 @@
 
 #include "base/weak_pointer.h"
 #include "io/environment.h"
-#include "tests/simulated_io/scheduler.h"
+#include "tests/support/simulated_io/scheduler.h"
 #include "topology/control_client.h"
 #include "topology/partition_rules.h"
 

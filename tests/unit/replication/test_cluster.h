@@ -13,7 +13,7 @@
 #include "replication/replicated_log.h"
 #include "replication/witness/witness_server.h"
 #include "rpc/messenger.h"
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 #include "tests/unit/replication/fake_master.h"
 #include "tests/unit/replication/history_checker.h"
 #include "topology/copy_checker.h"

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::replication {
 namespace {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "rpc/messenger.h"
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::rpc {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "tests/simulated_io/fiber_exhaustion.h"
+#include "tests/support/simulated_io/fiber_exhaustion.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 namespace twinleaf::transaction {

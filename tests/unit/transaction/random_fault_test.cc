@@ -2,10 +2,10 @@
 
 #include <cstdlib>
 
+#include "tests/support/workloads/list_workload.h"
+#include "tests/support/workloads/order_workload.h"
+#include "tests/support/workloads/transfer_workload.h"
 #include "tests/unit/transaction/scripted_cluster.h"
-#include "tests/workloads/list_workload.h"
-#include "tests/workloads/order_workload.h"
-#include "tests/workloads/transfer_workload.h"
 
 // The workloads under random faults. Failovers are instant here, so they come far more often than
 // the pair protocol would allow. TWINLEAF_FIRST_SEED and TWINLEAF_SEED_COUNT select other seeds.

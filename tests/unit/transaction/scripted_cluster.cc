@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "rpc/messenger.h"
-#include "tests/simulated_storage/memory_row_store.h"
+#include "tests/support/simulated_storage/memory_row_store.h"
 
 namespace twinleaf::transaction {
 namespace {

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "tests/simulated_io/simulator.h"
-#include "tests/support/key_value_program.h"
+#include "tests/support/programs/key_value_program.h"
+#include "tests/support/simulated_io/simulator.h"
 #include "transaction/coordinator/coordinator.h"
 #include "transaction/participant/engine.h"
 

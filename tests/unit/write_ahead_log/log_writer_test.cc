@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/errors.h"
-#include "tests/simulated_io/simulator.h"
+#include "tests/support/simulated_io/simulator.h"
 
 namespace twinleaf::storage {
 namespace {

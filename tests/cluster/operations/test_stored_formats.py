@@ -1,0 +1,344 @@
+"""Data directories that releases have written must open, whole, in every later release.
+
+`python3 -m tests.cluster.operations.test_stored_formats VERSION` adds the archives of a new release: its data
+directories and a backup. Archives of earlier releases never change. Commit fbb7d93 wrote pre-0.3.0.
+"""
+
+import contextlib
+import json
+import re
+import shutil
+import signal
+import sys
+import tarfile
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pymysql
+import pytest
+
+from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
+from tests.conftest import FIRST_PORT
+from tests.known_bugs import expect_promise, known_bug
+
+ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "releases"
+SCHEMA = """
+CREATE DATABASE shop; USE shop;
+CREATE REFERENCE TABLE regions (id INT PRIMARY KEY, name VARCHAR(20));
+CREATE TABLE users (id BIGINT AUTO_INCREMENT PRIMARY KEY, email VARCHAR(40) UNIQUE, region INT,
+  balance DECIMAL(30,4) CHECK (balance >= 0), score DOUBLE, born DATE, seen TIMESTAMP(3) NULL,
+  kind ENUM('a','b'), details JSON, picture BLOB, KEY (born),
+  FOREIGN KEY (region) REFERENCES regions (id));
+CREATE TABLE words (word VARCHAR(20) PRIMARY KEY, weight INT);
+CREATE TABLE notes (text TEXT);
+CREATE TABLE filler (text TEXT);
+CREATE VIEW totals AS SELECT region, SUM(balance) AS balance FROM users GROUP BY region;
+CREATE USER reader IDENTIFIED BY 'password'; GRANT SELECT ON shop.* TO reader;
+INSERT INTO regions VALUES (1, 'north'), (2, 'süd');
+INSERT INTO words VALUES ('Äpfel', 1), ('zebra', 2), ('東京', 3);
+INSERT INTO notes VALUES ('first'), (NULL);
+CREATE TABLE towns (name VARCHAR(20) CHARACTER SET latin1 PRIMARY KEY, code INT AUTO_INCREMENT,
+  KEY (code));
+INSERT INTO towns VALUES ('Åre', 7), ('Ystad', 900), ('Arboga', 8);
+CREATE TABLE stock (id INT PRIMARY KEY, amount INT);
+INSERT INTO stock VALUES (1, 10), (2, 20), (3, 30);
+ALTER TABLE stock MODIFY id BIGINT;
+CREATE TABLE tags (name VARCHAR(20) COLLATE utf8mb4_unicode_ci PRIMARY KEY,
+  alias VARCHAR(20) COLLATE utf8mb4_general_ci UNIQUE, label VARCHAR(20), KEY (label));
+INSERT INTO tags VALUES ('søl', 'Ȁb', '₿'), ('🍕', 'ƀ', 'pizza'), ('寿司', 'é', 'sushi');
+CREATE TABLE loaded (id INT PRIMARY KEY, a INT, b INT, c INT, d INT, e INT, f INT, g INT, h INT)
+"""
+ADD_USER = (
+    "INSERT INTO users (email, region, balance, score, born, seen, kind, details, picture) VALUES "
+    "(CONCAT('user', %(n)s), 1 + %(n)s %% 2, %(n)s / 8, %(n)s * 0.5e0, DATE '2000-01-01' + "
+    "INTERVAL %(n)s DAY, '2020-02-03 04:05:06.789', 'b', JSON_OBJECT('n', %(n)s), X'00ff')"
+)
+# Scans, and lookups that depend on the stored shard hash, sort keys and indexes.
+QUERIES = [
+    "SELECT * FROM users ORDER BY id",
+    "SELECT * FROM notes ORDER BY text",
+    "SELECT SUM(LENGTH(text)) FROM filler",
+    "SELECT name, balance FROM totals JOIN regions ON regions.id = region ORDER BY name",
+    "SELECT id FROM users WHERE email = 'USER7'",
+    "SELECT email FROM users WHERE id IN (3, 20, 41) ORDER BY id",
+    "SELECT id FROM users WHERE born BETWEEN '2000-01-05' AND '2000-01-09' ORDER BY id",
+    "SELECT weight FROM words WHERE word IN ('apfel', 'ZEBRA', '東京') ORDER BY weight",
+    "SELECT * FROM towns ORDER BY name",
+    "SELECT code FROM towns WHERE name = 'åre'",
+    "SELECT amount FROM stock WHERE id = 2",
+    "SELECT label FROM tags WHERE name = 'SØL '",
+    "SELECT label FROM tags WHERE alias IN ('ab', 'E') ORDER BY alias",
+    "SELECT alias FROM tags WHERE label LIKE 'piz%'",
+    "SELECT COUNT(*), SUM(a), MAX(id) FROM loaded",
+    # The remaining rows, and all entries of the secondary indexes.
+    "SELECT SUM(CRC32(CONCAT_WS(',', id, a, b, c, d, e, f, g, h))) FROM loaded",
+    "SELECT COUNT(*), SUM(CRC32(text)) FROM filler",
+    *(f"SELECT * FROM {table} ORDER BY 1" for table in ("regions", "words", "stock", "tags")),
+    *(
+        f"SELECT {column} FROM {table} FORCE INDEX ({column}) WHERE {column} >= {low} ORDER BY 1"
+        for table, column, low in [
+            ("users", "email", "''"),
+            ("users", "born", "'1000-01-01'"),
+            ("users", "region", "0"),
+            ("towns", "code", "0"),
+            ("tags", "alias", "''"),
+            ("tags", "label", "''"),
+        ]
+    ),
+]
+# Enough for LOAD DATA to ingest sorted runs.
+LOADED_ROW_COUNT = 80_000
+PAYMENT_COUNT = 50
+ARCHIVE_PORT = FIRST_PORT + 100
+
+
+def read_answers(cluster, queries):
+    with cluster.connect(user="reader", password="password", database="shop") as connection:
+        return {sql: [list(map(str, row)) for row in query(connection, sql)] for sql in queries}
+
+
+def add_users(cluster, numbers):
+    with cluster.connect(database="shop") as connection:
+        for number in numbers:
+            query(connection, ADD_USER, {"n": number})
+
+
+@contextlib.contextmanager
+def open_archive(archive_path):
+    """Yields a running cluster with the data of the archive, and its directory."""
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
+        directory = Path(directory_name)
+        with tarfile.open(archive_path) as archive:
+            archive.extractall(directory)
+        layout = json.loads((directory / "cluster.json").read_text())
+        (directory / "cluster.json").write_text(json.dumps({**layout, "base_port": ARCHIVE_PORT}))
+        with Cluster(directory, ARCHIVE_PORT, aggregators=1) as cluster:
+            yield cluster, directory
+
+
+@pytest.mark.parametrize(
+    "archive_path", sorted(ARCHIVE_DIRECTORY.glob("*.tar.xz")), ids=lambda p: p.name
+)
+def test_release_data_opens(archive_path):
+    with open_archive(archive_path) as (cluster, directory):
+        expected_answers = json.loads((directory / "answers.json").read_text())
+        assert read_answers(cluster, expected_answers) == expected_answers
+        add_users(cluster, [1000])
+        # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
+        # what a later release has stored.
+        versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
+        assert versions == {(4).to_bytes(4, "little")}
+
+
+def list_legacy_columns(connection):
+    sql = "SELECT table_name, column_name FROM information_schema.LEGACY_COLLATION_COLUMNS"
+    return query(connection, sql)
+
+
+def wait_for_collation_upgrade(connection, directory):
+    """The primary key of tags has two emoji, which are equal in MySQL."""
+    log_path = directory / "aggregator-0.log"
+    wait_until(lambda: "keeps a legacy collation" in log_path.read_text(), "the check of that key")
+    wait_until(
+        lambda: (
+            list_legacy_columns(connection) == [("tags", "name")]
+            and not query(connection, "SHOW SCHEMA JOBS WHERE state = 'running'")
+        ),
+        "the upgrade of the collations",
+    )
+
+
+def test_legacy_collations_are_converted_unless_keys_would_collide():
+    convert = "ALTER TABLE tags CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci"
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, directory),
+        cluster.connect(database="shop") as connection,
+    ):
+        wait_for_collation_upgrade(connection, directory)
+        expected_answers = json.loads((directory / "answers.json").read_text())
+        assert read_answers(cluster, expected_answers) == expected_answers
+        assert query(connection, "SELECT name FROM tags WHERE name = 'sol'") == [("søl",)]
+        for statement in ("REPLACE", "INSERT IGNORE"):
+            with pytest.raises(pymysql.NotSupportedError, match="CONVERT TO"):
+                query(connection, f"{statement} INTO tags (name) VALUES ('sol')")
+        query(connection, "INSERT IGNORE INTO tags (name) VALUES ('SØL')")
+        query(connection, "CREATE TABLE dishes (label VARCHAR(20) PRIMARY KEY)")
+        query(connection, "INSERT INTO dishes VALUES ('Pizza'), ('Sushi'), ('Soup')")
+        assert query(connection, "SELECT COUNT(*) FROM dishes JOIN tags USING (label)") == [(2,)]
+
+        with pytest.raises(pymysql.IntegrityError, match="Duplicate entry"):
+            query(connection, convert)
+        assert query(connection, "SELECT COUNT(*) FROM tags") == [(3,)]
+        query(connection, "DELETE FROM tags WHERE name = '🍣'")
+        query(connection, convert)
+        assert list_legacy_columns(connection) == []
+        query(connection, "INSERT INTO tags (name) VALUES ('sol')")
+        assert query(connection, "SELECT label FROM tags WHERE name = 'SØL'") == [("₿",)]
+        assert query(connection, "SELECT label FROM tags WHERE name = '🍣'") == [("pizza",)]
+        assert query(connection, "SELECT name FROM tags WHERE alias = 'ab'") == [("søl",)]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        "copied_tags",
+        pytest.param("tags", marks=known_bug("A key of 0.2.0 has values that MySQL merges")),
+    ],
+)
+def test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade(table):
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        query(connection, "CREATE TABLE copied_tags LIKE tags")
+        query(connection, "INSERT INTO copied_tags (name) VALUES ('søl')")
+        matches = query(connection, f"SELECT name FROM {table} WHERE name = 'sol'")
+        expect_promise(matches == [], f"'sol' equals {matches} in utf8mb4_unicode_ci")
+
+
+def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "0.2.0.tar.xz") as (cluster, _),
+        cluster.connect(database="shop") as connection,
+    ):
+        texts = [("x" + "\uffff" * count,) for count in range(10)]
+        for (text,) in texts:
+            query(connection, f"INSERT INTO tags (name, label) VALUES ('{text}', '{text}')")
+        for column in ("name", "label"):
+            rows = query(connection, f"SELECT {column} FROM tags WHERE {column} LIKE 'x%'")
+            assert sorted(rows) == texts
+
+
+def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
+        assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+
+
+@known_bug("no file of 0.2.0 shows writes that followed the last change of the map")
+def test_old_disk_from_before_witnesses_existed_loses_no_row():
+    with (
+        open_archive(ARCHIVE_DIRECTORY / "old-disk/0.2.0.tar.xz") as (cluster, _),
+        cluster.connect() as connection,
+    ):
+        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.payments")
+    expect_promise(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
+
+
+def confirm_refused_disk(cause):
+    """Returns whether the leaf refused service for `cause`, and its disk is now confirmed."""
+    with (
+        contextlib.suppress(pymysql.OperationalError),
+        pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
+    ):
+        list_events = "SELECT detail FROM information_schema.cluster_events"
+        refused_ids = {
+            int(partition_id)
+            for (detail,) in query(connection, list_events + f" WHERE detail LIKE '%{cause}%'")
+            for partition_id in re.findall(r"\d+", detail.partition(":")[0])
+        }
+        if refused_ids == set(range(4)):
+            query(connection, "ATTACH LEAF 'leaf-0' FORCE")
+            return True
+    return False
+
+
+def count_payments_after_refusal(archive_name, cause):
+    with ThreadPoolExecutor() as executor:
+        confirmation = executor.submit(wait_until, lambda: confirm_refused_disk(cause), "a refusal")
+        with (
+            open_archive(ARCHIVE_DIRECTORY / archive_name / "0.2.0.tar.xz") as (cluster, _),
+            cluster.connect() as connection,
+        ):
+            assert confirmation.result()
+            assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+            return query(connection, "SELECT COUNT(*) FROM shop.payments")[0][0]
+
+
+def test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed():
+    assert count_payments_after_refusal("killed-partner", "0.2.0") == PAYMENT_COUNT
+
+
+def test_unwitnessed_disk_from_before_a_failover_serves_only_with_force():
+    assert count_payments_after_refusal("disk-before-failover", "disk is old") == 0
+
+
+def archive_cluster(directory, archive_path):
+    with tarfile.open(archive_path, "w:xz") as archive:
+        for path in sorted(directory.iterdir()):
+            if path.suffix not in (".log", ".pid"):
+                is_kept = lambda entry: None if "/LOG" in entry.name else entry  # noqa: E731
+                archive.add(path, path.name, filter=is_kept)
+
+
+def write_archive(version):
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
+        directory = Path(directory_name)
+        options = {"aggregators": 1, "leaves": 2, "partitions": 4, "memory_limit": "16MiB"}
+        with Cluster(directory, FIRST_PORT, **options) as cluster:
+            with cluster.connect(local_infile=True) as connection:
+                for statement in SCHEMA.split(";"):
+                    query(connection, statement)
+                with tempfile.NamedTemporaryFile("w") as file:
+                    file.writelines(str(i) + "\t1" * 8 + "\n" for i in range(LOADED_ROW_COUNT))
+                    file.flush()
+                    query(connection, "LOAD DATA LOCAL INFILE %s INTO TABLE loaded", [file.name])
+                add_users(cluster, range(30))
+                query(connection, "ALTER TABLE users ADD COLUMN level INT NOT NULL DEFAULT 5")
+                # Overflows the write buffers, so that the earlier rows are in SST files.
+                for _ in range(80):
+                    query(connection, "INSERT INTO filler VALUES (REPEAT('x', 60000))")
+            add_users(cluster, range(30, 50))
+            (directory / "answers.json").write_text(json.dumps(read_answers(cluster, QUERIES)))
+            with cluster.connect() as connection:
+                query(connection, "BACKUP DATABASE shop TO 'release'")
+        backup_directory = directory / "aggregator-0/backups/release"
+        with tarfile.open(ARCHIVE_DIRECTORY / f"backups/{version}.tar.xz", "w:xz") as archive:
+            archive.add(backup_directory, ".")
+        shutil.rmtree(backup_directory)
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"{version}.tar.xz")
+
+
+def write_single_copy_archive(version, name, signal_number, image_time=None):
+    """With an `image_time`, leaf-0 gets its disk from "before" or "after" the failover."""
+
+    def save_image():
+        cluster.signal_node("leaf-0", signal.SIGSTOP)
+        shutil.copytree(directory / "leaf-0", directory / "image")
+        cluster.signal_node("leaf-0", signal.SIGCONT)
+
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
+        directory = Path(directory_name)
+        with (
+            Cluster(directory, FIRST_PORT, aggregators=1, leaves=2, partitions=4) as cluster,
+            cluster.connect() as connection,
+        ):
+            query(connection, "CREATE DATABASE shop")
+            query(connection, "CREATE TABLE shop.payments (id INT PRIMARY KEY)")
+            if image_time == "before":
+                save_image()
+            cluster.kill_node("leaf-1", signal_number)
+            wait_until(
+                lambda: cluster.get_status()["single_copy_partition_count"] == 4, "the failover"
+            )
+            query(connection, "TRUNCATE shop.payments")
+            if image_time == "after":
+                save_image()
+            for number in range(PAYMENT_COUNT):
+                query(connection, "INSERT INTO shop.payments VALUES (%s)", [number])
+        if image_time:
+            shutil.rmtree(directory / "leaf-0")
+            (directory / "image").rename(directory / "leaf-0")
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"{name}/{version}.tar.xz")
+
+
+if __name__ == "__main__":
+    write_archive(sys.argv[1])
+    write_single_copy_archive(sys.argv[1], "single-copy", signal.SIGTERM)
+    write_single_copy_archive(sys.argv[1], "killed-partner", signal.SIGKILL)
+    write_single_copy_archive(sys.argv[1], "old-disk", signal.SIGTERM, "after")
+    write_single_copy_archive(sys.argv[1], "disk-before-failover", signal.SIGTERM, "before")

@@ -1,0 +1,305 @@
+#include <array>
+#include <map>
+
+#include "tests/simulation/aggregator/server_fixture.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using ::testing::HasSubstr;
+using AccountTest = ServerFixture;
+
+TEST_F(AccountTest, ConnectionOfADroppedAccountDoesNotBecomeANewOne) {
+  const auto create_account = [&] {
+    ASSERT_EQ(Query("CREATE USER clerk IDENTIFIED BY 'password'"), "OK");
+    ASSERT_EQ(Query("GRANT SELECT ON items TO clerk"), "OK");
+  };
+  create_account();
+  const auto former = ConnectAs(0, "clerk");
+  Query("DROP USER clerk");
+  create_account();
+  const auto current = ConnectAs(0, "clerk");
+  const std::string id = current->Query("SELECT CONNECTION_ID()");
+  EXPECT_THAT(former->Query("SELECT id FROM items"), IsError(1142));
+  EXPECT_THAT(former->Query("SET PASSWORD = 'other'"), IsError(1227));
+  EXPECT_EQ(former->Query("SELECT id FROM information_schema.processlist WHERE id = " + id), "");
+  EXPECT_THAT(former->Query("KILL " + id), IsError(1095));
+  EXPECT_EQ(current->Query("SELECT id FROM items"), "");
+}
+
+TEST_F(AccountTest, ViewNeedsThePrivilegesOfItsCreator) {
+  for (const char* text :
+       {"CREATE DATABASE reports", "INSERT INTO items VALUES (1, 'a')",
+        "CREATE USER analyst IDENTIFIED BY 'password'", "GRANT ALL ON reports.* TO analyst",
+        "GRANT SELECT ON items TO analyst"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
+  }
+  const auto analyst = ConnectAs(0, "analyst");
+  ASSERT_EQ(analyst->Query("CREATE VIEW reports.ids AS SELECT id FROM items"), "OK");
+  ASSERT_EQ(Query("CREATE VIEW nested AS SELECT id FROM reports.ids"), "OK");
+  EXPECT_EQ(analyst->Query("SELECT * FROM reports.ids"), "1");
+  EXPECT_EQ(Query("SELECT definer FROM information_schema.views WHERE table_name = 'ids'"),
+            "analyst@%");
+  Query("REVOKE SELECT ON items FROM analyst");
+  EXPECT_THAT(analyst->Query("SELECT * FROM reports.ids"), IsError(1356));
+  EXPECT_THAT(analyst->Query("CREATE TABLE reports.copy AS SELECT * FROM reports.ids"),
+              IsError(1356));
+  EXPECT_THAT(Query("SELECT * FROM nested"), IsError(1356));
+  Query("DROP USER analyst");
+  EXPECT_THAT(Query("SELECT * FROM nested"), IsError(1449));
+  ASSERT_EQ(Query("ALTER VIEW reports.ids AS SELECT id FROM items"), "OK");
+  EXPECT_EQ(Query("SELECT * FROM nested"), "1");
+}
+
+TEST_F(AccountTest, OnlyAnAccountWithSuperChoosesTheDefiner) {
+  Query("CREATE USER migration IDENTIFIED BY 'password'");
+  Query("GRANT ALL ON shop.* TO migration");
+  const auto migration = ConnectAs(0, "migration");
+  ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW own AS SELECT id FROM items"), "OK");
+  Query("GRANT SUPER ON *.* TO migration");
+  ASSERT_EQ(migration->Query("CREATE DEFINER = root VIEW shared AS SELECT id FROM items"), "OK");
+  Query("DROP USER migration");
+  EXPECT_THAT(Query("SELECT * FROM own"), IsError(1449));
+  EXPECT_EQ(Query("SELECT * FROM shared"), "");
+}
+
+TEST_F(AccountTest, AlterViewByAnAdministratorKeepsTheDefiner) {
+  Query("CREATE USER analyst");
+  Query("GRANT SELECT ON items TO analyst");
+  ASSERT_EQ(Query("CREATE DEFINER = analyst VIEW ids AS SELECT id FROM items"), "OK");
+  ASSERT_EQ(Query("ALTER VIEW ids AS SELECT id, name FROM items"), "OK");
+  Query("REVOKE SELECT ON items FROM analyst");
+  EXPECT_THAT(Query("SELECT * FROM ids"), IsError(1356));
+  ASSERT_EQ(Query("ALTER DEFINER = CURRENT_USER VIEW ids AS SELECT id FROM items"), "OK");
+  EXPECT_EQ(Query("SELECT * FROM ids"), "");
+}
+
+TEST_F(AccountTest, DefinitionOfAViewNeedsSelect) {
+  Query("CREATE VIEW notes AS SELECT 'secret' AS note");
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT INSERT ON notes TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  EXPECT_THAT(clerk->Query("SHOW CREATE VIEW notes"), IsError(1142));
+  EXPECT_THAT(clerk->Query("SHOW CREATE TABLE notes"), IsError(1142));
+  EXPECT_EQ(clerk->Query("SELECT LENGTH(view_definition) FROM information_schema.views"), "0");
+  Query("GRANT SELECT ON notes TO clerk");
+  EXPECT_THAT(clerk->Query("SHOW CREATE VIEW notes"), HasSubstr("secret"));
+  EXPECT_THAT(clerk->Query("SELECT * FROM information_schema.views"), HasSubstr("secret"));
+}
+
+TEST_F(AccountTest, MostSpecificGrantOnADatabaseApplies) {
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT ALL ON `s%`.* TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  EXPECT_EQ(clerk->Query("DELETE FROM items"), "OK");
+  Query("GRANT SELECT ON `shop%`.* TO clerk");
+  EXPECT_THAT(clerk->Query("DELETE FROM items"), IsError(1142));
+  EXPECT_EQ(clerk->Query("SELECT * FROM items"), "");
+  Query("GRANT INSERT ON shop.* TO clerk");
+  EXPECT_THAT(clerk->Query("SELECT * FROM items"), IsError(1142));
+  Query("GRANT SELECT ON *.* TO clerk");
+  Query("GRANT DELETE ON items TO clerk");
+  EXPECT_EQ(clerk->Query("DELETE FROM items WHERE id = 1"), "OK");
+}
+
+TEST_F(AccountTest, GrantOptionOnAPatternReachesNoOtherDatabase) {
+  Query("CREATE USER owner IDENTIFIED BY 'password', clerk");
+  for (const std::string name : {"shop", R"(my\_shop)", "a_%"}) {
+    Query("GRANT SELECT ON `" + name + "`.* TO owner WITH GRANT OPTION");
+  }
+  const auto owner = ConnectAs(0, "owner");
+  for (const std::string name : {R"(my\_shop)", "a_%", R"(ab\_c)"}) {
+    EXPECT_EQ(owner->Query("GRANT SELECT ON `" + name + "`.* TO clerk"), "OK") << name;
+    EXPECT_EQ(owner->Query("REVOKE SELECT ON `" + name + "`.* FROM clerk"), "OK") << name;
+    EXPECT_THAT(owner->Query("GRANT INSERT ON `" + name + "`.* TO clerk"), HasSubstr("denied"));
+  }
+  for (const std::string name : {R"(my\_sho_)", R"(my_sho\p)", "shop%", "a%", R"(\*)"}) {
+    EXPECT_THAT(owner->Query("GRANT SELECT ON `" + name + "`.* TO clerk"), HasSubstr("denied"));
+  }
+}
+
+TEST_F(AccountTest, ForUpdateNeedsAPrivilegeToChangeOrLockItsTables) {
+  Query("CREATE TABLE orders (id INT PRIMARY KEY)");
+  Query("CREATE VIEW ids AS SELECT id FROM items");
+  Query("CREATE USER clerk IDENTIFIED BY 'password'");
+  Query("GRANT SELECT ON shop.* TO clerk");
+  Query("GRANT UPDATE ON orders TO clerk");
+  const auto clerk = ConnectAs(0, "clerk");
+  for (const char* text :
+       {"SELECT id FROM items FOR SHARE", "SELECT 1 FROM orders o, items FOR UPDATE OF o",
+        "SELECT id FROM orders WHERE id IN (SELECT id FROM items) FOR UPDATE",
+        "SELECT 1 FROM orders, (SELECT id FROM items) i FOR UPDATE"}) {
+    EXPECT_EQ(clerk->Query(text), "") << text;
+  }
+  const std::array texts = {"SELECT id FROM items FOR UPDATE", "(SELECT id FROM items) FOR UPDATE",
+                            "SELECT id FROM ids FOR UPDATE",
+                            "SELECT 1 FROM orders, items i FOR UPDATE OF i",
+                            "SELECT id FROM orders WHERE id IN (SELECT id FROM items FOR UPDATE)"};
+  for (const char* text : texts) EXPECT_THAT(clerk->Query(text), IsError(1142)) << text;
+  Query("GRANT LOCK TABLES ON shop.* TO clerk");
+  for (const char* text : texts) EXPECT_EQ(clerk->Query(text), "") << text;
+}
+
+TEST_F(AccountTest, ChecksPrivilegesBeforeItRevealsAnything) {
+  for (const char* text :
+       {"CREATE DATABASE reports", "INSERT INTO items VALUES (1, 'secret'), (2, 'secret')",
+        "CREATE TABLE cards (id INT, number INT)",
+        "CREATE VIEW numbers AS SELECT number FROM cards",
+        "CREATE USER clerk IDENTIFIED BY 'password'", "GRANT ALL ON reports.* TO clerk",
+        "GRANT INDEX ON items TO clerk"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK")) << text;
+  }
+  ASSERT_THAT(Query("ALTER TABLE items ADD UNIQUE (name)"), IsError(1062));
+  const auto clerk = ConnectAs(0, "clerk");
+  for (const char* text : {"ALTER TABLE items DROP PRIMARY KEY",
+                           "ALTER TABLE items ADD PRIMARY KEY (id)", "LOCK TABLES numbers READ",
+                           "CREATE VIEW reports.pairs AS SELECT 1 FROM (SELECT * FROM cards a JOIN "
+                           "cards b USING (id)) c"}) {
+    EXPECT_THAT(clerk->Query(text), IsError(1142)) << text;
+  }
+  EXPECT_EQ(clerk->Query("CREATE INDEX by_name ON items (name)"), "OK");
+  EXPECT_THAT(clerk->Query("SHOW SCHEMA JOBS"), ::testing::Not(HasSubstr("secret")));
+  EXPECT_THAT(Query("SHOW SCHEMA JOBS"), HasSubstr("secret"));
+}
+
+TEST_F(AccountTest, RefusesNamesThatNoObjectOrAccountCanHave) {
+  Query("CREATE USER clerk");
+  EXPECT_THAT(Query("GRANT SELECT ON shop.`*` TO clerk"), IsError(1235));
+  EXPECT_THAT(Query("GRANT SELECT ON shop." + std::string(65, 'a') + " TO clerk"), IsError(1059));
+  EXPECT_THAT(Query("CREATE USER 'jos\xe9'"), IsError(1300));
+}
+
+TEST_F(AccountTest, RequireNoneEndsTheNeedForTls) {
+  ASSERT_EQ(Query("CREATE USER clerk IDENTIFIED BY 'password' REQUIRE SSL"), "OK");
+  EXPECT_THAT(Connect(0)->LogIn("clerk", "wrong"), IsError(1045));
+  EXPECT_THAT(Connect(0)->LogIn("clerk", "password"), IsError(3159));
+  ASSERT_EQ(Query("ALTER USER clerk REQUIRE NONE"), "OK");
+  EXPECT_EQ(Connect(0)->LogIn("clerk", "password"), "OK");
+}
+
+TEST_F(AccountTest, KeepsAnAdministratorWhoCanLogInWithoutACertificate) {
+  EXPECT_THAT(Query("ALTER USER root REQUIRE SSL"), IsError(1396));
+  EXPECT_EQ(Connect(0)->LogIn("root", "password"), "OK");
+}
+
+TEST_F(AccountTest, LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper) {
+  ASSERT_EQ(Query("CREATE USER clerk IDENTIFIED BY 'password', former IDENTIFIED BY 'password'"),
+            "OK");
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  const auto set_cut_off = [&](bool is_blocked) {
+    const std::string host = cluster.GetAggregator(1).name();
+    for (simulation::SimulatedNode& node : cluster.nodes()) {
+      if (node.name() == host) continue;
+      simulator_.fabric().SetBlocked(host, node.name(), is_blocked);
+      simulator_.fabric().SetBlocked(node.name(), host, is_blocked);
+    }
+    simulator_.RunFor(std::chrono::seconds(10));
+  };
+  ASSERT_EQ(Query("SET GLOBAL auto_master_election = OFF"), "OK");
+  set_cut_off(true);
+  ASSERT_EQ(Query("DROP USER former"), "OK");
+  EXPECT_THAT(Connect(1)->LogIn("former", "password"), IsError(1213));
+  EXPECT_EQ(Connect(1)->LogIn("root", "password"), "OK");
+
+  cluster.GetMaster().Kill();
+  set_cut_off(false);
+  EXPECT_THAT(Connect(1)->LogIn("former", "password"), IsError(1045));
+  EXPECT_EQ(Connect(1)->LogIn("clerk", "password"), "OK");
+}
+
+TEST_F(AccountTest, NoStatementRevealsWhetherAnInvisibleObjectExists) {
+  for (const char* text :
+       {"CREATE USER clerk IDENTIFIED BY 'password'", "GRANT ALL ON shop.* TO clerk"}) {
+    ASSERT_EQ(Query(text), "OK");
+  }
+  const auto clerk = ConnectAs(0, "clerk");
+  clerk->SetLocalFile("1\n");
+  std::map<std::string, std::string> answers;
+  for (const char* text :
+       {"SELECT missing FROM vault.cards",
+        "SELECT * FROM vault.numbers",
+        "SELECT * FROM vault.cards INTO @a",
+        "SELECT id FROM vault.cards LIMIT 0",
+        "SELECT id FROM vault.cards FOR UPDATE",
+        "EXPLAIN SELECT id FROM vault.cards",
+        "EXPLAIN ANALYZE SELECT id FROM vault.cards",
+        "INSERT INTO vault.cards VALUES (1)",
+        "REPLACE INTO vault.cards VALUES (1, 2)",
+        "INSERT INTO items SELECT id FROM vault.cards",
+        "UPDATE vault.cards SET missing = 1",
+        "UPDATE items, vault.cards SET name = number",
+        "DELETE FROM vault.cards WHERE missing",
+        "LOAD DATA LOCAL INFILE 'f' INTO TABLE vault.cards",
+        "LOAD DATA LOCAL INFILE 'f' INTO TABLE items (id) SET name = (SELECT number FROM "
+        "vault.cards)",
+        "DO (SELECT id FROM vault.cards)",
+        "SET @a = (SELECT id FROM vault.cards)",
+        "PREPARE p FROM 'SELECT * FROM vault.cards'",
+        "USE vault",
+        "DESCRIBE vault.cards",
+        "SHOW TABLES FROM vault",
+        "SHOW TABLE STATUS FROM vault",
+        "SHOW COLUMNS FROM vault.numbers",
+        "SHOW INDEX FROM vault.cards",
+        "SHOW CREATE TABLE vault.cards",
+        "SHOW CREATE VIEW vault.numbers",
+        "SHOW CREATE DATABASE vault",
+        "SHOW TABLES WHERE (SELECT id FROM vault.cards)",
+        "SHOW GRANTS FOR keeper",
+        "LOCK TABLES vault.cards READ",
+        "ANALYZE TABLE vault.cards",
+        "CREATE DATABASE vault",
+        "ALTER DATABASE vault COLLATE utf8mb4_bin",
+        "DROP DATABASE vault",
+        "CREATE TABLE vault.cards (id INT)",
+        "CREATE TABLE copy LIKE vault.cards",
+        "CREATE TABLE copy SELECT * FROM vault.cards",
+        "CREATE TABLE child (id INT, FOREIGN KEY (id) REFERENCES vault.cards (id))",
+        "ALTER TABLE items ADD FOREIGN KEY (id) REFERENCES vault.cards (id)",
+        "ALTER TABLE vault.cards DROP missing",
+        "ALTER TABLE items RENAME vault.cards",
+        "CREATE INDEX i ON vault.cards (number)",
+        "DROP INDEX i ON vault.cards",
+        "RENAME TABLE vault.cards TO copy",
+        "TRUNCATE vault.cards",
+        "DROP TABLE IF EXISTS vault.cards",
+        "CREATE VIEW v AS SELECT * FROM vault.numbers",
+        "ALTER VIEW vault.numbers AS SELECT 1",
+        "DROP VIEW vault.numbers",
+        "CANCEL SCHEMA JOB 1",
+        "BACKUP DATABASE vault TO 'b'",
+        "RESTORE DATABASE vault FROM 'b'",
+        "CREATE USER keeper",
+        "DROP USER keeper",
+        "ALTER USER keeper IDENTIFIED BY 'a'",
+        "SET PASSWORD FOR keeper = 'a'",
+        "GRANT SELECT ON vault.cards TO clerk",
+        "GRANT SELECT ON shop.* TO keeper",
+        "REVOKE ALL, GRANT OPTION FROM keeper",
+        "SET GLOBAL wait_timeout = 1",
+        "REBALANCE PARTITIONS",
+        "EXPLAIN REBALANCE PARTITIONS",
+        "CHECK REPLICAS",
+        "DETACH LEAF 'leaf-0'"}) {
+    answers[text] = clerk->Query(text);
+    EXPECT_THAT(answers[text], ::testing::AnyOf(IsError(1044), IsError(1142), IsError(1227),
+                                                IsError(1049), IsError(1146)))
+        << text;
+  }
+  for (const char* text :
+       {"CREATE DATABASE vault", "CREATE TABLE vault.cards (id INT PRIMARY KEY, number INT)",
+        "CREATE VIEW vault.numbers AS SELECT number FROM vault.cards", "CREATE USER keeper"}) {
+    ASSERT_THAT(Query(text), ::testing::StartsWith("OK"));
+  }
+  // Each thread's cache gets the plans of an account that can see the tables.
+  const std::array readers = {ConnectAs(0, "root"), ConnectAs(0, "root")};
+  for (const auto& [text, expected] : answers) {
+    for (const auto& reader : readers) {
+      if (text.starts_with("SELECT") || text.starts_with("PREPARE")) reader->Query(text);
+    }
+    EXPECT_EQ(clerk->Query(text), expected) << text;
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator

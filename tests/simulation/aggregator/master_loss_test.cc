@@ -1,0 +1,120 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+
+// Statements and schema jobs whose cluster loses its master.
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+
+class MasterLossTest : public ClusterFixture {
+ protected:
+  void RestartMasters(int count, Duration interval) {
+    for (int i = 0; i < count; ++i) {
+      simulation::SimulatedNode& master = cluster_->GetMaster();
+      master.Kill();
+      ASSERT_TRUE(cluster_->WaitUntil([&] { return &cluster_->GetMaster() != &master; }));
+      cluster_->StartNode(master);
+      cluster_->RunFor(interval);
+    }
+  }
+};
+
+TEST_F(MasterLossTest, ReferenceTableIsReadFromTheHealthyPair) {
+  StartSqlCluster({.shard_count = 2});
+  Execute("CREATE REFERENCE TABLE regions (id INT PRIMARY KEY)");
+  Execute("INSERT INTO regions VALUES (1)");
+  Execute("SET GLOBAL auto_master_election = OFF");
+  cluster_->RunFor(1s);
+  cluster_->GetMaster().Kill();
+  cluster_->GetLeaf(0).Kill();
+  cluster_->RunFor(5s);
+  for (int i = 0; i < 300; ++i) {
+    EXPECT_EQ(Query("SELECT id FROM regions"), "1") << i;
+    cluster_->RunFor(100ms);
+  }
+}
+
+TEST_F(MasterLossTest, JobThatWaitsForATransactionOutlastsManyMasters) {
+  StartSqlCluster({.aggregator_count = 8});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
+  const auto holder = Connect(7);
+  ASSERT_EQ(holder->Query("BEGIN"), "OK");
+  ASSERT_EQ(holder->Query("INSERT INTO t VALUES (1, 1)"), "OK 1");
+  client_->SendQuery("CREATE INDEX by_value ON t (value)");
+  cluster_->RunFor(1s);
+  RestartMasters(6, 1s);
+  EXPECT_EQ(holder->Query("COMMIT"), "OK");
+  EXPECT_EQ(client_->ReadAnswer(), "OK");
+}
+
+struct MasterFailures {
+  int count = 0;
+  Duration interval{};
+  bool is_job_rolled_back = false;
+};
+
+class JobTakeoverTest : public MasterLossTest,
+                        public testing::WithParamInterface<MasterFailures> {};
+
+TEST_P(JobTakeoverTest, JobIsRolledBackAfterFiveMastersWithoutACheckpoint) {
+  StartSqlCluster({.partition_count = 2, .replication = {}});
+  Execute("CREATE TABLE t (id INT PRIMARY KEY, value INT)");
+  Execute("INSERT INTO t VALUES (0, 0)");
+  for (int row_count = 1; row_count < 16384; row_count *= 2) {
+    Execute(fmt::format("INSERT INTO t SELECT id + {}, id FROM t", row_count));
+  }
+  // The latency keeps the backfill running until it loses a pair.
+  cluster_->fabric().SetLatency(30ms, 31ms);
+  client_->SendQuery("CREATE INDEX by_value ON t (value)");
+  cluster_->RunFor(1500ms);
+  simulation::SimulatedNode* const leaves[] = {&cluster_->GetLeaf(0),
+                                               cluster_->FindPartner(cluster_->GetLeaf(0))};
+  for (simulation::SimulatedNode* leaf : leaves) leaf->Kill();
+  cluster_->fabric().SetLatency(50us, 200us);
+  // The batch in flight gives up after 20 s, and the first checkpoint follows.
+  cluster_->RunFor(30s);
+  RestartMasters(GetParam().count, GetParam().interval);
+  for (simulation::SimulatedNode* leaf : leaves) cluster_->StartNode(*leaf);
+  ExpectHealthy();
+  cluster_->RunFor(10s);
+  client_ = Connect(0);
+  EXPECT_EQ(Query("SHOW SCHEMA JOBS").find("5 masters in a row") != std::string::npos,
+            GetParam().is_job_rolled_back);
+  EXPECT_EQ(Query("SHOW CREATE TABLE t").find("by_value") == std::string::npos,
+            GetParam().is_job_rolled_back);
+  Execute("DROP TABLE t");
+}
+
+INSTANTIATE_TEST_SUITE_P(CountsAndIntervals, JobTakeoverTest,
+                         testing::Values(MasterFailures{4, 1s, false}, MasterFailures{5, 1s, true},
+                                         MasterFailures{6, 4s, false}));
+
+TEST_F(MasterLossTest, ACreationIsNotAcknowledgedWhileTheLeavesCanConfirmTheOldSchema) {
+  StartSqlCluster({.aggregator_count = 5, .leaf_count = 2});
+  const std::unique_ptr<TestClient> creator = Connect(0);
+  const auto cut_from_majority = [&](const simulation::SimulatedNode& node) {
+    for (int index = 0; index < 4; ++index) {
+      cluster_->fabric().SetBlocked(cluster_->GetAggregator(index).name(), node.name(), true);
+      cluster_->fabric().SetBlocked(node.name(), cluster_->GetAggregator(index).name(), true);
+    }
+  };
+  for (const simulation::SimulatedNode* leaf : cluster_->leaves()) cut_from_majority(*leaf);
+  cluster_->RunFor(3s);
+  EXPECT_EQ(creator->Query("CREATE TABLE orders (id INT)"), "OK");
+  cut_from_majority(cluster_->GetAggregator(4));
+  for (const char* text :
+       {"CREATE TABLE t (id INT)", "CREATE VIEW v AS SELECT 1", "CREATE DATABASE d"}) {
+    EXPECT_THAT(creator->Query(text), testing::StartsWith("ERROR 1180"));
+  }
+  creator->SendQuery("CREATE TABLE payments (id INT)");
+  cluster_->RunFor(1s);
+  cluster_->fabric().Heal();
+  EXPECT_EQ(creator->ReadAnswer(), "OK");
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator

@@ -1,0 +1,53 @@
+#ifndef TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_LOOP_H_
+#define TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_LOOP_H_
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/weak_pointer.h"
+#include "io/phased_loop.h"
+#include "tests/support/simulated_io/scheduler.h"
+
+namespace twinleaf::simulated_io {
+
+// An event loop whose iterations are events of a Scheduler.
+class SimulatedLoop final : public io::PhasedLoop {
+ public:
+  explicit SimulatedLoop(Scheduler* scheduler) : scheduler_(scheduler) {}
+  ~SimulatedLoop() override { DropTasks(); }
+
+  void Post(Task task) override;
+  TimerId StartTimer(Duration delay, Task task) override;
+  void CancelTimer(TimerId id) override;
+
+  // A paused loop keeps the tasks that become due, and runs them in order when it resumes.
+  void SetPaused(bool is_paused);
+  // Nothing runs after the current task, not even the rest of its iteration.
+  void Halt();
+  void DropTasks();
+
+  bool is_halted() const { return is_halted_; }
+
+ private:
+  void HandleFirstPhaseTask() override;
+  void MarkDue(TimerId id);
+  void ScheduleIteration();
+  void RunIteration();
+
+  Scheduler* scheduler_;
+  absl::btree_map<TimerId, Task> tasks_;
+  std::vector<TimerId> due_ids_;
+  TimerId last_id_ = 0;
+  bool is_paused_ = false;
+  bool is_halted_ = false;
+  bool is_running_ = false;
+  bool is_iteration_scheduled_ = false;
+  WeakPointerFactory<SimulatedLoop> weak_factory_{this};
+};
+
+}  // namespace twinleaf::simulated_io
+
+#endif  // TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_LOOP_H_
