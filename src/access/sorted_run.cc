@@ -12,7 +12,6 @@
 namespace twinleaf::access {
 namespace {
 
-constexpr ErrorCode kDuplicateRunEntry{60080, "HY000"};
 constexpr uint8_t kBlockFormatVersion = 1;
 
 using KeyHead = unsigned __int128;
@@ -64,11 +63,11 @@ Status DuplicateEntry::ConvertToStatus() const {
   writer.WriteVarint(run_id);
   writer.WriteString(key);
   writer.WriteString(value);
-  return MakeErrorFromText(kDuplicateRunEntry, payload);
+  return MakeErrorFromText(errors::kDuplicateRunEntry, payload);
 }
 
 std::optional<DuplicateEntry> DuplicateEntry::FromStatus(const Status& status) {
-  if (!HasErrorCode(status, kDuplicateRunEntry)) return std::nullopt;
+  if (!HasErrorCode(status, errors::kDuplicateRunEntry)) return std::nullopt;
   ByteReader reader(GetMessage(status));
   return DuplicateEntry{reader.ReadVarint(), std::string(reader.ReadString()),
                         std::string(reader.ReadString())};

@@ -19,8 +19,7 @@ using absl::OkStatus;
 using absl::Status;
 using absl::StatusOr;
 
-// The MySQL error number and SQLSTATE that a failed Status carries. A module declares the codes
-// that only it returns; base/errors.h declares the shared ones.
+// The MySQL error number and SQLSTATE that a failed Status carries. base/errors.h lists all codes.
 struct ErrorCode {
   constexpr ErrorCode(uint16_t error_number, std::string_view state) : number(error_number) {
     state.copy(sql_state.data(), sql_state.size());

@@ -246,7 +246,8 @@ Status Table::CheckLoadState(bool is_write) const {
   if (load_state == LoadState::kOpen || (load_state == LoadState::kReadOnly && !is_write)) {
     return OkStatus();
   }
-  return MakeError(kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database, name);
+  return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database,
+                   name);
 }
 
 std::string EncodeTable(const Table& table) {

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/time.h"
@@ -144,8 +145,6 @@ struct CheckConstraint {
 
 // Statements wait that the state does not permit. Only jobs of earlier releases set it.
 enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
-// Internal: plan and run the statement again after a short delay.
-inline constexpr ErrorCode kTableIsLoading{60082, "HY000"};
 
 // The settings of the session that started a schema change. Whoever computes a value or tests a
 // condition for the change uses these, so the result does not depend on who writes a row.
@@ -166,7 +165,7 @@ enum class PendingSwitch : uint8_t {
 };
 
 struct Table {
-  // Fails with kTableIsLoading unless `load_state` permits the access.
+  // Fails with errors::kTableIsLoading unless `load_state` permits the access.
   Status CheckLoadState(bool is_write) const;
 
   // Fails if an index has duplicates. The table can then only be read.

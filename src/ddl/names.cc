@@ -5,6 +5,7 @@
 #include <array>
 #include <charconv>
 
+#include "base/errors.h"
 #include "sql/parser.h"
 
 namespace twinleaf::ddl {
@@ -24,7 +25,7 @@ Status ValidateName(std::string_view name, NameKind kind) {
   u_strFromUTF8(characters.data(), characters.size(), nullptr, name.data(),
                 static_cast<int32_t>(name.size()), &result);
   if (result == U_BUFFER_OVERFLOW_ERROR) {
-    return MakeError(sql::kIdentifierTooLong, "Identifier name '{}' is too long",
+    return MakeError(errors::kIdentifierTooLong, "Identifier name '{}' is too long",
                      name.substr(0, 100));
   }
   if (name.empty() || U_FAILURE(result) || IsInternalName(name) ||

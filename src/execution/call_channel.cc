@@ -1,6 +1,6 @@
 #include "execution/call_channel.h"
 
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 

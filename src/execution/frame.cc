@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "execution/errors.h"
+#include "base/errors.h"
+#include "execution/malformed_error.h"
 #include "io/fiber.h"
 #include "io/long_work.h"
 #include "types/key_encoding.h"
@@ -148,7 +149,7 @@ Status Frame::RunSubquery(const CompiledSubquery& subquery, Value* result) {
   Status status = subquery.root->Run(*this, [&]() -> Status {
     if (definition.kind == Kind::kScalar) {
       if (std::exchange(has_row, true)) {
-        return MakeError(kSubqueryHasSeveralRows, "Subquery returns more than 1 row");
+        return MakeError(errors::kSubqueryHasSeveralRows, "Subquery returns more than 1 row");
       }
       return Evaluate(definition.value, result);
     }

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/statement_body.h"
 #include "expression/call_cost.h"
 #include "types/key_encoding.h"
@@ -61,7 +61,7 @@ class QueryBody : public StatementBody {
     if (status.ok()) return result;
     const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
                                HasErrorCode(status, errors::kStaleSchema) ||
-                               HasErrorCode(status, catalog::kTableIsLoading);
+                               HasErrorCode(status, errors::kTableIsLoading);
     if (!needs_restart || result.affected_rows == 0) return status;
     return MakeError(errors::kRetryable,
                      "A concurrent change interrupted the query after its first rows: {}",
@@ -160,7 +160,7 @@ class StatementRunner : public CompiledStatement {
         return result;
       }
       if (!HasErrorCode(status, errors::kRestartStatement) &&
-          !HasErrorCode(status, kGeneratedValueExists)) {
+          !HasErrorCode(status, errors::kGeneratedValueExists)) {
         return status;
       }
       warnings = earlier_warnings;
@@ -184,7 +184,7 @@ class StatementRunner : public CompiledStatement {
   }
 
   static Status ConvertToFinalError(const Status& status) {
-    if (HasErrorCode(status, kGeneratedValueExists)) {
+    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
       return MakeErrorFromText(errors::kDuplicateEntry, GetMessage(status));
     }
     if (!HasErrorCode(status, errors::kRestartStatement)) return status;

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 #include "types/row_encoding.h"

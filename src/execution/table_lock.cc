@@ -5,11 +5,12 @@
 #include <utility>
 #include <vector>
 
+#include "base/errors.h"
 #include "catalog/table.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
 #include "execution/fragment/leaf_program.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/table_codec.h"
 
 namespace twinleaf::execution {
@@ -74,7 +75,7 @@ class LoadGuardProgram : public access::LoadedProgram {
         const bool has_runs,
         partition.Get(access::MakeMarkerKey(load_id, access::LoadStage::kBuild), &value));
     if (is_committed != has_runs) return OkStatus();
-    return MakeError(catalog::kTableIsLoading, "LOAD DATA is adding rows to partition {}",
+    return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to partition {}",
                      partition.GetPartitionId());
   }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "access/data_session.h"
+#include "base/errors.h"
 #include "catalog/table_lock.h"
 
 // The table lock of a schema job (catalog::TableLock) is one key in every partition. A transaction
@@ -22,7 +23,7 @@ namespace twinleaf::execution {
 bool UsesLockedTable(const access::Program& program, std::span<const catalog::TableLock> locks);
 
 // Like DataSession::Call(), in a statement that may make several calls. A write program first
-// shares the locks of its tables. Fails with catalog::kTableIsLoading in a partition that lacks the
+// shares the locks of its tables. Fails with errors::kTableIsLoading in a partition that lacks the
 // rows of a committed load. Fails with errors::kStaleSchema if the catalog changes during the wait
 // for a lock, because the job may have failed before its fence.
 StatusOr<std::unique_ptr<access::CallResult>> CallUnderTableLocks(

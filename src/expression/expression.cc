@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/call_cost.h"
 #include "expression/coercion/operand.h"
 #include "expression/function.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {

@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "expression/call_cost.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {

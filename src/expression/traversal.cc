@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/errors.h"
 #include "expression/coercion/operand.h"
 #include "expression/encoding_dictionary.h"
 #include "expression/expression.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
 

@@ -21,8 +21,6 @@ namespace {
 
 using Kind = sql::ShowStatement::Kind;
 
-constexpr ErrorCode kTableAccessDenied{1142, "42000"};
-
 // SELECT `columns` FROM information_schema.`table`. Rows keep the order of their generation.
 struct Projection {
   std::string table;
@@ -192,8 +190,8 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
   }
   if (const auto view = database.views.find(name); view != database.views.end()) {
     if (!session.IsReadable(database.name, name)) {
-      return MakeError(kTableAccessDenied, "The definition of view '{}' needs the SELECT privilege",
-                       name);
+      return MakeError(errors::kTableAccessDenied,
+                       "The definition of view '{}' needs the SELECT privilege", name);
     }
     const CollationInfo& collation = GetCollationInfo(kDefaultCollation);
     catalog::View shown = view->second;

@@ -8,6 +8,7 @@
 #include <array>
 #include <utility>
 
+#include "base/errors.h"
 #include "io/buffered_stream.h"
 
 namespace twinleaf::io {
@@ -28,7 +29,7 @@ constexpr std::string_view kSharedKeyIdentity = "twinleaf";
 Status MakeTlsError(std::string_view operation) {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
-  return MakeError(kTlsError, "{}: {}", operation, reason ? reason : "closed by the peer");
+  return MakeError(errors::kTlsError, "{}: {}", operation, reason ? reason : "closed by the peer");
 }
 
 BioPointer OpenMemory(std::string_view bytes) {

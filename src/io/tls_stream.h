@@ -14,8 +14,6 @@ struct ssl_ctx_st;
 
 namespace twinleaf::io {
 
-inline constexpr ErrorCode kTlsError{2026, "HY000"};
-
 // The credentials of TLS connections. Thread-safe; it must outlive its streams.
 class TlsContext {
  public:

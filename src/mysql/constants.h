@@ -111,11 +111,6 @@ enum class FieldType : uint8_t {
 inline constexpr uint16_t kBinaryCollationId = 63;
 inline constexpr uint16_t kDefaultCollationId = 255;
 
-inline constexpr ErrorCode kBadHandshake{1043, "08S01"};
-inline constexpr ErrorCode kPacketTooLarge{1153, "08S01"};
-inline constexpr ErrorCode kPacketsOutOfOrder{1156, "08S01"};
-inline constexpr ErrorCode kMalformedPacket{1835, "HY000"};
-
 }  // namespace twinleaf::mysql
 
 #endif  // TWINLEAF_MYSQL_CONSTANTS_H_

@@ -1,5 +1,6 @@
 #include "mysql/handshake.h"
 
+#include "base/errors.h"
 #include "mysql/constants.h"
 
 namespace twinleaf::mysql {
@@ -49,13 +50,13 @@ StatusOr<LoginRequest> ParseHandshakeResponse(std::string_view message,
   reader.ReadRaw(kResponseFillerSize);
   constexpr uint32_t kRequired = capability::kProtocol41 | capability::kPluginAuthentication;
   if (!reader.ok() || (request.capabilities & kRequired) != kRequired) {
-    return MakeError(kBadHandshake,
+    return MakeError(errors::kBadHandshake,
                      "Bad handshake: the client must support protocol 4.1 and plugin "
                      "authentication");
   }
   if (reader.empty()) {
     if ((request.capabilities & capability::kTls) == 0) {
-      return MakeError(kBadHandshake, "Bad handshake: the server does not offer TLS");
+      return MakeError(errors::kBadHandshake, "Bad handshake: the server does not offer TLS");
     }
     request.is_tls_request = true;
     return request;
@@ -68,7 +69,8 @@ StatusOr<LoginRequest> ParseHandshakeResponse(std::string_view message,
     request.database = reader.ReadNullTerminatedString();
   }
   request.plugin = reader.ReadNullTerminatedString();
-  if (!reader.ok()) return MakeError(kBadHandshake, "Bad handshake: the response is truncated");
+  if (!reader.ok())
+    return MakeError(errors::kBadHandshake, "Bad handshake: the response is truncated");
   MessageReader attributes(reader.ReadLengthEncodedString());
   while (attributes.ok() && !attributes.empty()) {
     const std::string_view name = attributes.ReadLengthEncodedString();
@@ -87,7 +89,7 @@ StatusOr<LoginRequest> ParseChangeUser(std::string_view arguments, uint32_t capa
   request.database = reader.ReadNullTerminatedString();
   if (!reader.empty()) request.collation_id = reader.ReadFixed<uint16_t>();
   request.plugin = reader.ReadNullTerminatedString();
-  if (!reader.ok()) return MakeError(kMalformedPacket, "Malformed COM_CHANGE_USER packet");
+  if (!reader.ok()) return MakeError(errors::kMalformedPacket, "Malformed COM_CHANGE_USER packet");
   return request;
 }
 

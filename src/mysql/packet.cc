@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "mysql/constants.h"
 
 namespace twinleaf::mysql {
 namespace {
 
 Status MakeSequenceError(uint8_t sequence, uint8_t expected_sequence) {
-  return MakeError(kPacketsOutOfOrder,
+  return MakeError(errors::kPacketsOutOfOrder,
                    "Got packets out of order: sequence number is {}, expected {}", sequence,
                    expected_sequence);
 }
@@ -16,8 +17,8 @@ Status MakeSequenceError(uint8_t sequence, uint8_t expected_sequence) {
 }  // namespace
 
 Status MakeMessageSizeError(size_t max_message_size) {
-  return MakeError(kPacketTooLarge, "Got a packet bigger than 'max_allowed_packet' bytes ({})",
-                   max_message_size);
+  return MakeError(errors::kPacketTooLarge,
+                   "Got a packet bigger than 'max_allowed_packet' bytes ({})", max_message_size);
 }
 
 void Frame::CopyPayload(std::string_view input, std::string* payload) const {

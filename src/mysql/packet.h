@@ -9,6 +9,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "base/bytes.h"
+#include "base/errors.h"
 #include "base/status.h"
 
 // Framing. A message travels as packets of at most kMaxPayloadSize bytes, each with a 3-byte size
@@ -55,7 +56,7 @@ class PayloadScanner {
   bool is_in_last_packet_ = false;
 };
 
-// Returns kPacketTooLarge, which names `max_message_size`.
+// Returns errors::kPacketTooLarge, which names `max_message_size`.
 Status MakeMessageSizeError(size_t max_message_size);
 
 // Appends one message to `output`, and frames it when it is destroyed. `*sequence` is the number of

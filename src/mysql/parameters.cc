@@ -16,7 +16,7 @@ constexpr uint8_t kHasParameterCount = 0x08;
 constexpr uint8_t kUnsignedFlag = 0x80;
 
 Status MakeMalformedError(std::string_view cause) {
-  return MakeError(kMalformedPacket, "Malformed communication packet: {}", cause);
+  return MakeError(errors::kMalformedPacket, "Malformed communication packet: {}", cause);
 }
 
 Status MakeInvalidValueError(std::string_view type_name) {

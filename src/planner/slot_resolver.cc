@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/errors.h"
 
 namespace twinleaf::replication {
 namespace {
@@ -87,7 +88,7 @@ Status PartitionLog::Commit(Lsn lsn) {
        committed_.lsn < lsn; ++record) {
     const LogPosition position{record->epoch, committed_.lsn + 1};
     if (Status status = store_->Apply(id_, position, record->batch); !status.ok()) [[unlikely]] {
-      if (HasErrorCode(status, storage::kIngestionPending)) break;
+      if (HasErrorCode(status, errors::kIngestionPending)) break;
       return status;
     }
     committed_ = position;

@@ -89,7 +89,7 @@ class StreamTransport::Connection final : private io::StreamHandler {
   }
 
   void HandleClose(const Status& reason) override {
-    if (HasErrorCode(reason, io::kTlsError)) {
+    if (HasErrorCode(reason, errors::kTlsError)) {
       Refuse(MakeError(errors::kNetwork, "{}; do both nodes have the same secret?",
                        GetMessage(reason)));
     }

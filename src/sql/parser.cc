@@ -2,12 +2,12 @@
 
 #include <span>
 
+#include "base/errors.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
 namespace {
 
-constexpr ErrorCode kEmptyQuery{1065, "42000"};
 // Earlier releases stored views with aliases of any size.
 constexpr ParseOptions kStoredTextOptions{.max_identifier_size = SIZE_MAX};
 
@@ -23,7 +23,7 @@ auto ApplyRule(TokenStream& tokens, Rule rule) -> StatusOr<decltype(rule(tokens)
 StatusOr<Statement> ParseFirstStatement(std::string_view* text, const ParseOptions& options,
                                         std::span<const ExtractedLiteral> extracted_literals) {
   if (text->find_first_not_of(" \t\r\n;") == std::string_view::npos) {
-    return MakeError(kEmptyQuery, "Query was empty");
+    return MakeError(errors::kEmptyQuery, "Query was empty");
   }
   TokenStream tokens(*text, options, extracted_literals);
   TL_ASSIGN_OR_RETURN(Statement statement, ApplyRule(tokens, ReadStatement));

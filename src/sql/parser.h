@@ -19,7 +19,6 @@ inline constexpr int kMaxTreeHeight = 256;
 inline constexpr int kMaxJoinedTables = 61;
 // In bytes. MySQL's longest identifier, an alias, has 256 characters.
 inline constexpr size_t kMaxIdentifierSize = 1024;
-inline constexpr ErrorCode kIdentifierTooLong{1059, "42000"};
 
 struct ParseOptions {
   Dialect dialect;

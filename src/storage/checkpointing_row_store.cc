@@ -112,7 +112,8 @@ Status CheckpointingRowStore::RequireIngestion(PartitionId partition, const Muta
     return OkStatus();
   }
   if (state.ingestion_status == nullptr) {
-    state.ingestion_status = std::make_shared<Status>(MakeErrorFromText(kIngestionPending, ""));
+    state.ingestion_status =
+        std::make_shared<Status>(MakeErrorFromText(errors::kIngestionPending, ""));
     RunLoadStage(partition, *load_id, access::LoadStage::kIngest, /*needs_marker=*/false,
                  [this, result = state.ingestion_status](const StatusOr<uint64_t>& entry_count) {
                    if (!entry_count.ok()) *result = entry_count.status();

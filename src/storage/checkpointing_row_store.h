@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/errors.h"
 #include "storage/row_store.h"
 #include "storage/write_batch.h"
 
@@ -61,7 +62,8 @@ class CheckpointingRowStore : public RowStore {
     LogPosition position;
     Metadata metadata;
     bool has_changed = false;
-    // Of the ingestion that the next record waits for: null, kIngestionPending, or its failure.
+    // Of the ingestion that the next record waits for: null, errors::kIngestionPending, or its
+    // failure.
     std::shared_ptr<Status> ingestion_status;
   };
 

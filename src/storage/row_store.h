@@ -12,6 +12,7 @@
 
 #include "access/sorted_run.h"
 #include "base/cursor.h"
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/key_range.h"
 #include "base/status.h"
@@ -23,11 +24,6 @@ class FileDescriptor;
 }
 
 namespace twinleaf::storage {
-
-// See RowStore::Apply().
-inline constexpr ErrorCode kIngestionPending{60081, "HY000"};
-// The disk has no room for the new copy of a PartitionLoader. The store is unchanged.
-inline constexpr ErrorCode kNoSpaceForCopy{60083, "HY000"};
 
 enum class ReadMode {
   kCacheOnly,  // Fails with errors::kCacheMiss instead of reading the disk.
@@ -90,9 +86,9 @@ class RowStore : public RowReader {
   // Returns the position of the last applied record of each partition in the store.
   virtual std::map<PartitionId, LogPosition> GetAppliedPositions() const = 0;
 
-  // Applies a committed record. A partition that is absent starts empty. Returns kIngestionPending
-  // for a load that has not reached LoadStage::kIngest; it then starts that stage, and the caller
-  // applies the record again when the ingestion listener runs.
+  // Applies a committed record. A partition that is absent starts empty. Returns
+  // errors::kIngestionPending for a load that has not reached LoadStage::kIngest; it then starts
+  // that stage, and the caller applies the record again when the ingestion listener runs.
   virtual Status Apply(PartitionId partition, LogPosition position, std::string_view batch) = 0;
   virtual void SetIngestionListener(std::function<void()> listener) = 0;
 

@@ -7,9 +7,9 @@
 #include <limits>
 #include <ranges>
 
+#include "base/errors.h"
 #include "types/coercion.h"
 #include "types/conversion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/latin1.h"

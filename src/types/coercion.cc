@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <limits>
 
-#include "types/errors.h"
+#include "base/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/utf8.h"

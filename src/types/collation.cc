@@ -6,9 +6,9 @@
 #include <array>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "base/interruption.h"
 #include "types/character_map.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 #include "types/weight_table.h"
 

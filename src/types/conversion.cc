@@ -5,8 +5,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/errors.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/latin1.h"

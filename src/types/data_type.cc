@@ -4,8 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "base/errors.h"
 #include "types/data_type.pb.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/utf8.h"
 

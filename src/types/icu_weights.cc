@@ -7,8 +7,8 @@
 #include <xxhash.h>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "types/collation.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/errors.h"
 #include "base/interruption.h"
 #include "types/conversion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 

@@ -10,7 +10,7 @@
 #include <map>
 #include <mutex>
 
-#include "types/errors.h"
+#include "base/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf {

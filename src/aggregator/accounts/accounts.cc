@@ -4,15 +4,14 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "catalog/entry_format.h"
-#include "planner/errors.h"
 #include "sql/formatter.h"
 #include "types/collation.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kUnknownDefiner{1449, "HY000"};
 constexpr std::string_view kAccountPrefix = "account/";
 
 constexpr std::pair<Privileges, std::string_view> kPrivilegeNames[] = {
@@ -122,7 +121,7 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
     return OkStatus();
   }
   if (database == kAnyObject) {
-    return MakeError(kPrivilegeRequired,
+    return MakeError(errors::kPrivilegeRequired,
                      "Access denied; you need the {} privilege(s) for this operation",
                      FormatPrivileges(missing));
   }
@@ -131,7 +130,7 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                      "Access denied for user '{}'@'{}' to database '{}'", account.name(),
                      account.host(), database);
   }
-  return MakeError(kTableAccessDenied, "{} command denied to user '{}'@'{}' for table '{}'",
+  return MakeError(errors::kTableAccessDenied, "{} command denied to user '{}'@'{}' for table '{}'",
                    FormatPrivileges(missing), account.name(), account.host(), table);
 }
 
@@ -202,14 +201,14 @@ Status AccountDirectory::CheckCreatorPrivileges(const catalog::View& view) const
   const Account* creator = Find(view.creator_name, view.creator_host);
   if (creator == nullptr) {
     return MakeError(
-        kUnknownDefiner,
+        errors::kUnknownDefiner,
         "The definer '{}'@'{}' of view '{}.{}' does not exist; ALTER VIEW gives it another",
         view.creator_name, view.creator_host, view.database, view.name);
   }
   for (const auto& [database, name] : view.sources) {
     if (GetPrivileges(*creator, database, name) & privilege::kSelect) continue;
     return MakeError(
-        planner::kInvalidView,
+        errors::kInvalidView,
         "The definer '{}'@'{}' of view '{}.{}' lacks the SELECT privilege on one of its tables",
         view.creator_name, view.creator_host, view.database, view.name);
   }

@@ -46,10 +46,6 @@ inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUse
 
 inline constexpr std::string_view kAnyObject = "*";
 
-inline constexpr ErrorCode kNoSuchGrant{1141, "42000"};
-inline constexpr ErrorCode kTableAccessDenied{1142, "42000"};
-inline constexpr ErrorCode kPrivilegeRequired{1227, "42000"};
-
 // `name` is in upper case, and not "ALL".
 StatusOr<Privileges> FindPrivilege(std::string_view name);
 std::string FormatPrivileges(Privileges privileges);

@@ -8,8 +8,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTlsRequired{3159, "HY000"};
-
 mysql::ScrambleResult VerifyAccount(const Account* account, std::string_view nonce,
                                     std::string_view scramble, const Identity& identity,
                                     const ServerOptions& options) {
@@ -50,7 +48,7 @@ Status CheckClusterContact(const Account* account, SqlThread& thread) {
 Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, SqlThread& thread,
                     ClientChannel& channel, Identity* identity) {
   if (thread.options().require_tls && !identity->uses_tls) {
-    return MakeError(kTlsRequired,
+    return MakeError(errors::kTlsRequired,
                      "Connections using insecure transport are prohibited; connect with TLS");
   }
   std::string scramble = request.authentication_data;
@@ -76,7 +74,7 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
                  mysql::AuthenticationProgress::kFastPathSucceeded);
   } else if (result == mysql::ScrambleResult::kPasswordRequired) {
     if (!identity->uses_tls) {
-      return MakeError(kTlsRequired,
+      return MakeError(errors::kTlsRequired,
                        "The password was set under another cluster secret; connect with TLS and "
                        "set it again");
     }
@@ -87,7 +85,7 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
                      request.user, identity->client_host, scramble.size() > 1 ? "YES" : "NO");
   }
   if (account->requires_tls() && !identity->uses_tls) {
-    return MakeError(kTlsRequired, "The account has REQUIRE SSL; connect with TLS");
+    return MakeError(errors::kTlsRequired, "The account has REQUIRE SSL; connect with TLS");
   }
   identity->user = account->name();
   identity->account_id = account->id();

@@ -37,7 +37,7 @@ size_t ClientChannel::HandleInput(std::string_view input) {
 size_t ClientChannel::ReceiveMessage(std::string_view input) {
   const auto frame = mysql::FindFrame(input, sequence_, max_message_size_);
   if (!frame.ok()) [[unlikely]] {
-    if (HasErrorCode(frame.status(), mysql::kPacketTooLarge) &&
+    if (HasErrorCode(frame.status(), errors::kPacketTooLarge) &&
         max_message_size_ != kMaxLoginMessageSize) {
       return ReceiveLargeMessage(input);
     }

@@ -19,12 +19,6 @@ namespace {
 
 using mysql::Command;
 
-constexpr ErrorCode kUnknownCommand{1047, "08S01"};
-constexpr ErrorCode kServerShutdown{1053, "08S01"};
-constexpr ErrorCode kLoginTimeout{1159, "08S01"};
-constexpr ErrorCode kTooManyPlaceholders{1390, "HY000"};
-constexpr ErrorCode kNoOpenCursor{1421, "HY000"};
-constexpr ErrorCode kIdleTimeout{4031, "HY000"};
 // An idle connection keeps space for this many parameters.
 constexpr size_t kMaxIdleParameterCount = 32;
 // The time to free a message and its literals grows with their pages.
@@ -87,7 +81,7 @@ void ClientConnection::HandleTick() {
   if (!session_ &&
       std::chrono::seconds(seconds_since_connect_++) >= thread_->options().connect_timeout) {
     return channel_.CloseWithError(
-        MakeError(kLoginTimeout, "The login did not finish within connect_timeout"));
+        MakeError(errors::kLoginTimeout, "The login did not finish within connect_timeout"));
   }
   if (session_) EnforceReserveTimeout();
   // An interruption does not end a wait for the client.
@@ -107,7 +101,7 @@ void ClientConnection::HandleTick() {
   const SessionSettings& settings = session_->settings();
   if (is_idle && seconds_without_progress_ >= settings.idle_timeout_seconds) {
     channel_.CloseWithError(
-        MakeError(kIdleTimeout,
+        MakeError(errors::kIdleTimeout,
                   "The client was disconnected because it was idle for longer than wait_timeout"));
   } else if (channel_.is_waiting() && seconds_without_progress_ >= settings.write_timeout_seconds) {
     channel_.Close();
@@ -239,7 +233,7 @@ bool ClientConnection::CloseIfDrained() {
       session_->transaction().IsOpen())
     return false;
   channel_.CloseWithError(
-      MakeError(kServerShutdown, "Server shutdown in progress: the command did not run"));
+      MakeError(errors::kServerShutdown, "Server shutdown in progress: the command did not run"));
   return true;
 }
 
@@ -408,7 +402,7 @@ void ClientConnection::RunCommand(std::string_view message) {
       return SendEndOfRows();
     }
   }
-  SendStatus(MakeError(kUnknownCommand, "Unknown command {}", static_cast<int>(command)));
+  SendStatus(MakeError(errors::kUnknownCommand, "Unknown command {}", static_cast<int>(command)));
 }
 
 ResultWriter ClientConnection::CreateResultWriter(bool is_binary) {
@@ -494,8 +488,8 @@ Status ClientConnection::PrepareStatement(std::string_view text) {
       thread_->statements().Prepare(text, session_->settings().dialect, session_->compiler()));
   const uint32_t parameter_count = statement.prepared->parameter_count;
   if (parameter_count > UINT16_MAX) {
-    return MakeError(kTooManyPlaceholders, "Prepared statement contains more than {} placeholders",
-                     UINT16_MAX);
+    return MakeError(errors::kTooManyPlaceholders,
+                     "Prepared statement contains more than {} placeholders", UINT16_MAX);
   }
   statement.parameters.count = parameter_count;
   TL_RETURN_IF_ERROR(statements_.Reserve(statement));
@@ -549,7 +543,8 @@ Status ClientConnection::FetchRows(std::string_view arguments) {
   const auto id = reader.ReadFixed<uint32_t>();
   TL_ASSIGN_OR_RETURN(PreparedStatement* const statement, statements_.Find(id));
   std::unique_ptr<ResultCursor>& cursor = statement->cursor;
-  if (!cursor) return MakeError(kNoOpenCursor, "The statement ({}) has no open cursor.", id);
+  if (!cursor)
+    return MakeError(errors::kNoOpenCursor, "The statement ({}) has no open cursor.", id);
   const auto row_count = reader.ReadFixed<uint32_t>();
   // As in MySQL, only a fetch that gets fewer rows than it asks for closes the cursor.
   const bool is_last_fetch = cursor->remaining_row_count() < row_count;

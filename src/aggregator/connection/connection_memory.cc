@@ -30,7 +30,7 @@ void ConnectionMemory::RemoveConnection(bool has_tls_state) {
 
 Status ConnectionMemory::CheckConnections() const {
   if (GetSize(0) <= std::max(GetShare(), kMinShare)) return OkStatus();
-  return MakeError(kTooManyConnections,
+  return MakeError(errors::kTooManyConnections,
                    "Too many connections: the node's --memory-limit allows {} bytes for them",
                    GetMemoryBudget());
 }

@@ -4,14 +4,13 @@
 #include <cstddef>
 #include <deque>
 
+#include "base/errors.h"
 #include "base/node_memory.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "io/event_loop.h"
 
 namespace twinleaf::aggregator {
-
-inline constexpr ErrorCode kTooManyConnections{1040, "08004"};
 
 Status MakeCommandLimitError();
 
@@ -26,7 +25,7 @@ class ConnectionMemory {
   void AddTlsState() { ++tls_count_; }
   void RemoveConnection(bool has_tls_state);
 
-  // Fails with kTooManyConnections if the connections alone exceed the share.
+  // Fails with errors::kTooManyConnections if the connections alone exceed the share.
   Status CheckConnections() const;
   // Fails with errors::kRetryable if `command_count` running commands do not fit beside the
   // connections. A transaction has a higher limit, because other commands may wait for it.

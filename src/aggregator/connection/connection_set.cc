@@ -44,7 +44,7 @@ void ConnectionSet::Accept(std::unique_ptr<io::Socket> socket, bool exceeds_limi
   const topology::Node* node = thread_.FindLocalNode();
   Status refusal = thread_.connection_memory().CheckConnections();
   if (exceeds_limit) {
-    refusal = MakeError(kTooManyConnections, "Too many connections: max_connections is {}",
+    refusal = MakeError(errors::kTooManyConnections, "Too many connections: max_connections is {}",
                         thread_.options().max_connections);
   } else if (node == nullptr && !NeedsOperatorToJoin(thread_.control())) {
     refusal = MakeError(errors::kRetryable, "The aggregator has not joined its cluster");

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "aggregator/statements/dispatch.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -38,7 +39,7 @@ uint32_t PreparedStatementTable::Add(Statement statement) {
 StatusOr<PreparedStatementTable::Statement*> PreparedStatementTable::Find(uint32_t id) {
   const auto found = statements_.find(id);
   if (found != statements_.end()) return &found->second;
-  return MakeError(kUnknownStatement, "Unknown prepared statement handler ({})", id);
+  return MakeError(errors::kUnknownStatement, "Unknown prepared statement handler ({})", id);
 }
 
 void PreparedStatementTable::Remove(uint32_t id) {
@@ -65,7 +66,7 @@ void PreparedStatementTable::AppendLongData(std::string_view arguments, size_t m
   if (!reader.ok() || index >= (*statement)->parameters.count ||
       long_data_size_ + reader.remaining().size() > max_size) {
     status =
-        MakeError(mysql::kPacketTooLarge,
+        MakeError(errors::kPacketTooLarge,
                   "Long data was sent for no parameter, or exceeds 'max_allowed_packet' bytes");
   }
   const size_t overhead =

@@ -8,7 +8,6 @@
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
 #include "mysql/response.h"
-#include "planner/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -23,9 +22,9 @@ constexpr Duration kStaleSchemaRetryDelay = std::chrono::milliseconds(20);
 bool IsMetadataError(ErrorCode code) {
   return code == errors::kUnknownTable || code == errors::kUnknownColumn ||
          code == errors::kUnknownDatabase || code == errors::kDatabaseAccessDenied ||
-         code == kTableAccessDenied || code == kPrivilegeRequired ||
-         code == planner::kValueCountMismatch || code == planner::kUnknownIndex ||
-         code == planner::kNoDefaultValue;
+         code == errors::kTableAccessDenied || code == errors::kPrivilegeRequired ||
+         code == errors::kValueCountMismatch || code == errors::kUnknownIndex ||
+         code == errors::kNoDefaultValue;
 }
 
 }  // namespace
@@ -254,8 +253,8 @@ Status Session::CheckVisible(const sql::TableName& name) const {
       introspection::FindVirtualTable(name.database, name.name) != nullptr) {
     return OkStatus();
   }
-  return MakeError(kTableAccessDenied, "Access denied to user '{}' for table '{}'", account_name_,
-                   name.name);
+  return MakeError(errors::kTableAccessDenied, "Access denied to user '{}' for table '{}'",
+                   account_name_, name.name);
 }
 
 void Session::PinMetadata() {
@@ -285,7 +284,7 @@ Status Session::WaitForLoad(int retry_count, const Status& reason) {
 
 bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
   const ErrorCode code = GetErrorCode(*error);
-  if (code == catalog::kTableIsLoading) {
+  if (code == errors::kTableIsLoading) {
     *error = WaitForLoad(counts.for_loads++, *error);
     return error->ok();
   }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::aggregator {
@@ -19,8 +20,6 @@ namespace {
 
 using enum VariableDefinition::Type;
 
-constexpr ErrorCode kUnknownVariable{1193, "HY000"};
-constexpr ErrorCode kWrongVariableType{1232, "42000"};
 constexpr uint64_t kMaxTimeoutSeconds = 365 * 24 * 3600;
 
 // In the order in which MySQL prints them.
@@ -69,7 +68,7 @@ Status SetIsolation(Value* value, SessionSettings* settings) {
   } else if (level == "SERIALIZABLE") {
     settings->isolation = access::Isolation::kSerializable;
   } else {
-    return MakeError(kWrongVariableValue,
+    return MakeError(errors::kWrongVariableValue,
                      "Variable 'transaction_isolation' can't be set to the value of '{}'", level);
   }
   settings->has_assigned_isolation = true;
@@ -85,8 +84,8 @@ Status SetTimeZone(Value* value, SessionSettings* settings) {
 Status SetTimestamp(Value* value, SessionSettings* settings) {
   const double seconds = value->GetDouble();
   if (seconds != 0 && (seconds < 1 || seconds > INT32_MAX)) {
-    return MakeError(kWrongVariableValue, "Variable 'timestamp' can't be set to the value of '{}'",
-                     seconds);
+    return MakeError(errors::kWrongVariableValue,
+                     "Variable 'timestamp' can't be set to the value of '{}'", seconds);
   }
   settings->timestamp = WallTime(std::chrono::microseconds(std::llround(seconds * 1e6)));
   return OkStatus();
@@ -287,7 +286,7 @@ Value GetDefaultValue(const VariableDefinition& variable) {
 }
 
 Status MakeWrongValueError(const VariableDefinition& variable, const Value& value) {
-  return MakeError(kWrongVariableValue, "Variable '{}' can't be set to the value of {}",
+  return MakeError(errors::kWrongVariableValue, "Variable '{}' can't be set to the value of {}",
                    variable.name, FormatLiteral(value));
 }
 
@@ -301,7 +300,7 @@ StatusOr<const VariableDefinition*> FindVariable(std::string_view name) {
   if (name == "tx_read_only") name = "transaction_read_only";
   const auto* found = std::ranges::lower_bound(kVariables, name, {}, &VariableDefinition::name);
   if (found == std::end(kVariables) || found->name != name) {
-    return MakeError(kUnknownVariable, "Unknown system variable '{}'", name);
+    return MakeError(errors::kUnknownVariable, "Unknown system variable '{}'", name);
   }
   return found;
 }
@@ -318,7 +317,7 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
   // A session keeps the value outside the memory budget.
   constexpr size_t kMaxValueSize = 4096;
   if (is_string && value->GetString().size() > kMaxValueSize) {
-    return MakeError(kWrongVariableValue,
+    return MakeError(errors::kWrongVariableValue,
                      "Variable '{}' can't be set to a value of {} bytes; the limit is {}",
                      variable.name, value->GetString().size(), kMaxValueSize);
   }
@@ -334,7 +333,8 @@ Status ConvertVariableValue(const VariableDefinition& variable, Value* value) {
   } else if (variable.type == kDouble && value->kind() <= ValueKind::kDecimal) {
     value->SetDouble(ConvertToDouble(*value));
   } else if (variable.type != kString || !is_string) {
-    return MakeError(kWrongVariableType, "Incorrect argument type to variable '{}'", variable.name);
+    return MakeError(errors::kWrongVariableType, "Incorrect argument type to variable '{}'",
+                     variable.name);
   }
   return OkStatus();
 }
@@ -359,7 +359,8 @@ Value SystemVariables::Get(const VariableDefinition& variable) const {
 
 Status SystemVariables::Set(const VariableDefinition& variable, Value value) {
   if (variable.setter == nullptr) {
-    return MakeError(kReadOnlyVariable, "Variable '{}' is a read only variable", variable.name);
+    return MakeError(errors::kReadOnlyVariable, "Variable '{}' is a read only variable",
+                     variable.name);
   }
   TL_RETURN_IF_ERROR(ConvertVariableValue(variable, &value));
   const Value default_value = GetDefaultValue(variable);

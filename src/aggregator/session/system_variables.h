@@ -20,8 +20,6 @@
 namespace twinleaf::aggregator {
 
 inline constexpr std::string_view kServerVersion = "8.0.36-Twinleaf";
-inline constexpr ErrorCode kWrongVariableValue{1231, "42000"};
-inline constexpr ErrorCode kReadOnlyVariable{1238, "HY000"};
 
 // What the system variables mean for a session's statements.
 struct SessionSettings {

@@ -12,13 +12,11 @@ namespace {
 
 using Kind = sql::TransactionStatement::Kind;
 
-constexpr ErrorCode kUnknownSavepoint{1305, "42000"};
-constexpr ErrorCode kTransactionInProgress{1568, "25001"};
-constexpr ErrorCode kReadOnlyTransaction{1792, "25006"};
 constexpr size_t kMaxSavepointCount = 4096;
 
 Status MakeReadOnlyError() {
-  return MakeError(kReadOnlyTransaction, "Cannot execute statement in a READ ONLY transaction.");
+  return MakeError(errors::kReadOnlyTransaction,
+                   "Cannot execute statement in a READ ONLY transaction.");
 }
 
 }  // namespace
@@ -116,7 +114,7 @@ Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolat
                                                     std::optional<bool> is_read_only) {
   if (IsOpen()) {
     return MakeError(
-        kTransactionInProgress,
+        errors::kTransactionInProgress,
         "Transaction characteristics can't be changed while a transaction is in progress");
   }
   if (isolation) next_isolation_ = isolation;
@@ -175,7 +173,7 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
     return OkStatus();
   }
   if (found == savepoints_.end()) {
-    return MakeError(kUnknownSavepoint, "SAVEPOINT {} does not exist", statement.savepoint);
+    return MakeError(errors::kUnknownSavepoint, "SAVEPOINT {} does not exist", statement.savepoint);
   }
   if (statement.kind == Kind::kReleaseSavepoint) {
     savepoints_.erase(found, savepoints_.end());

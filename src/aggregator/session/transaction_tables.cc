@@ -15,8 +15,6 @@ namespace {
 
 using catalog::Table;
 
-constexpr ErrorCode kDefinitionChanged{1412, "HY000"};
-
 bool HaveSameName(const Table& left, const Table& right) {
   return left.name == right.name && left.database == right.database;
 }
@@ -169,10 +167,10 @@ Status TransactionTables::Check(const ExecutablePlan& plan, const catalog::Catal
       return MakeChangeError(errors::kRetryable, *earlier);
     }
   }
-  const ErrorCode code = LocksRows(plan) ? errors::kRetryable : kDefinitionChanged;
+  const ErrorCode code = LocksRows(plan) ? errors::kRetryable : errors::kTableDefinitionChanged;
   for (const catalog::TablePointer& later : plan.tables) {
     if (plan.is_query && snapshot_next_id_ && later->GetPrimaryIndex().id >= *snapshot_next_id_) {
-      return MakeError(kDefinitionChanged,
+      return MakeError(errors::kTableDefinitionChanged,
                        "Table definition has changed, please retry transaction");
     }
     for (const Entry& entry : entries_) {

@@ -14,7 +14,6 @@ constexpr Duration kMinRetryDelay = std::chrono::milliseconds(4);
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds(200);
 // It covers an election.
 constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
-constexpr ErrorCode kConnectionAborted{1152, "08S01"};
 
 }  // namespace
 
@@ -44,7 +43,7 @@ void UserLockTable::SettleClaims(topology::ControlClient& control) {
 
 Status CheckUserLockGrant(const topology::Node* local_node, uint64_t map_version) {
   if (local_node != nullptr && local_node->failure_map_version() <= map_version) return OkStatus();
-  return MakeError(kConnectionAborted,
+  return MakeError(errors::kConnectionAborted,
                    "The session has lost its user-level locks, because its aggregator was declared "
                    "down");
 }

@@ -8,9 +8,7 @@
 #include "base/errors.h"
 #include "catalog/entry_format.h"
 #include "mysql/password.h"
-#include "planner/errors.h"
 #include "sql/parser.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::aggregator {
@@ -19,8 +17,6 @@ namespace {
 using Kind = sql::AccountStatement::Kind;
 using AccountMap = std::map<std::string, Account>;
 
-constexpr ErrorCode kAccountOperationFailed{1396, "HY000"};
-constexpr ErrorCode kNameTooLong{1470, "HY000"};
 constexpr size_t kMaxUserNameSize = 32;
 constexpr size_t kMaxHostSize = 255;
 constexpr size_t kMaxObjectNameLength = 64;
@@ -37,7 +33,7 @@ struct Target {
 };
 
 Status MakeOperationError(Kind kind, const Target& target, std::string_view cause) {
-  return MakeError(kAccountOperationFailed, "Operation {} failed for '{}'@'{}': {}",
+  return MakeError(errors::kAccountOperationFailed, "Operation {} failed for '{}'@'{}': {}",
                    kOperationNames[static_cast<size_t>(kind)], target.name, target.host, cause);
 }
 
@@ -49,8 +45,9 @@ Status ValidateAccount(const sql::AccountStatement::Account& account, const Targ
   }
   if (target.name.empty()) return MakeUnsupportedError("anonymous accounts");
   if (target.name.size() > kMaxUserNameSize || target.host.size() > kMaxHostSize) {
-    return MakeError(kNameTooLong, "A user name has at most {} bytes, and a host at most {}",
-                     kMaxUserNameSize, kMaxHostSize);
+    return MakeError(errors::kNameTooLong,
+                     "A user name has at most {} bytes, and a host at most {}", kMaxUserNameSize,
+                     kMaxHostSize);
   }
   for (size_t offset = 0; offset < target.name.size();) {
     if (DecodeCharacter(target.name, &offset) >= kInvalidCharacterBase) {
@@ -86,7 +83,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
   for (const std::string& name : {database, statement.object.name}) {
     if (statement.kind == Kind::kGrant &&
         CountCharacters(name) - std::ranges::count(name, '\\') > kMaxObjectNameLength) {
-      return MakeError(sql::kIdentifierTooLong, "Identifier name '{}' is too long", name);
+      return MakeError(errors::kIdentifierTooLong, "Identifier name '{}' is too long", name);
     }
   }
   const Privileges all = database == kAnyObject ? privilege::kAll : privilege::kAllOnObject;
@@ -96,7 +93,7 @@ StatusOr<Account::Grant> ResolveGrant(const sql::AccountStatement& statement,
     privileges |= bits;
   }
   if (const Privileges excess = privileges & ~(all | privilege::kGrantOption)) {
-    return MakeError(planner::kIncorrectUsage, "{} can be granted only on *.*",
+    return MakeError(errors::kIncorrectUsage, "{} can be granted only on *.*",
                      FormatPrivileges(excess));
   }
   Account::Grant grant;
@@ -135,8 +132,9 @@ Status ApplyGrant(Kind kind, const Account::Grant& grant, Account& account) {
     return OkStatus();
   }
   if (found == grants.end()) {
-    return MakeError(kNoSuchGrant, "There is no such grant defined for user '{}' on host '{}'",
-                     account.name(), account.host());
+    return MakeError(errors::kNoSuchGrant,
+                     "There is no such grant defined for user '{}' on host '{}'", account.name(),
+                     account.host());
   }
   found->set_privileges(found->privileges() & ~grant.privileges());
   if (found->privileges() == 0) grants.erase(found);

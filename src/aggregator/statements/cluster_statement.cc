@@ -17,8 +17,6 @@ namespace {
 
 using Kind = sql::ClusterStatement::Kind;
 
-constexpr ErrorCode kUnknownConnection{1094, "HY000"};
-constexpr ErrorCode kKillDenied{1095, "HY000"};
 constexpr Duration kProgressInterval = std::chrono::milliseconds(50);
 constexpr Duration kChecksumPollInterval = std::chrono::milliseconds(5);
 constexpr Duration kProgressTimeout = std::chrono::seconds(60);
@@ -268,7 +266,8 @@ Status ExecuteStatement(const sql::KillStatement& statement, const Request& requ
   Session& session = request.session;
   TL_ASSIGN_OR_RETURN(const Row values, EvaluateExpressions({statement.connection_id}, request));
   const Int128 id = values[0].is_null() ? 0 : ConvertToInteger(values[0]);
-  if (id <= 0 || id > UINT32_MAX) return MakeError(kUnknownConnection, "Unknown thread id: {}", id);
+  if (id <= 0 || id > UINT32_MAX)
+    return MakeError(errors::kUnknownConnection, "Unknown thread id: {}", id);
   PeerRequest kill;
   kill.set_kind(statement.is_query ? PeerRequest::KILL_QUERY : PeerRequest::KILL_CONNECTION);
   kill.set_connection_id(static_cast<uint32_t>(id));
@@ -277,9 +276,11 @@ Status ExecuteStatement(const sql::KillStatement& statement, const Request& requ
       session.thread().peers().Broadcast(kill, GetAggregatorOrdinal(kill.connection_id()));
   for (const PeerReply& reply : answers.replies) {
     if (reply.is_killed()) return session.CheckInterrupt();
-    if (reply.has_connection()) return MakeError(kKillDenied, "You are not owner of thread {}", id);
+    if (reply.has_connection())
+      return MakeError(errors::kKillDenied, "You are not owner of thread {}", id);
   }
-  if (answers.is_complete) return MakeError(kUnknownConnection, "Unknown thread id: {}", id);
+  if (answers.is_complete)
+    return MakeError(errors::kUnknownConnection, "Unknown thread id: {}", id);
   return MakeError(errors::kInternal, "The aggregator of thread {} does not answer", id);
 }
 

@@ -17,8 +17,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTableExists{1050, "42S01"};
-
 // Returns the type of a column that stores the values of an expression of `type`.
 DataType GetStoredType(const DataType& type) {
   constexpr uint32_t kMaxVarcharLength = 512;
@@ -116,7 +114,7 @@ Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   const sql::TableName name = create.table;
   TL_ASSIGN_OR_RETURN(const bool is_taken, IsNameTaken(name, session));
   if (is_taken) {
-    Status problem = MakeError(kTableExists, "Table '{}' already exists", name.name);
+    Status problem = MakeError(errors::kTableExists, "Table '{}' already exists", name.name);
     if (!create.if_not_exists) return problem;
     session.evaluation().warnings.Add(problem, Warning::Level::kNote);
     return OkStatus();

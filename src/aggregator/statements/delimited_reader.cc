@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "types/latin1.h"
 
 namespace twinleaf::aggregator {
@@ -102,11 +103,11 @@ StatusOr<bool> DelimitedReader::ReadRecord(Record* record) {
                                        format_->line_terminator));
   }
   if (record->size() != field_names_.size()) {
-    return MakeError(record->size() < field_names_.size() ? kTooFewFields : kTooManyFields,
-                     "Line {} has {} fields, expected {}; check FIELDS TERMINATED BY {:?}, "
-                     "ENCLOSED BY, LINES TERMINATED BY and the column list",
-                     record_line_number_, record->size(), field_names_.size(),
-                     format_->field_terminator);
+    return MakeError(
+        record->size() < field_names_.size() ? errors::kTooFewFields : errors::kTooManyFields,
+        "Line {} has {} fields, expected {}; check FIELDS TERMINATED BY {:?}, "
+        "ENCLOSED BY, LINES TERMINATED BY and the column list",
+        record_line_number_, record->size(), field_names_.size(), format_->field_terminator);
   }
   if (std::exchange(is_first_record_, false)) TL_RETURN_IF_ERROR(CheckHeader(*record, false));
   return true;
@@ -316,7 +317,8 @@ std::string_view DelimitedReader::Peek(size_t size) {
 }
 
 Status DelimitedReader::MakeFormatError(std::string_view cause) const {
-  return MakeError(kInvalidFileFormat, "Cannot load line {}: {}", record_line_number_, cause);
+  return MakeError(errors::kInvalidFileFormat, "Cannot load line {}: {}", record_line_number_,
+                   cause);
 }
 
 }  // namespace twinleaf::aggregator

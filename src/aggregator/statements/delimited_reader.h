@@ -15,10 +15,6 @@
 
 namespace twinleaf::aggregator {
 
-inline constexpr ErrorCode kTooFewFields{1261, "01000"};
-inline constexpr ErrorCode kTooManyFields{1262, "01000"};
-inline constexpr ErrorCode kInvalidFileFormat{1083, "42000"};
-
 // Splits the file of a LOAD DATA statement into records as it arrives. It follows MySQL's rules,
 // except where those misread a file silently: it drops a UTF-8 byte-order mark and empty lines,
 // takes CRLF for the terminator "\n", and refuses what is ambiguous with the line and the cause.

@@ -9,8 +9,6 @@
 // The entry points for SQL from a client. Call them on a fiber, inside a statement of the session.
 namespace twinleaf::aggregator {
 
-inline constexpr ErrorCode kUnknownStatement{1243, "HY000"};
-
 // Runs the first statement of `*text`, and leaves the rest in `*text`. More than one statement is a
 // syntax error unless `allows_multiple`. `literals` is scratch space.
 Status ExecuteText(std::string_view* text, bool allows_multiple, Session& session,

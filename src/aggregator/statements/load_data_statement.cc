@@ -18,7 +18,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kLocalFilesDisabled{3948, "42000"};
 // A file with fewer batches is loaded in one transaction.
 constexpr size_t kMinJobBatchCount = 16;
 // The batches that are read ahead take an eighth of a small memory budget.
@@ -62,14 +61,15 @@ class LocalFile {
 Status ValidateStatement(const sql::LoadDataStatement& statement, uint32_t capabilities) {
   if (!statement.is_local) return MakeUnsupportedError("LOAD DATA without LOCAL");
   if ((capabilities & mysql::capability::kLocalFiles) == 0) {
-    return MakeError(kLocalFilesDisabled,
+    return MakeError(errors::kLocalFilesDisabled,
                      "Loading local data is disabled; enable local_infile in the client");
   }
   if (statement.field_terminator.empty() || statement.line_terminator.empty()) {
     return MakeUnsupportedError("LOAD DATA with an empty terminator");
   }
   if (statement.enclosure.size() > 1 || statement.escape.size() > 1) {
-    return MakeError(kInvalidFileFormat, "ENCLOSED BY and ESCAPED BY take at most one character");
+    return MakeError(errors::kInvalidFileFormat,
+                     "ENCLOSED BY and ESCAPED BY take at most one character");
   }
   if (statement.character_set.empty()) return OkStatus();
   return FindDefaultCollation(statement.character_set).status();

@@ -7,18 +7,15 @@
 #include <utility>
 
 #include "aggregator/statements/generated_tables.h"
+#include "base/errors.h"
 #include "ddl/jobs/switch_completer.h"
 #include "execution/maintenance/fence_probe.h"
-#include "planner/errors.h"
 #include "sql/parser.h"
 #include "types/format.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kTooManyRows{1172, "42000"};
-constexpr ErrorCode kUnrestrictedWrite{1175, "HY000"};
-constexpr ErrorCode kNoData{1329, "02000"};
 constexpr uint64_t kMaxExecutionTimeMs = UINT32_MAX;
 
 // Collects the only row of a query, for assignment to variables.
@@ -28,7 +25,8 @@ class SingleRowSink final : public execution::ResultSink {
       : columns_(columns), time_zone_(time_zone) {}
 
   Status AddRow(const execution::ResultRow& row) override {
-    if (!row_.empty()) return MakeError(kTooManyRows, "Result consisted of more than one row");
+    if (!row_.empty())
+      return MakeError(errors::kTooManyRows, "Result consisted of more than one row");
     for (size_t i = 0; i < row.size(); ++i) {
       const DataType& type = columns_->types()[i];
       const bool becomes_text =
@@ -56,7 +54,7 @@ StatusOr<Row> FetchSingleRow(const ExecutablePlan& plan, const Request& request)
 Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
   if (plan.into_variables.size() != plan.columns.size()) {
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, request.session));
-    return MakeError(planner::kColumnCountMismatch,
+    return MakeError(errors::kColumnCountMismatch,
                      "The used SELECT statements have a different number of columns");
   }
   TL_ASSIGN_OR_RETURN(const Row row, FetchSingleRow(plan, request));
@@ -69,7 +67,7 @@ Status SelectIntoVariables(const ExecutablePlan& plan, const Request& request) {
       request.result.affected_row_count + request.session.evaluation().skipped_row_count;
   if (row.empty()) {
     request.session.evaluation().warnings.Add(
-        MakeError(kNoData, "No data - zero rows fetched, selected, or processed"));
+        MakeError(errors::kNoData, "No data - zero rows fetched, selected, or processed"));
   }
   return OkStatus();
 }
@@ -138,7 +136,7 @@ bool NeedsFenceProbe(const ExecutablePlan& plan,
   constexpr ErrorCode kUnrelatedErrors[] = {errors::kRetryable,       errors::kOutcomeUnknown,
                                             errors::kLockWaitTimeout, errors::kDuplicateEntry,
                                             errors::kInterrupted,     errors::kStaleSchema,
-                                            catalog::kTableIsLoading};
+                                            errors::kTableIsLoading};
   return plan.is_insert &&
          std::ranges::count(kUnrelatedErrors, GetErrorCode(outcome.status())) == 0;
 }
@@ -180,7 +178,7 @@ Status CheckTableUse(const planner::TableUse& use, const Account& account) {
       (privilege::kUpdate | privilege::kDelete | privilege::kLockTables)) {
     return OkStatus();
   }
-  return MakeError(kTableAccessDenied,
+  return MakeError(errors::kTableAccessDenied,
                    "FOR UPDATE denied to user '{}'@'{}' for table '{}': it needs the UPDATE, "
                    "DELETE or LOCK TABLES privilege",
                    account.name(), account.host(), use.name);
@@ -321,7 +319,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   if (!plan.table_uses.empty()) {
     TL_RETURN_IF_ERROR(CheckPlanPrivileges(plan, session));
     if (plan.is_unrestricted_write && session.settings().refuses_unrestricted_writes) {
-      return MakeError(kUnrestrictedWrite,
+      return MakeError(errors::kUnrestrictedWrite,
                        "You are using safe update mode and you tried to update a table without a "
                        "WHERE that uses a KEY column");
     }
@@ -337,7 +335,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   const WarningList earlier_warnings = session.evaluation().warnings;
   StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
   if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
-      HasErrorCode(outcome.status(), catalog::kTableIsLoading)) {
+      HasErrorCode(outcome.status(), errors::kTableIsLoading)) {
     session.evaluation().warnings = earlier_warnings;
     TL_RETURN_IF_ERROR(session.UndoSideEffects());
   } else {

@@ -13,8 +13,6 @@
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kUnsupportedInPrepare{1295, "HY000"};
-
 size_t GetStateSize(const std::string& name, const NamedStatements::Entry& entry) {
   return kPreparedStatementOverhead + name.size() + entry.settings.database.size();
 }
@@ -46,7 +44,7 @@ Status Prepare(const sql::PrepareStatement& statement, const Request& request) {
   if (!prepared->is_data_statement) {
     TL_ASSIGN_OR_RETURN(const auto parsed, session.compiler().Parse(*prepared));
     if (std::holds_alternative<sql::PrepareStatement>(parsed->node)) {
-      return MakeError(kUnsupportedInPrepare,
+      return MakeError(errors::kUnsupportedInPrepare,
                        "This command is not supported in the prepared statement protocol yet");
     }
   }
@@ -82,15 +80,14 @@ Status EncodeLatin1Parameters(const NamedStatements::Entry& entry, Session& sess
 
 Status CheckPreparedLimits(size_t existing_count, size_t total_text_size,
                            const ServerOptions& options) {
-  constexpr ErrorCode kTooManyStatements{1461, "42000"};
   if (existing_count >= options.max_prepared_statement_count) {
     return MakeError(
-        kTooManyStatements,
+        errors::kTooManyStatements,
         "Can't create more than max_prepared_stmt_count statements (current value: {})",
         options.max_prepared_statement_count);
   }
   if (total_text_size <= options.max_allowed_packet) return OkStatus();
-  return MakeError(kTooManyStatements,
+  return MakeError(errors::kTooManyStatements,
                    "The prepared statements of a connection can total at most max_allowed_packet "
                    "({}) bytes",
                    options.max_allowed_packet);
@@ -102,7 +99,8 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
   NamedStatements& named = session.named_statements();
   const auto found = named.entries.find(statement.name);
   if (found == named.entries.end()) {
-    return MakeError(kUnknownStatement, "Unknown prepared statement handler ({})", statement.name);
+    return MakeError(errors::kUnknownStatement, "Unknown prepared statement handler ({})",
+                     statement.name);
   }
   const PreparedText& prepared = *found->second.prepared;
   if (statement.kind == sql::PrepareStatement::Kind::kDeallocate) {

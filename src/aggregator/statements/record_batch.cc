@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "io/long_work.h"
-#include "types/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {

@@ -6,12 +6,11 @@
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
 #include "aggregator/statements/variable_hints.h"
+#include "base/errors.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
-constexpr ErrorCode kSessionVariable{1228, "HY000"};
-constexpr ErrorCode kGlobalVariable{1229, "HY000"};
 constexpr std::string_view kIsolationName = "transaction_isolation";
 constexpr std::string_view kReadOnlyName = "transaction_read_only";
 // By sql::IsolationLevel.
@@ -29,7 +28,7 @@ class VariableUpdate {
     const bool is_cluster_setting = name == "auto_master_election" || name == "spare_delay_seconds";
     if (scope != sql::VariableScope::kGlobal) {
       if (is_cluster_setting) {
-        return MakeError(kGlobalVariable,
+        return MakeError(errors::kGlobalVariable,
                          "Variable '{}' is a GLOBAL variable and should be set with SET GLOBAL",
                          name);
       }
@@ -37,7 +36,7 @@ class VariableUpdate {
                              value.value_or(session_->metadata().global_variables.Get(*variable)));
     }
     if (IsSessionOnly(name)) {
-      return MakeError(kSessionVariable,
+      return MakeError(errors::kSessionVariable,
                        "Variable '{}' is a SESSION variable and can't be used with SET GLOBAL",
                        name);
     }

@@ -47,7 +47,8 @@ Status ShowGrants(const sql::ShowStatement& statement, const Request& request) {
       TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kCreateUser));
     }
     if (account == nullptr) {
-      return MakeError(kNoSuchGrant, "There is no such grant defined for user '{}' on host '{}'",
+      return MakeError(errors::kNoSuchGrant,
+                       "There is no such grant defined for user '{}' on host '{}'",
                        statement.user->name, statement.user->host);
     }
   }

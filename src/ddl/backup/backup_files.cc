@@ -12,8 +12,6 @@
 namespace twinleaf::ddl {
 namespace {
 
-constexpr ErrorCode kFileExists{1086, "HY000"};
-constexpr ErrorCode kBackupNotFound{1017, "HY000"};
 constexpr std::string_view kManifestName = "manifest";
 constexpr size_t kMaxNameSize = 200;
 
@@ -64,7 +62,7 @@ Status BackupFiles::ReserveDirectory(uint64_t job_id) const {
     TL_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.ListDirectory(path_));
     if (names.size() == 1) return OkStatus();
     TL_RETURN_IF_ERROR(disk.RemoveFile(path));
-    return MakeError(kFileExists, "Backup '{}' already exists", name_);
+    return MakeError(errors::kFileExists, "Backup '{}' already exists", name_);
   });
 }
 
@@ -130,8 +128,8 @@ StatusOr<Manifest> BackupFiles::ReadManifest() const {
   TL_RETURN_IF_ERROR(RunOnWorker([&](io::Disk& disk) -> Status {
     const StatusOr<std::vector<std::string>> names = disk.ListDirectory(path_);
     if (HasErrorCode(names.status(), errors::kFileNotFound) || (names.ok() && names->empty())) {
-      return MakeError(kBackupNotFound, "Backup '{}' is not in this aggregator's backup directory",
-                       name_);
+      return MakeError(errors::kBackupNotFound,
+                       "Backup '{}' is not in this aggregator's backup directory", name_);
     }
     const StatusOr<std::string> bytes =
         io::ReadCheckedFile(disk, GetPath(kManifestName), kBackupFormatVersion);

@@ -14,8 +14,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Ends an attempt without a verdict on its task. It never reaches a client.
-constexpr ErrorCode kLostAttempt{60070, "HY000"};
 constexpr Duration kPollInterval = 250ms;
 // After this many polls without an answer the task goes to another thread.
 constexpr uint32_t kMaxUnansweredPollCount = 20;
@@ -41,7 +39,8 @@ Status RunTask(const TaskAttempt& attempt) {
 TaskReport MakeLostAttemptReport() {
   TaskReport report;
   report.set_has_ended(true);
-  report.set_status(EncodeStatus(MakeError(kLostAttempt, "the task or its result was lost")));
+  report.set_status(
+      EncodeStatus(MakeError(errors::kLostAttempt, "the task or its result was lost")));
   return report;
 }
 
@@ -162,7 +161,7 @@ class TaskService::Dispatcher {
     }
     waiting_tasks_.push_front(attempt.task_index);
     if (IsLocal(attempt.worker)) {
-      if (!HasErrorCode(status, kLostAttempt)) status_.Update(status);
+      if (!HasErrorCode(status, errors::kLostAttempt)) status_.Update(status);
       return;
     }
     const size_t removed_count = std::erase_if(attempt_counts_by_worker_, [&](const auto& entry) {
@@ -241,7 +240,7 @@ void TaskService::RunAttempt(rpc::Endpoint sender, const TaskMessage& message) {
     if (!attempt.is_cancelled && clock.GetMonotonicTime() < attempt.poll_time + kOrphanTimeout) {
       return OkStatus();
     }
-    return MakeError(kLostAttempt, "the task was cancelled");
+    return MakeError(errors::kLostAttempt, "the task was cancelled");
   };
   const Status status = [&]() -> Status {
     TL_ASSIGN_OR_RETURN(const BackupFiles files,

@@ -11,9 +11,7 @@
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
 #include "ddl/names.h"
-#include "planner/errors.h"
 #include "sql/formatter.h"
-#include "types/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::ddl {
@@ -27,15 +25,6 @@ using catalog::IndexColumn;
 using catalog::Table;
 using Kind = sql::AlterAction::Kind;
 
-constexpr ErrorCode kAllColumnsDropped{1090, "42000"};
-constexpr ErrorCode kNothingToDrop{1091, "42000"};
-constexpr ErrorCode kIndexNeededByForeignKey{1553, "HY000"};
-constexpr ErrorCode kColumnNeededByForeignKey{1828, "HY000"};
-constexpr ErrorCode kColumnNeededByChild{1829, "HY000"};
-constexpr ErrorCode kUnknownCheck{3821, "HY000"};
-constexpr ErrorCode kUnknownConstraint{3940, "HY000"};
-constexpr ErrorCode kColumnNeededByCheck{3959, "HY000"};
-
 constexpr size_t kMaxClauseCount = 2048;
 
 template <typename Element>
@@ -46,7 +35,7 @@ bool EraseByName(std::vector<Element>& elements, std::string_view name) {
 }
 
 Status MakeNothingToDropError(std::string_view name) {
-  return MakeError(kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
+  return MakeError(errors::kNothingToDrop, "Can't DROP '{}'; check that column/key exists", name);
 }
 
 Status MakeUnnumberedRowError() {
@@ -108,7 +97,7 @@ class Alteration {
       }
     }
     if (std::ranges::all_of(table_.columns, &Column::is_hidden)) {
-      return MakeError(kAllColumnsDropped,
+      return MakeError(errors::kAllColumnsDropped,
                        "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     TL_RETURN_IF_ERROR(UpdateColumnNames());
@@ -252,7 +241,7 @@ class Alteration {
   Status RenameIndex(const sql::AlterAction& action) {
     const Index* index = table_.FindIndex(action.name);
     if (index == nullptr || index->name == kPrimaryIndexName) {
-      return MakeError(planner::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
+      return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", action.name,
                        table_.name);
     }
     if (!AreNamesEqual(action.name, action.new_name)) {
@@ -273,14 +262,15 @@ class Alteration {
         return EraseByName(table_.foreign_keys, name) ? OkStatus() : MakeNothingToDropError(name);
       case Kind::kDropCheck:
         if (EraseByName(table_.checks, name)) return OkStatus();
-        return MakeError(kUnknownCheck, "Check constraint '{}' is not found in the table.", name);
+        return MakeError(errors::kUnknownCheck, "Check constraint '{}' is not found in the table.",
+                         name);
       default:
         if (EraseByName(table_.checks, name) || EraseByName(table_.foreign_keys, name))
           return OkStatus();
         if (const Index* index = table_.FindIndex(name); index != nullptr && index->is_unique) {
           return DropIndex(name);
         }
-        return MakeError(kUnknownConstraint, "Constraint '{}' does not exist.", name);
+        return MakeError(errors::kUnknownConstraint, "Constraint '{}' does not exist.", name);
     }
   }
 
@@ -333,7 +323,7 @@ class Alteration {
     const std::string name = table_.columns[position].name;
     for (const ForeignKey& key : table_.foreign_keys) {
       if (std::ranges::count(key.columns, position) == 0) continue;
-      return MakeError(kColumnNeededByForeignKey,
+      return MakeError(errors::kColumnNeededByForeignKey,
                        "Cannot drop column '{}': needed in a foreign key constraint '{}'", name,
                        key.name);
     }
@@ -380,7 +370,7 @@ class Alteration {
       if (dropped_name.empty()) {
         table_.checks.push_back(std::move(check));
       } else if (has_kept_column) {
-        return MakeError(kColumnNeededByCheck,
+        return MakeError(errors::kColumnNeededByCheck,
                          "Check constraint '{}' uses column '{}', hence column cannot be dropped "
                          "or renamed.",
                          check.name, dropped_name);
@@ -397,7 +387,7 @@ class Alteration {
       for (std::string& name : key.parent_columns) {
         const std::optional<uint32_t> position = FindOldColumn(name);
         if (!position.has_value()) {
-          return MakeError(kColumnNeededByChild,
+          return MakeError(errors::kColumnNeededByChild,
                            "Cannot drop column '{}': needed in a foreign key constraint '{}' of "
                            "table '{}'",
                            name, key.name, child.name);
@@ -517,7 +507,7 @@ class Alteration {
     Status status = ValidateReference(child, key, parent);
     if (dropped_index_name_.empty() || (status.ok() && HasIndexOn(child, key.columns)))
       return status;
-    return MakeError(kIndexNeededByForeignKey,
+    return MakeError(errors::kIndexNeededByForeignKey,
                      "Cannot drop index '{}': needed in a foreign key constraint",
                      dropped_index_name_);
   }
@@ -549,7 +539,7 @@ class Alteration {
             !HasLegacyEquality(old_.columns[*old_.FindColumnById(source->second)].type)) {
           continue;
         }
-        return MakeError(kIncompatibleReference,
+        return MakeError(errors::kIncompatibleReference,
                          "Referencing column '{}' in foreign key constraint '{}' has the collation "
                          "weights of release 0.2.0; convert its table '{}' first",
                          column.name, key.name, child.name);

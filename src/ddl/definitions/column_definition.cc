@@ -19,12 +19,8 @@ namespace {
 
 using Kind = sql::Expression::Kind;
 
-constexpr ErrorCode kInvalidColumnSpecifier{1063, "42000"};
-constexpr ErrorCode kInvalidDefault{1067, "42000"};
-constexpr ErrorCode kInvalidOnUpdate{1294, "HY000"};
-
 Status MakeInvalidDefaultError(const catalog::Column& column) {
-  return MakeError(kInvalidDefault, "Invalid default value for '{}'", column.name);
+  return MakeError(errors::kInvalidDefault, "Invalid default value for '{}'", column.name);
 }
 
 bool IsSignedLiteral(const sql::Expression& value) {
@@ -71,8 +67,8 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
   column.type.nullable = definition.is_nullable.value_or(true) && !definition.is_auto_increment;
   if (definition.is_auto_increment) {
     if (column.type.id > TypeId::kBigInt) {
-      return MakeError(kInvalidColumnSpecifier, "Incorrect column specifier for column '{}'",
-                       column.name);
+      return MakeError(errors::kInvalidColumnSpecifier,
+                       "Incorrect column specifier for column '{}'", column.name);
     }
     const sql::Expression* value = definition.default_value.get();
     const bool is_null = value == nullptr || (value->kind == Kind::kLiteral &&
@@ -83,7 +79,8 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
   }
   if (definition.on_update != nullptr) {
     if (!MatchesTimestampColumn(*definition.on_update, column.type)) {
-      return MakeError(kInvalidOnUpdate, "Invalid ON UPDATE clause for '{}' column", column.name);
+      return MakeError(errors::kInvalidOnUpdate, "Invalid ON UPDATE clause for '{}' column",
+                       column.name);
     }
     column.on_update_expression = sql::FormatExpression(*definition.on_update);
   }

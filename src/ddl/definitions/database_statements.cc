@@ -13,17 +13,12 @@
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/view_qualifier.h"
 #include "ddl/names.h"
-#include "planner/errors.h"
 #include "planner/planner.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 
 namespace twinleaf::ddl {
 namespace {
-
-constexpr ErrorCode kDatabaseExists{1007, "HY000"};
-constexpr ErrorCode kDroppedDatabaseMissing{1008, "HY000"};
-constexpr ErrorCode kRecursiveView{1462, "HY000"};
 
 Status PutDatabase(const std::string& name, const sql::CharacterSetOptions& options,
                    std::string_view fallback_collation, ChangeBuilder& builder) {
@@ -49,7 +44,7 @@ Status NameViewColumns(const planner::StatementPlan& plan, catalog::View& view) 
     }
   }
   if (view.column_names.size() != plan.columns.size()) {
-    return MakeError(planner::kColumnListMismatch,
+    return MakeError(errors::kColumnListMismatch,
                      "In definition of view, derived table or common table expression, SELECT list "
                      "and column names list have different column counts");
   }
@@ -58,7 +53,7 @@ Status NameViewColumns(const planner::StatementPlan& plan, catalog::View& view) 
     if (std::any_of(view.column_names.begin(), name, [&](const std::string& earlier) {
           return catalog::AreNamesSpelledAlike(earlier, *name);
         })) {
-      return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", *name);
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", *name);
     }
   }
   return OkStatus();
@@ -93,14 +88,15 @@ Status ValidateNewDatabaseName(std::string_view name, const catalog::Catalog& ca
     return MakeError(errors::kLockWaitTimeout, "Database '{}' is being restored", name);
   }
   if (catalog.FindDatabase(name) == nullptr) return OkStatus();
-  return MakeError(kDatabaseExists, "Can't create database '{}'; database exists", name);
+  return MakeError(errors::kDatabaseExists, "Can't create database '{}'; database exists", name);
 }
 
 Status PlanChange(const sql::CreateDatabase& statement, ChangeBuilder& builder) {
   builder.DescribeJob("CREATE DATABASE", {statement.name});
   builder.result().affected_rows = 1;
   if (Status status = ValidateNewDatabaseName(statement.name, builder.catalog()); !status.ok()) {
-    const bool is_tolerated = statement.if_not_exists && HasErrorCode(status, kDatabaseExists);
+    const bool is_tolerated =
+        statement.if_not_exists && HasErrorCode(status, errors::kDatabaseExists);
     return builder.ReportProblem(std::move(status), is_tolerated);
   }
   return PutDatabase(statement.name, statement.text, GetCollationInfo(kDefaultCollation).name,
@@ -122,8 +118,8 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
   const catalog::Database* database = builder.catalog().FindDatabase(statement.name);
   if (database == nullptr) {
     return builder.ReportProblem(
-        MakeError(kDroppedDatabaseMissing, "Can't drop database '{}'; database doesn't exist",
-                  statement.name),
+        MakeError(errors::kDroppedDatabaseMissing,
+                  "Can't drop database '{}'; database doesn't exist", statement.name),
         statement.if_exists);
   }
   Step& step = *builder.job().add_steps();
@@ -235,7 +231,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
     if (!written_plan.ok()) return error;
   }
   if (written_plan->columns.size() > kMaxColumnCount)
-    return MakeError(planner::kTooManyColumns, "Too many columns");
+    return MakeError(errors::kTooManyColumns, "Too many columns");
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer expanded, QualifyView(*statement.query, context));
   catalog::View view{name.database, name.name, statement.columns, sql::FormatQuery(*expanded),
                      session.database};
@@ -253,7 +249,8 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   view.creator_name = session.account_name;
   view.creator_host = session.account_host;
   if (std::ranges::count(ListAllUses(plan), planner::TableUse{name.database, name.name}) != 0) {
-    return MakeError(kRecursiveView, "`{}`.`{}` contains view recursion", name.database, name.name);
+    return MakeError(errors::kRecursiveView, "`{}`.`{}` contains view recursion", name.database,
+                     name.name);
   }
   TL_RETURN_IF_ERROR(NameViewColumns(plan, view));
   catalog::CatalogEditor entries(builder.catalog());

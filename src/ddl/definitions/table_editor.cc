@@ -7,7 +7,6 @@
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/names.h"
-#include "planner/errors.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
 
@@ -21,28 +20,6 @@ using catalog::Index;
 using catalog::IndexColumn;
 using catalog::Table;
 
-constexpr ErrorCode kDuplicateIndex{1061, "42000"};
-constexpr ErrorCode kMultiplePrimaryKeys{1068, "42000"};
-constexpr ErrorCode kTooManyIndexes{1069, "42000"};
-constexpr ErrorCode kTooManyKeyParts{1070, "42000"};
-constexpr ErrorCode kKeyTooLong{1071, "42000"};
-constexpr ErrorCode kUnknownKeyColumn{1072, "42000"};
-constexpr ErrorCode kInvalidAutoIncrement{1075, "42000"};
-constexpr ErrorCode kInvalidPrefix{1089, "HY000"};
-constexpr ErrorCode kNoColumns{1113, "42000"};
-constexpr ErrorCode kTextKeyWithoutLength{1170, "42000"};
-constexpr ErrorCode kReferenceMismatch{1239, "42000"};
-constexpr ErrorCode kInvalidIndexName{1280, "42000"};
-constexpr ErrorCode kMissingParent{1824, "HY000"};
-constexpr ErrorCode kDuplicateForeignKey{1826, "HY000"};
-constexpr ErrorCode kSetNullOnRequiredColumn{1830, "HY000"};
-constexpr ErrorCode kJsonKey{3152, "42000"};
-constexpr ErrorCode kMissingParentColumn{3734, "HY000"};
-constexpr ErrorCode kDisallowedCheckFunction{3814, "HY000"};
-constexpr ErrorCode kDuplicateCheck{3822, "HY000"};
-constexpr ErrorCode kCheckOnReferencingColumn{3823, "HY000"};
-constexpr ErrorCode kMissingParentKey{6125, "HY000"};
-
 constexpr size_t kMaxIndexCount = 64;
 constexpr size_t kMaxKeyPartCount = 16;
 constexpr size_t kMaxConstraintCount = 1024;
@@ -50,7 +27,7 @@ constexpr uint64_t kMaxKeySize = 3072;
 
 StatusOr<uint32_t> FindKeyColumn(const Table& table, std::string_view name) {
   if (const std::optional<uint32_t> position = table.FindColumn(name)) return *position;
-  return MakeError(kUnknownKeyColumn, "Key column '{}' doesn't exist in table", name);
+  return MakeError(errors::kUnknownKeyColumn, "Key column '{}' doesn't exist in table", name);
 }
 
 // Returns `table`_`infix`_N, with N above that of every constraint so named.
@@ -79,7 +56,7 @@ Status ChooseIndexName(const sql::IndexDefinition& definition, const Table& tabl
   if (definition.kind == sql::IndexDefinition::Kind::kPrimary) {
     index.name = kPrimaryIndexName;
     if (table.FindIndex(index.name) == nullptr) return OkStatus();
-    return MakeError(kMultiplePrimaryKeys, "Multiple primary key defined");
+    return MakeError(errors::kMultiplePrimaryKeys, "Multiple primary key defined");
   }
   if (definition.name.empty()) {
     const std::string& base = table.columns[index.columns[0].position].name;
@@ -97,11 +74,11 @@ Status ChooseIndexName(const sql::IndexDefinition& definition, const Table& tabl
 
 Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuilder& builder) {
   if (definition.parts.size() > kMaxKeyPartCount) {
-    return MakeError(kTooManyKeyParts, "Too many key parts specified; max {} parts allowed",
+    return MakeError(errors::kTooManyKeyParts, "Too many key parts specified; max {} parts allowed",
                      kMaxKeyPartCount);
   }
   if (std::ranges::count(table.indexes, false, &Index::is_hidden) == kMaxIndexCount) {
-    return MakeError(kTooManyIndexes, "Too many keys specified; max {} keys allowed",
+    return MakeError(errors::kTooManyIndexes, "Too many keys specified; max {} keys allowed",
                      kMaxIndexCount);
   }
   Index index{.id = builder.AllocateId(),
@@ -111,12 +88,12 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
   for (const sql::KeyPart& part : definition.parts) {
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindKeyColumn(table, part.column));
     if (std::ranges::count(index.columns, position, &IndexColumn::position) != 0) {
-      return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", part.column);
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", part.column);
     }
     DataType& type = table.columns[position].type;
     const bool is_text = type.IsString() && !type.HasMembers();
     if (part.prefix_length != 0 && (!is_text || part.prefix_length > type.length)) {
-      return MakeError(kInvalidPrefix,
+      return MakeError(errors::kInvalidPrefix,
                        "Incorrect prefix key; '{}' isn't a string of {} characters or more",
                        part.column, part.prefix_length);
     }
@@ -159,7 +136,8 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
     TL_RETURN_IF_ERROR(ValidateName(key.name, NameKind::kIndex));
   }
   if (HasName(table.foreign_keys, key.name)) {
-    return MakeError(kDuplicateForeignKey, "Duplicate foreign key constraint name '{}'", key.name);
+    return MakeError(errors::kDuplicateForeignKey, "Duplicate foreign key constraint name '{}'",
+                     key.name);
   }
   sql::IndexDefinition index{.name =
                                  definition.name.empty() ? definition.index_name : definition.name};
@@ -176,11 +154,12 @@ Status AddForeignKey(const sql::ForeignKeyDefinition& definition, Table& table,
     parent = found.get();
   }
   if (parent == nullptr && builder.session().foreign_key_checks) {
-    return MakeError(kMissingParent, "Failed to open the referenced table '{}'", key.parent_table);
+    return MakeError(errors::kMissingParent, "Failed to open the referenced table '{}'",
+                     key.parent_table);
   }
   if (parent != nullptr) ResolveParentColumns(*parent, key);
   if (key.parent_columns.size() != key.columns.size()) {
-    return MakeError(kReferenceMismatch,
+    return MakeError(errors::kReferenceMismatch,
                      "Incorrect foreign key definition for '{}': Key reference and table reference "
                      "don't match",
                      key.name);
@@ -198,7 +177,7 @@ Status AddCheck(const sql::CheckDefinition& definition, Table& table) {
     TL_RETURN_IF_ERROR(ValidateName(check.name, NameKind::kIndex));
   }
   if (HasName(table.checks, check.name)) {
-    return MakeError(kDuplicateCheck, "Duplicate check constraint name '{}'.", check.name);
+    return MakeError(errors::kDuplicateCheck, "Duplicate check constraint name '{}'.", check.name);
   }
   check.expression = sql::FormatExpression(*definition.condition, {[&](const std::string& name) {
     const std::optional<uint32_t> position = table.FindColumn(name);
@@ -218,10 +197,10 @@ Status FinishIndex(const Table& table, Index& index, bool stores_rows) {
       part.prefix_length = 0;
     }
     if (type.id == TypeId::kJson) {
-      return MakeError(kJsonKey, "JSON column '{}' cannot be indexed", column.name);
+      return MakeError(errors::kJsonKey, "JSON column '{}' cannot be indexed", column.name);
     }
     if (type.id == TypeId::kText && part.prefix_length == 0) {
-      return MakeError(kTextKeyWithoutLength,
+      return MakeError(errors::kTextKeyWithoutLength,
                        "BLOB/TEXT column '{}' used in key specification without a key length",
                        column.name);
     }
@@ -234,7 +213,7 @@ Status FinishIndex(const Table& table, Index& index, bool stores_rows) {
     }
   }
   if (key_size > kMaxKeySize) {
-    return MakeError(kKeyTooLong, "Specified key was too long; max key length is {} bytes",
+    return MakeError(errors::kKeyTooLong, "Specified key was too long; max key length is {} bytes",
                      kMaxKeySize);
   }
   index.is_global = !stores_rows && (index.is_global || table.RequiresGlobalIndex(index));
@@ -243,20 +222,20 @@ Status FinishIndex(const Table& table, Index& index, bool stores_rows) {
 
 Status ValidateColumns(const Table& table) {
   if (std::ranges::all_of(table.columns, &Column::is_hidden)) {
-    return MakeError(kNoColumns, "A table must have at least 1 column");
+    return MakeError(errors::kNoColumns, "A table must have at least 1 column");
   }
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const Column& column = table.columns[position];
     if (column.is_hidden) continue;
     if (table.FindColumn(column.name) != position) {
-      return MakeError(planner::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
     }
     if (column.sequence_id != 0 && (table.FindAutoIncrementColumn() != position ||
                                     !std::ranges::any_of(table.indexes, [&](const Index& index) {
                                       return std::ranges::count(index.columns, position,
                                                                 &IndexColumn::position) != 0;
                                     }))) {
-      return MakeError(kInvalidAutoIncrement,
+      return MakeError(errors::kInvalidAutoIncrement,
                        "Incorrect table definition; there can be only one auto column and it must "
                        "be defined as a key");
     }
@@ -285,7 +264,7 @@ Status ValidateConstraints(const Table& table) {
     for (const uint32_t position : key.columns) {
       if ((key.on_delete == kSetNull || key.on_update == kSetNull) &&
           !table.columns[position].type.nullable) {
-        return MakeError(kSetNullOnRequiredColumn,
+        return MakeError(errors::kSetNullOnRequiredColumn,
                          "Column '{}' cannot be NOT NULL: needed in a foreign key constraint '{}' "
                          "SET NULL",
                          table.columns[position].name, key.name);
@@ -295,13 +274,13 @@ Status ValidateConstraints(const Table& table) {
   for (const catalog::CheckConstraint& check : table.checks) {
     TL_ASSIGN_OR_RETURN(const auto condition, BindStoredExpression(check.expression, table));
     if (condition->HasAny(~unsigned{expression::kUsesColumns})) {
-      return MakeError(kDisallowedCheckFunction,
+      return MakeError(errors::kDisallowedCheckFunction,
                        "An expression of a check constraint '{}' contains a disallowed function.",
                        check.name);
     }
     for (const ForeignKey& key : table.foreign_keys) {
       if (ChangesCheckedColumn(key, *condition)) {
-        return MakeError(kCheckOnReferencingColumn,
+        return MakeError(errors::kCheckOnReferencingColumn,
                          "Check constraint '{}' cannot use a column that the referential action of "
                          "foreign key constraint '{}' changes.",
                          check.name, key.name);
@@ -328,7 +307,7 @@ bool AreCompatible(DataType child, DataType parent) {
 Status InsertColumn(const sql::ColumnDefinition& definition, uint32_t position, Table& table,
                     ChangeBuilder& builder) {
   if (table.columns.size() >= kMaxColumnCount)
-    return MakeError(planner::kTooManyColumns, "Too many columns");
+    return MakeError(errors::kTooManyColumns, "Too many columns");
   TL_ASSIGN_OR_RETURN(Column column, BuildColumn(definition, table, builder.evaluation()));
   column.id = table.next_column_id++;
   if (definition.is_auto_increment) column.sequence_id = builder.AllocateId();
@@ -357,17 +336,17 @@ void ReplaceColumns(std::vector<Column> columns, Table& table) {
 Status ValidateNewIndexName(std::string_view name, const Table& table) {
   TL_RETURN_IF_ERROR(ValidateName(name, NameKind::kIndex));
   if (AreNamesEqual(name, kPrimaryIndexName)) {
-    return MakeError(kInvalidIndexName, "Incorrect index name '{}'", name);
+    return MakeError(errors::kInvalidIndexName, "Incorrect index name '{}'", name);
   }
   if (table.FindIndex(name) == nullptr) return OkStatus();
-  return MakeError(kDuplicateIndex, "Duplicate key name '{}'", name);
+  return MakeError(errors::kDuplicateIndex, "Duplicate key name '{}'", name);
 }
 
 Status AddConstraints(const sql::TableElements& elements, Table& table, ChangeBuilder& builder) {
   if (table.foreign_keys.size() + table.checks.size() + elements.foreign_keys.size() +
           elements.checks.size() >
       kMaxConstraintCount) {
-    return MakeError(kTooManyIndexes, "Too many constraints specified; max {} allowed",
+    return MakeError(errors::kTooManyIndexes, "Too many constraints specified; max {} allowed",
                      kMaxConstraintCount);
   }
   for (const auto& index : elements.indexes) TL_RETURN_IF_ERROR(AddIndex(index, table, builder));
@@ -435,8 +414,8 @@ void ReplaceStorage(Table& table, ChangeBuilder& builder) {
 
 Status FinishTable(Table& table) {
   if (table.next_column_id > catalog::kMaxColumnId) {
-    return MakeError(planner::kTooManyColumns, "Table '{}' has had more than {} columns",
-                     table.name, catalog::kMaxColumnId);
+    return MakeError(errors::kTooManyColumns, "Table '{}' has had more than {} columns", table.name,
+                     catalog::kMaxColumnId);
   }
   TL_RETURN_IF_ERROR(ValidateDefinitionSize(table.name, catalog::EncodeTable(table).size()));
   TL_RETURN_IF_ERROR(ValidateColumns(table));
@@ -445,7 +424,7 @@ Status FinishTable(Table& table) {
   }
   for (const uint32_t position : table.shard_key) {
     if (table.columns[position].type.id == TypeId::kJson) {
-      return MakeError(kJsonKey, "JSON column '{}' cannot be in a shard key",
+      return MakeError(errors::kJsonKey, "JSON column '{}' cannot be in a shard key",
                        table.columns[position].name);
     }
   }
@@ -496,14 +475,14 @@ Status ValidateReference(const Table& child, const ForeignKey& key, const Table&
   for (size_t i = 0; i < key.columns.size(); ++i) {
     const std::optional<uint32_t> position = parent.FindColumn(key.parent_columns[i]);
     if (!position.has_value()) {
-      return MakeError(kMissingParentColumn,
+      return MakeError(errors::kMissingParentColumn,
                        "Failed to add the foreign key constraint. Missing column '{}' for "
                        "constraint '{}' in the referenced table '{}'",
                        key.parent_columns[i], key.name, parent.name);
     }
     const Column& column = child.columns[key.columns[i]];
     if (!AreCompatible(column.type, parent.columns[*position].type)) {
-      return MakeError(kIncompatibleReference,
+      return MakeError(errors::kIncompatibleReference,
                        "Referencing column '{}' and referenced column '{}' in foreign key "
                        "constraint '{}' are incompatible.",
                        column.name, key.parent_columns[i], key.name);
@@ -516,7 +495,7 @@ Status ValidateReference(const Table& child, const ForeignKey& key, const Table&
            std::ranges::none_of(index.columns, &IndexColumn::prefix_length);
   });
   if (has_unique_key) return OkStatus();
-  return MakeError(kMissingParentKey,
+  return MakeError(errors::kMissingParentKey,
                    "Failed to add the foreign key constraint. Missing unique key for constraint "
                    "'{}' in the referenced table '{}'",
                    key.name, parent.name);

@@ -16,8 +16,6 @@
 // The parts of CREATE TABLE and ALTER TABLE that edit a definition in memory. Errors are MySQL's.
 namespace twinleaf::ddl {
 
-inline constexpr ErrorCode kIncompatibleReference{3780, "HY000"};
-
 inline constexpr std::string_view kPrimaryIndexName = "PRIMARY";
 inline constexpr size_t kMaxColumnCount = 1017;
 

@@ -12,17 +12,12 @@
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
-#include "planner/errors.h"
 
 namespace twinleaf::ddl {
 namespace {
 
 using catalog::Table;
 using catalog::TablePointer;
-
-constexpr ErrorCode kNullablePrimaryKey{1171, "42000"};
-constexpr ErrorCode kTruncatedParent{1701, "42000"};
-constexpr ErrorCode kDroppedParent{3730, "HY000"};
 
 // Generated names of constraints, such as orders_ibfk_1, follow the name of their table.
 void SetTableName(const sql::TableName& name, Table& table) {
@@ -77,7 +72,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
     if (columns[i].is_nullable == true && !columns[i].is_auto_increment &&
         !table.columns[i].type.nullable) {
       return MakeError(
-          kNullablePrimaryKey,
+          errors::kNullablePrimaryKey,
           "All parts of a PRIMARY KEY must be NOT NULL; if you need NULL in a key, use "
           "UNIQUE instead");
     }
@@ -211,7 +206,7 @@ Status CheckDroppedParents(const Step& step, const ChangeBuilder& builder) {
     const TablePointer parent = builder.catalog().FindTable(id);
     for (const auto& [child, key] : builder.catalog().GetReferencingKeys(*parent)) {
       if (dropped_ids.contains(child->id)) continue;
-      return MakeError(kDroppedParent,
+      return MakeError(errors::kDroppedParent,
                        "Cannot drop table '{}' referenced by a foreign key constraint '{}' on "
                        "table '{}'.",
                        parent->name, key->name, child->name);
@@ -260,7 +255,7 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
   }
   if (!missing_names.empty()) {
     TL_RETURN_IF_ERROR(builder.ReportProblem(
-        MakeError(planner::kBadTable, "Unknown table '{}'", fmt::join(missing_names, ",")),
+        MakeError(errors::kBadTable, "Unknown table '{}'", fmt::join(missing_names, ",")),
         statement.if_exists));
   }
   if (missing_names.size() == statement.tables.size()) return OkStatus();
@@ -275,7 +270,7 @@ Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder) {
   builder.DescribeJob("TRUNCATE TABLE", {old_table->database, old_table->name});
   for (const auto& [child, key] : builder.catalog().GetReferencingKeys(*old_table)) {
     if (child->id == old_table->id || !builder.session().foreign_key_checks) continue;
-    return MakeError(kTruncatedParent,
+    return MakeError(errors::kTruncatedParent,
                      "Cannot truncate a table referenced in a foreign key constraint (`{}`.`{}`, "
                      "CONSTRAINT `{}`)",
                      child->database, child->name, key->name);

@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
-#include "execution/errors.h"
 #include "execution/write/transitional_columns.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
-#include "types/errors.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -20,8 +19,6 @@ using catalog::GenerationMode;
 using catalog::Index;
 using catalog::SchemaState;
 using catalog::Table;
-
-constexpr ErrorCode kInvalidUseOfNull{1138, "22004"};
 
 bool IsPlainInteger(const DataType& type) {
   return type.id >= TypeId::kTinyInt && type.id <= TypeId::kBigInt;
@@ -313,7 +310,7 @@ class TransitionPlanner {
       TL_ASSIGN_OR_RETURN(std::string expression, TranslateExpression(check.expression, merged));
       conditions.push_back(
           {check.name, std::move(expression),
-           MakeError(execution::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
+           MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name)});
     }
     for (const Column& column : merged.columns) {
       const bool is_new = transition_.computed_columns.contains(column.id) || IsNumbered(column.id);
@@ -572,7 +569,7 @@ bool CanChangeInPlace(const std::string& name, const DataType& old_type, const D
   if (old_type.nullable && !new_type.nullable) {
     conditions.push_back({fmt::format("{} is not null ", name),
                           fmt::format("{} is not null", sql::QuoteIdentifier(name)),
-                          MakeError(kInvalidUseOfNull, "Invalid use of NULL value")});
+                          MakeError(errors::kInvalidUseOfNull, "Invalid use of NULL value")});
   }
   return true;
 }

@@ -90,7 +90,7 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
     if (status.ok()) continue;
     if (is_required) return status;
     if (changes_key && locks_unwritten_rows && !locks_former_keys) {
-      return MakeErrorFromText(catalog::kTableIsLoading, GetMessage(status));
+      return MakeErrorFromText(errors::kTableIsLoading, GetMessage(status));
     }
   }
   return OkStatus();

@@ -8,8 +8,6 @@
 namespace twinleaf::ddl {
 namespace {
 
-constexpr ErrorCode kConcurrentChange{1020, "HY000"};
-
 struct StagedLoad {
   access::LoadId load_id = 0;
   // It has the version of the published definition, so a rollback fences the loader.
@@ -18,7 +16,7 @@ struct StagedLoad {
 
 StagedLoad PlanStagedLoad(const catalog::Table& table, ChangeBuilder& builder) {
   const Status nonempty_table_error =
-      MakeError(kConcurrentChange,
+      MakeError(errors::kConcurrentChange,
                 "Another statement added rows to '{}' while a large file was being loaded into "
                 "it; no row of the file was loaded",
                 table.name);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/errors.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/jobs/row_task.h"
 #include "ddl/names.h"
@@ -57,7 +58,7 @@ Status LegacyKeyChecker::CheckKeys(const Resources& resources, const catalog::Ca
       const std::string query = FormatCollisionQuery(*table, index);
       if (query.empty()) continue;
       const StatusOr<Value> result = QueryValue(query, catalog, table->database, context);
-      if (IsTransient(result.status()) || HasErrorCode(result.status(), catalog::kTableIsLoading))
+      if (IsTransient(result.status()) || HasErrorCode(result.status(), errors::kTableIsLoading))
         return result.status();
       has_collision_[index.id] = !result.ok() || ConvertToInteger(*result) != 0;
       if (!has_collision_[index.id]) continue;

@@ -6,9 +6,9 @@
 #include <utility>
 #include <variant>
 
-#include "execution/errors.h"
 #include "execution/fragment/fragment_fields.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/write/increment_update.h"
 #include "expression/encoding_dictionary.h"
 

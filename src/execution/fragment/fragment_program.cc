@@ -3,9 +3,9 @@
 #include <optional>
 #include <utility>
 
-#include "execution/errors.h"
 #include "execution/fragment/fragment.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/output_row.h"
 #include "execution/write/increment_update.h"

@@ -1,7 +1,7 @@
 #include "execution/fragment/leaf_program.h"
 
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 namespace {

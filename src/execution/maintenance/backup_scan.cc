@@ -8,8 +8,8 @@
 
 #include "access/compression.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/table_codec.h"
 
 namespace twinleaf::execution {

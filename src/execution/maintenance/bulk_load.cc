@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "execution/call_channel.h"
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/write/entry_writer.h"
 
 namespace twinleaf::execution {

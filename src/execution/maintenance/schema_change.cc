@@ -4,8 +4,8 @@
 #include <optional>
 #include <utility>
 
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/recovery/move_record.h"
 #include "execution/sequences/sequence_allocators.h"
 #include "execution/write/row_writer.h"

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/remote_call.h"
 #include "execution/row_buffer.h"

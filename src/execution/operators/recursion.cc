@@ -1,4 +1,4 @@
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/operator_builder.h"
 #include "execution/row_buffer.h"
 #include "expression/key_index.h"
@@ -31,7 +31,7 @@ class RecursionOperator : public Operator {
     size_t next = 0;
     for (uint64_t iteration = 1; next < queue.size(); ++iteration) {
       if (iteration > frame.max_recursion_depth()) {
-        return MakeError(kRecursionTooDeep,
+        return MakeError(errors::kRecursionTooDeep,
                          "Recursive query aborted after {} iterations. Try increasing "
                          "@@cte_max_recursion_depth to a larger value.",
                          iteration);

@@ -2,7 +2,7 @@
 #include <string>
 #include <vector>
 
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/remote_call.h"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/alternative_indexes.h"
 #include "execution/operators/foldable_expression.h"

@@ -3,7 +3,7 @@
 #include <utility>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/operator_builder.h"
 #include "execution/operators/foldable_expression.h"
 

@@ -2,7 +2,7 @@
 #include <string>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/operator_builder.h"
 #include "execution/row_buffer.h"
 #include "types/comparison.h"

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 namespace {

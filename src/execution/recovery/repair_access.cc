@@ -5,8 +5,8 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 namespace {

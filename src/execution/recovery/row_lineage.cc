@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "execution/errors.h"
+#include "execution/malformed_error.h"
 #include "execution/write/entry_writer.h"
 
 namespace twinleaf::execution {

@@ -4,8 +4,8 @@
 #include <bit>
 #include <chrono>
 
-#include "execution/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 #include "execution/table_codec.h"
 
 namespace twinleaf::execution {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/sequences/sequence_allocators.h"
 #include "io/fiber.h"
 #include "types/decimal.h"
@@ -69,7 +69,7 @@ StatusOr<uint64_t> SequenceCache::Generate(access::DataClient& client, Sequence 
   bool has_claimed = false;
   for (int poll_count = 0;;) {
     if (Int128{block.next} + count - 1 > GetMaxValue(column.type)) {
-      return MakeError(kSequenceExhausted,
+      return MakeError(errors::kSequenceExhausted,
                        "Failed to read auto-increment value: column '{}' has no values left",
                        column.name);
     }

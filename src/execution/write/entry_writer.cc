@@ -9,8 +9,9 @@
 #include <set>
 #include <utility>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/fragment/program_kinds.h"
+#include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -116,7 +117,7 @@ class MutationProgram : public access::LoadedProgram {
         output.WriteBool(is_accepted);
         if (is_accepted) output.WriteString(stored_value);
       } else if (!is_accepted) {
-        return MakeError(kMutationRejected, "{} {}", partition.GetPartitionId(), offset);
+        return MakeError(errors::kMutationRejected, "{} {}", partition.GetPartitionId(), offset);
       }
       if (count % kMutationsPerYield == 0) TL_RETURN_IF_ERROR(context.FlushOutputIfFull());
     }
@@ -133,13 +134,14 @@ Mutation MakeRead(std::string_view key, LockMode mode,
 
 Status Constraint::MakeViolationError(std::string_view entry_value) const {
   if (missing_parent_message != nullptr) {
-    return MakeErrorFromText(kNoReferencedRow, *missing_parent_message);
+    return MakeErrorFromText(errors::kNoReferencedRow, *missing_parent_message);
   }
   if (unique_index == nullptr) return MakeMalformedError("rejection of a mutation");
   Row row;
   TL_RETURN_IF_ERROR(unique_index->DecodeValue(entry_value, &row));
-  return MakeErrorFromText(has_generated_value ? kGeneratedValueExists : errors::kDuplicateEntry,
-                           unique_index->FormatDuplicateMessage(row));
+  return MakeErrorFromText(
+      has_generated_value ? errors::kGeneratedValueExists : errors::kDuplicateEntry,
+      unique_index->FormatDuplicateMessage(row));
 }
 
 Status LocalEntryWriter::Apply(PartitionId /*partition*/, const Mutation& mutation,
@@ -422,7 +424,7 @@ Status RemoteEntryWriter::SendToOtherCopies() {
 }
 
 Status RemoteEntryWriter::ExplainRejection(const Status& status, RowSearches* duplicates) const {
-  if (!HasErrorCode(status, kMutationRejected)) return status;
+  if (!HasErrorCode(status, errors::kMutationRejected)) return status;
   const std::pair<absl::string_view, absl::string_view> fields =
       absl::StrSplit(status.message(), ' ');
   PartitionId partition = 0;

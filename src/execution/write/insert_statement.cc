@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
 #include "execution/write/leaf_write.h"
@@ -167,7 +167,7 @@ class InsertBody : public StatementBody {
       TL_RETURN_IF_ERROR(rows.Reorder(std::move(order), frame));
     }
     const Status status = WriteRows(rows, frame, writer, entries, counts);
-    if (HasErrorCode(status, kGeneratedValueExists)) {
+    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
     }

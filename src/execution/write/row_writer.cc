@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "types/conversion.h"
@@ -216,7 +216,7 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
     const Status status = RequireParent(link, table.writer.codecs().front(), new_row, check,
                                         entries_, frame_.statement()->locks_former_keys);
     if (check == ParentCheck::kImmediate && link.key->state != catalog::SchemaState::kPublic &&
-        HasErrorCode(status, kNoReferencedRow)) {
+        HasErrorCode(status, errors::kNoReferencedRow)) {
       return MakeUnfinishedChangeError(table.writer.table(), GetMessage(status));
     }
     TL_RETURN_IF_ERROR(status);
@@ -235,7 +235,7 @@ Status RowWriter::ApplyActions(const WritableTable& table, RowView old_row, RowV
     const bool is_cascading = is_public && has_action;
     const auto make_error = [&] {
       return is_public || !(has_action || only_restricts || may_skip_row_)
-                 ? MakeErrorFromText(kRowIsReferenced, link.violation_message)
+                 ? MakeErrorFromText(errors::kRowIsReferenced, link.violation_message)
                  : MakeUnfinishedChangeError(link.child->writer.table(), link.violation_message);
     };
     if ((is_cascading && only_restricts) || HasNull(link.parent_columns, old_row) ||
@@ -267,7 +267,8 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
   TL_ASSIGN_OR_RETURN(std::vector<Row> rows, link.lookup->FindRows(old_key, frame_, charge));
   if (rows.empty()) return OkStatus();
   if (cascade_depth_ + 1 >= kMaxCascadeDepth) {
-    return MakeError(kCascadeTooDeep, "Foreign key cascade delete/update exceeds max depth of {}.",
+    return MakeError(errors::kCascadeTooDeep,
+                     "Foreign key cascade delete/update exceeds max depth of {}.",
                      kMaxCascadeDepth);
   }
   const WritableTable& child = *link.child;
@@ -283,7 +284,7 @@ Status RowWriter::Cascade(const ChildLink& link, const catalog::Table& parent, R
     if (!AssignToColumn(parent.columns[link.parent_columns[i]].type, column.type, {column.name},
                         conversion, &new_key[i])
              .ok()) {
-      return MakeErrorFromText(kRowIsReferenced, link.violation_message);
+      return MakeErrorFromText(errors::kRowIsReferenced, link.violation_message);
     }
   }
   // The actions of one row can change the next.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/errors.h"
 #include "base/status.h"
 #include "catalog/table.h"
 #include "execution/table_codec.h"
@@ -27,7 +28,7 @@ class TableWriter {
   std::optional<uint32_t> unnumbered_column() const { return unnumbered_column_; }
 
   // With `has_generated_value`, a duplicate in a key that has the AUTO_INCREMENT column is reported
-  // as kGeneratedValueExists.
+  // as errors::kGeneratedValueExists.
   Status InsertRow(RowView row, bool has_generated_value, EntryWriter& entries) const;
   Status UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const;
   Status DeleteRow(RowView old_row, EntryWriter& entries) const;

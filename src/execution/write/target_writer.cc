@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "execution/recovery/move_record.h"
 #include "execution/write/transitional_columns.h"
 #include "types/comparison.h"
@@ -73,7 +73,7 @@ StatusOr<bool> TargetWriter::TestChecks(std::span<const plan::Check> checks) {
     TL_RETURN_IF_ERROR(check.condition->Evaluate(frame_.slots(), frame_.evaluation(), &truth));
     if (!truth.is_null() && ConvertToDouble(truth) == 0) {
       return IgnoreViolation(
-          MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name));
+          MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name));
     }
   }
   return true;
@@ -98,8 +98,8 @@ bool TargetWriter::IsRowInSlots(RowView row) {
 StatusOr<bool> TargetWriter::IgnoreViolation(const Status& status) {
   if (status.ok()) return true;
   const ErrorCode code = GetErrorCode(status);
-  const bool is_violation = code == errors::kDuplicateEntry || code == kCheckViolated ||
-                            code == kNoReferencedRow || code == kRowIsReferenced;
+  const bool is_violation = code == errors::kDuplicateEntry || code == errors::kCheckViolated ||
+                            code == errors::kNoReferencedRow || code == errors::kRowIsReferenced;
   if (!is_ignore_ || !is_violation) return status;
   frame_.evaluation().warnings.Add(status);
   ++counts_.ignored;
@@ -132,8 +132,8 @@ StatusOr<bool> TargetWriter::WriteRowWithCascades(RowView old_row, RowView new_r
                       IgnoreViolation(rows_.CheckParents(table_, old_row, new_row)));
   if (!has_parents) return false;
   const Status status = rows_.entries().RunOrUndo(
-      [&] { return rows_.WriteSkippableRow(table_, old_row, new_row); }, kRowIsReferenced);
-  if (!HasErrorCode(status, kRowIsReferenced)) TL_RETURN_IF_ERROR(status);
+      [&] { return rows_.WriteSkippableRow(table_, old_row, new_row); }, errors::kRowIsReferenced);
+  if (!HasErrorCode(status, errors::kRowIsReferenced)) TL_RETURN_IF_ERROR(status);
   return IgnoreViolation(status);
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "execution/errors.h"
 #include "types/conversion.h"
 
 namespace twinleaf::execution {
@@ -178,7 +177,7 @@ Status ApplySchemaChange(const plan::WriteTarget& target, bool is_insertion, boo
       return MakeUnfinishedChangeError(*target.table, "the row does not fit both definitions");
     }
     const Status violation =
-        MakeError(kCheckViolated, "Check constraint '{}' is violated.", check.name);
+        MakeError(errors::kCheckViolated, "Check constraint '{}' is violated.", check.name);
     return is_retryable ? MakeUnfinishedChangeError(*target.table, GetMessage(violation))
                         : ExplainRefusal(target, violation, context, slots);
   }

@@ -4,9 +4,9 @@
 #include <cmath>
 #include <functional>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {

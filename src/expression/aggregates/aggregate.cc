@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/aggregates/accumulator.h"
 #include "expression/function.h"
 #include "expression/functions/json_builder.h"
 #include "expression/key_index.h"
-#include "types/errors.h"
 #include "types/json.h"
 #include "types/row_encoding.h"
 #include "types/utf8.h"

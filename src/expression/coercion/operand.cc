@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/errors.h"
 #include "expression/call_cost.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/json.h"
 #include "types/utf8.h"

@@ -1,9 +1,9 @@
 #include "expression/coercion/operand_checks.h"
 
+#include "base/errors.h"
 #include "expression/call_cost.h"
 #include "expression/coercion/operand.h"
 #include "expression/coercion/operand_traits.h"
-#include "types/errors.h"
 #include "types/temporal.h"
 
 namespace twinleaf::expression {

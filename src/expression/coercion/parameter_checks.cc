@@ -5,12 +5,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/errors.h"
 #include "expression/coercion/operand.h"
 #include "expression/coercion/operand_checks.h"
 #include "expression/coercion/operand_traits.h"
 #include "expression/function.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/latin1.h"
 #include "types/utf8.h"

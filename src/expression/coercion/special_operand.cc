@@ -6,13 +6,13 @@
 #include <limits>
 #include <utility>
 
+#include "base/errors.h"
 #include "expression/coercion/call_coercion.h"
 #include "expression/coercion/operand.h"
 #include "expression/coercion/operand_traits.h"
 #include "expression/coercion/variable_coercion.h"
 #include "expression/function.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::expression {

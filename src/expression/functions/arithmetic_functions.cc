@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/errors.h"
 #include "expression/function.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {

@@ -5,13 +5,12 @@
 #include <functional>
 #include <string>
 
+#include "base/errors.h"
 #include "expression/coercion/operand.h"
 #include "expression/function.h"
 
 namespace twinleaf::expression {
 namespace {
-
-constexpr ErrorCode kUnequalOperandSizes{3513, "HY000"};
 
 template <typename Operation>
 Value CombineBits(const Invocation& call) {
@@ -22,7 +21,7 @@ template <typename Operation>
 Value CombineBytes(const Invocation& call) {
   std::string bytes(call.GetString(0));
   if (bytes.size() != call.GetString(1).size()) {
-    return call.Fail(MakeError(kUnequalOperandSizes,
+    return call.Fail(MakeError(errors::kUnequalOperandSizes,
                                "Binary operands of bitwise operators must be of equal length"));
   }
   std::ranges::transform(bytes, call.GetString(1), bytes.begin(), Operation());

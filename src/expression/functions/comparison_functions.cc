@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/errors.h"
 #include "expression/branch_search.h"
 #include "expression/coercion/call_coercion.h"
 #include "expression/coercion/comparand.h"
 #include "expression/function.h"
 #include "types/coercion.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/key_encoding.h"
 #include "types/utf8.h"

@@ -2,17 +2,15 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/branch_search.h"
 #include "expression/coercion/comparand.h"
 #include "expression/function.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {
 
 using Definition = Expression::Definition;
-
-constexpr ErrorCode kSubqueryRowCount{1242, "21000"};
 
 // AND if `Decisive` is false, and OR if it is true.
 template <bool Decisive>
@@ -314,7 +312,7 @@ class RowCountGuardNode final : public Expression {
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     if (!context.error.ok()) return context.Fail(OkStatus());
     const Value& value = arguments()[0]->Compute(row, context, scratch);
-    const bool has_second_row = HasErrorCode(context.error, kSubqueryRowCount);
+    const bool has_second_row = HasErrorCode(context.error, errors::kSubqueryHasSeveralRows);
     if (has_second_row) context.error = OkStatus();
     if (ReturnsValue) return value;
     scratch.SetInt(has_second_row ? 1 : 0);
@@ -326,7 +324,8 @@ StatusOr<ExpressionPtr> BindSingleRow(Definition definition) {
   definition.coercibility = definition.arguments[0]->coercibility();
   return BindKernel(std::move(definition), InferFirstType, [](const Invocation& call) {
     return call.arguments[1] == Value::Int(1)
-               ? call.Fail(MakeError(kSubqueryRowCount, "Subquery returns more than 1 row"))
+               ? call.Fail(
+                     MakeError(errors::kSubqueryHasSeveralRows, "Subquery returns more than 1 row"))
                : call.arguments[0];
   });
 }

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cctype>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "expression/functions/calendar.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {

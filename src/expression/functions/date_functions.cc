@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "expression/functions/calendar.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 
 namespace twinleaf::expression {
 namespace {

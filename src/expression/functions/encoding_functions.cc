@@ -16,8 +16,8 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "base/errors.h"
 #include "expression/function.h"
-#include "types/errors.h"
 #include "types/format.h"
 #include "types/utf8.h"
 

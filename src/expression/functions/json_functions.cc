@@ -4,11 +4,11 @@
 #include <limits>
 #include <set>
 
+#include "base/errors.h"
 #include "base/interruption.h"
 #include "expression/function.h"
 #include "expression/functions/json_builder.h"
 #include "expression/functions/json_path.h"
-#include "types/errors.h"
 #include "types/json.h"
 #include "types/utf8.h"
 

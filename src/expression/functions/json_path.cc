@@ -6,8 +6,8 @@
 #include <cctype>
 #include <charconv>
 
+#include "base/errors.h"
 #include "base/interruption.h"
-#include "types/errors.h"
 #include "types/utf8.h"
 
 namespace twinleaf::expression {

@@ -6,9 +6,9 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/errors.h"
 #include "expression/function.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 #include "types/format.h"
 
 namespace twinleaf::expression {

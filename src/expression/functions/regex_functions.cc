@@ -6,11 +6,11 @@
 #include <limits>
 #include <memory>
 
+#include "base/errors.h"
 #include "base/interruption.h"
 #include "expression/call_cost.h"
 #include "expression/function.h"
 #include "expression/functions/interruptible_text.h"
-#include "types/errors.h"
 #include "types/latin1.h"
 
 namespace twinleaf::expression {

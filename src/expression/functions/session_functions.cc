@@ -46,11 +46,10 @@ Value Sleep(const Invocation& call) {
 }
 
 StatusOr<std::string> GetLockName(const Invocation& call) {
-  constexpr ErrorCode kInvalidLockName{3057, "42000"};
   constexpr size_t kMaxNameLength = 64;
   const std::string_view name = call.arguments[0].is_null() ? "" : call.GetString(0);
   if (name.empty() || CountCharacters(name) > kMaxNameLength) {
-    return MakeError(kInvalidLockName,
+    return MakeError(errors::kInvalidLockName,
                      "Incorrect user-level lock name '{:.100}': it must have 1 to {} characters",
                      name, kMaxNameLength);
   }

@@ -4,10 +4,10 @@
 #include <bit>
 #include <ranges>
 
+#include "base/errors.h"
 #include "base/interruption.h"
 #include "expression/function.h"
 #include "types/comparison.h"
-#include "types/errors.h"
 #include "types/latin1.h"
 #include "types/utf8.h"
 

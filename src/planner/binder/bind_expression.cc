@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "catalog/timestamp_default.h"
 #include "expression/coercion/call_coercion.h"
 #include "expression/coercion/float_comparison.h"
@@ -13,10 +14,8 @@
 #include "planner/binder/quotient_digits.h"
 #include "planner/binder/type_name.h"
 #include "planner/binder/volatile_tables.h"
-#include "planner/errors.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
-#include "types/errors.h"
 #include "types/latin1.h"
 #include "types/row_encoding.h"
 
@@ -68,7 +67,8 @@ std::string_view GetOperatorName(Operator op) {
 bool IsComparison(Operator op) { return op >= Operator::kEqual && op <= Operator::kGreaterOrEqual; }
 
 Status MakeOperandError(size_t expected_count) {
-  return MakeError(kOperandColumnCount, "Operand should contain {} column(s)", expected_count);
+  return MakeError(errors::kOperandColumnCount, "Operand should contain {} column(s)",
+                   expected_count);
 }
 
 StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms, bool is_stored) {
@@ -326,7 +326,8 @@ StatusOr<Expression> Binder::BindDefault(const catalog::Column& column, Scope& r
     return MakeConstant(Value::Null());
   }
   if (!allows_implicit_defaults_ && !column.is_hidden && column.type.id != TypeId::kEnum) {
-    return MakeError(kNoDefaultValue, "Field '{}' doesn't have a default value", column.name);
+    return MakeError(errors::kNoDefaultValue, "Field '{}' doesn't have a default value",
+                     column.name);
   }
   return MakeConstant(GetZeroValue(column.type), column.type);
 }

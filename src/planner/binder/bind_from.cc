@@ -4,8 +4,8 @@
 #include <set>
 #include <utility>
 
+#include "base/errors.h"
 #include "planner/binder/binder.h"
-#include "planner/errors.h"
 #include "sql/parser.h"
 
 namespace twinleaf::planner {
@@ -25,7 +25,8 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
     for (const std::string& name : hint.indexes) {
       const catalog::Index* index = table.FindIndex(name);
       if (index == nullptr) {
-        return MakeError(kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name, source.alias);
+        return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name,
+                         source.alias);
       }
       (is_ignore ? ignored : listed).insert(index - table.indexes.data());
     }
@@ -102,7 +103,7 @@ Status MergeAliases(BoundFrom& left, BoundFrom& right) {
           return other.name == alias.name && (other.database == alias.database ||
                                               other.database.empty() || alias.database.empty());
         })) {
-      return MakeError(kDuplicateAlias, "Not unique table/alias: '{}'", alias.name);
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", alias.name);
     }
     left.aliases.push_back(std::move(alias));
   }
@@ -223,14 +224,14 @@ StatusOr<BoundFrom> Binder::BindCommonTable(CommonTables& tables, size_t index,
     if (recursive->definition != &table) continue;
     if (recursive->columns.empty()) {
       return MakeError(std::holds_alternative<sql::SetOperation>(table.query->body)
-                           ? kRecursionWithoutAnchor
-                           : kRecursionWithoutUnion,
+                           ? errors::kRecursionWithoutAnchor
+                           : errors::kRecursionWithoutUnion,
                        "Recursive Common Table Expression '{}' should be a UNION that starts with "
                        "a non-recursive query block",
                        table.name);
     }
     if (is_nullable || depth_ != recursive->depth || ++recursive->reference_count > 1) {
-      return MakeError(kInvalidRecursiveReference,
+      return MakeError(errors::kInvalidRecursiveReference,
                        "In recursive query block of Recursive Common Table Expression '{}', the "
                        "recursive table must be referenced only once, and neither in a subquery "
                        "nor on the nullable side of an outer join",
@@ -301,8 +302,9 @@ StatusOr<BoundFrom> Binder::BindView(const catalog::View& view, const std::strin
   common_tables_ = tables;
   if (HasErrorCode(query.status(), errors::kUnknownTable) ||
       HasErrorCode(query.status(), errors::kUnknownColumn)) {
-    return MakeError(kInvalidView, "View '{}.{}' references invalid table(s) or column(s): {}",
-                     view.database, view.name, GetMessage(query.status()));
+    return MakeError(errors::kInvalidView,
+                     "View '{}.{}' references invalid table(s) or column(s): {}", view.database,
+                     view.name, GetMessage(query.status()));
   }
   TL_RETURN_IF_ERROR(query.status());
   TL_ASSIGN_OR_RETURN(BoundFrom from,
@@ -324,7 +326,7 @@ StatusOr<BoundQueryPointer> Binder::BindDerivedQuery(const sql::Query& query, Sc
 StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::string& alias,
                                         const std::vector<std::string>& names, bool is_nullable) {
   if (!names.empty() && names.size() != query->outputs.size()) {
-    return MakeError(kColumnListMismatch,
+    return MakeError(errors::kColumnListMismatch,
                      "In definition of view, derived table or common table expression, SELECT list "
                      "and column names list have different column counts");
   }
@@ -341,7 +343,7 @@ StatusOr<BoundFrom> Binder::BindDerived(BoundQueryPointer query, const std::stri
     if (std::ranges::any_of(from.columns.qualified, [&](const ScopeColumn& column) {
           return catalog::AreNamesSpelledAlike(column.name, name);
         })) {
-      return MakeError(kDuplicateColumnName, "Duplicate column name '{}'", name);
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", name);
     }
     DataType type = output.column.type;
     const bool is_quotient = !declared_types.empty() && declared_types[i] != type;

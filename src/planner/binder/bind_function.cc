@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/errors.h"
 #include "expression/coercion/call_coercion.h"
 #include "expression/coercion/operand.h"
 #include "expression/function.h"
 #include "planner/binder/binder.h"
 #include "planner/binder/quotient_digits.h"
-#include "planner/errors.h"
-#include "types/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -50,14 +49,15 @@ StatusOr<sql::WindowSpecification> ResolveWindow(sql::WindowSpecification specif
       return catalog::AreNamesEqual(window.name, specification.base_name);
     });
     if (base == windows.end()) {
-      return MakeError(kUnknownWindow, "Window name '{}' is not defined.", specification.base_name);
+      return MakeError(errors::kUnknownWindow, "Window name '{}' is not defined.",
+                       specification.base_name);
     }
     sql::WindowSpecification merged = base->specification;
     const bool has_order = !specification.order_by.empty();
     if (step == windows.size() || !specification.partition_by.empty() ||
         (has_order && !merged.order_by.empty()) ||
         (merged.frame && (has_order || specification.frame))) {
-      return MakeError(kInvalidWindowInheritance,
+      return MakeError(errors::kInvalidWindowInheritance,
                        "A window that extends '{}' cannot be circular, define partitioning, or "
                        "replace its ordering or frame.",
                        base->name);
@@ -84,11 +84,12 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
   if (!is_range || window.order_keys.size() != 1 ||
       !window.order_keys[0].value->type().IsTemporal()) {
     return MakeError(
-        kInvalidRangeFrame,
+        errors::kInvalidRangeFrame,
         "A frame with an INTERVAL requires RANGE and one ORDER BY expression with a date or time");
   }
   if (expression::GetConstantInteger(*result.value).value_or(-1) < 0) {
-    return MakeError(kInvalidFrame, "The INTERVAL of a frame must be a non-negative constant");
+    return MakeError(errors::kInvalidFrame,
+                     "The INTERVAL of a frame must be a non-negative constant");
   }
   const OrderKey& key = window.order_keys[0];
   const bool is_lower = (bound.kind == sql::FrameBound::Kind::kPreceding) != key.is_descending;
@@ -188,7 +189,7 @@ StatusOr<Expression> Binder::BindFunction(const sql::Expression& node, Scope& sc
   if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, arguments);
   if (node.name == "grouping") {
     if (!scope.clause.allows_aggregates || !scope.select->with_rollup || arguments.empty()) {
-      return MakeError(kInvalidAggregateUse, "Invalid use of group function");
+      return MakeError(errors::kInvalidAggregateUse, "Invalid use of group function");
     }
     const Slot slot = state_.slots.Add(DataType::BigInt().WithNullable(false), "grouping");
     scope.grouping_calls[slot] = std::move(arguments);
@@ -280,7 +281,7 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
   };
   if (!owner.clause.allows_aggregates ||
       std::ranges::any_of(function->call().arguments, reads_aggregate)) {
-    return MakeError(kInvalidAggregateUse, "Invalid use of group function");
+    return MakeError(errors::kInvalidAggregateUse, "Invalid use of group function");
   }
   std::vector<plan::AggregateOutput>& aggregates = owner.query->aggregates;
   owner.query->is_grouped = true;
@@ -317,8 +318,8 @@ StatusOr<Expression> Binder::BindAggregate(const sql::Expression& node, Scope& s
 
 StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Scope& scope) {
   if (!scope.clause.allows_windows || scope.select == nullptr) {
-    return MakeError(kInvalidWindowUse, "You cannot use the window function '{}' in this context.",
-                     node.name);
+    return MakeError(errors::kInvalidWindowUse,
+                     "You cannot use the window function '{}' in this context.", node.name);
   }
   TL_ASSIGN_OR_RETURN(const sql::WindowSpecification specification,
                       ResolveWindow(*node.window, scope.select->windows, state_));
@@ -339,8 +340,8 @@ StatusOr<Expression> Binder::BindWindowFunction(const sql::Expression& node, Sco
     using enum sql::FrameBound::Kind;
     if (frame->start.kind == kUnboundedFollowing || frame->end.kind == kUnboundedPreceding ||
         frame->start.kind > frame->end.kind) {
-      return MakeError(kInvalidFrame, "The frame of window function '{}' starts after its end",
-                       node.name);
+      return MakeError(errors::kInvalidFrame,
+                       "The frame of window function '{}' starts after its end", node.name);
     }
     function.is_range_frame = frame->is_range;
     TL_ASSIGN_OR_RETURN(function.start, BindFrameBound(frame->start, frame->is_range, window));
@@ -435,11 +436,11 @@ StatusOr<plan::FrameBound> Binder::BindFrameBound(const sql::FrameBound& bound, 
   if (!bound.unit.empty()) return BindIntervalBound(bound, is_range, window, std::move(result));
   const DataType& type = result.value->type();
   if (type.id != TypeId::kNull && !(is_range ? type.IsNumeric() : type.IsInteger())) {
-    return MakeError(kInvalidFrame, "A frame offset must be a non-negative number");
+    return MakeError(errors::kInvalidFrame, "A frame offset must be a non-negative number");
   }
   if (!is_range) return result;
   if (window.order_keys.size() != 1 || !window.order_keys[0].value->type().IsNumeric()) {
-    return MakeError(kInvalidRangeFrame,
+    return MakeError(errors::kInvalidRangeFrame,
                      "A RANGE frame with an offset requires one numeric ORDER BY expression");
   }
   const OrderKey& key = window.order_keys[0];

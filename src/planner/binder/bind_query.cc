@@ -4,11 +4,11 @@
 #include <set>
 #include <utility>
 
+#include "base/errors.h"
 #include "expression/coercion/call_coercion.h"
 #include "expression/coercion/literal_checks.h"
 #include "planner/binder/binder.h"
 #include "planner/binder/grouping_check.h"
-#include "planner/errors.h"
 #include "planner/optimizer/subquery_rewriter.h"
 
 namespace twinleaf::planner {
@@ -134,7 +134,7 @@ StatusOr<BoundQueryPointer> Binder::BindQueryBlock(const sql::Query& query, Scop
   const bool was_grouped = bound->is_grouped;
   TL_RETURN_IF_ERROR(BindOrderAndLimit(query.order_by, query.limit, scope));
   if (bound->is_grouped != was_grouped) {
-    return MakeError(kAggregateInOrder,
+    return MakeError(errors::kAggregateInOrder,
                      "ORDER BY contains an aggregate function and applies to the result of a "
                      "non-aggregated query");
   }
@@ -232,7 +232,8 @@ Status Binder::BindSelect(const sql::Select& select, Scope& scope) {
   for (const sql::SelectItem& item : select.items) {
     TL_RETURN_IF_ERROR(BindSelectItem(item, own_slots, scope));
     if (query.outputs.size() > kMaxColumnCount) {
-      return MakeError(kTooManyColumns, "Too many columns; the limit is {}", kMaxColumnCount);
+      return MakeError(errors::kTooManyColumns, "Too many columns; the limit is {}",
+                       kMaxColumnCount);
     }
   }
   TL_RETURN_IF_ERROR(state_.ChargeWork(query.outputs.size() / 4));
@@ -244,7 +245,7 @@ Status Binder::BindSelect(const sql::Select& select, Scope& scope) {
     SlotSet window_slots = GetComputedSlots(query);
     for (const plan::AggregateOutput& output : query.aggregates) window_slots.erase(output.slot);
     if (ReadsAny(query.having, window_slots)) {
-      return MakeError(kInvalidWindowUse,
+      return MakeError(errors::kInvalidWindowUse,
                        "You cannot use the alias of a window function in HAVING");
     }
   }
@@ -283,8 +284,8 @@ Status Binder::BindSelectItem(const sql::SelectItem& item, const SlotSet& own_sl
     }
   }
   if (query.outputs.size() > earlier_count) return OkStatus();
-  if (node.table.empty()) return MakeError(kNoTablesUsed, "No tables used");
-  return MakeError(kBadTable, "Unknown table '{}'", node.table);
+  if (node.table.empty()) return MakeError(errors::kNoTablesUsed, "No tables used");
+  return MakeError(errors::kBadTable, "Unknown table '{}'", node.table);
 }
 
 Status Binder::BindWhere(const sql::ExpressionPointer& condition, Scope& scope) {
@@ -309,7 +310,8 @@ Status Binder::BindGroupBy(const sql::Select& select, Scope& scope) {
     TL_RETURN_IF_ERROR(state_.ChargeWork(1 + query.group_keys.size() / 64));
     TL_ASSIGN_OR_RETURN(Expression key, BindSortKey(*node, scope, /*prefers_alias=*/false));
     if (ReadsAny(key, computed_slots)) {
-      return MakeError(kInvalidGroupKey, "Can't group on '{}'", expression::FormatExpression(*key));
+      return MakeError(errors::kInvalidGroupKey, "Can't group on '{}'",
+                       expression::FormatExpression(*key));
     }
     query.group_keys.push_back(std::move(key));
     query.is_grouped = true;
@@ -384,7 +386,7 @@ Status Binder::ApplyLocking(const sql::LockingClause& locking, BoundQuery& query
                                : access::LockMode::kExclusive,
                            static_cast<plan::RowLock::Wait>(locking.wait)};
   if (LockTables(query.from, locking.tables, lock).size() < locking.tables.size()) {
-    return MakeError(kUnknownLockTable, "Unresolved table name in locking clause");
+    return MakeError(errors::kUnknownLockTable, "Unresolved table name in locking clause");
   }
   if (locking.mode == sql::LockingClause::Mode::kShare || view_depth_ > 0) return OkStatus();
   for (const auto& [alias, name] : block_tables_) {

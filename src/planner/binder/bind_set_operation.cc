@@ -2,12 +2,11 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "expression/coercion/operand.h"
 #include "planner/binder/binder.h"
 #include "planner/binder/quotient_digits.h"
-#include "planner/errors.h"
 #include "types/coercion.h"
-#include "types/errors.h"
 #include "types/latin1.h"
 
 namespace twinleaf::planner {
@@ -55,7 +54,7 @@ void WidenComparedQuotients(const std::vector<BoundQueryPointer>& operands, Slot
 // Returns `query` as a branch that writes its outputs to `slots`, converted to their types.
 StatusOr<Branch> MakeBranch(BoundQueryPointer query, const SlotSet& slots, SlotTable& slot_table) {
   if (query->outputs.size() != slots.size()) {
-    return MakeError(kColumnCountMismatch,
+    return MakeError(errors::kColumnCountMismatch,
                      "The used SELECT statements have a different number of columns");
   }
   if (!query->limit) query->order.clear();
@@ -267,7 +266,7 @@ StatusOr<BoundQueryPointer> Binder::BindRecursion(const sql::CommonTable& table,
     TL_ASSIGN_OR_RETURN(BoundQueryPointer operand, BindQuery(*operation->operands[i], outer));
     if (recursive.reference_count > 0 && (operand->is_grouped || !operand->windows.empty() ||
                                           operand->is_distinct || operand->limit)) {
-      return MakeError(kAggregateInRecursion,
+      return MakeError(errors::kAggregateInRecursion,
                        "Recursive Common Table Expression '{}' can contain no aggregation, window "
                        "function, DISTINCT or LIMIT in a recursive query block",
                        table.name);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -151,13 +151,13 @@ Status CheckClause(const BoundQuery& query, const SlotSet& varying, const Expres
         FindVaryingColumn(values[i], varying, query.group_keys, grouped_inputs);
     if (column == nullptr) continue;
     if (query.group_keys.empty()) {
-      return MakeError(kColumnNotAggregated,
+      return MakeError(errors::kColumnNotAggregated,
                        "In aggregated query without GROUP BY, expression #{} of {} contains "
                        "nonaggregated column '{}'; this is incompatible with "
                        "sql_mode=only_full_group_by",
                        i + 1, clause_name, column->label());
     }
-    return MakeError(kColumnNotGrouped,
+    return MakeError(errors::kColumnNotGrouped,
                      "Expression #{} of {} is not in GROUP BY clause and contains nonaggregated "
                      "column '{}' which is not functionally dependent on columns in GROUP BY "
                      "clause; this is incompatible with sql_mode=only_full_group_by",
@@ -200,7 +200,7 @@ Status CheckGrouping(const BoundQuery& query, bool has_rollup) {
   AddAll(GetComputedSlots(query), &varying);
   for (size_t i = 0; i < ordered.size(); ++i) {
     if (const Expression column = FindVaryingColumn(ordered[i], varying, selected)) {
-      return MakeError(kOrderNotInDistinct,
+      return MakeError(errors::kOrderNotInDistinct,
                        "Expression #{} of ORDER BY clause is not in SELECT list, references column "
                        "'{}' which is not in SELECT list; this is incompatible with DISTINCT",
                        i + 1, column->label());

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -105,7 +105,7 @@ class RollupExpander {
     for (const Expression& argument : arguments) {
       const size_t key = FindKey(argument);
       if (key == keys_.size()) {
-        return MakeError(kInvalidGroupingArgument,
+        return MakeError(errors::kInvalidGroupingArgument,
                          "Argument '{}' of GROUPING function is not in GROUP BY",
                          expression::FormatExpression(*argument));
       }

@@ -4,7 +4,7 @@
 #include <iterator>
 #include <map>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -17,8 +17,8 @@ std::string FormatReference(const sql::Expression& reference) {
 }
 
 Status MakeAmbiguityError(const sql::Expression& reference, std::string_view clause_name) {
-  return MakeError(kAmbiguousColumn, "Column '{}' in {} is ambiguous", FormatReference(reference),
-                   clause_name);
+  return MakeError(errors::kAmbiguousColumn, "Column '{}' in {} is ambiguous",
+                   FormatReference(reference), clause_name);
 }
 
 bool MatchesReference(const ScopeColumn& column, const sql::Expression& reference) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "types/errors.h"
+#include "base/errors.h"
 
 namespace twinleaf::planner {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "planner/errors.h"
+#include "base/errors.h"
 #include "planner/statement_planner.h"
 #include "planner/writes/upsert_reads.h"
 
@@ -28,7 +28,7 @@ StatusOr<std::vector<uint32_t>> FindTargetColumns(const catalog::Table& table,
   for (const std::string& name : names) {
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, name));
     if (std::ranges::find(positions, position) != positions.end()) {
-      return MakeError(kColumnSpecifiedTwice, "Column '{}' specified twice", name);
+      return MakeError(errors::kColumnSpecifiedTwice, "Column '{}' specified twice", name);
     }
     positions.push_back(position);
   }
@@ -39,7 +39,7 @@ StatusOr<std::vector<uint32_t>> FindTargetColumns(const catalog::Table& table,
 }
 
 Status MakeValueCountError(size_t row_number) {
-  return MakeError(kValueCountMismatch, "Column count doesn't match value count at row {}",
+  return MakeError(errors::kValueCountMismatch, "Column count doesn't match value count at row {}",
                    row_number);
 }
 
@@ -239,7 +239,7 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
   };
   const std::vector<std::string>& aliases = statement.column_aliases;
   if (!aliases.empty() && aliases.size() != target.columns.size()) {
-    return MakeError(kColumnListMismatch, "The row alias has {} columns, expected {}",
+    return MakeError(errors::kColumnListMismatch, "The row alias has {} columns, expected {}",
                      aliases.size(), target.columns.size());
   }
   for (size_t i = 0; i < target.columns.size() && !statement.row_alias.empty(); ++i) {

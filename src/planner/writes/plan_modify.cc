@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/errors.h"
 #include "expression/coercion/call_coercion.h"
-#include "planner/errors.h"
 #include "planner/optimizer/access_path.h"
 #include "planner/optimizer/row_estimates.h"
 #include "planner/statement_planner.h"
@@ -18,7 +18,7 @@ StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view st
   if (column.source == nullptr && !column.database.empty()) {
     return MakeUnsupportedError("changing rows through a view");
   }
-  return MakeError(kTableNotUpdatable, "The target table {} of the {} is not updatable",
+  return MakeError(errors::kTableNotUpdatable, "The target table {} of the {} is not updatable",
                    column.table_alias, statement_name);
 }
 
@@ -205,7 +205,7 @@ Status CheckJoinHasNoLimit(const sql::TableReference& tables,
   if (tables.kind != sql::TableReference::Kind::kJoin || (order.empty() && !limit.count)) {
     return OkStatus();
   }
-  return MakeError(kIncorrectUsage, "Incorrect usage of a multiple-table statement and {}",
+  return MakeError(errors::kIncorrectUsage, "Incorrect usage of a multiple-table statement and {}",
                    order.empty() ? "LIMIT" : "ORDER BY");
 }
 
@@ -266,7 +266,7 @@ Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::Wr
 Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const {
   const std::vector<TableId>& tables = binder_.subquery_tables();
   if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
-  return MakeError(kTargetTableInSubquery,
+  return MakeError(errors::kTargetTableInSubquery,
                    "You can't specify target table '{}' for update in FROM clause", target.name);
 }
 
@@ -373,10 +373,12 @@ Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
              (name.database.empty() || item.database == name.database);
     });
     if (column == scope.columns.qualified.end()) {
-      return MakeError(kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE", name.name);
+      return MakeError(errors::kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE",
+                       name.name);
     }
     TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(*column, "DELETE"));
-    if (source->lock) return MakeError(kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
+    if (source->lock)
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", name.name);
     TL_RETURN_IF_ERROR(AddModifyTarget(*source, TableOperation::kDelete, modify));
     modify.targets.back().generated_columns.clear();
     modify.targets.back().checks.clear();

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/errors.h"
 #include "replication/restart/copy_archive.h"
 #include "storage/write_batch.h"
 
@@ -67,7 +68,7 @@ void SnapshotReceiver::RunNextStep() {
 void SnapshotReceiver::RunLoaderStep(absl::AnyInvocable<Status()> step, Task next_step) {
   context_->blocking_tasks->Run(std::move(step), [this, next_step = std::move(next_step)](
                                                      const Status& status) mutable {
-    if (HasErrorCode(status, storage::kNoSpaceForCopy)) {
+    if (HasErrorCode(status, errors::kNoSpaceForCopy)) {
       spdlog::error("partition {}: the disk has no room for a new copy, so the old one stays: {}",
                     copy_->log.id(), GetMessage(status));
       std::exchange(completion_handler_, nullptr)(/*is_installed=*/false);

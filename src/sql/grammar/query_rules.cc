@@ -10,7 +10,6 @@
 namespace twinleaf::sql {
 namespace {
 
-constexpr ErrorCode kDerivedTableWithoutAlias{1248, "42000"};
 constexpr int kQueryHeight = 4;
 constexpr size_t kMaxColumnNameSize = 256;
 
@@ -107,8 +106,8 @@ class JoinReader {
       factor->query = ReadParenthesized(tokens_, ReadQuery);
       factor->alias = ReadOptionalAlias(tokens_);
       if (factor->alias.empty()) {
-        tokens_.Fail(
-            MakeError(kDerivedTableWithoutAlias, "Every derived table must have its own alias"));
+        tokens_.Fail(MakeError(errors::kDerivedTableWithoutAlias,
+                               "Every derived table must have its own alias"));
       }
       if (tokens_.Is("(")) factor->columns = ReadParenthesizedList(tokens_, ReadIdentifier);
       return factor;

@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "base/errors.h"
 #include "sql/grammar/rules.h"
 
 namespace twinleaf::sql {
@@ -101,8 +102,8 @@ ShowStatement ReadShow(TokenStream& tokens) {
     // The pattern becomes part of a column name, and is matched on the event loop.
     constexpr size_t kMaxPatternSize = 65535;
     if (show.like->size() > kMaxPatternSize) {
-      tokens.Fail(MakeError(kIdentifierTooLong, "The pattern of SHOW has more than {} bytes",
-                            kMaxPatternSize));
+      tokens.Fail(MakeError(errors::kIdentifierTooLong,
+                            "The pattern of SHOW has more than {} bytes", kMaxPatternSize));
     }
   } else {
     show.where = ReadWhere(tokens);

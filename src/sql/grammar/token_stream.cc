@@ -131,8 +131,8 @@ std::string TokenStream::ReadName() {
   }
   std::string name = ReadDecoded();
   if (name.size() <= options_.max_identifier_size) return name;
-  Fail(MakeError(kIdentifierTooLong, "An identifier has {} bytes; the limit is {}", name.size(),
-                 options_.max_identifier_size));
+  Fail(MakeError(errors::kIdentifierTooLong, "An identifier has {} bytes; the limit is {}",
+                 name.size(), options_.max_identifier_size));
   return {};
 }
 

@@ -19,7 +19,7 @@ constexpr std::string_view kManifestSuffix = "manifest";
 constexpr auto kReclaimTimeout = std::chrono::seconds(1);
 
 Status ConvertWriteStatus(const rocksdb::Status& status) {
-  return status.IsNoSpace() ? MakeErrorFromText(kNoSpaceForCopy, status.ToString())
+  return status.IsNoSpace() ? MakeErrorFromText(errors::kNoSpaceForCopy, status.ToString())
                             : ConvertStatus(status);
 }
 

@@ -59,7 +59,7 @@ void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
 }  // namespace
 
 bool IsInDoubt(const Router& router, const Request& request) {
-  if (!request.status.ok()) return HasErrorCode(request.status, kInDoubt);
+  if (!request.status.ok()) return HasErrorCode(request.status, errors::kInDoubt);
   return std::ranges::any_of(request.partitions, [&](PartitionId partition) {
     return router.FindLink(partition) != request.link;
   });

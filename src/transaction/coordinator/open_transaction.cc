@@ -198,7 +198,7 @@ Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, 
   if (const Request* refusal = batch.Wait(
           false, [](const Request& request) { return request.is_in_flight(); },
           [](const Request& request) {
-            return !request.status.ok() && !HasErrorCode(request.status, kInDoubt);
+            return !request.status.ok() && !HasErrorCode(request.status, errors::kInDoubt);
           })) {
     links_ = std::move(links);
     AnnounceAbort(*router_, start_timestamp_, participants);

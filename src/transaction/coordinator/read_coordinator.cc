@@ -162,7 +162,8 @@ class ReadResult final : public access::CallResult {
 
   // After the first chunk, the call cannot be repeated.
   static Status TranslateLateError(const Status& status) {
-    if (!HasErrorCode(status, kInDoubt) && !HasErrorCode(status, errors::kRestartStatement)) {
+    if (!HasErrorCode(status, errors::kInDoubt) &&
+        !HasErrorCode(status, errors::kRestartStatement)) {
       return status;
     }
     return MakeError(errors::kRetryable, "a read could not be completed: {}; try again",
@@ -273,13 +274,13 @@ Status ReadCoordinator::AcquireSnapshot(std::span<const access::Target> targets)
 }
 
 // Waits for the first reply of every stream, so that errors that call for a repetition precede all
-// chunks. Returns kNotServing, and sets `*refused`, if the call must be routed again.
+// chunks. Returns errors::kNotServing, and sets `*refused`, if the call must be routed again.
 Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& batch,
                                   StreamReservation& memory, PartitionId* refused) {
   for (uint32_t i = 0; i < invocation.targets.size(); ++i) {
     *refused = invocation.targets[i].partition;
     Link* link = FindLink(*refused);
-    if (!IsUsable(link)) return MakeErrorFromText(kNotServing, "");
+    if (!IsUsable(link)) return MakeErrorFromText(errors::kNotServing, "");
     batch.AddTarget(link, i);
   }
   // More streams would only add to the work of merging a long output.
@@ -349,7 +350,7 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
   if (HasErrorCode(failed->status, errors::kRetryable) && !failed->partitions.empty()) {
     router_->NoteStalledLeaf(failed->link->channel.endpoint().node_id);
   }
-  return NeedsRerouting(*failed) ? MakeErrorFromText(kNotServing, "") : failed->status;
+  return NeedsRerouting(*failed) ? MakeErrorFromText(errors::kNotServing, "") : failed->status;
 }
 
 StatusOr<std::unique_ptr<access::CallResult>> ReadCoordinator::CallRead(
@@ -417,7 +418,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
     Status status = SendReads(invocation, batch, memory, &refused);
     if (status.ok()) return status;
     batch.Clear();
-    const bool is_refused = HasErrorCode(status, kNotServing);
+    const bool is_refused = HasErrorCode(status, errors::kNotServing);
     if (!is_refused && !HasErrorCode(status, errors::kRestartStatement)) return status;
     if (has_earlier_read && has_transaction_snapshot_) {
       return MakeError(errors::kRetryable,

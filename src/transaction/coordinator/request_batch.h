@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/errors.h"
 #include "io/fiber.h"
 #include "transaction/coordinator/router.h"
 
@@ -82,7 +83,8 @@ inline bool IsUsable(const Link* link) { return link != nullptr && !link->is_sus
 // Returns whether a request without side effects should be routed and sent again.
 inline bool NeedsRerouting(const Request& request) {
   if (!request.has_reply) return request.link->is_suspected;
-  return HasErrorCode(request.status, kNotServing) || HasErrorCode(request.status, kInDoubt);
+  return HasErrorCode(request.status, errors::kNotServing) ||
+         HasErrorCode(request.status, errors::kInDoubt);
 }
 
 }  // namespace twinleaf::transaction

@@ -439,7 +439,7 @@ void Router::HandleLinkFailure(rpc::Endpoint endpoint) {
   link.silent_tick_count = 0;
   link.channel.Restart();
   if (link.request_count > 0) {
-    const Status status = MakeError(kInDoubt, "the connection to its leaf has failed");
+    const Status status = MakeError(errors::kInDoubt, "the connection to its leaf has failed");
     for (const RequestSlot& slot : request_slots_) {
       Request* request = slot.request;
       if (request == nullptr || request->link != &link) continue;

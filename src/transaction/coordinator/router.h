@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "base/node_memory.h"
 #include "io/environment.h"
 #include "io/fiber.h"
@@ -66,7 +67,7 @@ struct Request {
   Timestamp min_commit_timestamp = 0;
 
   bool has_reply = false;
-  Status status;  // kInDoubt after a link failure.
+  Status status;  // errors::kInDoubt after a link failure.
   Timestamp timestamp = 0;
   bool has_writes = false;
   bool has_increments = false;

@@ -140,7 +140,7 @@ Status Session::WaitForWrites(RequestBatch& batch) {
   const Request* failed = batch.Wait(
       true, [](const Request& request) { return request.is_in_flight(); },
       [](const Request& request) {
-        return !request.status.ok() && !HasErrorCode(request.status, kNotServing);
+        return !request.status.ok() && !HasErrorCode(request.status, errors::kNotServing);
       });
   Status status = failed != nullptr ? failed->status : state_.waiter.interruption;
   if (status.ok()) return status;
@@ -179,7 +179,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
     Status status = WaitForWrites(batch);
     target_indexes.clear();
     for (Request& request : batch.requests()) {
-      if (HasErrorCode(request.status, kNotServing)) {
+      if (HasErrorCode(request.status, errors::kNotServing)) {
         refused = invocation.GetRefusedPartition(request);
         target_indexes.insert(target_indexes.end(), request.target_indexes.begin(),
                               request.target_indexes.end());
@@ -190,7 +190,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
         contended_copy_ = invocation.GetRefusedPartition(request);
       }
       if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
-      if (HasErrorCode(request.status, kInDoubt) ||
+      if (HasErrorCode(request.status, errors::kInDoubt) ||
           (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {
         return MakeError(errors::kRetryable,
                          "partition {} is unavailable: its leaf has failed; try again",
@@ -246,7 +246,7 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
   }
   Status status = transaction.FinishCommit(participants, transaction.start_timestamp(), batch);
   const bool needs_ordinary_run = HasErrorCode(status, errors::kLockNotAvailable) ||
-                                  HasErrorCode(status, kNotServing) ||
+                                  HasErrorCode(status, errors::kNotServing) ||
                                   HasErrorCode(status, errors::kRetryable);
   if (needs_ordinary_run) return std::nullopt;
   return status;
@@ -299,7 +299,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
         if (!request.outputs.empty()) *output = std::move(request.outputs[0]);
         if (request.has_writes) ForgetOutcome(*router_, transaction, partition);
         return OkStatus();
-      } else if (!HasErrorCode(request.status, kNotServing)) {
+      } else if (!HasErrorCode(request.status, errors::kNotServing)) {
         const bool is_cancelled = HasErrorCode(request.status, errors::kInterrupted);
         return is_cancelled && !state_.waiter.interruption.ok() ? state_.waiter.interruption
                                                                 : request.status;

@@ -42,7 +42,7 @@ void SendWrites(const ShardState& shard, Peer& peer, const FetchWrites& request)
 
 Status AddWritesToSnapshot(Peer& peer, const StoreWrites& request) {
   const auto snapshot = peer.snapshots.find(request.snapshot_id);
-  if (snapshot == peer.snapshots.end()) return MakeErrorFromText(kNotServing, "");
+  if (snapshot == peer.snapshots.end()) return MakeErrorFromText(errors::kNotServing, "");
   Snapshot::MovedWrites& moved = snapshot->second->moved_writes[request.partition];
   const bool is_first = request.is_first || moved.writes == nullptr;
   size_t size = request.batch.size() + (is_first ? 0 : moved.memory.size());

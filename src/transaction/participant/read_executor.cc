@@ -39,7 +39,6 @@ constexpr Duration kPinOutcomeTimeout = std::chrono::milliseconds(20);
 // Below the time for which a drain waits for the second round of a snapshot.
 constexpr Duration kClockQueryTimeout = std::chrono::milliseconds(150);
 constexpr Duration kClockPollPeriod = std::chrono::milliseconds(1);
-constexpr ErrorCode kTableDefinitionChanged{1412, "HY000"};
 
 // Returns the timestamp for a read of the present state that `snapshot` has pinned. It includes all
 // known commits. Beyond those it is as late as the ceilings allow without a wait, so that the
@@ -105,7 +104,7 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
     const bool is_newer =
         fence != pinned.fences->end() ? table.version > fence->second : has_later_fence;
     if (is_newer) {
-      return MakeError(kTableDefinitionChanged,
+      return MakeError(errors::kTableDefinitionChanged,
                        "Table definition has changed, please retry transaction");
     }
   }
@@ -148,7 +147,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
       status = RunAttempt(&thread);
     }
     if (resume_timer_.is_pending()) return;
-    if (HasErrorCode(status, kNotServing)) {
+    if (HasErrorCode(status, errors::kNotServing)) {
       if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
     } else if (!status.ok()) {
       Reply reply{.status = status};
@@ -226,7 +225,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
 
   Status Refuse(PartitionId partition) {
     refused_id_ = partition;
-    return MakeErrorFromText(kNotServing, "");
+    return MakeErrorFromText(errors::kNotServing, "");
   }
 
   // Updates `*thread` as the run moves on.

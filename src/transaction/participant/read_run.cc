@@ -28,9 +28,6 @@ constexpr Duration kStepMemoryPollPeriod = std::chrono::milliseconds(5);
 // Of a row of output.
 constexpr size_t kOutputStepCount = 2;
 
-// Ends a BoundedRun that must be repeated. It never leaves the shard.
-constexpr ErrorCode kRunDeferred{60022, "HY000"};
-
 Status MakeReadOnlyError() {
   return MakeError(errors::kInternal, "a read-only program cannot lock or write");
 }
@@ -73,7 +70,7 @@ Status BoundedRun::CountRows(size_t row_count) {
 
 Status BoundedRun::WaitForOutcome(WriteSet& write_set) {
   blocker_ = &write_set;
-  return MakeErrorFromText(kRunDeferred, "");
+  return MakeErrorFromText(errors::kRunDeferred, "");
 }
 
 Status BoundedRun::FlushOutputIfFull() {
@@ -82,7 +79,7 @@ Status BoundedRun::FlushOutputIfFull() {
 
 Status BoundedRun::ExceedBudget() {
   has_exceeded_budget_ = true;
-  return MakeErrorFromText(kRunDeferred, "");
+  return MakeErrorFromText(errors::kRunDeferred, "");
 }
 
 void ScanSignals::WakeRun() {

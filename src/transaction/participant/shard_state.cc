@@ -82,7 +82,8 @@ void ShardState::SendStatus(Peer& peer, uint64_t request_id, Status status) cons
 
 void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const {
   peer.channel.Defer(Ping{true, control->GetMap()->version()});
-  Reply reply{request_id, MakeError(kNotServing, "its primary is not serving yet or any more")};
+  Reply reply{request_id,
+              MakeError(errors::kNotServing, "its primary is not serving yet or any more")};
   reply.partitions.push_back({partition});
   const std::shared_ptr<Partition>& primary = FindPartition(partition);
   reply.is_draining = primary != nullptr && primary->is_writable() && primary->drain_timestamp != 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
+#include "base/errors.h"
 #include "io/environment.h"
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
@@ -127,7 +128,7 @@ struct ShardState : EngineDependencies {
   void SendReply(Peer& peer, Reply& reply) const;
   void SendStatus(Peer& peer, uint64_t request_id, Status status) const;
 
-  // Answers kNotServing, and tells the coordinator which map this shard has.
+  // Answers errors::kNotServing, and tells the coordinator which map this shard has.
   void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
 
   // Forgets the previous writer of `branch`, whose state is final. After an abort, the branch's

@@ -191,7 +191,8 @@ class WriteExecutor::Write final : public Operation {
       branch.is_staged ? participant_.AbortBranch(run.branch) : shard_.branches.EndBranch(branch);
     }
     if (branch.partition->WaitUntilCanAnswer(lsn)) return status;
-    return branch.partition->MakeUnavailableError(is_autocommit ? kInDoubt : errors::kRetryable);
+    return branch.partition->MakeUnavailableError(is_autocommit ? errors::kInDoubt
+                                                                : errors::kRetryable);
   }
 
   ShardState& shard_;
@@ -224,12 +225,12 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     if (partition == nullptr || (call.HasFlag(Call::kAutocommit) && participant_->IsRefused(id)) ||
         (partition->drain_timestamp != 0 &&
          (!call.HasFlag(Call::kHoldsLocks) || id.start_timestamp > partition->drain_timestamp))) {
-      return MakeErrorFromText(kNotServing, "");
+      return MakeErrorFromText(errors::kNotServing, "");
     }
   }
   if (call.HasFlag(Call::kPrepares) && shard_->options.safeguards.fences_late_prepares &&
       (participant_->IsRefused(id) || id.start_timestamp <= partition->inherited_ceiling())) {
-    return MakeErrorFromText(kNotServing, "");
+    return MakeErrorFromText(errors::kNotServing, "");
   }
   if (partition->IsStalled()) return partition->MakeUnavailableError(errors::kRetryable);
   // Transactions that hold locks here can use another eighth of the fibers.
@@ -255,7 +256,7 @@ void WriteExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgram
   for (const Call::Target& target : call.targets) {
     Status status = CheckTarget({peer.coordinator_id, call.transaction}, call, target, *program);
     if (status.ok()) continue;
-    if (HasErrorCode(status, kNotServing)) {
+    if (HasErrorCode(status, errors::kNotServing)) {
       return shard_->RefuseRequest(peer, call.request_id, target.partition.id);
     }
     return shard_->SendStatus(peer, call.request_id, std::move(status));

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_EXECUTOR_H_
 #define TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_EXECUTOR_H_
 
+#include "base/errors.h"
 #include "io/fiber.h"
 #include "transaction/participant/admission/write_throttle.h"
 #include "transaction/participant/commit/commit_participant.h"
@@ -20,7 +21,7 @@ class WriteExecutor {
  private:
   class Write;
 
-  // Returns kNotServing or another error if `target` cannot run. Changes nothing.
+  // Returns errors::kNotServing or another error if `target` cannot run. Changes nothing.
   Status CheckTarget(TransactionId id, const Call& call, const Call::Target& target,
                      const CachedProgram& program) const;
 

@@ -211,7 +211,7 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
     locks_.AcceptHandover();
   }
   Status status = program.Run(*this);
-  if (HasErrorCode(status, kSharingAllowed)) {
+  if (HasErrorCode(status, errors::kSharingAllowed)) {
     allows_increments_ = true;
     DiscardResult();
     status = program.Run(*this);

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "base/identifiers.h"
 #include "base/time.h"
 #include "transaction/protocol/codec.h"
@@ -17,11 +18,6 @@
 // The messages between coordinators and leaf shards, and among leaf shards. An rpc payload is a
 // sequence of messages, so those that are not urgent travel with the next one that is.
 namespace twinleaf::transaction {
-
-// The request was not started: the shard does not serve Reply::partitions[0] at present.
-inline constexpr ErrorCode kNotServing{60020, "HY000"};
-// The request may or may not have been applied.
-inline constexpr ErrorCode kInDoubt{60021, "HY000"};
 
 // The period of the timers that watch links and waiters. Timeouts count ticks instead of reading
 // the clock, so a node that was paused does not take its own pause for a failure of its peers.
@@ -262,7 +258,7 @@ struct Reply {
   bool has_increments = false;
   bool has_previous_writer = false;  // See Branch::previous_writer.
   bool needs_staging = false;        // See Prepare::only_stages.
-  // With kNotServing: a planned move holds back new transactions, for a limited time.
+  // With errors::kNotServing: a planned move holds back new transactions, for a limited time.
   bool is_draining = false;
   bool is_low_on_space = false;  // See ShardState.
   std::string_view chunk;

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "execution/errors.h"
+#include "base/errors.h"
 #include "tests/support/sql_workloads/application.h"
 #include "tests/support/sql_workloads/write_history.h"
 
@@ -38,7 +38,7 @@ class CounterApplication final : public Application {
   Status RunTransaction(SqlSession& session) override {
     Status status = history_.RecordWrite([&](int64_t number) { return AddOrder(session, number); });
     if (status.ok()) return status;
-    TL_RETURN_IF_ERROR(IgnoreErrors(status, {execution::kCheckViolated.number}));
+    TL_RETURN_IF_ERROR(IgnoreErrors(status, {errors::kCheckViolated.number}));
     return session.Execute("ROLLBACK");
   }
 
@@ -64,8 +64,7 @@ class CounterApplication final : public Application {
     Status status = WriteOrder(session, number, item, amount);
     if (status.ok() && amount > 0) acknowledged_supply_[item] += amount;
     if (status.ok() || IsOutcomeUnknown(status)) return status;
-    if (HasErrorCode(status, execution::kCheckViolated) &&
-        earlier_supply >= possible_demand_[item]) {
+    if (HasErrorCode(status, errors::kCheckViolated) && earlier_supply >= possible_demand_[item]) {
       return MakeError(kViolation, "order {} was refused although item {} is in stock", number,
                        item);
     }
@@ -80,7 +79,7 @@ class CounterApplication final : public Application {
     TL_ASSIGN_OR_RETURN(const Answer answer,
                         session.Query("UPDATE stock SET quantity = quantity + {} WHERE item = {}{}",
                                       amount, item, condition));
-    if (answer.affected_row_count == 0) return MakeError(execution::kCheckViolated, "out of stock");
+    if (answer.affected_row_count == 0) return MakeError(errors::kCheckViolated, "out of stock");
     SleepRandomly();
     TL_RETURN_IF_ERROR(session.Execute(
         "INSERT INTO orders (number, item, amount) VALUES ({}, {}, {})", number, item, amount));

@@ -2,7 +2,6 @@
 // orphan.
 
 #include "base/errors.h"
-#include "execution/errors.h"
 #include "tests/support/sql_workloads/application.h"
 
 namespace twinleaf::sql_workloads {
@@ -76,8 +75,8 @@ class ForeignKeyApplication final : public Application {
          "UPDATE payments SET id = ? WHERE id = ?",
          "DELETE FROM payments WHERE order_id IN (?, ?)"});
     return IgnoreErrors(session.Execute("{}", statement),
-                        {errors::kDuplicateEntry.number, execution::kNoReferencedRow.number,
-                         execution::kRowIsReferenced.number});
+                        {errors::kDuplicateEntry.number, errors::kNoReferencedRow.number,
+                         errors::kRowIsReferenced.number});
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/errors.h"
 #include "mysql/constants.h"
 #include "mysql/response.h"
 
@@ -20,7 +21,7 @@ TEST(PacketTest, LongErrorMessageEndsWithAWholeCharacter) {
   uint8_t sequence = 0;
   {
     MessageWriter writer(&output, &sequence);
-    WriteError(MakeErrorFromText(kMalformedPacket, prefix + "é"), writer);
+    WriteError(MakeErrorFromText(errors::kMalformedPacket, prefix + "é"), writer);
   }
   EXPECT_TRUE(output.ends_with(prefix));
 }
@@ -65,14 +66,15 @@ TEST(PacketTest, ScannerReadsOneMessageFromInputThatIsSplitInsideAHeader) {
 }
 
 TEST(PacketTest, RefusesAnOversizedMessageByItsHeader) {
-  EXPECT_TRUE(HasErrorCode(FindFrame({"\x65\0\0\0", 4}, 0, 100).status(), kPacketTooLarge));
+  EXPECT_TRUE(HasErrorCode(FindFrame({"\x65\0\0\0", 4}, 0, 100).status(), errors::kPacketTooLarge));
   EXPECT_TRUE(FindFrame({"\x64\0\0\0", 4}, 0, 100).ok());
 }
 
 TEST(PacketTest, RefusesAWrongSequenceNumber) {
-  EXPECT_TRUE(HasErrorCode(FindFrame({"\0\0\0\x02", 4}, 0, 100).status(), kPacketsOutOfOrder));
+  EXPECT_TRUE(
+      HasErrorCode(FindFrame({"\0\0\0\x02", 4}, 0, 100).status(), errors::kPacketsOutOfOrder));
   const auto size = PayloadScanner(0).Scan({"\0\0\0\x02", 4}, [](std::string_view) {});
-  EXPECT_TRUE(HasErrorCode(size.status(), kPacketsOutOfOrder));
+  EXPECT_TRUE(HasErrorCode(size.status(), errors::kPacketsOutOfOrder));
 }
 
 TEST(PacketTest, LengthEncodedIntegersRoundTrip) {

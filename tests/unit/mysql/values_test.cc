@@ -56,7 +56,7 @@ TEST(ParametersTest, RefusesMissingTypesAndInvalidDates) {
   ParameterState state{.count = 1};
   Row values;
   EXPECT_TRUE(HasErrorCode(ReadParameters(kExecuteHeader + "\0\0\7"s, 0, &state, &values),
-                           kMalformedPacket));
+                           errors::kMalformedPacket));
   EXPECT_TRUE(
       HasErrorCode(ReadParameters(kExecuteHeader + "\0\1\x0a\0\4\xeb\7\15\1"s, 0, &state, &values),
                    errors::kInvalidArgument));

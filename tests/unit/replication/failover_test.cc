@@ -602,7 +602,7 @@ TEST_F(CatchUpTest, InterruptedSnapshotKeepsTheOldCopy) {
 TEST_F(CatchUpTest, SnapshotWithoutRoomKeepsTheOldCopyAndIsRetried) {
   cluster.KillLeaf(2);
   cluster.RunFor(seconds(10));
-  cluster.GetHost(2).disk().SetCompactionError(MakeError(storage::kNoSpaceForCopy, "No space"));
+  cluster.GetHost(2).disk().SetCompactionError(MakeError(errors::kNoSpaceForCopy, "No space"));
   cluster.StartLeaf(2);
   const LogPosition old_position = cluster.GetLeaf(2)->log->GetCommittedPosition(0);
   cluster.RunFor(seconds(3));

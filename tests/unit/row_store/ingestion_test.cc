@@ -56,7 +56,7 @@ class IngestionTest : public testing::Test {
     const auto ingestion = std::make_shared<std::promise<void>>();
     store->SetIngestionListener([ingestion] { ingestion->set_value(); });
     Status status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);
-    const bool is_pending = HasErrorCode(status, kIngestionPending);
+    const bool is_pending = HasErrorCode(status, errors::kIngestionPending);
     if (is_pending) {
       ingestion->get_future().wait();
       status = store->Apply(kPartition, {1, lsn}, log[lsn - 1]);

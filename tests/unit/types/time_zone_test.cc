@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include "base/errors.h"
-#include "types/errors.h"
 
 namespace twinleaf {
 namespace {

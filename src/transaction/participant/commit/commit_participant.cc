@@ -403,7 +403,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   for (size_t i = 0; i < branches.size(); ++i) {
     Partition& partition = *branches[i]->partition;
     if (!partition.WaitUntilCanAnswer(lsns[i])) {
-      return operation.SendStatus(partition.MakeUnavailableError(kInDoubt));
+      return operation.SendStatus(partition.MakeUnavailableError(errors::kInDoubt));
     }
     reply.partitions.push_back(partition.DescribePosition());
   }

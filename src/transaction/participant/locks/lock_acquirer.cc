@@ -219,7 +219,7 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
     if (WaitUntil(shard_.environment.loop, branch_.event, timeout, is_over)) break;
     if (timeout == remaining) return MakeLockWaitTimeoutError();
     if (watched_history_ != nullptr && watched_history_->AllowsSharing()) {
-      return MakeErrorFromText(kSharingAllowed, "");
+      return MakeErrorFromText(errors::kSharingAllowed, "");
     }
     if (can_be_in_cycle && branch_.awaited_lock->grant_count == grant_count) {
       StartDeadlockProbe(shard_, branch_);

@@ -7,12 +7,10 @@
 #include <string_view>
 
 #include "access/program.h"
+#include "base/errors.h"
 #include "transaction/participant/shard_state.h"
 
 namespace twinleaf::transaction {
-
-// Ends a wait for an exclusive lock, so that the program runs again with increments.
-inline constexpr ErrorCode kSharingAllowed{60029, "HY000"};
 
 Status MakeLockWaitTimeoutError();
 
@@ -36,7 +34,7 @@ class LockAcquirer {
   StatusOr<bool> WaitForIncrement(std::string_view key);
 
   // These apply to the next lock only. The first lets a committing writer hand it over. With the
-  // second, its wait ends with kSharingAllowed once `history` allows increments.
+  // second, its wait ends with errors::kSharingAllowed once `history` allows increments.
   void AcceptHandover() { may_accept_handover_ = true; }
   void WatchHistory(const IncrementHistory* history) { watched_history_ = history; }
 
