@@ -14,7 +14,7 @@ commands that wait for no lock, other commands of lock holders, and the rest. `K
 At a load average of 100 on 32 cores, the queue alone let 3 of the 4,000 commit: each sync brought so much work to one turn of the
 loop that the leaves seemed stalled. Limiting the prepares of a turn did not help either (0 and 22). With the limit on those in flight, all
 committed in 3.7 s. An independent model-run test of the fix showed that commits which wait for a row's previous writer could take all
-256 slots while another pair was frozen, so they now run outside them (`HandoverWithOnePrepareSlotTest`).
+256 slots while another pair was frozen, so they now run outside them (`EarlyLockReleaseWithOnePrepareSlotTest`).
 
 **Tests.** `FiberLimitTest.LeafPreparesABurstOfCommitsInPortions`, `CommitsQueueAtTheLimitOfTheProcess`, `QueuedCommitsOfALostAggregatorAreAllOrNothing` and
 `HeavyStatementTest.LockHolderAndKillPassTheCommandsThatWaitForAFiber`.

@@ -13,4 +13,4 @@ refused account changes on a new cluster with one leaf. With enough new leaves, 
 cluster. So the map records its last 16 terms: a delta fits only its own history, and a node exits instead of adopting a
 map that lacks catalog changes of its own. Either side may be the one that exits.
 
-**Test.** `InitialDiskTest` and `MapLineageTest`.
+**Test.** `InitialDiskTest` and `TermHistoryTest`.

@@ -29,6 +29,6 @@ files in both runs, and the second is the plain upgrade. The partner's own map a
 do not help either: a block snapshot keeps them, and moving a current directory changes them. Stopping the aggregators
 first avoids the case, because no write can then follow the first leaf's stop.
 
-**Test.** `UpgradeEvidenceTest`, `test_unwitnessed_disk_from_before_a_failover_serves_only_with_force` and
+**Test.** `UpgradeVerificationTest`, `test_unwitnessed_disk_from_before_a_failover_serves_only_with_force` and
 `test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed`. The last case is the expected
 failure `test_old_disk_from_before_witnesses_existed_loses_no_row`.

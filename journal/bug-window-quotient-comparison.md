@@ -13,6 +13,6 @@
 **Test.** `tests/sql/answers/quotients.test`.
 `test_quotient_equals_its_own_window_average` is expected to fail.
 
-**More open cases,** from the independent model-run test of clients and SQL. `RoundBesideWindows` covers only
+**More open cases,** from the independent model-run test of clients and SQL. `RoundWindowComparisonOperands` covers only
 comparisons with a bare window or a bare `AVG`. So `t / q - LAG(t / q) OVER (...)` can be positive for equal quotients,
 and `IN`, `NULLIF`, row comparisons and `COALESCE(AVG(x), 0)` differ too.

@@ -176,7 +176,7 @@ open transactions can subtract from one row.
 
 | Finding | Cause | Now |
 |---|---|---|
-| In `leaf-kill`, a transfer on two healthy pairs got error 1213 | It had taken over a row's lock from a committing transaction that had a participant on the killed leaf, and that one's abort ended both. The manual said so, but promise 5 does not allow it | Fixed. The statement had already run without the other's changes too, so those writes take effect; `HandoverTest` |
+| In `leaf-kill`, a transfer on two healthy pairs got error 1213 | It had taken over a row's lock from a committing transaction that had a participant on the killed leaf, and that one's abort ended both. The manual said so, but promise 5 does not allow it | Fixed. The statement had already run without the other's changes too, so those writes take effect; `EarlyLockReleaseTest` |
 | A read of several partitions returned half of a transaction, in 2 of 800 seeds of `RandomFaultTest`. Release 0.1.0 has the same code | A primary that had not heard of its replacement asked the anchor about a prepared branch. The transaction had committed and its outcomes were deleted, so the answer was "aborted", and a reader that waited for the branch skipped its rows | Fixed. Such an abort needs a committed record first; `FailureTest.ReplacedPrimaryDoesNotHideACommittedTransactionFromItsReader` |
 | In `overlapping-faults` on 6 leaves, inserts on the healthy pair got error 1213 while the two others were down | An `AUTO_INCREMENT` column without a unique key now needs four of its eight allocators, so that it cannot repeat an explicit value | Not fixed; a documented exception to promise 5. The check is unchanged, and fails on that small cluster |
 | In `rebalance-with-faults`, a cluster command got error 1180, which the manual did not mention | The master stepped down while it held the request. Only schema changes were sent again | Fixed, except with `FORCE`; `test_operations.py` |

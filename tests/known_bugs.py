@@ -3,16 +3,16 @@
 import pytest
 
 
-class BrokenPromiseError(AssertionError):
+class KnownBugError(AssertionError):
     """The failure of the one assertion that shows an open bug."""
 
 
 def known_bug(reason: str, *, is_deterministic: bool = True) -> pytest.MarkDecorator:
-    """Expects the test to fail in `expect_promise`. Any other failure fails the test."""
-    return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=is_deterministic)
+    """Expects the test to fail in `assert_known_bug_fixed`. Any other failure fails the test."""
+    return pytest.mark.xfail(reason=reason, raises=KnownBugError, strict=is_deterministic)
 
 
-def expect_promise(condition: object, message: str) -> None:
+def assert_known_bug_fixed(condition: object, message: str) -> None:
     """Asserts the `condition` that an open bug violates."""
     if not condition:
-        raise BrokenPromiseError(message)
+        raise KnownBugError(message)

@@ -179,16 +179,17 @@ class DataClient {
   // Makes every partition refuse, durably, programs for versions of the table below
   // `minimum.version`. Waits until the transactions that wrote under such versions have ended,
   // then deletes `obsolete_ranges` in every partition. Idempotent; retry it after an error.
-  virtual Status FenceTable(TableVersion minimum, std::span<const KeyRange> obsolete_ranges) = 0;
+  virtual Status RaiseTableBarrier(TableVersion minimum,
+                                   std::span<const KeyRange> obsolete_ranges) = 0;
 
-  // Fences like FenceTable(), and makes every partition maintain `log`, durably, until a higher
-  // version of `owner` is fenced. Writes that `log` misses have committed or aborted on return.
-  // Does not wait for open transactions. Idempotent; retry it after an error.
+  // Fences like RaiseTableBarrier(), and makes every partition maintain `log`, durably, until a
+  // higher version of `owner` is fenced. Writes that `log` misses have committed or aborted on
+  // return. Does not wait for open transactions. Idempotent; retry it after an error.
   virtual Status StartChangeLog(TableVersion owner, const ChangeLog& log) = 0;
 
-  // Fences like FenceTable(), and then replaces the runs of a load (access/sorted_run.h) by their
-  // entries.
-  virtual Status FenceTableAndIngest(TableVersion minimum, LoadId load_id) = 0;
+  // Fences like RaiseTableBarrier(), and then replaces the runs of a load (access/sorted_run.h) by
+  // their entries.
+  virtual Status RaiseTableBarrierAndIngest(TableVersion minimum, LoadId load_id) = 0;
 
   // Waits until the transactions that have locked or written rows of the table so far have ended,
   // and reads see their writes. It delays no statement.

@@ -278,7 +278,7 @@ std::string EncodeTable(const Table& table) {
     output.set_lock_storage_id(table.lock->storage_id);
     output.set_is_lock_of_load(table.lock->is_load);
   }
-  output.set_pending_switch(static_cast<uint32_t>(table.pending_switch));
+  output.set_pending_cutover(static_cast<uint32_t>(table.pending_cutover));
   output.set_load_state(static_cast<uint32_t>(table.load_state));
   if (const std::optional<ChangeSettings>& settings = table.change_settings) {
     stored::ChangeSettings& stored_settings = *output.mutable_change_settings();
@@ -319,7 +319,7 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
   if (input.lock_storage_id() != 0) {
     table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
   }
-  table->pending_switch = static_cast<PendingSwitch>(input.pending_switch());
+  table->pending_cutover = static_cast<PendingCutover>(input.pending_cutover());
   table->load_state = static_cast<LoadState>(input.load_state());
   if (input.has_change_settings()) {
     const stored::ChangeSettings& settings = input.change_settings();

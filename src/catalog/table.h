@@ -157,8 +157,8 @@ struct ChangeSettings {
 
 // What a version replaces, if that keeps it from being used beside the previous version. The job
 // publishes it under the table lock, but a failure can release that lock before the job's fence. So
-// statements complete the switch before they use the version; see ddl/jobs/switch_completer.h.
-enum class PendingSwitch : uint8_t {
+// statements complete the switch before they use the version; see ddl/jobs/cutover_completer.h.
+enum class PendingCutover : uint8_t {
   kNone,
   kSequence,    // It concerns insertions.
   kPrimaryKey,  // It concerns all statements that lock rows, and can include a sequence.
@@ -214,7 +214,7 @@ struct Table {
   std::string collation;
   std::string comment;
   std::optional<TableLock> lock;
-  PendingSwitch pending_switch = PendingSwitch::kNone;
+  PendingCutover pending_cutover = PendingCutover::kNone;
   LoadState load_state = LoadState::kOpen;
   // Set in the intermediate versions of a schema change.
   std::optional<ChangeSettings> change_settings;

@@ -51,10 +51,10 @@ void ConfigureAllocator(size_t memory_limit) {
   for (unsigned i = 0; i < arena_count; ++i) clear_decay_time(fmt::format("arena.{}", i));
 }
 
-void FitTurnsToAllocator(size_t memory_limit, transaction::EngineOptions& options) {
+void FitTimeSlicesToAllocator(size_t memory_limit, transaction::EngineOptions& options) {
   if (memory_limit >= kMinMemoryLimitForPageReuse) return;
   options.max_unstaged_size /= 4;
-  options.max_turn_size /= 4;
+  options.max_time_slice_size /= 4;
   options.staged_part_size /= 2;
 }
 

@@ -17,7 +17,7 @@ size_t GetAggregatorMemoryBudget(size_t memory_limit);
 void ConfigureAllocator(size_t memory_limit);
 
 // Shortens the turns of large transactions under such a limit, where each copy gets new pages.
-void FitTurnsToAllocator(size_t memory_limit, transaction::EngineOptions& options);
+void FitTimeSlicesToAllocator(size_t memory_limit, transaction::EngineOptions& options);
 
 // Sets the budget, and lets `workers` return what statements have released to the system.
 void ConfigureMemoryBudget(size_t budget, io::WorkerPool* workers);

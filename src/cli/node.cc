@@ -256,7 +256,7 @@ class Process {
   Status OpenLeaf() {
     const uint32_t shard_count = agent_->GetShardCount();
     leaf::Shard::Options shard_options = node::MakeShardOptions(options_.memory_limit, shard_count);
-    FitTurnsToAllocator(options_.memory_limit, shard_options.engine);
+    FitTimeSlicesToAllocator(options_.memory_limit, shard_options.engine);
     shard_options.engine.scan_parallelism =
         ChooseScanParallelism(shard_count, options_.memory_limit);
     return node_->OpenLeaf(std::move(shard_options));

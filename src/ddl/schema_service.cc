@@ -10,12 +10,12 @@
 #include "ddl/backup/backup.h"
 #include "ddl/catalog_store.h"
 #include "ddl/definitions/statements.h"
+#include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/job_client.h"
 #include "ddl/jobs/job_runner.h"
 #include "ddl/jobs/row_task.h"
-#include "ddl/jobs/switch_completer.h"
 #include "ddl/parallel.h"
-#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_version_check.h"
 #include "io/await_callback.h"
 #include "sql/formatter.h"
 #include "types/conversion.h"
@@ -68,7 +68,7 @@ Status WaitForLeafOrAllAggregators(const Resources& resources, const JobClient& 
   const io::Clock& clock = *resources.environment.clock;
   const MonotonicTime deadline = clock.GetMonotonicTime() + kTimeout;
   // The probe spares the usual case a query of all nodes.
-  while (!execution::ProbeFences(*resources.data_client, {}).ok() &&
+  while (!execution::CheckSchemaVersions(*resources.data_client, {}).ok() &&
          !HasReachedPrimaryOrAllAggregators(resources, map_version)) {
     if (clock.GetMonotonicTime() > deadline || !client.CheckInterrupt().ok()) {
       return MakeError(errors::kOutcomeUnknown,
@@ -175,7 +175,7 @@ SchemaService::SchemaService(Resources resources, bool runs_jobs)
       store_(std::make_unique<CatalogStore>(resources_)),
       job_runner_(runs_jobs ? std::make_unique<JobRunner>(resources_, *store_) : nullptr),
       task_service_(std::make_unique<TaskService>(resources_, *store_)),
-      switch_completer_(std::make_unique<SwitchCompleter>(resources_, *store_)),
+      cutover_completer_(std::make_unique<CutoverCompleter>(resources_, *store_)),
       backup_fibers_(resources_.environment.loop) {}
 
 SchemaService::~SchemaService() = default;

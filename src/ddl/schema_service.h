@@ -15,7 +15,7 @@ namespace twinleaf::ddl {
 
 class CatalogStore;
 class JobRunner;
-class SwitchCompleter;
+class CutoverCompleter;
 class TaskService;
 
 // One SQL thread's entry point for schema changes, backups and restores. Create and use it on
@@ -44,7 +44,7 @@ class SchemaService {
 
   const Resources& resources() const { return resources_; }
 
-  SwitchCompleter& switch_completer() { return *switch_completer_; }
+  CutoverCompleter& cutover_completer() { return *cutover_completer_; }
 
   // See ddl/load/bulk_load.h.
   StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load,
@@ -58,7 +58,7 @@ class SchemaService {
   std::unique_ptr<CatalogStore> store_;
   std::unique_ptr<JobRunner> job_runner_;
   std::unique_ptr<TaskService> task_service_;
-  std::unique_ptr<SwitchCompleter> switch_completer_;
+  std::unique_ptr<CutoverCompleter> cutover_completer_;
   io::FiberGroup backup_fibers_;
 };
 

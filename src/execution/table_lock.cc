@@ -181,7 +181,7 @@ StatusOr<ExclusiveTableLock> ExclusiveTableLock::Acquire(access::DataClient& cli
   ExclusiveTableLock result(client, lock);
   TL_RETURN_IF_ERROR(result.CallAllPartitions({}, timeout));
   // With early lock release, the last commits are not visible yet. Any fence waits for them.
-  TL_RETURN_IF_ERROR(client.FenceTable({lock.table_id, 0}, {}));
+  TL_RETURN_IF_ERROR(client.RaiseTableBarrier({lock.table_id, 0}, {}));
   return result;
 }
 

@@ -69,7 +69,7 @@ Conversion GetConversionForCast(const DataType& target) {
   return target.id == TypeId::kTime ? Conversion::kTime : Conversion::kNone;
 }
 
-// Returns the result of MakeSpecialOperand() for a cast of `operand` to `target`.
+// Returns the result of MakeFunctionSpecificOperand() for a cast of `operand` to `target`.
 ExpressionPtr MakeCastOperand(const ExpressionPtr& operand, const DataType& target) {
   // A cast to an integer reads text as text, and one to UNSIGNED reads a DECIMAL as a DECIMAL.
   const DataType& source = operand->type();
@@ -82,7 +82,7 @@ ExpressionPtr MakeCastOperand(const ExpressionPtr& operand, const DataType& targ
       (is_text || (target.is_unsigned && source.id == TypeId::kDecimal))) {
     return nullptr;
   }
-  return MakeSpecialOperand(operand, GetConversionForCast(target));
+  return MakeFunctionSpecificOperand(operand, GetConversionForCast(target));
 }
 
 class CastNode final : public Expression {

@@ -15,7 +15,7 @@
 #include "master/pairing.h"
 #include "master/reconciler.h"
 #include "master/voter_selection.h"
-#include "topology/map_lineage.h"
+#include "topology/term_history.h"
 
 namespace twinleaf::master {
 namespace {

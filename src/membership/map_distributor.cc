@@ -8,7 +8,7 @@
 #include "base/errors.h"
 #include "membership/messages.h"
 #include "topology/map_delta.h"
-#include "topology/map_lineage.h"
+#include "topology/term_history.h"
 
 namespace twinleaf::membership {
 namespace {

@@ -76,8 +76,8 @@ struct PlanContext {
   VirtualTableFinder find_virtual_table = nullptr;  // Optional.
   const TableVisibility* visibility = nullptr;      // Optional.
   bool locks_all_reads = false;                     // As in a SERIALIZABLE transaction.
-  // A locking read of a table with catalog::PendingSwitch::kPrimaryKey also locks the key that each
-  // row has in the previous definition, whose transactions may still be open.
+  // A locking read of a table with catalog::PendingCutover::kPrimaryKey also locks the key that
+  // each row has in the previous definition, whose transactions may still be open.
   bool locks_former_keys = false;
   size_t max_work = kMaxPlanningWork;  // Beyond it, planning fails with errors::kStatementTooLarge.
 };

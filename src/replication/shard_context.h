@@ -10,7 +10,7 @@
 #include "io/environment.h"
 #include "replication/catch_up/catch_up_monitor.h"
 #include "replication/catch_up/snapshot_pacer.h"
-#include "replication/migrations/upgrade_evidence.h"
+#include "replication/migrations/upgrade_verification.h"
 #include "replication/options.h"
 #include "replication/pair/peer.h"
 #include "replication/partition_log.h"

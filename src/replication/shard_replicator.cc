@@ -163,23 +163,27 @@ void ShardReplicator::HandleMapChanged() {
 void ShardReplicator::HandleMessage(const rpc::Message& message) {
   const std::shared_ptr<Peer> peer = peers_.Find(message.sender);
   if (peer == nullptr) return;
-  peer->HandleMessage(message, [&](const Section& section) { HandleSection(*peer, section); });
+  peer->HandleMessage(
+      message, [&](const PartitionMessage& section) { HandlePartitionMessage(*peer, section); });
   if (!std::exchange(context_.is_lease_awaited, false)) return;
   for (auto& [id, copy] : copies_) {
     if (copy.primary) copy.primary->ReportRestoredLease();
   }
 }
 
-void ShardReplicator::HandleSection(Peer& peer, const Section& section) {
-  if (section.kind == Section::Kind::kChecksum) return HandleForwardedChecksumRequest(section);
+void ShardReplicator::HandlePartitionMessage(Peer& peer, const PartitionMessage& section) {
+  if (section.kind == PartitionMessage::Kind::kChecksum)
+    return HandleForwardedChecksumRequest(section);
   LocalCopy* copy = FindCopy(section.partition);
   if (copy == nullptr) return;
   if (!section.IsFromPrimary()) {
-    if (copy->primary) copy->primary->HandleSection(peer, section);
+    if (copy->primary) copy->primary->HandlePartitionMessage(peer, section);
   } else if (copy->replica) {
-    copy->replica->HandleSection(peer, section);
-  } else if (!context_.options.safeguards.checks_epoch && section.kind == Section::Kind::kRecord) {
-    peer.Send({Section::Kind::kAcknowledge, section.partition, section.session, section.position});
+    copy->replica->HandlePartitionMessage(peer, section);
+  } else if (!context_.options.safeguards.checks_epoch &&
+             section.kind == PartitionMessage::Kind::kRecord) {
+    peer.Send({PartitionMessage::Kind::kAcknowledge, section.partition, section.session,
+               section.position});
   }
 }
 
@@ -202,7 +206,7 @@ void ShardReplicator::HandleChecksumRequest(const rpc::Message& message) {
   checksums_.StartChecksum(request, lsn);
 }
 
-void ShardReplicator::HandleForwardedChecksumRequest(const Section& section) {
+void ShardReplicator::HandleForwardedChecksumRequest(const PartitionMessage& section) {
   topology::ChecksumRequest request;
   if (!ParsePayload(section.payload, &request)) return;
   if (GetCommittedPosition(request.partition_id()) != section.position) {
@@ -230,7 +234,7 @@ void ShardReplicator::HandleLinkFailure(rpc::Endpoint endpoint) {
 
 void ShardReplicator::HandleLogWriteStarted() {
   sync_start_time_ = context_.GetTime();
-  peers_.SendQueuedSections();
+  peers_.SendQueuedMessages();
 }
 
 void ShardReplicator::HandleWitnessAnswer(PartitionId id, bool is_first_answer) {

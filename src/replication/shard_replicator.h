@@ -65,9 +65,9 @@ class ShardReplicator final : public ReplicatedLog {
 
   void HandleMapChanged();
   void HandleMessage(const rpc::Message& message);
-  void HandleSection(Peer& peer, const Section& section);
+  void HandlePartitionMessage(Peer& peer, const PartitionMessage& section);
   void HandleChecksumRequest(const rpc::Message& message);
-  void HandleForwardedChecksumRequest(const Section& section);
+  void HandleForwardedChecksumRequest(const PartitionMessage& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void HandleLogWriteStarted();
   void HandleWitnessAnswer(PartitionId id, bool is_first_answer);

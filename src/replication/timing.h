@@ -36,7 +36,7 @@ inline constexpr Duration kVetoTimeout = std::chrono::milliseconds(300);
 // It waits this long for its partner before it seeks other evidence, which costs a copy.
 inline constexpr Duration kPartnerRestartTimeout = std::chrono::seconds(3);
 // After this time it reports that evidence is missing.
-inline constexpr Duration kEvidenceReportDelay = std::chrono::seconds(4);
+inline constexpr Duration kVerificationReportDelay = std::chrono::seconds(4);
 
 // A drained primary serves again if the master has not completed the move within this time.
 inline constexpr Duration kHandOverTimeout = std::chrono::seconds(1);

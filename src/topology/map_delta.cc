@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "topology/cluster_map.h"
-#include "topology/map_lineage.h"
+#include "topology/term_history.h"
 
 namespace twinleaf::topology {
 namespace {

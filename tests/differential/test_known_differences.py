@@ -4,7 +4,7 @@ import pytest
 
 from tests.differential.binary_protocol import Parameter
 from tests.differential.outcome import connect, execute
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 SETUP = [
     "CREATE REFERENCE TABLE t (id INT PRIMARY KEY, day DATE, name VARCHAR(20), UNIQUE (name(5)))",
@@ -35,14 +35,18 @@ def test_mistyped_parameter_gives_the_value_of_mysql(expression, parameter, expe
         connection, f"SELECT {expression} FROM t", [parameter] * expression.count("?")
     )
     assert not outcome.error
-    expect_promise(list(outcome.rows) == [(expected,)], f"expected {expected}, got {outcome}")
+    assert_known_bug_fixed(
+        list(outcome.rows) == [(expected,)], f"expected {expected}, got {outcome}"
+    )
 
 
 @known_bug("journal/bug-date-compared-with-text-column.md")
 def test_date_equals_the_date_of_a_text_in_the_same_row(connection):
     outcome = execute(connection, "SELECT day = CONCAT(day, ' 10:00:00') FROM t")
     assert not outcome.error
-    expect_promise(outcome.rows == [(b"1",)], "the time of day takes part in the comparison")
+    assert_known_bug_fixed(
+        outcome.rows == [(b"1",)], "the time of day takes part in the comparison"
+    )
 
 
 @known_bug("journal/bug-prefix-index-ranges.md")
@@ -51,7 +55,7 @@ def test_update_finds_text_whose_unique_prefix_is_mostly_ignorable(connection):
     updated = execute(connection, "UPDATE t SET day = NULL WHERE name = 'eclairs'")
     assert len(scanned.rows) == 1
     assert not updated.error
-    expect_promise(updated.affected_rows == 1, "the index misses the row")
+    assert_known_bug_fixed(updated.affected_rows == 1, "the index misses the row")
 
 
 @known_bug("journal/bug-joined-update-new-values.md")
@@ -63,7 +67,7 @@ def test_outer_joined_table_reads_the_new_row_of_the_first(connection):
     ):
         assert not execute(connection, statement).error
     rows = execute(connection, "SELECT copy FROM u").rows
-    expect_promise(rows == [(b"2025-01-01",)], f"the stored copy is {rows}")
+    assert_known_bug_fixed(rows == [(b"2025-01-01",)], f"the stored copy is {rows}")
 
 
 @known_bug("journal/bug-volatile-derived-table.md")
@@ -76,7 +80,7 @@ def test_view_computes_a_uuid_for_each_lookup(connection):
     ):
         assert not execute(connection, statement).error
     rows = execute(connection, "SELECT COUNT(DISTINCT token) FROM sent").rows
-    expect_promise(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
+    assert_known_bug_fixed(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
 
 
 @known_bug("journal/bug-grouping-name-identity.md")
@@ -90,7 +94,7 @@ def test_view_computes_a_uuid_for_each_lookup(connection):
 def test_grouping_distinguishes_names_of_one_expression(query, expected_row, connection):
     outcome = execute(connection, query)
     assert not outcome.error
-    expect_promise(expected_row in outcome.rows, f"{expected_row} is not in {outcome.rows}")
+    assert_known_bug_fixed(expected_row in outcome.rows, f"{expected_row} is not in {outcome.rows}")
 
 
 @known_bug("journal/bug-enum-after-grouping.md")
@@ -109,7 +113,7 @@ def test_enum_keeps_its_number_after_grouping(query, connection):
         assert not execute(connection, statement).error
     outcome = execute(connection, query)
     assert not outcome.error
-    expect_promise(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
+    assert_known_bug_fixed(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
 
 
 @known_bug("journal/bug-common-table-sums.md")
@@ -126,7 +130,7 @@ def test_references_to_a_common_table_have_equal_sums(connection):
         "SELECT seller FROM r WHERE seller = 1 AND total = (SELECT MAX(total) FROM r)",
     )
     assert not outcome.error
-    expect_promise(outcome.rows, "the only seller does not have the highest total")
+    assert_known_bug_fixed(outcome.rows, "the only seller does not have the highest total")
 
 
 @pytest.mark.parametrize(
@@ -151,14 +155,16 @@ def test_rows_are_evaluated_in_index_order(sql, connection):
         assert not execute(connection, statement).error
     outcome = execute(connection, sql)
     assert not outcome.error
-    expect_promise(outcome.rows == [(b"1",), (b"2",), (b"3",)], f"the rows are {outcome.rows}")
+    assert_known_bug_fixed(
+        outcome.rows == [(b"1",), (b"2",), (b"3",)], f"the rows are {outcome.rows}"
+    )
 
 
 @known_bug("journal/bug-window-quotient-comparison.md")
 def test_quotient_equals_its_own_window_average(connection):
     outcome = execute(connection, "SELECT id / 3 = AVG(id / 3) OVER (PARTITION BY id) FROM t")
     assert not outcome.error
-    expect_promise(outcome.rows == [(b"1",)], "the operands have different digits")
+    assert_known_bug_fixed(outcome.rows == [(b"1",)], "the operands have different digits")
 
 
 @known_bug("journal/bug-window-quotient-comparison.md")
@@ -173,7 +179,7 @@ def test_nested_quotient_equals_its_window_value(condition, connection):
     assert not execute(connection, "INSERT INTO t (id) VALUES (2), (4)").error
     outcome = execute(connection, f"SELECT {condition} FROM t")
     assert not outcome.error
-    expect_promise(set(outcome.rows) == {(b"0",)}, "the operands have different digits")
+    assert_known_bug_fixed(set(outcome.rows) == {(b"0",)}, "the operands have different digits")
 
 
 @known_bug("journal/bug-insert-ignore-parent-order.md")
@@ -187,4 +193,4 @@ def test_insert_ignore_into_a_tree_keeps_the_first_duplicate(connection):
         assert not execute(connection, statement).error
     outcome = execute(connection, "SELECT id FROM u")
     assert not outcome.error
-    expect_promise(outcome.rows == [(b"2",)], f"the rows are {outcome.rows}")
+    assert_known_bug_fixed(outcome.rows == [(b"2",)], f"the rows are {outcome.rows}")

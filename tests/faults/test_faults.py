@@ -12,7 +12,7 @@ import pytest
 
 from tests.cluster.harness import REPOSITORY_DIRECTORY
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="creating namespaces needs root")
 
@@ -99,4 +99,4 @@ def test_history_keeps_the_promises(scenarios, tmp_path):
 def test_heavy_client_disturbs_no_others(scenario, tmp_path):
     checks, output = run_scenarios([scenario], tmp_path)
     assert checks <= {"gap"}, output
-    expect_promise(not checks, output)
+    assert_known_bug_fixed(not checks, output)

@@ -57,8 +57,8 @@ using TransactionMessages =
                transaction::Reply, transaction::AcknowledgeChunk, transaction::Cancel,
                transaction::PinSnapshot, transaction::SealSnapshot, transaction::ReleaseSnapshot,
                transaction::Rollback, transaction::Prepare, transaction::Resolve,
-               transaction::ResolveReply, transaction::Forget, transaction::Fence,
-               transaction::DeadlockProbe>;
+               transaction::ResolveReply, transaction::OutcomeRelease,
+               transaction::SchemaVersionBarrier, transaction::DeadlockProbe>;
 
 }  // namespace
 

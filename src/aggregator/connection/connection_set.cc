@@ -30,7 +30,7 @@ ConnectionSet::ConnectionSet(ServerState* server, size_t index, const SqlThreadR
   tick_timer_.StartPeriodic(std::chrono::seconds(1), [this] {
     for (const auto& [id, connection] : connections_) connection->HandleTick();
     thread_.connection_memory().UpdateReservation(fibers_.size());
-    thread_.user_locks().SettleClaims(thread_.control());
+    thread_.user_locks().CompletePendingReleases(thread_.control());
   });
   thread_.control().AddMapListener([connections = weak_factory_.GetPointer()] {
     if (!connections) return;

@@ -18,17 +18,17 @@ constexpr Duration kConfirmationTimeout = std::chrono::seconds(3);
 }  // namespace
 
 const UserLockClaim* UserLockTable::FindClaim(const std::string& name) const {
-  for (const UnsettledClaim& unsettled : unsettled_claims) {
+  for (const PendingLockRelease& unsettled : pending_lock_releases) {
     if (unsettled.name == name && !unsettled.IsSettled()) return &unsettled.claim;
   }
   const auto entry = claims.find(name);
   return entry == claims.end() ? nullptr : &entry->second;
 }
 
-void UserLockTable::SettleClaims(topology::ControlClient& control) {
-  std::erase_if(unsettled_claims,
-                [](const UnsettledClaim& unsettled) { return unsettled.IsSettled(); });
-  for (const UnsettledClaim& unsettled : unsettled_claims) {
+void UserLockTable::CompletePendingReleases(topology::ControlClient& control) {
+  std::erase_if(pending_lock_releases,
+                [](const PendingLockRelease& unsettled) { return unsettled.IsSettled(); });
+  for (const PendingLockRelease& unsettled : pending_lock_releases) {
     if (!*unsettled.needs_master) continue;
     // This changes nothing, and the master answers it only after all earlier proposals are
     // committed.
@@ -117,11 +117,11 @@ ddl::HeldUserLocks UserLocks::ListLocks() const {
 
 void UserLocks::DeleteClaim(const std::string& name) {
   UserLockTable& table = session_->thread().user_locks();
-  UnsettledClaim unsettled{name, std::move(table.claims.extract(name).mapped()),
-                           session_->transaction().data().WatchUndecidedCommits(),
-                           std::make_shared<bool>(needs_master_)};
+  PendingLockRelease unsettled{name, std::move(table.claims.extract(name).mapped()),
+                               session_->transaction().data().WatchUndecidedCommits(),
+                               std::make_shared<bool>(needs_master_)};
   if (unsettled.IsSettled()) return;
-  table.unsettled_claims.push_back(std::move(unsettled));
+  table.pending_lock_releases.push_back(std::move(unsettled));
 }
 
 uint64_t UserLocks::DeleteClaims() {

@@ -19,7 +19,7 @@ namespace twinleaf::aggregator {
 class Session;
 
 // A released lock under which a write may still take effect.
-struct UnsettledClaim {
+struct PendingLockRelease {
   bool IsSettled() const { return undecided_commits.expired() && !*needs_master; }
 
   std::string name;
@@ -34,10 +34,10 @@ struct UserLockTable {
   // Returns the claim of this thread for the lock `name`, the granted one if there is one, or null.
   const UserLockClaim* FindClaim(const std::string& name) const;
   // Call it periodically.
-  void SettleClaims(topology::ControlClient& control);
+  void CompletePendingReleases(topology::ControlClient& control);
 
   std::map<std::string, UserLockClaim> claims;  // By lock name.
-  std::vector<UnsettledClaim> unsettled_claims;
+  std::vector<PendingLockRelease> pending_lock_releases;
   // The newest map with which a claimant has asked. An older one may omit a holder's aggregator.
   uint64_t min_map_version = 0;
 };
@@ -95,7 +95,7 @@ class UserLocks final : public expression::UserLockAccess {
   Session* session_;
   std::map<std::string, uint64_t> acquisition_counts_;
   uint64_t fencing_token_ = 0;  // Of the latest grant; zero without locks.
-  bool needs_master_ = false;   // See UnsettledClaim.
+  bool needs_master_ = false;   // See PendingLockRelease.
 };
 
 }  // namespace twinleaf::aggregator

@@ -9,7 +9,7 @@
 #include "aggregator/statements/planned_statement.h"
 #include "base/errors.h"
 #include "ddl/names.h"
-#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_version_check.h"
 #include "introspection/definition_text.h"
 #include "sql/parser.h"
 #include "types/collation.h"
@@ -97,10 +97,10 @@ StatusOr<bool> IsNameTaken(const sql::TableName& name, Session& session) {
     const catalog::TablePointer table = catalog.FindTable(name.database, name.name);
     is_taken = table != nullptr || catalog.FindView(name.database, name.name) != nullptr;
     if (!is_taken) return OkStatus();
-    return execution::ProbeFences(
+    return execution::CheckSchemaVersions(
         session.thread().data_client(),
         {table != nullptr ? access::TableVersion{table->id, table->version}
-                          : access::TableVersion{execution::kViewFenceId, catalog.version()}});
+                          : access::TableVersion{execution::kViewBarrierId, catalog.version()}});
   }));
   return is_taken;
 }

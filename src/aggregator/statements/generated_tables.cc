@@ -5,8 +5,8 @@
 #include <string>
 
 #include "base/errors.h"
-#include "execution/maintenance/fence_probe.h"
 #include "execution/maintenance/schema_change.h"
+#include "execution/maintenance/schema_version_check.h"
 
 namespace twinleaf::aggregator {
 namespace {
@@ -155,9 +155,9 @@ StatusOr<sql::Statement> GeneratedTableReader::RewriteShow(const sql::ShowStatem
     TL_ASSIGN_OR_RETURN(const std::string database, session_->ResolveDatabase(show.table.database));
     const catalog::TablePointer table = catalog_->FindTable(database, show.table.name);
     is_catalog_confirmed_ =
-        table != nullptr &&
-        execution::ProbeFences(session_->thread().data_client(), {{table->id, table->version}})
-            .ok();
+        table != nullptr && execution::CheckSchemaVersions(session_->thread().data_client(),
+                                                           {{table->id, table->version}})
+                                .ok();
   }
   TL_RETURN_IF_ERROR(CheckCatalog());
   return query;

@@ -12,7 +12,7 @@
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "ddl/parallel.h"
-#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_version_check.h"
 #include "mysql/row_format.h"
 
 namespace twinleaf::aggregator {
@@ -246,7 +246,8 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   catalog::TablePointer table;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(table, OpenTable(statement.table, privilege::kInsert, session));
-    return execution::ProbeFences(session.thread().data_client(), {{table->id, table->version}});
+    return execution::CheckSchemaVersions(session.thread().data_client(),
+                                          {{table->id, table->version}});
   }));
   TL_RETURN_IF_ERROR(session.transaction().PrepareStatement(/*is_write=*/true));
   ClientChannel& channel = request.result.channel();

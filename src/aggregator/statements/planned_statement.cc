@@ -8,8 +8,8 @@
 
 #include "aggregator/statements/generated_tables.h"
 #include "base/errors.h"
-#include "ddl/jobs/switch_completer.h"
-#include "execution/maintenance/fence_probe.h"
+#include "ddl/jobs/cutover_completer.h"
+#include "execution/maintenance/schema_version_check.h"
 #include "sql/parser.h"
 #include "types/format.h"
 
@@ -125,8 +125,8 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
 }
 
 // Returns whether `outcome` may rest on a definition that no leaf has compared with its fences.
-bool NeedsFenceProbe(const ExecutablePlan& plan,
-                     const StatusOr<execution::StatementResult>& outcome) {
+bool NeedsSchemaVersionCheck(const ExecutablePlan& plan,
+                             const StatusOr<execution::StatementResult>& outcome) {
   if (plan.tables.empty()) return false;
   if (outcome.ok()) {
     return outcome->affected_rows == 0 &&
@@ -146,24 +146,25 @@ StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& pl
                                                         execution::StatementContext& context,
                                                         execution::ResultSink* sink) {
   if (LocksRows(plan)) {
-    TL_RETURN_IF_ERROR(session.thread().schema_service().switch_completer().CompleteSwitches(
+    TL_RETURN_IF_ERROR(session.thread().schema_service().cutover_completer().CompleteCutovers(
         *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert,
         plan.locks_former_keys));
   }
   const auto probe_fences = [&] {
     std::vector<access::TableVersion> versions;
     if (!plan.view_uses.empty()) {
-      versions.push_back({execution::kViewFenceId, session.metadata().catalog->version()});
+      versions.push_back({execution::kViewBarrierId, session.metadata().catalog->version()});
     }
     for (const catalog::TablePointer& table : plan.tables) {
       versions.push_back({table->id, table->version});
     }
-    return execution::ProbeFences(*context.client, std::move(versions));
+    return execution::CheckSchemaVersions(*context.client, std::move(versions));
   };
   // A replaced view can decide the result without a read of its tables.
   if (!plan.view_uses.empty()) TL_RETURN_IF_ERROR(probe_fences());
   StatusOr<execution::StatementResult> outcome = plan.executable->Execute(context, sink);
-  if (plan.view_uses.empty() && NeedsFenceProbe(plan, outcome)) TL_RETURN_IF_ERROR(probe_fences());
+  if (plan.view_uses.empty() && NeedsSchemaVersionCheck(plan, outcome))
+    TL_RETURN_IF_ERROR(probe_fences());
   return outcome;
 }
 
@@ -187,18 +188,18 @@ Status CheckTableUse(const planner::TableUse& use, const Account& account) {
 }  // namespace
 
 planner::PlanContext MakePlanContext(Session& session, RowView parameters) {
-  return {
-      .catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
-      .database = session.GetDatabase(),
-      .settings = session.GetPlanSettings(),
-      .select_limit = session.settings().select_limit,
-      .parameters = parameters,
-      .partition_count = session.thread().control().GetMap()->partition_count(),
-      .variables = &session,
-      .find_virtual_table = introspection::FindVirtualTable,
-      .visibility = &session,
-      .locks_all_reads = session.transaction().LocksAllReads(),
-      .locks_former_keys = session.thread().schema_service().switch_completer().HasOverdueSwitch()};
+  return {.catalog = &session.transaction().RestoreDefaults(*session.metadata().catalog),
+          .database = session.GetDatabase(),
+          .settings = session.GetPlanSettings(),
+          .select_limit = session.settings().select_limit,
+          .parameters = parameters,
+          .partition_count = session.thread().control().GetMap()->partition_count(),
+          .variables = &session,
+          .find_virtual_table = introspection::FindVirtualTable,
+          .visibility = &session,
+          .locks_all_reads = session.transaction().LocksAllReads(),
+          .locks_former_keys =
+              session.thread().schema_service().cutover_completer().HasTimedOutCutover()};
 }
 
 planner::PlanContext MakePlanContext(const Request& request) {

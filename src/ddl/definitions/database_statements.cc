@@ -133,7 +133,7 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
   catalog::CatalogEditor entries(builder.catalog());
   for (const auto& [name, view] : database->views) {
     entries.DeleteView(view.database, name);
-    FenceView({view.database, name}, builder, step);
+    RaiseViewBarrier({view.database, name}, builder, step);
   }
   entries.DeleteDatabase(statement.name);
   AddEntries(entries, step);
@@ -188,7 +188,7 @@ void QualifyViewsOf(const std::vector<std::string>& names, const ChangeBuilder& 
   AddEntries(entries, step);
 }
 
-void FenceView(const sql::TableName& name, const ChangeBuilder& builder, Step& step) {
+void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, Step& step) {
   const catalog::View* view = builder.catalog().FindView(name.database, name.name);
   if (view == nullptr) return;
   const auto plan = PlanView(*view, builder.catalog(), builder.session().find_virtual_table);
@@ -257,7 +257,7 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   entries.PutView(view);
   Step& step = *builder.job().add_steps();
   AddEntries(entries, step);
-  FenceView(name, builder, step);
+  RaiseViewBarrier(name, builder, step);
   if (builder.IsNameTaken(name)) QualifyViewsOf({name.name}, builder, step);
   return OkStatus();
 }

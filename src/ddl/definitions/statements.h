@@ -23,7 +23,7 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
                                           planner::VirtualTableFinder find_virtual_table);
 // Gives the tables under the view `name`, if there is one, new versions in `step`. So an aggregator
 // that still has the view's old definition cannot run it.
-void FenceView(const sql::TableName& name, const ChangeBuilder& builder, Step& step);
+void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, Step& step);
 Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder);
 
 // table_statements.cc

@@ -136,7 +136,7 @@ class Renamer {
     renamed.name = to.name;
     entries_.DeleteView(from.database, from.name);
     entries_.PutView(renamed);
-    FenceView(from, builder_, step_);
+    RaiseViewBarrier(from, builder_, step_);
     views_[{to.database, to.name}] = view->second;
     views_.erase(view);
     return OkStatus();
@@ -248,7 +248,7 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
       builder.AddParentVersions(*table, step);
     } else if (statement.is_view && builder.IsNameTaken(name)) {
       entries.DeleteView(name.database, name.name);
-      FenceView(name, builder, step);
+      RaiseViewBarrier(name, builder, step);
     } else {
       missing_names.push_back(fmt::format("{}.{}", name.database, name.name));
     }

@@ -403,14 +403,14 @@ class TransitionPlanner {
   // Definitions with different primary keys have row locks that do not exclude each other, and
   // their writers would lock a row's two entries in opposite orders. Two sequences of one column
   // could generate the same value.
-  catalog::PendingSwitch GetSwitch() const {
-    if (!HaveSamePrimaryIndex(old_, new_)) return catalog::PendingSwitch::kPrimaryKey;
-    return transition_.restarts_sequence ? catalog::PendingSwitch::kSequence
-                                         : catalog::PendingSwitch::kNone;
+  catalog::PendingCutover GetCutover() const {
+    if (!HaveSamePrimaryIndex(old_, new_)) return catalog::PendingCutover::kPrimaryKey;
+    return transition_.restarts_sequence ? catalog::PendingCutover::kSequence
+                                         : catalog::PendingCutover::kNone;
   }
 
   Status AddLockStep() {
-    if (GetSwitch() == catalog::PendingSwitch::kNone) return OkStatus();
+    if (GetCutover() == catalog::PendingCutover::kNone) return OkStatus();
     Table lockable = old_;
     if (!job_.steps().empty() && !job_.steps().rbegin()->tables().empty()) {
       TL_ASSIGN_OR_RETURN(const catalog::TablePointer validated,
@@ -491,7 +491,7 @@ class TransitionPlanner {
     };
     Table merged = merge_old_parts(SchemaState::kWriteOnly);
     RestrictToReadableValues(merged);
-    merged.pending_switch = GetSwitch();
+    merged.pending_cutover = GetCutover();
     Step* step = job_.add_steps();
     AddSequenceTask(*step);
     if (!step->tasks().empty() && !transition_.numbering &&
@@ -502,11 +502,11 @@ class TransitionPlanner {
     AddDefinition(merged, *step);
     for (const Table& table : transition_.dependent_tables) AddDefinition(table, *step);
     AddParentVersions(*step);
-    if (merged.pending_switch != catalog::PendingSwitch::kNone && !step->tasks().empty()) {
+    if (merged.pending_cutover != catalog::PendingCutover::kNone && !step->tasks().empty()) {
       // Writers need all partitions during a switch, so it must not last for a pass over the rows.
       Step* next_step = job_.add_steps();
       next_step->mutable_tasks()->Swap(step->mutable_tasks());
-      merged.pending_switch = catalog::PendingSwitch::kNone;
+      merged.pending_cutover = catalog::PendingCutover::kNone;
       AddDefinition(merged, *next_step);
     }
     if (transition_.restarts_sequence) {

@@ -116,7 +116,7 @@ StatusOr<uint64_t> JobEditor::StartJob(Job job) {
     const bool is_recent =
         ConvertToMicroseconds(now_ - std::chrono::seconds(2)) < old_job.end_time_microseconds();
     if (!HasEnded(old_job) || (is_recent && job_count <= 2 * kRetainedJobCount)) continue;
-    // LossRepairer finds the former rows of a dropped table only through their job.
+    // ForcedRecoveryJob finds the former rows of a dropped table only through their job.
     const bool has_rewrite =
         old_job.rewrite().retains_former_rows() ||
         (old_job.has_rewrite() && snapshot_.catalog->FindTable(old_job.table_id()) != nullptr);

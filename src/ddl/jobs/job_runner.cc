@@ -6,12 +6,12 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/row_task.h"
-#include "ddl/jobs/switch_completer.h"
 #include "ddl/parallel.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "execution/maintenance/backup_scan.h"
-#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_version_check.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -165,10 +165,10 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
     if (job.cursors().empty()) TL_RETURN_IF_ERROR(store_.WaitForDistribution());
     if (step.fences_views()) {
       TL_RETURN_IF_ERROR(
-          resources_.data_client->FenceTable({execution::kViewFenceId, job.id()}, {}));
+          resources_.data_client->RaiseTableBarrier({execution::kViewBarrierId, job.id()}, {}));
     }
     // A task's cursors exist only once its step has been fenced.
-    if (job.cursors().empty()) TL_RETURN_IF_ERROR(FenceTables(job.steps(0)));
+    if (job.cursors().empty()) TL_RETURN_IF_ERROR(RaiseTableBarriers(job.steps(0)));
     if (!job.steps(0).tasks().empty()) {
       // Only work on rows can stop a master, so one that stops during the waits above is not
       // counted.
@@ -199,7 +199,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   TL_RETURN_IF_ERROR(RestartSequence(resources_, *snapshot.catalog, table->id, job.steps(1)));
   TL_RETURN_IF_ERROR(store_.UpdateJob(job.id(), store_progress));
   TL_RETURN_IF_ERROR(store_.WaitForDistribution());
-  return resources_.data_client->FenceTable({table->id, table->version + 1}, {});
+  return resources_.data_client->RaiseTableBarrier({table->id, table->version + 1}, {});
 }
 
 Status JobRunner::CheckTask(const Job& job) {
@@ -227,13 +227,13 @@ StatusOr<execution::ExclusiveTableLock> JobRunner::LockTable(const Job& job,
   }
 }
 
-Status JobRunner::FenceTables(const Step& step) {
+Status JobRunner::RaiseTableBarriers(const Step& step) {
   if (step.ended_change_log_id() != 0) {
     TL_RETURN_IF_ERROR(
         execution::EndBackupChangeLog(*resources_.data_client, step.ended_change_log_id()));
   }
   const auto fence = [&](size_t index) {
-    return FenceTable(step.tables(static_cast<int>(index)), *resources_.data_client);
+    return RaiseTableBarrier(step.tables(static_cast<int>(index)), *resources_.data_client);
   };
   return RunInParallel(resources_.environment.loop, step.tables_size(), kConcurrentFenceCount,
                        fence);

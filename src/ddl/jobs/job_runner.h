@@ -10,7 +10,7 @@
 #include "ddl/context.h"
 #include "ddl/load/load_commit.h"
 #include "ddl/migrations/collation_upgrader.h"
-#include "ddl/recovery/loss_repairer.h"
+#include "ddl/recovery/forced_recovery_job.h"
 #include "io/fiber.h"
 
 namespace twinleaf::ddl {
@@ -36,7 +36,7 @@ class JobRunner {
   // Makes some progress with the current step of `job`, and stores it. A nonzero `takeover_count`
   // is recorded instead of running a task.
   Status ContinueStep(const Job& job, const CatalogSnapshot& snapshot, uint32_t takeover_count);
-  Status FenceTables(const Step& step);
+  Status RaiseTableBarriers(const Step& step);
   // Fails if `job` has left its current task.
   Status CheckTask(const Job& job);
   // Takes the lock of the job's `table`, which delays its writers.
@@ -50,7 +50,7 @@ class JobRunner {
   std::set<uint64_t> running_job_ids_;
   bool was_master_ = false;  // In the previous map.
   LoadWatcher load_watcher_{resources_, store_};
-  LossRepairer loss_repairer_{resources_, store_};
+  ForcedRecoveryJob forced_recovery_job_{resources_, store_};
   CollationUpgrader collation_upgrader_{resources_, store_};
   WeakPointerFactory<JobRunner> weak_factory_{this};
   io::FiberGroup fibers_;

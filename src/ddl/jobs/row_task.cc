@@ -46,10 +46,10 @@ class JobEvaluationHost final : public expression::EvaluationHost {
       : long_work_(environment), check_interrupt_(check_interrupt) {}
 
   Status ReportWork(uint64_t work) override {
-    constexpr uint64_t kWorkPerTurn = 128 << 10;
-    turn_work_ += work;
-    if (turn_work_ < kWorkPerTurn) return OkStatus();
-    turn_work_ = 0;
+    constexpr uint64_t kWorkPerTimeSlice = 128 << 10;
+    slice_work_ += work;
+    if (slice_work_ < kWorkPerTimeSlice) return OkStatus();
+    slice_work_ = 0;
     io::YieldFiber();
     return check_interrupt_();
   }
@@ -65,7 +65,7 @@ class JobEvaluationHost final : public expression::EvaluationHost {
   io::LongWorkScheduler long_work_;
   absl::FunctionRef<Status()> check_interrupt_;
   std::map<const void*, std::shared_ptr<void>> states_;
-  uint64_t turn_work_ = 0;
+  uint64_t slice_work_ = 0;
 };
 
 class Batch {
@@ -251,7 +251,7 @@ StatusOr<Value> QueryValue(std::string_view text, const catalog::Catalog& catalo
   return sink.value;
 }
 
-Status FenceTable(const TableChange& change, access::DataClient& client) {
+Status RaiseTableBarrier(const TableChange& change, access::DataClient& client) {
   if (change.version() == 1) return OkStatus();
   std::vector<KeyRange> ranges;
   for (const catalog::StorageId id : change.obsolete_storage_ids()) {
@@ -263,9 +263,10 @@ Status FenceTable(const TableChange& change, access::DataClient& client) {
   for (const access::LoadId id : change.ingested_load_ids()) {
     // An open transaction with the previous version may be waiting for these rows, so the ingestion
     // must not wait for it.
-    TL_RETURN_IF_ERROR(client.FenceTableAndIngest({change.table_id(), change.version() - 1}, id));
+    TL_RETURN_IF_ERROR(
+        client.RaiseTableBarrierAndIngest({change.table_id(), change.version() - 1}, id));
   }
-  return client.FenceTable({change.table_id(), change.version()}, ranges);
+  return client.RaiseTableBarrier({change.table_id(), change.version()}, ranges);
 }
 
 Status RunTaskBatch(const Resources& resources, access::DataSession& session,

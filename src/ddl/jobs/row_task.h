@@ -15,7 +15,7 @@ StatusOr<Value> QueryValue(std::string_view text, const catalog::Catalog& catalo
                            std::string_view database, execution::StatementContext& context);
 
 // Makes every partition refuse the versions before `change`, and deletes its obsolete storage.
-Status FenceTable(const TableChange& change, access::DataClient& client);
+Status RaiseTableBarrier(const TableChange& change, access::DataClient& client);
 
 // Runs `task` on the next rows of `table` in one short transaction, and advances `cursor` if that
 // succeeds. Must be called on a fiber.

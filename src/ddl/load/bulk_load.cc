@@ -161,7 +161,7 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
   // Any fence waits for those commits, and that of version 0 refuses no statement.
   TL_RETURN_IF_ERROR(RetryTransientErrors([&]() -> Status {
     TL_RETURN_IF_ERROR(check_running());
-    return resources.data_client->FenceTable({table.id, 0}, {});
+    return resources.data_client->RaiseTableBarrier({table.id, 0}, {});
   }));
   uint64_t entry_count = 0;
   const auto build_partition = [&](PartitionId partition) -> Status {

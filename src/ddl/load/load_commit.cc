@@ -87,7 +87,7 @@ Status LoadWatcher::IngestIfCommitted(const catalog::Table& table) {
                       execution::ReadLoadOutcome(client, *table.lock));
   if (!outcome.has_value()) return OkStatus();
   if (outcome->ok()) {
-    TL_RETURN_IF_ERROR(client.FenceTableAndIngest({table.id, table.version}, load_id));
+    TL_RETURN_IF_ERROR(client.RaiseTableBarrierAndIngest({table.id, table.version}, load_id));
   }
   finished_load_ids_.insert(load_id);
   return OkStatus();

@@ -12,7 +12,7 @@
 
 #include "base/errors.h"
 #include "ddl/parallel.h"
-#include "ddl/recovery/displaced_rows.h"
+#include "ddl/recovery/conflicting_rows.h"
 #include "ddl/recovery/lineage_replay.h"
 #include "ddl/recovery/move_history.h"
 #include "ddl/recovery/rewrite_history.h"
@@ -102,7 +102,7 @@ class TableRepair {
     }
     const uint64_t version = key_changes_.empty() ? 0 : GetBuildVersion(key_changes_.back()) + 1;
     if (version != 0 || !obsolete_ranges_.empty()) {
-      TL_RETURN_IF_ERROR(client_.FenceTable({table_.id, version}, obsolete_ranges_));
+      TL_RETURN_IF_ERROR(client_.RaiseTableBarrier({table_.id, version}, obsolete_ranges_));
     }
     TL_ASSIGN_OR_RETURN(std::vector<std::string> warnings, ListWarnings());
     return RepairResult{std::move(violated_index_ids_), std::move(warnings)};
@@ -683,13 +683,13 @@ class TableRepair {
 
   // Copies `source`, a present or former row, to the side table.
   Status DisplaceRow(const StoredEntry& source, RepairTransaction& transaction) {
-    if (side_table_ == nullptr) {
-      TL_ASSIGN_OR_RETURN(side_table_, FindOrCreateSideTable(store_, table_));
+    if (exception_table_ == nullptr) {
+      TL_ASSIGN_OR_RETURN(exception_table_, FindOrCreateExceptionTable(store_, table_));
     }
     TL_ASSIGN_OR_RETURN(const Row row,
                         upgrader_.UpgradeRow(source.value, primary_, GenerateNoNumber));
     transaction.PutEntry(
-        EncodeDisplacedRow(table_, *side_table_, row, source, all_partitions_.size()));
+        EncodeConflictingRow(table_, *exception_table_, row, source, all_partitions_.size()));
     return OkStatus();
   }
 
@@ -697,10 +697,11 @@ class TableRepair {
     std::vector<std::string> warnings;
     // An earlier attempt may have filled it.
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
-    if (const catalog::TablePointer side_table = FindSideTable(*snapshot->catalog, table_)) {
+    if (const catalog::TablePointer exception_table =
+            FindExceptionTable(*snapshot->catalog, table_)) {
       warnings.push_back(fmt::format(
           "Older rows of table '{0}.{1}' repeat its primary key, and are now in '{0}.{2}'",
-          table_.database, table_.name, side_table->name));
+          table_.database, table_.name, exception_table->name));
     }
     const auto lacks_former_rows = [this](const KeyChange& change) {
       return change.has_reached_all_copies && !change.missing_partitions.empty() &&
@@ -743,7 +744,7 @@ class TableRepair {
   std::vector<KeyRange> obsolete_ranges_;
   std::map<catalog::ColumnId, Numbering> numberings_;
   std::set<StorageId> violated_index_ids_;
-  catalog::TablePointer side_table_;
+  catalog::TablePointer exception_table_;
   bool has_oversized_key_ = false;
 };
 

@@ -39,8 +39,8 @@ StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
       return LoadGuardedProgram(reader);
     case ProgramKind::kOwnWrites:
       return LoadOwnWritesProgram();
-    case ProgramKind::kFenceProbe:
-      return LoadFenceProbeProgram();
+    case ProgramKind::kSchemaVersionCheck:
+      return LoadSchemaVersionCheckProgram();
     case ProgramKind::kRepair:
       return LoadRepairProgram();
     case ProgramKind::kRowBatch:

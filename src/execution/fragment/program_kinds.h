@@ -23,7 +23,7 @@ enum class ProgramKind : uint8_t {
   kTableLock,
   kLoadGuard,
   kOwnWrites,
-  kFenceProbe,
+  kSchemaVersionCheck,
   kRepair,
 };
 
@@ -41,7 +41,7 @@ LoadedProgramPointer LoadKeyCheckProgram();
 LoadedProgramPointer LoadOwnWritesProgram();
 LoadedProgramPointer LoadRunCopyProgram();
 LoadedProgramPointer LoadRepairProgram();
-LoadedProgramPointer LoadFenceProbeProgram();
+LoadedProgramPointer LoadSchemaVersionCheckProgram();
 StatusOr<LoadedProgramPointer> LoadTableLockProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadGuardedProgram(ByteReader& reader);
 StatusOr<LoadedProgramPointer> LoadRowBatchProgram(ByteReader& reader);

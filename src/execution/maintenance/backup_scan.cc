@@ -186,7 +186,7 @@ Status StartBackupChangeLog(access::DataClient& client, const BackupScan& scan) 
 
 Status EndBackupChangeLog(access::DataClient& client, catalog::StorageId change_log_id) {
   const KeyRange entries = MakePrefixRange(MakeKeyPrefix(change_log_id));
-  return client.FenceTable({change_log_id, kEndedLogVersion}, {&entries, 1});
+  return client.RaiseTableBarrier({change_log_id, kEndedLogVersion}, {&entries, 1});
 }
 
 Status RunBackupScan(access::DataClient& client, const BackupScan& scan,

@@ -19,7 +19,7 @@
 // errors::kOutcomeUnknown, errors::kLockWaitTimeout or errors::kStatementTimeout.
 namespace twinleaf::execution {
 
-// Returns the keys of an index or of a sequence, for DataClient::FenceTable().
+// Returns the keys of an index or of a sequence, for DataClient::RaiseTableBarrier().
 KeyRange GetStorageRange(catalog::StorageId id);
 
 // Returns whether any partition has a row of `table`.

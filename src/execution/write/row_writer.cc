@@ -128,7 +128,7 @@ Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowVi
     entries.LockRowOfEntry(*link.parent_index, partition, entries.key_buffer(),
                            access::LockMode::kShared);
   }
-  locks_former_keys &= link.IsSwitchingKey();
+  locks_former_keys &= link.IsInKeyCutover();
   if (check != ParentCheck::kImmediate && !link.compares_both_weights && !locks_former_keys) {
     return entries.Apply(partition, {Mutation::Kind::kRequire, entries.key_buffer()}, constraint);
   }

@@ -139,7 +139,7 @@ StatusOr<bool> TargetWriter::WriteRowWithCascades(RowView old_row, RowView new_r
 
 // Transactions with the previous primary key may still be open, and lock only that key.
 Status TargetWriter::LockFormerKey(RowView row) {
-  if (target_.table->pending_switch != catalog::PendingSwitch::kPrimaryKey) return OkStatus();
+  if (target_.table->pending_cutover != catalog::PendingCutover::kPrimaryKey) return OkStatus();
   EntryWriter& entries = rows_.entries();
   for (const IndexCodec& codec : table_.writer.codecs()) {
     if (!codec.index().shadow || !codec.index().shadow->stores_rows) continue;

@@ -21,11 +21,11 @@ struct WritableTable;
 
 // A foreign key as its child sees it.
 struct ParentLink {
-  bool IsSwitchingKey() const {
+  bool IsInKeyCutover() const {
     return parent_index != nullptr &&
-           parent_index->table().pending_switch == catalog::PendingSwitch::kPrimaryKey;
+           parent_index->table().pending_cutover == catalog::PendingCutover::kPrimaryKey;
   }
-  bool MayReadParent() const { return compares_both_weights || IsSwitchingKey(); }
+  bool MayReadParent() const { return compares_both_weights || IsInKeyCutover(); }
 
   const catalog::ForeignKey* key = nullptr;
   // The unique index with the referenced columns. If it is null, no row has a parent.

@@ -143,7 +143,7 @@ bool ComparesAsText(const ExpressionPtr& time, const ExpressionPtr& other) {
 // Returns whether the number of a text can differ from the one that it spells, as for a date or an
 // ENUM that IF chooses.
 bool HasOwnNumber(const ExpressionPtr& operand) {
-  return IsText(operand) && MakeSpecialOperand(operand, Conversion::kDouble) != nullptr;
+  return IsText(operand) && MakeFunctionSpecificOperand(operand, Conversion::kDouble) != nullptr;
 }
 
 Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPtr& other) {
@@ -159,7 +159,7 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
   // The cast converts the chosen operand, which can have another type than the result.
   if (IsTemporal(operand) && IsNumber(other) && name != "nullif" &&
       RemoveParameterCast(operand) == operand &&
-      MakeSpecialOperand(operand, Conversion::kComparableDecimal) != nullptr) {
+      MakeFunctionSpecificOperand(operand, Conversion::kComparableDecimal) != nullptr) {
     operand = MakeCast(operand, DataType::Numeric(kMaxDecimalPrecision, kMaxFractionalDigits));
   }
   if (HasOwnNumber(operand) && IsNumber(other) && name != "nullif") CastToDouble(operand);

@@ -243,7 +243,7 @@ void ApplyConversion(const DataType& source, Conversion conversion, EvaluationCo
 
 ExpressionPtr MakeOperand(const ExpressionPtr& operand, Conversion conversion) {
   if (!NeedsConversion(operand->type(), conversion)) return operand;
-  if (ExpressionPtr converted = MakeSpecialOperand(operand, conversion)) return converted;
+  if (ExpressionPtr converted = MakeFunctionSpecificOperand(operand, conversion)) return converted;
   return FoldConversion(std::make_shared<ConversionNode>(
       Expression::Definition{.kind = ExpressionKind::kCast, .arguments = {operand}}, conversion));
 }

@@ -54,7 +54,7 @@ ExpressionPtr MakeOperand(const ExpressionPtr& operand, Conversion conversion);
 // Returns a node like that of MakeOperand() if MySQL does not convert the value of `operand` by its
 // type alone, and otherwise null. For example, DATE_ADD('2020-01-01', ...) is text, but its number
 // is 20200102 and not 2020.
-ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conversion);
+ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversion conversion);
 
 // If `operand` is an IF or CASE, returns a node that converts the chosen branch itself:
 // IF(TRUE, 3, 0.5) gives '3', not '3.0'. Otherwise returns null.

@@ -153,7 +153,7 @@ StatusOr<Expression> MakeTemporal(const std::string& text, TypeId id, std::strin
 
 // The result of a window function is rounded. So are the quotients of the row that are compared
 // with it, as in MySQL's temporary table.
-void RoundBesideWindows(const BoundQuery* query, ExpressionList& operands) {
+void RoundWindowComparisonOperands(const BoundQuery* query, ExpressionList& operands) {
   if (query == nullptr || query->windows.empty()) return;
   SlotSet window_slots;
   for (const BoundWindow& window : query->windows) {
@@ -483,7 +483,7 @@ StatusOr<Expression> Binder::BindOperator(const sql::Expression& node, Scope& sc
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
   if (rows[0].size() > 1) return CompareRows(node.op, rows[0], rows[1], IsStored());
   ExpressionList operands = {rows[0][0], rows[1][0]};
-  RoundBesideWindows(scope.query, operands);
+  RoundWindowComparisonOperands(scope.query, operands);
   return CompareRows(node.op, {operands[0]}, {operands[1]}, IsStored());
 }
 
@@ -541,7 +541,8 @@ StatusOr<Expression> Binder::BindCall(std::string_view name, const sql::Expressi
                          : derivation_.DeriveArguments(name, arguments));
   TL_RETURN_IF_ERROR(AddLiteralChecks(name, arguments));
   FoldNullVariables(name, arguments);
-  if (name == "between" || name == "simple_case") RoundBesideWindows(scope.query, arguments);
+  if (name == "between" || name == "simple_case")
+    RoundWindowComparisonOperands(scope.query, arguments);
   return MakeCoercedCall(name, std::move(arguments), IsStored());
 }
 

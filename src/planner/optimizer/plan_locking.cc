@@ -305,7 +305,7 @@ Stream Optimizer::LockFormerKeys(const Source& table, Stream rows) {
   std::optional<plan::RowLock> lock = table.lock ? table.lock : state_.default_lock;
   // A write locks both keys of its row by itself.
   if (!state_.locks_former_keys || !lock || !table.acquires_locks || table.is_written ||
-      table.table->pending_switch != catalog::PendingSwitch::kPrimaryKey) {
+      table.table->pending_cutover != catalog::PendingCutover::kPrimaryKey) {
     return rows;
   }
   // A writer with the next version stores no such entry, which would look like a skipped one.

@@ -11,22 +11,22 @@
 namespace twinleaf::replication {
 
 SnapshotReceiver::SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer,
-                                   const Section& first_section,
+                                   const PartitionMessage& first_section,
                                    CompletionHandler completion_handler)
     : context_(context),
       copy_(copy),
       peer_(peer),
       session_(first_section.session),
-      needs_archive_(first_section.kind == Section::Kind::kArchive),
+      needs_archive_(first_section.kind == PartitionMessage::Kind::kArchive),
       completion_handler_(std::move(completion_handler)),
       loader_(context->store->CreateLoader(copy->log.id())) {}
 
-bool SnapshotReceiver::HandleSection(const Section& section) {
+bool SnapshotReceiver::HandlePartitionMessage(const PartitionMessage& section) {
   if (position_) return false;
-  if (section.kind == Section::Kind::kArchive) return true;
-  if (section.kind == Section::Kind::kSnapshotRows) {
+  if (section.kind == PartitionMessage::Kind::kArchive) return true;
+  if (section.kind == PartitionMessage::Kind::kSnapshotRows) {
     pending_rows_.emplace_back(section.payload);
-  } else if (section.kind == Section::Kind::kSnapshotMetadata) {
+  } else if (section.kind == PartitionMessage::Kind::kSnapshotMetadata) {
     encoded_metadata_.append(section.payload);
     SendCredit();
   } else {
@@ -79,7 +79,7 @@ void SnapshotReceiver::RunLoaderStep(absl::AnyInvocable<Status()> step, Task nex
 }
 
 void SnapshotReceiver::SendCredit() {
-  peer_->Send({Section::Kind::kSnapshotCredit, copy_->log.id(), session_});
+  peer_->Send({PartitionMessage::Kind::kSnapshotCredit, copy_->log.id(), session_});
 }
 
 // After a crash between the two steps, PartitionLog::Replay() skips the old copy's records.

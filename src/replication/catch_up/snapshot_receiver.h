@@ -19,14 +19,14 @@ class SnapshotReceiver {
 
   // `completion_handler` runs once, when no worker uses this object any more. It may destroy this
   // object, and nothing else may. Without an installation, it must close the session.
-  SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer, const Section& first_section,
-                   CompletionHandler completion_handler);
+  SnapshotReceiver(ShardContext* context, CopyState* copy, Peer* peer,
+                   const PartitionMessage& first_section, CompletionHandler completion_handler);
   SnapshotReceiver(const SnapshotReceiver&) = delete;
   SnapshotReceiver& operator=(const SnapshotReceiver&) = delete;
 
   // Takes any section of the snapshot, also the first. Returns false if it is malformed or
   // unexpected.
-  bool HandleSection(const Section& section);
+  bool HandlePartitionMessage(const PartitionMessage& section);
 
   // May run the completion handler. An installation that has begun continues.
   void Cancel();

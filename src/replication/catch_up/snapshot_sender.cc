@@ -61,7 +61,8 @@ void SnapshotSender::HandleRowsRead(const Status& status) {
   is_reading_ = false;
   if (!scan_->rows().empty()) {
     --credit_count_;
-    peer_->Send({Section::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
+    peer_->Send(
+        {PartitionMessage::Kind::kSnapshotRows, partition_, session_, {}, 0, scan_->rows()});
   }
   ScheduleRead();
 }
@@ -72,14 +73,14 @@ void SnapshotSender::SendMetadata() {
   for (; sent_metadata_size_ < metadata.size(); sent_metadata_size_ += kMetadataPartSize) {
     if (credit_count_ == 0) return;
     --credit_count_;
-    peer_->Send({Section::Kind::kSnapshotMetadata,
+    peer_->Send({PartitionMessage::Kind::kSnapshotMetadata,
                  partition_,
                  session_,
                  {},
                  0,
                  metadata.substr(sent_metadata_size_, kMetadataPartSize)});
   }
-  peer_->Send({Section::Kind::kSnapshotEnd, partition_, session_, position_});
+  peer_->Send({PartitionMessage::Kind::kSnapshotEnd, partition_, session_, position_});
   scan_ = nullptr;
 }
 

@@ -1,6 +1,6 @@
 #include "replication/pair/acknowledgement_tracker.h"
 
-#include "replication/pair/section.h"
+#include "replication/pair/partition_message.h"
 
 namespace twinleaf::replication {
 

@@ -23,19 +23,19 @@ Peer::Peer(const io::Environment& environment, rpc::Transport* transport,
 
 bool Peer::IsUnresponsive() const { return silent_tick_count_ >= kUnresponsiveTickCount; }
 
-void Peer::Send(const Section& section) {
+void Peer::Send(const PartitionMessage& section) {
   Queue(section, Urgency::kImmediate);
   ScheduleFlush();
 }
 
-void Peer::Queue(const Section& section, Urgency urgency) {
+void Peer::Queue(const PartitionMessage& section, Urgency urgency) {
   has_immediate_output_ |= urgency == Urgency::kImmediate;
   ByteWriter writer(&output_);
-  WriteSection(section, writer);
+  WritePartitionMessage(section, writer);
   if (output_.size() > kMaxBatchedSize) Flush();
 }
 
-void Peer::SendQueuedSections() {
+void Peer::SendQueuedMessages() {
   if (has_immediate_output_) ScheduleFlush();
 }
 
@@ -61,7 +61,7 @@ void Peer::Flush() {
   if (output_.capacity() > 4 * kMaxBatchedSize) output_.shrink_to_fit();
 }
 
-void Peer::HandleMessage(const rpc::Message& message, SectionHandler handler) {
+void Peer::HandleMessage(const rpc::Message& message, PartitionMessageHandler handler) {
   ByteReader reader(message.payload);
   const uint64_t map_version = reader.ReadVarint();
   const auto send_time = reader.ReadFixed<int64_t>();
@@ -73,7 +73,7 @@ void Peer::HandleMessage(const rpc::Message& message, SectionHandler handler) {
   grant_expiry_ = now + kGrantDuration;
   silent_tick_count_ = 0;
   while (!reader.empty()) {
-    const Section section = ReadSection(reader);
+    const PartitionMessage section = ReadPartitionMessage(reader);
     if (reader.ok()) handler(section);
   }
   if (!reader.ok()) [[unlikely]] {
@@ -123,9 +123,9 @@ std::shared_ptr<Peer> PeerTable::Find(rpc::Endpoint endpoint) const {
   return entry == peers_.end() ? nullptr : entry->second.lock();
 }
 
-void PeerTable::SendQueuedSections() {
+void PeerTable::SendQueuedMessages() {
   for (const auto& [endpoint, reference] : peers_) {
-    if (const std::shared_ptr<Peer> peer = reference.lock()) peer->SendQueuedSections();
+    if (const std::shared_ptr<Peer> peer = reference.lock()) peer->SendQueuedMessages();
   }
 }
 

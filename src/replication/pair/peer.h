@@ -8,7 +8,7 @@
 #include <string>
 
 #include "io/environment.h"
-#include "replication/pair/section.h"
+#include "replication/pair/partition_message.h"
 #include "rpc/transport.h"
 #include "storage/log/log_writer.h"
 #include "topology/control_client.h"
@@ -24,7 +24,7 @@ namespace twinleaf::replication {
 // any echo that does not cover it.
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  using SectionHandler = absl::FunctionRef<void(const Section&)>;
+  using PartitionMessageHandler = absl::FunctionRef<void(const PartitionMessage&)>;
 
   Peer(const io::Environment& environment, rpc::Transport* transport,
        topology::ControlClient* control, rpc::Endpoint endpoint);
@@ -40,15 +40,15 @@ class Peer : public std::enable_shared_from_this<Peer> {
 
   bool IsUnresponsive() const;
 
-  void Send(const Section& section);
+  void Send(const PartitionMessage& section);
 
-  // Adds `section` to the next message. SendQueuedSections() causes that message at the latest, or
+  // Adds `section` to the next message. SendQueuedMessages() causes that message at the latest, or
   // the next heartbeat if `urgency` is kLazy.
-  void Queue(const Section& section, storage::LogWriter::Urgency urgency);
-  void SendQueuedSections();
+  void Queue(const PartitionMessage& section, storage::LogWriter::Urgency urgency);
+  void SendQueuedMessages();
 
   // Passes the sections of `message` to `handler`, then takes the lease that `message` grants.
-  void HandleMessage(const rpc::Message& message, SectionHandler handler);
+  void HandleMessage(const rpc::Message& message, PartitionMessageHandler handler);
   void HandleLinkFailure();
 
   // Sends a heartbeat, and reports the peer to the master if it is silent.
@@ -86,7 +86,7 @@ class PeerTable {
   // Returns null if no partition refers to `endpoint`.
   std::shared_ptr<Peer> Find(rpc::Endpoint endpoint) const;
 
-  void SendQueuedSections();
+  void SendQueuedMessages();
   void HandleTick();
 
  private:

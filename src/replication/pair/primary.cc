@@ -79,10 +79,10 @@ ReplicaStream* Primary::FindStream(NodeId node_id) const {
   return stream == streams_.end() ? nullptr : stream->get();
 }
 
-void Primary::HandleSection(const Peer& sender, const Section& section) {
+void Primary::HandlePartitionMessage(const Peer& sender, const PartitionMessage& section) {
   ReplicaStream* stream = FindStream(sender.endpoint().node_id);
   if (stream == nullptr || &stream->peer() != &sender) return;
-  if (const std::optional<wire::ProbeReply> reply = stream->HandleSection(section)) {
+  if (const std::optional<wire::ProbeReply> reply = stream->HandlePartitionMessage(section)) {
     // The copy accepts this primary, so it no longer uses a lease of its own.
     copy_->grant_expiries.erase(stream->node_id());
     if (verifier_) {
@@ -99,7 +99,7 @@ void Primary::HandleSection(const Peer& sender, const Section& section) {
   // A copy that catches up may now be ready for its next batch or for its admission.
   if (!stream->is_required() || stream->GetReadOffset() || stream->is_admission_due())
       [[unlikely]] {
-    if (section.kind == Section::Kind::kAcknowledge) context_->schedule_advance();
+    if (section.kind == PartitionMessage::Kind::kAcknowledge) context_->schedule_advance();
   }
 }
 

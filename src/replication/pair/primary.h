@@ -40,7 +40,7 @@ class Primary {
   // Tells the observer if a lease that it has missed is back.
   void ReportRestoredLease();
 
-  void HandleSection(const Peer& sender, const Section& section);
+  void HandlePartitionMessage(const Peer& sender, const PartitionMessage& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void HandleLogSynced();
   void HandleWitnessAnswer();

@@ -32,17 +32,17 @@ bool Replica::IsUnverified() const {
   return GetOwnCopy().in_sync() && GetOwnCopy().boot_id() != context_->boot_id;
 }
 
-void Replica::HandleSection(const Peer& sender, const Section& section) {
+void Replica::HandlePartitionMessage(const Peer& sender, const PartitionMessage& section) {
   if (&sender != peer_.get() || is_stopped_) return;
-  if (section.kind == Section::Kind::kProbe) return HandleProbe(section);
+  if (section.kind == PartitionMessage::Kind::kProbe) return HandleProbe(section);
   if (section.session != session_ || session_ == 0) return;
-  if (section.kind == Section::Kind::kProgress) {
+  if (section.kind == PartitionMessage::Kind::kProgress) {
     total_size_ = section.position.lsn == 0 ? 0 : received_size_ + section.position.lsn;
     return;
   }
   received_size_ += section.payload.size();
   const bool is_valid =
-      section.IsPartOfSnapshot() ? HandleSnapshotSection(section) : HandleRecord(section);
+      section.IsPartOfSnapshot() ? HandleSnapshotMessage(section) : HandleRecord(section);
   if (!is_valid) CloseSession();
 }
 
@@ -57,7 +57,7 @@ bool Replica::CanOpenSession() {
          context_->IsEpochCurrent(log_);
 }
 
-void Replica::HandleProbe(const Section& section) {
+void Replica::HandleProbe(const PartitionMessage& section) {
   wire::Probe probe;
   if (section.session == session_ || !ParsePayload(section.payload, &probe) ||
       probe.primary_epoch() != primary_epoch_) {
@@ -99,28 +99,29 @@ void Replica::SendProbeReply(const wire::Probe& probe) {
   reply.set_continuations(ReadContinuations(*context_->store, log_));
   reply.set_needs_snapshot(has_requested_snapshot_);
   reply.set_has_lost_records(context_->log_writer->HasLostRecordsOf(GetOwnCopy().boot_id()));
-  peer_->Send({Section::Kind::kProbeReply, log_.id(), session_, {}, 0, reply.SerializeAsString()});
+  peer_->Send(
+      {PartitionMessage::Kind::kProbeReply, log_.id(), session_, {}, 0, reply.SerializeAsString()});
 }
 
-bool Replica::HandleRecord(const Section& section) {
+bool Replica::HandleRecord(const PartitionMessage& section) {
   const Lsn lsn = section.position.lsn;
   if (snapshot_receiver_ != nullptr) return false;
-  const bool is_lazy = section.kind == Section::Kind::kLazyRecord;
-  if (is_lazy || section.kind == Section::Kind::kRecord) {
+  const bool is_lazy = section.kind == PartitionMessage::Kind::kLazyRecord;
+  if (is_lazy || section.kind == PartitionMessage::Kind::kRecord) {
     if (lsn != matched_lsn_ + 1 || lsn <= log_.committed().lsn) return false;
     log_.Append(section.position, section.payload, *context_->log_writer,
                 is_lazy ? Urgency::kLazy : Urgency::kImmediate);
   } else if (lsn > log_.last().lsn) {
     return false;
   }
-  if (section.kind == Section::Kind::kRecord || matched_lsn_ == 0) awaited_lsn_ = lsn;
+  if (section.kind == PartitionMessage::Kind::kRecord || matched_lsn_ == 0) awaited_lsn_ = lsn;
   matched_lsn_ = lsn;
   primary_committed_lsn_ = section.committed_lsn;
   AdvanceCommit();
   return true;
 }
 
-bool Replica::HandleSnapshotSection(const Section& section) {
+bool Replica::HandleSnapshotMessage(const PartitionMessage& section) {
   if (snapshot_receiver_ == nullptr) {
     matched_lsn_ = 0;
     snapshot_receiver_ = std::make_unique<SnapshotReceiver>(context_, copy_, peer_.get(), section,
@@ -132,7 +133,7 @@ bool Replica::HandleSnapshotSection(const Section& section) {
                                                               context_->schedule_advance();
                                                             });
   }
-  return snapshot_receiver_->HandleSection(section);
+  return snapshot_receiver_->HandlePartitionMessage(section);
 }
 
 void Replica::AdvanceCommit() {
@@ -142,12 +143,14 @@ void Replica::AdvanceCommit() {
   const bool is_ingesting = log_.committed().lsn < committed_lsn;
   if (session_ != 0 && std::exchange(has_reported_ingestion_, is_ingesting) != is_ingesting) {
     peer_->Send(
-        {is_ingesting ? Section::Kind::kIngesting : Section::Kind::kIngested, log_.id(), session_});
+        {is_ingesting ? PartitionMessage::Kind::kIngesting : PartitionMessage::Kind::kIngested,
+         log_.id(), session_});
   }
   if (stored_lsn > acknowledged_lsn_) {
     TL_CHECK(session_ != 0, "partition {}: LSN {} is matched without a session", log_.id(),
              stored_lsn);
-    const Section section{Section::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}};
+    const PartitionMessage section{
+        PartitionMessage::Kind::kAcknowledge, log_.id(), session_, {0, stored_lsn}};
     // A queued section leaves with the next heartbeat at the latest.
     acknowledged_lsn_ < awaited_lsn_ ? peer_->Send(section) : peer_->Queue(section, Urgency::kLazy);
     acknowledged_lsn_ = stored_lsn;
@@ -157,7 +160,7 @@ void Replica::AdvanceCommit() {
 void Replica::CloseSession() {
   if (session_ == 0) return;
   copy_->grant_expiries[peer_->endpoint().node_id] = peer_->grant_expiry();
-  peer_->Send({Section::Kind::kClose, log_.id(), session_});
+  peer_->Send({PartitionMessage::Kind::kClose, log_.id(), session_});
   session_ = 0;
   matched_lsn_ = 0;
   if (snapshot_receiver_ != nullptr) snapshot_receiver_->Cancel();
@@ -168,7 +171,7 @@ void Replica::Advance() {
   if (copy_->is_corrupt && !GetOwnCopy().in_sync() && !has_requested_snapshot_) CloseSession();
   if (needs_probe_ && CanOpenSession()) {
     needs_probe_ = false;
-    peer_->Send({Section::Kind::kClose, log_.id()});
+    peer_->Send({PartitionMessage::Kind::kClose, log_.id()});
   }
 }
 

@@ -24,7 +24,7 @@ class Replica {
   // shard is advanced when it may.
   bool Stop();
 
-  void HandleSection(const Peer& sender, const Section& section);
+  void HandlePartitionMessage(const Peer& sender, const PartitionMessage& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
 
   // Acknowledges and applies the records that have become durable.
@@ -39,12 +39,12 @@ class Replica {
   const topology::Copy& GetOwnCopy() const;
   bool IsUnverified() const;
   bool CanOpenSession();
-  void HandleProbe(const Section& section);
+  void HandleProbe(const PartitionMessage& section);
   void SendProbeReply(const wire::Probe& probe);
   // Adds the first of the records that a restarted primary lacks.
   void AddTail(const wire::Probe& probe, wire::ProbeReply* reply) const;
-  bool HandleRecord(const Section& section);
-  bool HandleSnapshotSection(const Section& section);
+  bool HandleRecord(const PartitionMessage& section);
+  bool HandleSnapshotMessage(const PartitionMessage& section);
   void CloseSession();
 
   ShardContext* context_;

@@ -60,7 +60,8 @@ void ReplicaStream::Probe(Epoch primary_epoch, std::optional<LogPosition> unveri
     EncodePosition(*unverified_end, probe.mutable_unverified_end());
     for (const LogPosition end : log_.GetEpochEnds()) EncodePosition(end, probe.add_epoch_ends());
   }
-  peer_->Send({Section::Kind::kProbe, log_.id(), session_, {}, 0, probe.SerializeAsString()});
+  peer_->Send(
+      {PartitionMessage::Kind::kProbe, log_.id(), session_, {}, 0, probe.SerializeAsString()});
 }
 
 void ReplicaStream::CloseSession() {
@@ -74,30 +75,31 @@ void ReplicaStream::CloseSession() {
   if (std::exchange(snapshot_sender_, nullptr) != nullptr) context_->schedule_advance();
 }
 
-std::optional<wire::ProbeReply> ReplicaStream::HandleSection(const Section& section) {
-  if (section.kind == Section::Kind::kClose && section.session == 0) {
+std::optional<wire::ProbeReply> ReplicaStream::HandlePartitionMessage(
+    const PartitionMessage& section) {
+  if (section.kind == PartitionMessage::Kind::kClose && section.session == 0) {
     may_probe_ = true;
     context_->schedule_advance();
   }
   if (section.session != session_ || state_ == State::kClosed) return std::nullopt;
   switch (section.kind) {
-    case Section::Kind::kAcknowledge:
+    case PartitionMessage::Kind::kAcknowledge:
       if (!IsStreaming() || section.position.lsn >= next_lsn_) break;
       acknowledged_lsn_ = section.position.lsn;
       if (!HasUnacknowledgedRecords()) burst_size_ = 0;
       stalled_tick_count_ = 0;
       SendBacklog();
       break;
-    case Section::Kind::kIngesting:
-    case Section::Kind::kIngested:
-      is_ingesting_ = section.kind == Section::Kind::kIngesting;
+    case PartitionMessage::Kind::kIngesting:
+    case PartitionMessage::Kind::kIngested:
+      is_ingesting_ = section.kind == PartitionMessage::Kind::kIngesting;
       context_->schedule_advance();
       break;
-    case Section::Kind::kSnapshotCredit:
+    case PartitionMessage::Kind::kSnapshotCredit:
       stalled_tick_count_ = 0;
       if (snapshot_sender_ != nullptr) snapshot_sender_->HandleCredit();
       break;
-    case Section::Kind::kProbeReply:
+    case PartitionMessage::Kind::kProbeReply:
       if (wire::ProbeReply reply;
           ParsePayload(section.payload, &reply) && !reply.epoch_ends().empty()) {
         state_ = State::kComparing;
@@ -143,25 +145,32 @@ void ReplicaStream::QueueNewRecord(const storage::LogRecord& record, Urgency urg
   if (!IsStreaming()) return;
   if (!is_required_) return context_->catch_up_monitor.CountAppendedRecord(record.batch.size());
   if (record.position.lsn != next_lsn_) return;
-  Section section = TakeRecord(record);
-  if (urgency == Urgency::kLazy) section.kind = Section::Kind::kLazyRecord;
+  PartitionMessage section = TakeRecord(record);
+  if (urgency == Urgency::kLazy) section.kind = PartitionMessage::Kind::kLazyRecord;
   peer_->Queue(section, urgency);
 }
 
-Section ReplicaStream::TakeRecord(const storage::LogRecord& record) {
+PartitionMessage ReplicaStream::TakeRecord(const storage::LogRecord& record) {
   TL_CHECK(record.position.lsn == next_lsn_, "partition {}: the record has LSN {}, expected {}",
            log_.id(), record.position.lsn, next_lsn_);
   if (!is_required_) context_->catch_up_monitor.CountSentRecord(record.batch.size());
-  burst_size_ += sizeof(Section) + record.batch.size();
+  burst_size_ += sizeof(PartitionMessage) + record.batch.size();
   sent_committed_lsn_ = std::min(log_.committed().lsn, next_lsn_++);
-  return {Section::Kind::kRecord, log_.id(),           session_,
-          record.position,        sent_committed_lsn_, record.batch};
+  return {PartitionMessage::Kind::kRecord,
+          log_.id(),
+          session_,
+          record.position,
+          sent_committed_lsn_,
+          record.batch};
 }
 
 void ReplicaStream::SendCommit() {
   sent_committed_lsn_ = std::min(log_.committed().lsn, next_lsn_ - 1);
-  peer_->Send(
-      {Section::Kind::kCommit, log_.id(), session_, {0, next_lsn_ - 1}, sent_committed_lsn_});
+  peer_->Send({PartitionMessage::Kind::kCommit,
+               log_.id(),
+               session_,
+               {0, next_lsn_ - 1},
+               sent_committed_lsn_});
 }
 
 void ReplicaStream::SendBacklog() {
@@ -238,7 +247,7 @@ void ReplicaStream::StartSnapshot() {
   has_sent_snapshot_ = true;
   next_lsn_ = log_.committed().lsn + 1;
   stalled_tick_count_ = 0;
-  if (needs_archive_) peer_->Send({Section::Kind::kArchive, log_.id(), session_});
+  if (needs_archive_) peer_->Send({PartitionMessage::Kind::kArchive, log_.id(), session_});
   snapshot_sender_ = std::make_unique<SnapshotSender>(
       context_, log_, peer_.get(), session_, [this](const Status& status) {
         spdlog::error("partition {}: cannot read a snapshot: {}", log_.id(), GetMessage(status));
@@ -256,7 +265,8 @@ void ReplicaStream::DelayNextSnapshot() {
 
 void ReplicaStream::RequestChecksum(std::string_view request) {
   SendCommit();
-  peer_->Send({Section::Kind::kChecksum, log_.id(), session_, log_.committed(), 0, request});
+  peer_->Send(
+      {PartitionMessage::Kind::kChecksum, log_.id(), session_, log_.committed(), 0, request});
 }
 
 void ReplicaStream::HandleTick() {
@@ -273,7 +283,8 @@ void ReplicaStream::HandleTick() {
     SendCommit();
   }
   if (IsCatchingUp()) {
-    peer_->Send({Section::Kind::kProgress, log_.id(), session_, {0, EstimateRemainingSize()}});
+    peer_->Send(
+        {PartitionMessage::Kind::kProgress, log_.id(), session_, {0, EstimateRemainingSize()}});
   }
 }
 

@@ -55,7 +55,7 @@ class ReplicaStream {
 
   // Handles a section from the copy. Returns the reply to a probe, which the caller passes to
   // StartStreaming() unless it only compares logs.
-  std::optional<wire::ProbeReply> HandleSection(const Section& section);
+  std::optional<wire::ProbeReply> HandlePartitionMessage(const PartitionMessage& section);
   // Returns false, and leaves the copy as it is, if it has records that must not be overwritten.
   [[nodiscard]] bool StartStreaming(const wire::ProbeReply& reply);
 
@@ -94,7 +94,7 @@ class ReplicaStream {
   bool HasSession() const { return state_ > State::kProbing; }
   bool HasUnacknowledgedRecords() const { return acknowledged_lsn_ + 1 < next_lsn_; }
   // Advances the stream past `record`.
-  Section TakeRecord(const storage::LogRecord& record);
+  PartitionMessage TakeRecord(const storage::LogRecord& record);
   void SendCommit();
   void LocateStoredRecords();
   bool IsSnapshotFaster();

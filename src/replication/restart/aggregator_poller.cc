@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "replication/pair/section.h"
+#include "replication/pair/partition_message.h"
 #include "replication/timing.h"
 #include "topology/partition_rules.h"
 

@@ -105,10 +105,10 @@ RestartVerifier::Verdict RestartVerifier::GetVerdict(MonotonicTime grant_expiry)
   if (CanContinueEpoch()) return Verdict::kCurrent;
   // The in-sync copies and the witnesses can change within an epoch.
   if (!context_->IsBootRegistered()) return Verdict::kUndecided;
-  return WeighEvidence(witnessed, grant_expiry);
+  return VerifyLogPosition(witnessed, grant_expiry);
 }
 
-RestartVerifier::Verdict RestartVerifier::WeighEvidence(
+RestartVerifier::Verdict RestartVerifier::VerifyLogPosition(
     const std::optional<WitnessState>& witnessed, MonotonicTime grant_expiry) {
   const Partition& partition = GetPartition();
   const bool is_only_copy = !context_->HasOtherInSyncCopy(partition);
@@ -117,7 +117,7 @@ RestartVerifier::Verdict RestartVerifier::WeighEvidence(
         context_->control->GetMap()->state(), context_->local, context_->disk_at_boot);
     if (refusal != Partition::NO_REFUSAL) return RefuseService(refusal);
   }
-  if (is_only_copy && !witnessed) return AwaitEvidence(Partition::NO_WITNESS_QUORUM);
+  if (is_only_copy && !witnessed) return AwaitVerification(Partition::NO_WITNESS_QUORUM);
   const auto is_reference = [this](const Copy& copy) { return IsReferenceCopy(copy); };
   if (is_only_copy && log_->last().epoch >= partition.drop_epoch() &&
       std::ranges::none_of(partition.copies(), is_reference)) {
@@ -143,7 +143,7 @@ RestartVerifier::Verdict RestartVerifier::WeighEvidence(
       context_->aggregators->PollEveryBoot(query_time, silent_copies)) {
     return Verdict::kUncompared;
   }
-  return AwaitEvidence(Partition::NO_PARTNER);
+  return AwaitVerification(Partition::NO_PARTNER);
 }
 
 bool RestartVerifier::HasComparedCopy(bool must_be_intact) const {
@@ -199,8 +199,8 @@ RestartVerifier::Verdict RestartVerifier::RefuseService(Partition::Refusal refus
   return Verdict::kUndecided;
 }
 
-RestartVerifier::Verdict RestartVerifier::AwaitEvidence(Partition::Refusal refusal) {
-  if (context_->GetTime() < start_time_ + kEvidenceReportDelay) return Verdict::kUndecided;
+RestartVerifier::Verdict RestartVerifier::AwaitVerification(Partition::Refusal refusal) {
+  if (context_->GetTime() < start_time_ + kVerificationReportDelay) return Verdict::kUndecided;
   return RefuseService(refusal);
 }
 

@@ -57,9 +57,10 @@ class RestartVerifier {
   bool CanContinueEpoch() const;
   std::optional<WitnessState> QueryWitnesses();
   bool IsVetoed() const;
-  Verdict WeighEvidence(const std::optional<WitnessState>& witnessed, MonotonicTime grant_expiry);
+  Verdict VerifyLogPosition(const std::optional<WitnessState>& witnessed,
+                            MonotonicTime grant_expiry);
   Verdict RefuseService(topology::Partition::Refusal refusal);
-  Verdict AwaitEvidence(topology::Partition::Refusal refusal);
+  Verdict AwaitVerification(topology::Partition::Refusal refusal);
 
   ShardContext* context_;
   PartitionLog* log_;

@@ -15,7 +15,7 @@ namespace {
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxEntriesSize = io::kBlockSize - 14;
 // A turn appends this many bytes of changes.
-constexpr uint64_t kTurnSize = 15 * io::kBlockSize;
+constexpr uint64_t kTimeSliceSize = 15 * io::kBlockSize;
 
 class BlockEncoder {
  public:
@@ -51,7 +51,7 @@ StatusOr<std::unique_ptr<io::File>> ReplaceFile(io::Disk& disk, const std::strin
   const std::string temporary_path = path + ".tmp";
   TL_ASSIGN_OR_RETURN(const auto file,
                       disk.OpenFile(temporary_path, io::Disk::OpenMode::kCreateIfMissing));
-  TL_RETURN_IF_ERROR(file->Write(0, blocks + std::string(kTurnSize, '\0')));
+  TL_RETURN_IF_ERROR(file->Write(0, blocks + std::string(kTimeSliceSize, '\0')));
   TL_RETURN_IF_ERROR(file->Sync());
   TL_RETURN_IF_ERROR(disk.RenameFile(temporary_path, path));
   return disk.OpenFile(path, io::Disk::OpenMode::kExisting);
@@ -71,7 +71,7 @@ Status WitnessStore::Open(io::Disk& disk, const std::string& directory) {
   const std::string blocks = EncodeAllStates();
   TL_ASSIGN_OR_RETURN(files_[0], ReplaceFile(disk, paths[0], blocks));
   write_offset_ = blocks.size();
-  turn_end_offset_ = blocks.size() + kTurnSize;
+  slice_end_offset_ = blocks.size() + kTimeSliceSize;
   return OkStatus();
 }
 
@@ -108,11 +108,11 @@ void WitnessStore::WriteChanges(io::EventLoop& loop, StatusCallback callback) {
   for (const PartitionId id : changed_partitions_) encoder.AddEntry({id, states_.at(id)});
   changed_partitions_.clear();
   std::string blocks = std::move(encoder).FinishBlocks();
-  if (write_offset_ + blocks.size() > turn_end_offset_) {
+  if (write_offset_ + blocks.size() > slice_end_offset_) {
     std::swap(files_[0], files_[1]);
     blocks = EncodeAllStates();
     write_offset_ = 0;
-    turn_end_offset_ = blocks.size() + kTurnSize;
+    slice_end_offset_ = blocks.size() + kTimeSliceSize;
   }
   TL_CHECK(blocks.size() % io::kBlockSize == 0, "the size of the blocks is {}", blocks.size());
   files_[0]->WriteDurably(write_offset_, blocks, loop, std::move(callback));

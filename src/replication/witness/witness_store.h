@@ -39,7 +39,7 @@ class WitnessStore {
 
   std::array<std::unique_ptr<io::File>, 2> files_;  // The first takes the next changes.
   uint64_t write_offset_ = 0;
-  uint64_t turn_end_offset_ = 0;
+  uint64_t slice_end_offset_ = 0;
   absl::btree_map<PartitionId, WitnessState> states_;
   absl::btree_set<PartitionId> changed_partitions_;
 };

@@ -23,7 +23,7 @@ void UploadCall(const access::Program& program, const Call& call, Request& reque
   memory.size() > kMaxInlineCopySize ? io::RunOnWorker(compute_workers, encode) : encode();
   // The shard keeps only the latest token, and another request may have sent one meanwhile.
   if (request.is_in_flight() && request.fencing_token != 0) {
-    request.link->channel.Defer(FencingToken{request.id, request.fencing_token});
+    request.link->channel.DeferMessage(FencingToken{request.id, request.fencing_token});
   }
   for (size_t offset = 0; offset < bytes.size(); offset += kMessagePartSize) {
     while (request.is_in_flight() && request.call_part_credit == 0 && waiter.interruption.ok()) {

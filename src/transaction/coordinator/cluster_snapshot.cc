@@ -7,12 +7,12 @@
 namespace twinleaf::transaction {
 
 void PaceFanOut(size_t index) {
-  constexpr size_t kRequestsPerTurn = 24;
-  if (index > 0 && index % kRequestsPerTurn == 0) io::YieldFiber();
+  constexpr size_t kRequestsPerTimeSlice = 24;
+  if (index > 0 && index % kRequestsPerTimeSlice == 0) io::YieldFiber();
 }
 
 ClusterSnapshot::~ClusterSnapshot() {
-  for (Link* link : links_) router_->Defer(*link, ReleaseSnapshot{id_});
+  for (Link* link : links_) router_->DeferMessage(*link, ReleaseSnapshot{id_});
 }
 
 Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is_read_next,
@@ -68,7 +68,7 @@ Status ClusterSnapshot::Acquire(std::span<const PartitionId> partitions, bool is
   const SealSnapshot seal{id_, timestamp, is_partial, missing_partitions_};
   for (const Request& request : batch.requests()) {
     if (!request.has_reply || !request.status.ok()) continue;
-    is_read_next ? router_->Defer(*request.link, seal) : request.link->channel.Send(seal);
+    is_read_next ? router_->DeferMessage(*request.link, seal) : request.link->channel.Send(seal);
   }
   return OkStatus();
 }

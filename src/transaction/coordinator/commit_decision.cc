@@ -24,7 +24,7 @@ constexpr Duration kClientTimeout = 20s;
 // The resolver's callbacks share it with the client's fiber, which can end first.
 struct ResolutionProgress {
   Router* router = nullptr;
-  DoubtfulCommit commit;
+  InDoubtTransaction commit;
   io::FiberEvent event;
   std::optional<Resolution> outcome;
   std::shared_ptr<const void> undecided_commits;  // See StatementWaiter.
@@ -32,7 +32,7 @@ struct ResolutionProgress {
 
 void Decide(ResolutionProgress& progress, Resolution resolution) {
   TL_CHECK(!progress.outcome.has_value(), "a transaction is decided twice");
-  const DoubtfulCommit& commit = progress.commit;
+  const InDoubtTransaction& commit = progress.commit;
   if (resolution.state == TransactionState::kPrepared) {
     resolution.state = TransactionState::kCommitted;
   }
@@ -49,7 +49,7 @@ void Decide(ResolutionProgress& progress, Resolution resolution) {
 
 // Any earlier vote may now be withdrawn, so a commit needs a new answer of every participant.
 void RequestWithdrawal(const std::shared_ptr<ResolutionProgress>& progress) {
-  const DoubtfulCommit& commit = progress->commit;
+  const InDoubtTransaction& commit = progress->commit;
   progress->router->resolver().Start(
       Action::kWithdrawVote, {progress->router->coordinator_id(), commit.transaction}, commit.clock,
       commit.participants, Resolver::kNoTimeout,
@@ -65,7 +65,7 @@ bool IsInDoubt(const Router& router, const Request& request) {
   });
 }
 
-Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit commit) {
+Resolution ResolveCommit(Router& router, StatementWaiter& waiter, InDoubtTransaction commit) {
   TL_CHECK(!commit.missing_votes.empty() &&
            commit.missing_votes.size() <= commit.participants.size());
   const auto progress = std::make_shared<ResolutionProgress>();
@@ -89,7 +89,7 @@ Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit
 
 void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,
                     std::span<const PartitionId> participants) {
-  if (participants.size() == 1) return ForgetOutcome(router, transaction, participants[0]);
+  if (participants.size() == 1) return ReleaseOutcome(router, transaction, participants[0]);
   router.resolver().Start(Action::kCommit, {router.coordinator_id(), transaction}, commit_timestamp,
                           participants, Resolver::kNoTimeout,
                           [&router, transaction](const Resolution& resolution,
@@ -97,7 +97,7 @@ void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_time
                             if (resolution.state != TransactionState::kCommitted) return;
                             if (resolution.is_outcome_needed) return;
                             for (const PartitionId id : partitions) {
-                              ForgetOutcome(router, transaction, id);
+                              ReleaseOutcome(router, transaction, id);
                             }
                           });
 }
@@ -116,8 +116,9 @@ Status MakeOutcomeUnknownError(TransactionState state, PartitionId partition) {
                                                        : "did not get a primary in time");
 }
 
-void ForgetOutcome(Router& router, Timestamp transaction, PartitionId partition) {
-  if (Link* link = router.FindLink(partition)) router.Defer(*link, Forget{partition, transaction});
+void ReleaseOutcome(Router& router, Timestamp transaction, PartitionId partition) {
+  if (Link* link = router.FindLink(partition))
+    router.DeferMessage(*link, OutcomeRelease{partition, transaction});
 }
 
 }  // namespace twinleaf::transaction

@@ -12,7 +12,7 @@
 namespace twinleaf::transaction {
 
 // A commit for which the coordinator has no refusal, and not all votes.
-struct DoubtfulCommit {
+struct InDoubtTransaction {
   Timestamp transaction = 0;
   Timestamp clock = 0;           // The coordinator's, when it requested the commit.
   Timestamp vote_timestamp = 0;  // The highest of the votes that have arrived.
@@ -28,7 +28,7 @@ bool IsInDoubt(const Router& router, const Request& request);
 // all participants to withdraw theirs, so that a lost pair blocks no rows elsewhere. It announces
 // the outcome, also if that is found only after the return. Must be called on a fiber.
 // Returns kCommitted, kAborted, or else kExpired or kUnavailable for an unknown outcome.
-Resolution ResolveCommit(Router& router, StatementWaiter& waiter, DoubtfulCommit commit);
+Resolution ResolveCommit(Router& router, StatementWaiter& waiter, InDoubtTransaction commit);
 
 // Requires a vote of each of `participants`, none of which can be withdrawn any more.
 void AnnounceCommit(Router& router, Timestamp transaction, Timestamp commit_timestamp,
@@ -42,7 +42,7 @@ void AnnounceAbort(Router& router, Timestamp transaction,
 Status MakeOutcomeUnknownError(TransactionState state, PartitionId partition);
 
 // Lets the partition delete the outcome of `transaction`.
-void ForgetOutcome(Router& router, Timestamp transaction, PartitionId partition);
+void ReleaseOutcome(Router& router, Timestamp transaction, PartitionId partition);
 
 }  // namespace twinleaf::transaction
 

@@ -27,30 +27,31 @@ class RoutingCoordinator final : public Coordinator {
     return std::make_unique<Session>(&router_, &move_record_placer_);
   }
 
-  Status FenceTable(access::TableVersion minimum,
-                    std::span<const KeyRange> obsolete_ranges) override {
-    Fence message{.minimum = {minimum.table_id, minimum.version}};
+  Status RaiseTableBarrier(access::TableVersion minimum,
+                           std::span<const KeyRange> obsolete_ranges) override {
+    SchemaVersionBarrier message{.minimum = {minimum.table_id, minimum.version}};
     for (const KeyRange& range : obsolete_ranges) {
       message.obsolete_ranges.push_back({range.begin, range.end});
     }
-    return FenceAllPartitions(message);
+    return RaiseBarrierInAllPartitions(message);
   }
 
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
-    Fence message{
+    SchemaVersionBarrier message{
         .minimum = {owner.table_id, owner.version},
         .change_log = {log.key_prefix, {log.tracked_prefixes.begin(), log.tracked_prefixes.end()}}};
-    return FenceAllPartitions(message);
+    return RaiseBarrierInAllPartitions(message);
   }
 
-  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
-    Fence message{.minimum = {minimum.table_id, minimum.version}, .ingested_load_id = load_id};
-    return FenceAllPartitions(message);
+  Status RaiseTableBarrierAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
+    SchemaVersionBarrier message{.minimum = {minimum.table_id, minimum.version},
+                                 .ingested_load_id = load_id};
+    return RaiseBarrierInAllPartitions(message);
   }
 
   Status WaitForTransactions(TableId table_id) override {
-    Fence message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
-    return FenceAllPartitions(message);
+    SchemaVersionBarrier message{.minimum = {table_id, 0}, .waits_for_all_versions = true};
+    return RaiseBarrierInAllPartitions(message);
   }
 
   Status RaiseMapCounter(uint32_t id, uint64_t value) override {
@@ -80,18 +81,19 @@ class RoutingCoordinator final : public Coordinator {
   }
 
  private:
-  Status FenceAllPartitions(Fence& message) {
+  Status RaiseBarrierInAllPartitions(SchemaVersionBarrier& message) {
     List<PartitionId> partitions;
     for (PartitionId id = 0; id < router_.partition_count(); ++id) partitions.push_back(id);
     for (RetryState retry;;) {
-      TL_ASSIGN_OR_RETURN(partitions, SendFences(message, partitions));
+      TL_ASSIGN_OR_RETURN(partitions, SendSchemaBarriers(message, partitions));
       if (partitions.empty()) return OkStatus();
       TL_RETURN_IF_ERROR(router_.WaitBeforeRetry(partitions[0], retry));
     }
   }
 
   // Returns the partitions that need another attempt.
-  StatusOr<List<PartitionId>> SendFences(Fence& message, const List<PartitionId>& partitions) {
+  StatusOr<List<PartitionId>> SendSchemaBarriers(SchemaVersionBarrier& message,
+                                                 const List<PartitionId>& partitions) {
     StatementWaiter waiter;
     RequestBatch batch(&router_, &waiter);
     List<PartitionId> remaining;

@@ -75,7 +75,7 @@ void OpenTransaction::AddBranches(const Request& request) {
   needs_staging_ |= request.needs_staging;
   for (const PartitionId partition : request.partitions) {
     branch_links_[partition] = request.link;
-    if (request.has_previous_writer) handover_partitions.push_back(partition);
+    if (request.has_commit_dependency) early_release_partitions.push_back(partition);
     if (request.has_increments && std::ranges::count(increment_partitions, partition) == 0) {
       increment_partitions.push_back(partition);
     }
@@ -109,7 +109,7 @@ void OpenTransaction::UndoCalls(uint64_t first_call_number, bool releases_locks)
   for (const UsedLink& used : links_) {
     if (used.last_call_number < first_call_number) continue;
     const Rollback message{start_timestamp_, first_call_number, releases_locks};
-    releases_locks ? used.link->channel.Send(message) : router_->Defer(*used.link, message);
+    releases_locks ? used.link->channel.Send(message) : router_->DeferMessage(*used.link, message);
   }
 }
 
@@ -204,7 +204,7 @@ Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, 
     AnnounceAbort(*router_, start_timestamp_, participants);
     return refusal->status;
   }
-  DoubtfulCommit commit{.transaction = start_timestamp_, .clock = clock};
+  InDoubtTransaction commit{.transaction = start_timestamp_, .clock = clock};
   for (const Request& request : batch.requests()) {
     if (IsInDoubt(*router_, request)) {
       commit.missing_votes.insert(commit.missing_votes.end(), request.target_indexes.begin(),

@@ -15,7 +15,7 @@ namespace twinleaf::transaction {
 // Commit() has handed it to the participants.
 class OpenTransaction {
  public:
-  // How much of a branch a former primary has. See CopyMovedWrites().
+  // How much of a branch a former primary has. See CopyForwardedWrites().
   struct CopyPosition {
     uint64_t next_index = 0;   // See FetchWrites.
     uint64_t call_number = 0;  // The last call whose writes the copy can have.
@@ -70,7 +70,7 @@ class OpenTransaction {
   // The partitions in which it has increments.
   absl::InlinedVector<PartitionId, 4> increment_partitions;
   // The partitions in which it has got a lock from a transaction that was still committing.
-  absl::InlinedVector<PartitionId, 4> handover_partitions;
+  absl::InlinedVector<PartitionId, 4> early_release_partitions;
   // UndoCalls() removes those whose copies it outdates.
   absl::btree_map<PartitionId, CopyPosition> copy_positions;
 

@@ -10,7 +10,7 @@
 #include "base/node_memory.h"
 #include "io/long_work.h"
 #include "transaction/coordinator/call_upload.h"
-#include "transaction/coordinator/moved_writes.h"
+#include "transaction/coordinator/forwarded_writes.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -412,7 +412,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
       }
     }
     if (snapshot_ != nullptr && state_.transaction != nullptr) {
-      TL_RETURN_IF_ERROR(CopyMovedWrites(state_, *snapshot_, invocation.targets));
+      TL_RETURN_IF_ERROR(CopyForwardedWrites(state_, *snapshot_, invocation.targets));
     }
     PartitionId refused = 0;
     Status status = SendReads(invocation, batch, memory, &refused);

@@ -206,7 +206,7 @@ void Router::StartRequest(Request& request, Timestamp transaction) {
   ++request.link->request_count;
   request.link->prepare_count += request.prepare_count;
   if (request.fencing_token != 0) {
-    request.link->channel.Defer(FencingToken{request.id, request.fencing_token});
+    request.link->channel.DeferMessage(FencingToken{request.id, request.fencing_token});
   }
   ScheduleTick();
 }
@@ -241,7 +241,7 @@ uint32_t Router::DefineProgramOnLink(Link& link, const access::Program& program)
   if (slot >= link.program_versions.size()) link.program_versions.resize(slot + 1);
   const uint32_t version = program_slots_[slot].version;
   if (slot == 0 || std::exchange(link.program_versions[slot], version) != version) {
-    link.channel.Defer(DefineProgram::Describe(slot, program));
+    link.channel.DeferMessage(DefineProgram::Describe(slot, program));
   }
   return slot;
 }
@@ -324,7 +324,7 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->timestamp = reply.timestamp;
   request->has_writes = reply.has_writes;
   request->has_increments = reply.has_increments;
-  request->has_previous_writer = reply.has_previous_writer;
+  request->has_commit_dependency = reply.has_commit_dependency;
   request->needs_staging = reply.needs_staging;
   if (!reply.write_conflicts.empty()) request->write_conflicts = reply.write_conflicts;
   if (!reply.chunk.empty()) request->outputs.emplace_back(reply.chunk);
@@ -507,7 +507,7 @@ void Router::Tick() {
 
 bool Router::TickLink(Link& link) {
   if (link.unreported_shed_count > 0) {
-    link.channel.Defer(ReportShedding{std::exchange(link.unreported_shed_count, 0)});
+    link.channel.DeferMessage(ReportShedding{std::exchange(link.unreported_shed_count, 0)});
   }
   if (link.request_count == 0 && (!link.is_suspected || link.primary_count == 0)) {
     link.silent_tick_count = 0;

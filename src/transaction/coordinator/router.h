@@ -71,7 +71,7 @@ struct Request {
   Timestamp timestamp = 0;
   bool has_writes = false;
   bool has_increments = false;
-  bool has_previous_writer = false;
+  bool has_commit_dependency = false;
   bool needs_staging = false;
   std::string write_conflicts;
   List<PartitionId> partitions;
@@ -152,8 +152,8 @@ class Router {
   uint32_t DefineProgramOnLink(Link& link, const access::Program& program);
 
   template <typename Message>
-  void Defer(Link& link, const Message& message) {
-    link.channel.Defer(message);
+  void DeferMessage(Link& link, const Message& message) {
+    link.channel.DeferMessage(message);
     ScheduleTick();
   }
 

@@ -126,7 +126,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   if (!std::exchange(is_admitted_, true))
     TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
   if (state_.transaction != nullptr)
-    TL_RETURN_IF_ERROR(state_.NoteFailure(SettleLocks(invocation)));
+    TL_RETURN_IF_ERROR(state_.NoteFailure(UpgradeLocks(invocation)));
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {

@@ -61,9 +61,9 @@ class Session final : public access::DataSession {
   uint8_t ChooseSharingFlags(const Invocation& invocation) const;
   // Makes the transaction the only user of the rows that it has changed, as in MySQL, if
   // `invocation` could read something that their locks protect.
-  Status SettleLocks(const Invocation& invocation);
-  Status SettlePartitions(const access::Program& program,
-                          absl::InlinedVector<PartitionId, 4>& partitions);
+  Status UpgradeLocks(const Invocation& invocation);
+  Status UpgradePartitionLocks(const access::Program& program,
+                               absl::InlinedVector<PartitionId, 4>& partitions);
   // Returns whether the shard answers a ping.
   bool ConfirmLink(Link* link);
   Status RunAutocommitWrite(const Invocation& invocation, std::string* output);

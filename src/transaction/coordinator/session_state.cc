@@ -14,7 +14,7 @@ PartitionId Invocation::GetRefusedPartition(const Request& request) const {
 
 void SessionState::SendCall(const Invocation& invocation, Call message, Request& request) {
   const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite ||
-                                  message.HasFlag(Call::kSettlesLocks);
+                                  message.HasFlag(Call::kUpgradesLocks);
   router->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
   request.output_memory = &output_memory;

@@ -89,30 +89,31 @@ uint8_t Session::ChooseSharingFlags(const Invocation& invocation) const {
   if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1 ||
       locks_all_copies_)
     return 0;
-  return Call::kAllowsHandover | (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
+  return Call::kAllowsEarlyLockRelease |
+         (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
 }
 
-Status Session::SettleLocks(const Invocation& invocation) {
+Status Session::UpgradeLocks(const Invocation& invocation) {
   Effect effect = invocation.program.effect;
   // A key of another type can turn the lookup of a row into a scan of all partitions.
   if (effect != Effect::kInsertion && invocation.targets.size() != 1) effect = Effect::kAny;
   if (effect == Effect::kInsertion || effect == Effect::kIncrement) return OkStatus();
   state_.transaction->last_dependent_call_number = last_call_number_;
   TL_RETURN_IF_ERROR(
-      SettlePartitions(invocation.program, state_.transaction->increment_partitions));
+      UpgradePartitionLocks(invocation.program, state_.transaction->increment_partitions));
   // A previous writer still has its other locks.
   if (effect == Effect::kRowChange) return OkStatus();
-  return SettlePartitions(invocation.program, state_.transaction->handover_partitions);
+  return UpgradePartitionLocks(invocation.program, state_.transaction->early_release_partitions);
 }
 
 // One at a time and in the order of the statements, which is the application's lock order.
-Status Session::SettlePartitions(const access::Program& program,
-                                 absl::InlinedVector<PartitionId, 4>& partitions) {
+Status Session::UpgradePartitionLocks(const access::Program& program,
+                                      absl::InlinedVector<PartitionId, 4>& partitions) {
   for (; !partitions.empty(); partitions.erase(partitions.begin())) {
     const access::Target target{partitions.front()};
     std::string output;
     TL_RETURN_IF_ERROR(
-        RunWrites({program, {}, {&target, 1}, Call::kSettlesLocks}, {0}, {&output, 1}));
+        RunWrites({program, {}, {&target, 1}, Call::kUpgradesLocks}, {0}, {&output, 1}));
   }
   return OkStatus();
 }
@@ -297,7 +298,7 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
         }
       } else if (request.status.ok()) {
         if (!request.outputs.empty()) *output = std::move(request.outputs[0]);
-        if (request.has_writes) ForgetOutcome(*router_, transaction, partition);
+        if (request.has_writes) ReleaseOutcome(*router_, transaction, partition);
         return OkStatus();
       } else if (!HasErrorCode(request.status, errors::kNotServing)) {
         const bool is_cancelled = HasErrorCode(request.status, errors::kInterrupted);

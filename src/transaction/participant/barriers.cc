@@ -46,14 +46,14 @@ bool UsesOlderVersion(const Branch& branch, access::TableVersion minimum) {
   });
 }
 
-StatusOr<std::string> EncodeRangeDeletions(const Fence& request) {
+StatusOr<std::string> EncodeRangeDeletions(const SchemaVersionBarrier& request) {
   std::string batch;
   if (request.ingested_load_id != 0) {
     const KeyRange range = access::GetLoadRange(request.ingested_load_id);
     storage::AppendMutation({storage::Mutation::Kind::kIngest, range.begin, range.end}, &batch);
     return batch;
   }
-  for (const Fence::Range& range : request.obsolete_ranges) {
+  for (const SchemaVersionBarrier::Range& range : request.obsolete_ranges) {
     if (range.begin.empty() || storage::IsMetadataKey(range.begin) || range.end <= range.begin) {
       return MakeError(errors::kInvalidArgument,
                        "an obsolete range needs bounds and must not include metadata keys");
@@ -104,7 +104,7 @@ class Drain {
     // The final ceiling then covers the timestamps of the reads that have begun.
     shard_.clock.CreateTimestamp();
     partition_.StopWriting();
-    partition_.WaitUntilCanAnswer(partition_.last_lsn());
+    partition_.WaitUntilCommittedUnderLease(partition_.last_lsn());
     return !partition_.is_stopped();
   }
 
@@ -112,7 +112,7 @@ class Drain {
   bool IsCancelled() const {
     return partition_.is_stopped() || partition_.cancelled_drain_count != cancelled_drain_count_;
   }
-  bool IsOverdue() const { return HasBeenStoppingFor(shard_, kStopRollbackDelay); }
+  bool HasTimedOut() const { return HasBeenStoppingFor(shard_, kStopRollbackDelay); }
   BranchTable::BranchList ListBranches() const { return shard_.branches.ListPartition(partition_); }
 
   // Returns true once `condition` holds or the drain is cancelled, and false after `timeout`.
@@ -133,18 +133,19 @@ class Drain {
       const bool is_long_hold =
           GetTime(shard_) >= long_hold_time || HasBeenStoppingFor(shard_, kStopLongHoldDelay);
       // A hold would have delayed others in vain, and the next one probably would too.
-      if (wait_duration > (is_long_hold ? kMaxAwaitedAge : kDrainTimeout) && !IsOverdue()) continue;
+      if (wait_duration > (is_long_hold ? kMaxAwaitedAge : kDrainTimeout) && !HasTimedOut())
+        continue;
       HoldBackNewBranches();
       if (is_long_hold) {
         WaitForYoungBranches();
         long_hold_time = GetTime(shard_) + kLongHoldPeriod;
       }
-      if (IsCancelled() || (is_long_hold && IsOverdue()) ||
+      if (IsCancelled() || (is_long_hold && HasTimedOut()) ||
           std::ranges::none_of(ListBranches(), IsOpen)) {
         return;
       }
       partition_.drain_timestamp = 0;
-      PollUntil(pause, [&] { return IsOverdue() || ListBranches().empty(); });
+      PollUntil(pause, [&] { return HasTimedOut() || ListBranches().empty(); });
       pause = std::min(2 * pause, kMaxDrainPause);
     }
   }
@@ -154,7 +155,7 @@ class Drain {
     const MonotonicTime start_time = GetTime(shard_);
     for (const BranchPointer& branch : ListBranches()) {
       while (!PollUntil(warning_time_ - GetTime(shard_),
-                        [&] { return !IsOpen(branch) || IsOverdue(); })) {
+                        [&] { return !IsOpen(branch) || HasTimedOut(); })) {
         spdlog::warn("partition {}: its move is waiting for the end of open transactions",
                      partition_.id());
         warning_time_ = GetTime(shard_) + kLongHoldPeriod;
@@ -191,7 +192,7 @@ class Drain {
 
 }  // namespace
 
-void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
+void RaiseSchemaBarriers(ShardState& shard, Peer& peer, const SchemaVersionBarrier& request) {
   const uint64_t request_id = request.request_id;
   const Operation operation(&shard, peer, request_id);
   const access::TableVersion minimum{request.minimum.id, request.minimum.version};
@@ -214,7 +215,7 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
       shard.RefuseRequest(*present_peer, request_id, partition.id());
     }
   };
-  for (const auto& partition : partitions) partition->RaiseFence(minimum, request);
+  for (const auto& partition : partitions) partition->RaiseSchemaBarrier(minimum, request);
   for (const auto& partition : partitions) {
     for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
       for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, awaited);
@@ -231,7 +232,7 @@ void FencePartitions(ShardState& shard, Peer& peer, const Fence& request) {
   }
   Reply reply;
   for (const auto& partition : partitions) {
-    if (!partition->WaitUntilCanAnswer(partition->last_lsn())) return refuse(*partition);
+    if (!partition->WaitUntilCommittedUnderLease(partition->last_lsn())) return refuse(*partition);
     reply.partitions.push_back(partition->DescribePosition());
   }
   operation.SendReply(reply);

@@ -10,7 +10,7 @@
 namespace twinleaf::transaction {
 
 // Executes and answers `request`. `peer` and `request` need to be valid only until the first wait.
-void FencePartitions(ShardState& shard, Peer& peer, const Fence& request);
+void RaiseSchemaBarriers(ShardState& shard, Peer& peer, const SchemaVersionBarrier& request);
 
 // Waits until no request is running and no snapshot is open: up to 60 s after the leaf began to
 // stop, but only 2 s if the shard still has primaries, or the partner needs this leaf's restart.

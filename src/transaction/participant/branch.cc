@@ -89,12 +89,13 @@ void Branch::Interrupt(const Status& reason) {
   event.Notify();
 }
 
-bool Branch::WaitForPreviousWriter(io::EventLoop* loop, Duration timeout) {
-  previous_writer->AddWaiter([branch = weak_from_this()] {
+bool Branch::WaitForCommitDependency(io::EventLoop* loop, Duration timeout) {
+  commit_dependency->AddWaiter([branch = weak_from_this()] {
     if (const BranchPointer present = branch.lock()) present->event.Notify();
   });
-  WaitUntil(loop, event, timeout, [&] { return previous_writer->IsFinal() || !interruption.ok(); });
-  return previous_writer->IsFinal();
+  WaitUntil(loop, event, timeout,
+            [&] { return commit_dependency->IsFinal() || !interruption.ok(); });
+  return commit_dependency->IsFinal();
 }
 
 WriteBuffer& Branch::GetMutableWrites() {

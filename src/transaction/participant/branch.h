@@ -59,8 +59,8 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
     return (writes != nullptr && !writes->empty()) || is_staged || escrow.has_increments();
   }
 
-  // Waits for the outcome of `previous_writer`. Returns false after `timeout` or an interruption.
-  bool WaitForPreviousWriter(io::EventLoop* loop, Duration timeout);
+  // Waits for the outcome of `commit_dependency`. Returns false after `timeout` or an interruption.
+  bool WaitForCommitDependency(io::EventLoop* loop, Duration timeout);
 
   // Makes the running program fail with `reason`.
   void Interrupt(const Status& reason);
@@ -111,7 +111,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
 
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
   // known. The branch runs nothing else and is not prepared before that.
-  std::shared_ptr<WriteSet> previous_writer;
+  std::shared_ptr<WriteSet> commit_dependency;
   // Set while the buffered writes of its last call are based on those: what the call writes
   // without them.
   std::optional<CallWrites> fallback_writes;

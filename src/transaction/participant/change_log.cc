@@ -9,12 +9,14 @@
 namespace twinleaf::transaction {
 
 ChangeLogs::ChangeLogs(const storage::Metadata& metadata) {
-  VisitMetadata<TableId, Fence::ChangeLog>(
+  VisitMetadata<TableId, SchemaVersionBarrier::ChangeLog>(
       metadata, MetadataKind::kChangeLog,
-      [this](TableId id, const Fence::ChangeLog& definition) { AddLog(id, definition); });
+      [this](TableId id, const SchemaVersionBarrier::ChangeLog& definition) {
+        AddLog(id, definition);
+      });
 }
 
-void ChangeLogs::StartLog(TableId id, const Fence::ChangeLog& definition,
+void ChangeLogs::StartLog(TableId id, const SchemaVersionBarrier::ChangeLog& definition,
                           std::string* metadata_batch) {
   AddLog(id, definition);
   PutMetadata(MetadataKey(MetadataKind::kChangeLog, id), definition, metadata_batch);
@@ -25,14 +27,15 @@ void ChangeLogs::EndLog(TableId id, std::string* metadata_batch) {
   DeleteMetadata(MetadataKey(MetadataKind::kChangeLog, id), metadata_batch);
 }
 
-void ChangeLogs::EndLogsInRange(const Fence::Range& range, std::string* metadata_batch) {
+void ChangeLogs::EndLogsInRange(const SchemaVersionBarrier::Range& range,
+                                std::string* metadata_batch) {
   for (auto next = logs_.begin(); next != logs_.end();) {
     const auto& [id, log] = *next++;
     if (range.begin <= log.key_prefix && log.key_prefix < range.end) EndLog(id, metadata_batch);
   }
 }
 
-void ChangeLogs::AddLog(TableId id, const Fence::ChangeLog& definition) {
+void ChangeLogs::AddLog(TableId id, const SchemaVersionBarrier::ChangeLog& definition) {
   Log& log = logs_[id];
   log.key_prefix = definition.key_prefix;
   log.tracked_prefixes.assign(definition.tracked_prefixes.begin(),

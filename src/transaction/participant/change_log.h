@@ -17,9 +17,10 @@ class ChangeLogs {
   explicit ChangeLogs(const storage::Metadata& metadata);
 
   // These append the mutations that make them durable to `metadata_batch`.
-  void StartLog(TableId id, const Fence::ChangeLog& definition, std::string* metadata_batch);
+  void StartLog(TableId id, const SchemaVersionBarrier::ChangeLog& definition,
+                std::string* metadata_batch);
   void EndLog(TableId id, std::string* metadata_batch);
-  void EndLogsInRange(const Fence::Range& range, std::string* metadata_batch);
+  void EndLogsInRange(const SchemaVersionBarrier::Range& range, std::string* metadata_batch);
 
   // Appends the entries for the mutations of `batch` to it. The batch of every write set passes
   // through here, so that the entries commit, and become visible, together with their keys.
@@ -34,7 +35,7 @@ class ChangeLogs {
     std::vector<std::string> tracked_prefixes;  // Sorted.
   };
 
-  void AddLog(TableId id, const Fence::ChangeLog& definition);
+  void AddLog(TableId id, const SchemaVersionBarrier::ChangeLog& definition);
 
   std::map<TableId, Log> logs_;
 };

@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "transaction/participant/barriers.h"
+#include "transaction/participant/forwarded_writes.h"
 #include "transaction/participant/locks/deadlock_detector.h"
-#include "transaction/participant/moved_writes.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -133,10 +133,10 @@ bool Engine::CancelDrain(PartitionId id) {
 void Engine::HandleRequests(const rpc::Message& message) {
   bool is_in_range = true;
   const bool is_valid =
-      DispatchMessages<Call, Forget, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
-                       AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Fence,
-                       DeadlockProbe, ReportShedding, FencingToken, CallPart, FetchWrites,
-                       StoreWrites>(message.payload, [&](const auto& request) {
+      DispatchMessages<Call, OutcomeRelease, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
+                       AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot,
+                       SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken, CallPart,
+                       FetchWrites, StoreWrites>(message.payload, [&](const auto& request) {
         is_in_range = is_in_range && HasValidTimestamps(request);
         if (is_in_range) Handle(FindOrCreatePeer(message), request);
       });
@@ -209,7 +209,7 @@ void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPoint
   if (!program->code.ok()) {
     shard_.SendStatus(peer, message.request_id, program->code.status());
   } else if (program->kind == access::Program::Kind::kWrite ||
-             message.HasFlag(Call::kSettlesLocks)) {
+             message.HasFlag(Call::kUpgradesLocks)) {
     if (!AdmitFibers(peer, message.request_id, message.targets.size())) return;
     writes_.HandleCall(peer, message, program);
   } else if (AdmitFibers(peer, message.request_id)) {
@@ -263,14 +263,16 @@ void Engine::Handle(Peer& peer, const Resolve& message) {
   participant_.HandleResolve(peer.channel.endpoint(), &peer, message);
 }
 
-void Engine::Handle(Peer& peer, const Forget& message) { participant_.HandleForget(peer, message); }
+void Engine::Handle(Peer& peer, const OutcomeRelease& message) {
+  participant_.HandleOutcomeRelease(peer, message);
+}
 
-void Engine::Handle(Peer& peer, const Fence& message) {
+void Engine::Handle(Peer& peer, const SchemaVersionBarrier& message) {
   // The coordinator repeats a fence after this refusal.
   if (!io::CanStartFibers(1) && !message.partitions.empty()) {
     return shard_.RefuseRequest(peer, message.request_id, message.partitions[0].id);
   }
-  barrier_fibers_.Start([&] { FencePartitions(shard_, peer, message); });
+  barrier_fibers_.Start([&] { RaiseSchemaBarriers(shard_, peer, message); });
 }
 
 void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(shard_, message); }

@@ -56,8 +56,8 @@ class Engine final : public replication::PrimaryObserver {
   void Handle(Peer& peer, const Rollback& message);
   void Handle(Peer& peer, const Prepare& message);
   void Handle(Peer& peer, const Resolve& message);
-  void Handle(Peer& peer, const Forget& message);
-  void Handle(Peer& peer, const Fence& message);
+  void Handle(Peer& peer, const OutcomeRelease& message);
+  void Handle(Peer& peer, const SchemaVersionBarrier& message);
   void Handle(Peer& peer, const DeadlockProbe& message);
   void Handle(Peer& peer, const ReportShedding& message);
   static void Handle(Peer& peer, const FencingToken& message) { peer.last_token = message; }

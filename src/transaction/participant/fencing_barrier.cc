@@ -29,7 +29,7 @@ bool FencingBarrier::Admits(uint64_t token) {
 
 void FencingBarrier::DropCommittedTails() {
   std::erase_if(tails_, [](const LogTail& tail) {
-    return tail.partition->is_stopped() || tail.partition->CanAnswer(tail.lsn);
+    return tail.partition->is_stopped() || tail.partition->IsCommittedUnderLease(tail.lsn);
   });
 }
 

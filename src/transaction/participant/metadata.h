@@ -16,11 +16,11 @@ namespace twinleaf::transaction {
 // The second byte of a key. A change of a value's format needs a new kind, so it is the version.
 // replication/restart/epoch_continuation.cc uses 'b'.
 enum class MetadataKind : char {
-  kCeiling = 'c',       // A Timestamp at or above that of every record and of every snapshot read.
-  kExpiry = 'x',        // A Timestamp at or above that of every outcome that has expired.
-  kFence = 'f',         // By table id: the minimum version.
-  kChangeLog = 'l',     // By table id: Fence::ChangeLog.
-  kPrepared = 'p',      // By transaction id: PreparedValue.
+  kCeiling = 'c',  // A Timestamp at or above that of every record and of every snapshot read.
+  kExpiry = 'x',   // A Timestamp at or above that of every outcome that has expired.
+  kSchemaVersionBarrier = 'f',  // By table id: the minimum version.
+  kChangeLog = 'l',             // By table id: SchemaVersionBarrier::ChangeLog.
+  kPrepared = 'p',              // By transaction id: PreparedValue.
   kIncrements = 'i',    // By the id of a prepared transaction: the result of EncodeIncrements().
   kVote = 'v',          // By the id of a prepared transaction: a Vote other than kRevocable.
   kStaged = 's',        // By transaction id: StagedValue.

@@ -21,7 +21,7 @@ struct Safeguards {
   // A call that prepares by itself is refused after a query has found no trace of it.
   bool fences_late_prepares = true;
   // A transaction that has built on the writes of an undecided one drops them if that one aborts.
-  bool checks_previous_writer = true;
+  bool checks_commit_dependency = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;
 };
@@ -35,7 +35,7 @@ struct EngineOptions {
   // Branches above the first size end in later turns of the loop. A turn prepares or ends about the
   // second size: a long one delays every request and can be taken for a failure of the leaf.
   size_t max_small_branch_size = size_t{64} << 10;
-  size_t max_turn_size = size_t{2} << 20;
+  size_t max_time_slice_size = size_t{2} << 20;
   // Once the branches of a commit on this shard exceed the first size, those that are not small are
   // logged in parts of the second size. See StagedCommitter.
   size_t max_unstaged_size = size_t{8} << 20;
@@ -45,7 +45,7 @@ struct EngineOptions {
   // Bounds the fibers of waiting writes and of commits (a half each), and of waiting reads and
   // scans (a quarter each). Each takes two of the process's 65,530 memory mappings.
   size_t max_fiber_count = 16384;
-  // The steps of a read on the shard's loop, about 0.4 ms. See ReadRun::step_count().
+  // The steps of a read on the shard's loop, about 0.4 ms. See ReadContext::step_count().
   size_t max_inline_step_count = 8192;
   // The scan loops for each shard of the leaf. Coordinators split a scan into this many calls.
   uint32_t scan_parallelism = 1;

@@ -40,17 +40,17 @@ Partition::Partition(PartitionId id, Epoch epoch, replication::ReplicatedLog* lo
   committed_ceiling_ = ceiling_;
   history_start_ = ceiling_;
   max_applied_timestamp_ = ceiling_;
-  auto fences = std::make_shared<Fences>();
+  auto minimum_versions = std::make_shared<MinimumSchemaVersions>();
   VisitMetadata<TableId, uint64_t>(
-      metadata(), MetadataKind::kFence,
-      [&](TableId table_id, uint64_t version) { fences->emplace(table_id, version); });
-  fences_ = std::move(fences);
+      metadata(), MetadataKind::kSchemaVersionBarrier,
+      [&](TableId table_id, uint64_t version) { minimum_versions->emplace(table_id, version); });
+  minimum_versions_ = std::move(minimum_versions);
 }
 
-Status Partition::CheckFences(std::span<const access::TableVersion> tables) const {
+Status Partition::CheckSchemaBarriers(std::span<const access::TableVersion> tables) const {
   for (const access::TableVersion& table : tables) {
-    const auto fence = fences_->find(table.table_id);
-    if (fence != fences_->end() && table.version < fence->second) {
+    const auto fence = minimum_versions_->find(table.table_id);
+    if (fence != minimum_versions_->end() && table.version < fence->second) {
       return MakeError(errors::kStaleSchema, "table {} has version {}, but partition {} needs {}",
                        table.table_id, table.version, id_, fence->second);
     }
@@ -58,22 +58,24 @@ Status Partition::CheckFences(std::span<const access::TableVersion> tables) cons
   return OkStatus();
 }
 
-void Partition::RaiseFence(access::TableVersion minimum, const Fence& request) {
-  auto fences = std::make_shared<Fences>(*fences_);
-  uint64_t& version = (*fences)[minimum.table_id];
+void Partition::RaiseSchemaBarrier(access::TableVersion minimum,
+                                   const SchemaVersionBarrier& request) {
+  auto minimum_versions = std::make_shared<MinimumSchemaVersions>(*minimum_versions_);
+  uint64_t& version = (*minimum_versions)[minimum.table_id];
   std::string metadata;
   if (minimum.version > version) change_logs_.EndLog(minimum.table_id, &metadata);
   if (minimum.version >= version && !request.change_log.key_prefix.empty()) {
     change_logs_.StartLog(minimum.table_id, request.change_log, &metadata);
   }
   // A forced copy can have missed the end of a log.
-  for (const Fence::Range& range : request.obsolete_ranges) {
+  for (const SchemaVersionBarrier::Range& range : request.obsolete_ranges) {
     change_logs_.EndLogsInRange(range, &metadata);
   }
   version = std::max(version, minimum.version);
-  PutMetadata(MetadataKey(MetadataKind::kFence, minimum.table_id), version, &metadata);
+  PutMetadata(MetadataKey(MetadataKind::kSchemaVersionBarrier, minimum.table_id), version,
+              &metadata);
   Append({}, metadata, 0, Urgency::kImmediate);
-  fences_ = std::move(fences);
+  minimum_versions_ = std::move(minimum_versions);
 }
 
 void Partition::AddWriteSet(const std::shared_ptr<WriteSet>& write_set) {
@@ -160,13 +162,13 @@ void Partition::RaiseCeiling(Timestamp timestamp) {
 bool Partition::WaitForCeiling(Timestamp timestamp) {
   if (timestamp <= committed_ceiling_) return true;
   RaiseCeiling(timestamp);
-  WaitUntilCanAnswer(ceiling_lsn_);
+  WaitUntilCommittedUnderLease(ceiling_lsn_);
   return timestamp <= committed_ceiling_;
 }
 
-bool Partition::WaitUntilCanAnswer(Lsn lsn) {
+bool Partition::WaitUntilCommittedUnderLease(Lsn lsn) {
   ExpediteRecord(lsn);
-  while (!CanAnswer(lsn)) {
+  while (!IsCommittedUnderLease(lsn)) {
     if (is_stopped_ || IsStalled()) return false;
     io::FiberEvent event;
     waiters_.insert({lsn, &event});

@@ -26,7 +26,7 @@
 namespace twinleaf::transaction {
 
 // The minimum version of each fenced table.
-using Fences = absl::btree_map<TableId, uint64_t>;
+using MinimumSchemaVersions = absl::btree_map<TableId, uint64_t>;
 using WriteSetList = std::list<std::shared_ptr<WriteSet>>;
 
 // How far a new timestamp ceiling can be ahead of the clock. A failover can take this much longer,
@@ -58,10 +58,10 @@ class Partition {
   bool AdmitWriter(size_t reserve_size);
 
   // Returns errors::kStaleSchema if one of `tables` has been fenced.
-  Status CheckFences(std::span<const access::TableVersion> tables) const;
+  Status CheckSchemaBarriers(std::span<const access::TableVersion> tables) const;
   // Ends the change log of an older version of the table, and starts `change_log` if it has a key
   // prefix and `minimum` has not been fenced.
-  void RaiseFence(access::TableVersion minimum, const Fence& request);
+  void RaiseSchemaBarrier(access::TableVersion minimum, const SchemaVersionBarrier& request);
 
   // Makes `write_set` visible to readers and snapshots, according to its state.
   void AddWriteSet(const std::shared_ptr<WriteSet>& write_set);
@@ -91,13 +91,15 @@ class Partition {
   bool WaitForCeiling(Timestamp timestamp);
 
   // Returns whether the records up to `lsn` are committed and no other leaf serves the partition.
-  bool CanAnswer(Lsn lsn) { return !is_stopped_ && lsn <= committed_lsn_ && log_->HasLease(id_); }
+  bool IsCommittedUnderLease(Lsn lsn) {
+    return !is_stopped_ && lsn <= committed_lsn_ && log_->HasLease(id_);
+  }
 
-  // Waits until CanAnswer(lsn). Returns false if the partition stops or stalls first.
-  bool WaitUntilCanAnswer(Lsn lsn);
+  // Waits until IsCommittedUnderLease(lsn). Returns false if the partition stops or stalls first.
+  bool WaitUntilCommittedUnderLease(Lsn lsn);
 
   // Returns whether the log is blocked, or waiters have timed out and it has not recovered since.
-  bool IsStalled() { return is_blocked_ || (is_stalled_ && !CanAnswer(last_lsn_)); }
+  bool IsStalled() { return is_blocked_ || (is_stalled_ && !IsCommittedUnderLease(last_lsn_)); }
 
   // Returns the partition's entry of a reply.
   Reply::Partition DescribePosition(std::string_view output = {}) const;
@@ -132,7 +134,9 @@ class Partition {
   Timestamp inherited_ceiling() const { return inherited_ceiling_; }
   Timestamp committed_ceiling() const { return committed_ceiling_; }
   const storage::Metadata& metadata() const { return store_->GetMetadata(id_); }
-  const std::shared_ptr<const Fences>& fences() const { return fences_; }
+  const std::shared_ptr<const MinimumSchemaVersions>& minimum_versions() const {
+    return minimum_versions_;
+  }
   const ChangeLogs& change_logs() const { return change_logs_; }
   const WriteSetList& write_sets() const { return write_sets_; }
   // The last applied write sets. Those that it lacks are at or below history_start().
@@ -208,7 +212,7 @@ class Partition {
   Timestamp max_appended_timestamp_ = 0;
   Timestamp max_read_timestamp_ = 0;
   Lsn ceiling_lsn_ = 0;
-  std::shared_ptr<const Fences> fences_;
+  std::shared_ptr<const MinimumSchemaVersions> minimum_versions_;
   ChangeLogs change_logs_;
 
   WriteSetList write_sets_;  // In log order for each key.

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "transaction/participant/read_run.h"
+#include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
 
 namespace twinleaf::transaction {
@@ -83,26 +83,28 @@ bool IsExpectedToBeLong(const CachedProgram& program) {
 
 // A later fence does not concern a snapshot, which has no row of the newer version. So a statement
 // that has begun to send its result can finish.
-Status CheckSnapshotFences(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
+Status CheckSnapshotSchemaBarriers(const Snapshot::PinnedPartition& pinned,
+                                   const CachedProgram& program) {
   const auto is_fenced = [&](const access::TableVersion& table) {
-    const auto fence = pinned.sealed_fences->find(table.table_id);
-    return fence != pinned.sealed_fences->end() && table.version < fence->second;
+    const auto fence = pinned.sealed_minimum_versions->find(table.table_id);
+    return fence != pinned.sealed_minimum_versions->end() && table.version < fence->second;
   };
   return std::ranges::any_of(program.tables, is_fenced)
-             ? pinned.partition->CheckFences(program.tables)
+             ? pinned.partition->CheckSchemaBarriers(program.tables)
              : OkStatus();
 }
 
 // A snapshot that is older than a table's schema may lack the entries of a new index.
 Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgram& program) {
   for (const access::TableVersion& table : program.tables) {
-    const auto fence = pinned.fences->find(table.table_id);
+    const auto fence = pinned.minimum_versions->find(table.table_id);
     // A former primary gets no fences. A table without one was in its first version.
-    const bool has_later_fence = pinned.partition->is_stopped()
-                                     ? table.version > 1
-                                     : pinned.partition->fences()->contains(table.table_id);
+    const bool has_later_barrier =
+        pinned.partition->is_stopped()
+            ? table.version > 1
+            : pinned.partition->minimum_versions()->contains(table.table_id);
     const bool is_newer =
-        fence != pinned.fences->end() ? table.version > fence->second : has_later_fence;
+        fence != pinned.minimum_versions->end() ? table.version > fence->second : has_later_barrier;
     if (is_newer) {
       return MakeError(errors::kTableDefinitionChanged,
                        "Table definition has changed, please retry transaction");
@@ -254,7 +256,8 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
   Status WaitForTargets(std::span<const Call::Target> targets) {
     const auto is_ready = [&](const Call::Target& target) {
       const auto& partition = shard_.FindServingPartition(target.partition);
-      return partition != nullptr && partition->CanAnswer(0) && shard_.HasClockReached(*partition);
+      return partition != nullptr && partition->IsCommittedUnderLease(0) &&
+             shard_.HasClockReached(*partition);
     };
     for (;;) {
       const auto target = std::ranges::find_if_not(targets, is_ready);
@@ -263,7 +266,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
       std::shared_ptr<Partition> partition = shard_.FindServingPartition(target->partition);
       if (partition == nullptr) return Refuse(target->partition.id);
       shard_.WaitForClock(*partition);
-      if (partition->WaitUntilCanAnswer(0)) continue;
+      if (partition->WaitUntilCommittedUnderLease(0)) continue;
       if (!partition->is_writable()) return Refuse(partition->id());
       stalled_id_ = partition->id();
       return partition->MakeUnavailableError(errors::kRetryable);
@@ -325,7 +328,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
           !pinned->second.partition->WaitForCeiling(snapshot_->timestamp())) {
         return Refuse(target.partition.id);
       }
-      TL_RETURN_IF_ERROR(CheckSnapshotFences(pinned->second, *program_));
+      TL_RETURN_IF_ERROR(CheckSnapshotSchemaBarriers(pinned->second, *program_));
       if (call_->HasFlag(Call::kHasNewerCatalog)) {
         TL_RETURN_IF_ERROR(CheckSchemaAge(pinned->second, *program_));
       }
@@ -339,8 +342,8 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
     if (peer == nullptr || is_cancelled()) return MakeCancelledError();
     own_writes_.clear();
     for (const Call::Target& target : call_->targets) {
-      const auto moved = snapshot_->moved_writes.find(target.partition.id);
-      if (moved != snapshot_->moved_writes.end() &&
+      const auto moved = snapshot_->forwarded_writes.find(target.partition.id);
+      if (moved != snapshot_->forwarded_writes.end() &&
           moved->second.transaction == call_->transaction) {
         own_writes_.push_back(moved->second.writes);
         continue;
@@ -351,7 +354,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
   }
 
   // On any thread.
-  Status RunProgram(ReadRun& run, ReadMode mode) {
+  Status RunProgram(ReadContext& run, ReadMode mode) {
     for (size_t i = 0; i < call_->targets.size(); ++i) {
       run.AddView(
           snapshot_->CreateView(call_->targets[i].partition.id, mode, own_writes_[i].get(), &run));
@@ -549,7 +552,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   Timestamp timestamp = call.read_timestamp;
   for (const Call::Target& target : call.targets) {
     Partition* partition = shard_->FindServingPartition(target.partition).get();
-    if (partition == nullptr || !partition->CheckFences(program.tables).ok())
+    if (partition == nullptr || !partition->CheckSchemaBarriers(program.tables).ok())
       return Thread::kShardLoop;
     if (call.read_timestamp == 0) {
       timestamp = std::max(timestamp, partition->max_commit_timestamp());
@@ -588,7 +591,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   }
   if (run.blocker() != nullptr) return Thread::kShardLoop;
   for (Partition* partition : partitions) {
-    if (!partition->CanAnswer(0)) return Thread::kShardLoop;
+    if (!partition->IsCommittedUnderLease(0)) return Thread::kShardLoop;
   }
   reply.read_positions.reserve(partitions.size());
   for (Partition* partition : partitions) {
@@ -611,7 +614,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   for (const PartitionEpoch target : request.partitions) {
     if (std::shared_ptr<Partition> partition = shard_->FindServingPartition(target)) {
       shard_->WaitForClock(*partition);
-      partition->WaitUntilCanAnswer(0);
+      partition->WaitUntilCommittedUnderLease(0);
     }
   }
   if (operation.is_cancelled()) return;
@@ -620,7 +623,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   Reply reply;
   for (const PartitionEpoch target : request.partitions) {
     const auto& partition = shard_->FindServingPartition(target);
-    if (partition == nullptr || !partition->accepts_pins || !partition->CanAnswer(0) ||
+    if (partition == nullptr || !partition->accepts_pins || !partition->IsCommittedUnderLease(0) ||
         !shard_->HasClockReached(*partition)) {
       continue;
     }
@@ -630,7 +633,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   }
   peer.snapshots[request.snapshot_id] = snapshot;
   if (reply.partitions.size() < request.partitions.size()) {
-    peer.channel.Defer(Ping{true, shard_->control->GetMap()->version()});
+    peer.channel.DeferMessage(Ping{true, shard_->control->GetMap()->version()});
   }
   if (!request.missing_partitions.empty()) {
     CollectCoordinatorClocks(*snapshot, request.missing_partitions);
@@ -692,7 +695,7 @@ void ReadExecutor::WaitForPreparedTransactions(const Snapshot& snapshot) {
   std::vector<WriteSet*> write_sets;
   for (const auto& [id, pinned] : snapshot.partitions()) {
     std::ranges::copy_if(pinned.uncertain_sets, std::back_inserter(write_sets),
-                         [](const WriteSet* write_set) { return !write_set->is_overdue; });
+                         [](const WriteSet* write_set) { return !write_set->has_timed_out; });
   }
   if (write_sets.empty()) return;
   const auto event = std::make_shared<io::FiberEvent>();
@@ -701,7 +704,7 @@ void ReadExecutor::WaitForPreparedTransactions(const Snapshot& snapshot) {
     while (!write_sets.empty() && write_sets.back()->IsFinal()) write_sets.pop_back();
     return write_sets.empty();
   });
-  for (WriteSet* write_set : write_sets) write_set->is_overdue = true;
+  for (WriteSet* write_set : write_sets) write_set->has_timed_out = true;
 }
 
 void ReadExecutor::HandleSealSnapshot(Peer& peer, const SealSnapshot& request) {

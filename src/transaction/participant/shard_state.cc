@@ -81,7 +81,7 @@ void ShardState::SendStatus(Peer& peer, uint64_t request_id, Status status) cons
 }
 
 void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const {
-  peer.channel.Defer(Ping{true, control->GetMap()->version()});
+  peer.channel.DeferMessage(Ping{true, control->GetMap()->version()});
   Reply reply{request_id,
               MakeError(errors::kNotServing, "its primary is not serving yet or any more")};
   reply.partitions.push_back({partition});
@@ -90,11 +90,11 @@ void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId part
   SendReply(peer, reply);
 }
 
-Status ShardState::SettlePreviousWriter(Branch& branch) {
-  const WriteSet::State state = std::exchange(branch.previous_writer, nullptr)->state();
+Status ShardState::ResolveCommitDependency(Branch& branch) {
+  const WriteSet::State state = std::exchange(branch.commit_dependency, nullptr)->state();
   const std::optional<Branch::CallWrites> fallback = std::exchange(branch.fallback_writes, {});
   if (!fallback || state == WriteSet::State::kCommitted ||
-      !options.safeguards.checks_previous_writer) {
+      !options.safeguards.checks_commit_dependency) {
     return OkStatus();
   }
   if (state == WriteSet::State::kAborted) {

@@ -134,7 +134,7 @@ struct ShardState : EngineDependencies {
   // Forgets the previous writer of `branch`, whose state is final. After an abort, the branch's
   // fallback writes take effect. Returns errors::kRetryable and ends the branch if that has built
   // on writes whose partition has stopped.
-  Status SettlePreviousWriter(Branch& branch);
+  Status ResolveCommitDependency(Branch& branch);
 
   // Brings the clock to the ceiling that `partition` has inherited, which must precede its first
   // write or pin. Waits for the wall clock to get there, at most for the first kMaxCeilingLead of

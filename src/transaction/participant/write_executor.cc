@@ -7,7 +7,7 @@
 
 #include "base/errors.h"
 #include "transaction/participant/versions/write_conflicts.h"
-#include "transaction/participant/write_run.h"
+#include "transaction/participant/write_context.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -84,7 +84,7 @@ class WriteExecutor::Write final : public Operation {
     for (const Run& run : runs_) {
       reply.has_writes |= run.has_writes;
       reply.has_increments |= run.branch->escrow.has_increments();
-      reply.has_previous_writer |= run.branch->previous_writer != nullptr;
+      reply.has_commit_dependency |= run.branch->commit_dependency != nullptr;
       reply.partitions.push_back(run.branch->partition->DescribePosition(run.output));
       reply_size += run.output.size();
     }
@@ -149,7 +149,8 @@ class WriteExecutor::Write final : public Operation {
     for (const Call::Target& target : call_->targets) {
       request.partitions.push_back(target.partition.id);
     }
-    participant_.PrepareBranches(*this, runs_[0].branch->id, request, /*allows_handover=*/false);
+    participant_.PrepareBranches(*this, runs_[0].branch->id, request,
+                                 /*allows_early_release=*/false);
   }
 
   void InterruptRuns() {
@@ -160,7 +161,7 @@ class WriteExecutor::Write final : public Operation {
   Status RunAndWait(size_t index) {
     Run& run = runs_[index];
     Branch& branch = *run.branch;
-    WriteRun context(&shard_, run.branch, *call_, index, &run.output);
+    WriteContext context(&shard_, run.branch, *call_, index, &run.output);
     shard_.WaitForClock(*branch.partition);
     const size_t old_value_size = branch.value_size;
     Status status = branch.interruption.ok() ? context.Run(program_) : OkStatus();
@@ -186,11 +187,11 @@ class WriteExecutor::Write final : public Operation {
     run.has_writes = status.ok() && branch.HasWrites();
     Lsn lsn = context.dependency_lsn();
     if (is_autocommit && run.has_writes) {
-      lsn = participant_.CommitAlone(branch, run.output);
+      lsn = participant_.CommitOnePhase(branch, run.output);
     } else if (is_autocommit) {
       branch.is_staged ? participant_.AbortBranch(run.branch) : shard_.branches.EndBranch(branch);
     }
-    if (branch.partition->WaitUntilCanAnswer(lsn)) return status;
+    if (branch.partition->WaitUntilCommittedUnderLease(lsn)) return status;
     return branch.partition->MakeUnavailableError(is_autocommit ? errors::kInDoubt
                                                                 : errors::kRetryable);
   }
@@ -249,7 +250,7 @@ Status WriteExecutor::CheckTarget(TransactionId id, const Call& call, const Call
     return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded with long writes",
                      partition_id);
   }
-  return partition->CheckFences(program.tables);
+  return partition->CheckSchemaBarriers(program.tables);
 }
 
 void WriteExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program) {

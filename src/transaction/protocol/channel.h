@@ -26,7 +26,7 @@ class Channel {
 
   // Sends `message` before the next other message, or after a few calls of Tick().
   template <typename Message>
-  void Defer(const Message& message) {
+  void DeferMessage(const Message& message) {
     ByteWriter writer(&deferred_);
     EncodeMessage(message, writer);
     is_flush_due_ = true;
@@ -45,7 +45,7 @@ class Channel {
   // be gone for good.
   void Restart() {
     DropDeferred();
-    Defer(Reset{});
+    DeferMessage(Reset{});
     is_flush_due_ = false;
   }
 

@@ -70,8 +70,8 @@ enum class MessageType : uint8_t {
   kPrepare,
   kResolve,
   kResolveReply,
-  kForget,
-  kFence,
+  kOutcomeRelease,
+  kSchemaVersionBarrier,
   kDeadlockProbe,
   kReportShedding,
   kFencingToken,
@@ -144,20 +144,20 @@ struct Call {
     // The catalog has changed since the snapshot was pinned.
     kHasNewerCatalog = 8,
     // The program may use PartitionAccess::TryIncrement(), if its history allows that. After
-    // Reply::has_increments, the coordinator sends kSettlesLocks before any call other than an
+    // Reply::has_increments, the coordinator sends kUpgradesLocks before any call other than an
     // insertion or an increment.
     kAllowsIncrements = 16,
     // A write that runs no program. It waits for the targets' previous writers, and locks the keys
     // of their increments exclusively.
-    kSettlesLocks = 32,
+    kUpgradesLocks = 32,
     // The only call of a transaction with several participants. It never waits for a lock. If all
     // its targets succeed, it goes on like Prepare, and has the reply of that.
     kPrepares = 64,
     // The program changes one row, and may get its lock from a transaction that is still
     // committing.
-    // After Reply::has_previous_writer, the coordinator sends kSettlesLocks before any call that
+    // After Reply::has_commit_dependency, the coordinator sends kUpgradesLocks before any call that
     // could read without a lock.
-    kAllowsHandover = 128,
+    kAllowsEarlyLockRelease = 128,
     // An increment that changes no row keeps its lock too.
     kKeepsUnchangedRows = 256,
     // As the victim of a deadlock, the statement would run again without an error.
@@ -227,7 +227,7 @@ struct AcknowledgeCallPart {
   TL_ENCODED_FIELDS(request_id, credit)
 };
 
-// Answers Call, PinSnapshot, Prepare, Fence, FetchWrites and StoreWrites.
+// Answers Call, PinSnapshot, Prepare, SchemaVersionBarrier, FetchWrites and StoreWrites.
 struct Reply {
   struct Partition {
     PartitionId id = 0;
@@ -256,8 +256,8 @@ struct Reply {
   bool has_more_chunks = false;
   bool has_writes = false;
   bool has_increments = false;
-  bool has_previous_writer = false;  // See Branch::previous_writer.
-  bool needs_staging = false;        // See Prepare::only_stages.
+  bool has_commit_dependency = false;  // See Branch::commit_dependency.
+  bool needs_staging = false;          // See Prepare::only_stages.
   // With errors::kNotServing: a planned move holds back new transactions, for a limited time.
   bool is_draining = false;
   bool is_low_on_space = false;  // See ShardState.
@@ -272,7 +272,7 @@ struct Reply {
   // For a read, its targets. It may reveal a write whose own reply has reached no aggregator.
   List<Partition> read_positions;
   TL_ENCODED_FIELDS(request_id, status, timestamp, request_limit, scan_parallelism, has_more_chunks,
-                    has_writes, has_increments, has_previous_writer, chunk, write_conflicts,
+                    has_writes, has_increments, has_commit_dependency, chunk, write_conflicts,
                     split_chunk_size, partitions, read_positions, needs_staging, is_draining,
                     is_low_on_space)
 };
@@ -434,15 +434,15 @@ struct ResolveReply {
 };
 
 // Nobody will ask the partition about the transaction again.
-struct Forget {
-  static constexpr MessageType kType = MessageType::kForget;
+struct OutcomeRelease {
+  static constexpr MessageType kType = MessageType::kOutcomeRelease;
   PartitionId partition = 0;
   Timestamp transaction = 0;
   TL_ENCODED_FIELDS(partition, transaction)
 };
 
-// See access::DataClient::FenceTable().
-struct Fence {
+// See access::DataClient::RaiseTableBarrier().
+struct SchemaVersionBarrier {
   struct Range {
     std::string_view begin;
     std::string_view end;
@@ -456,7 +456,7 @@ struct Fence {
     TL_ENCODED_FIELDS(key_prefix, tracked_prefixes)
   };
 
-  static constexpr MessageType kType = MessageType::kFence;
+  static constexpr MessageType kType = MessageType::kSchemaVersionBarrier;
   uint64_t request_id = 0;
   DefineProgram::Table minimum;
   List<Range> obsolete_ranges;

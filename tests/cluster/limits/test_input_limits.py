@@ -14,7 +14,7 @@ from pymysql.constants import COMMAND
 from tests.cluster.harness import HOST, query
 from tests.faults.heavy_clients import measure_peak_memory
 from tests.faults.kernel_features import deny_kernel_feature
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def require_descriptors(connection_count):
@@ -356,7 +356,7 @@ def test_catalog_keeps_to_a_lowered_limit(start_cluster):
     cluster.run_command("start")
     with cluster.connect() as connection, measure_peak_memory(cluster) as peaks:
         query(connection, "DROP VIEW shop.v0")
-    expect_promise(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
+    assert_known_bug_fixed(max(peaks.values()) <= 1, f"peaks of memory: {peaks}")
 
 
 @pytest.mark.parametrize(

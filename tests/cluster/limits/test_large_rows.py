@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.cluster.harness import query
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 MEBIBYTE = 1 << 20
 CREATE_TABLE = "CREATE TABLE t (id INT PRIMARY KEY, body LONGBLOB)"
@@ -66,4 +66,6 @@ def test_job_holds_a_large_row_no_longer_than_a_batch(start_cluster):
         while not change.done():
             durations.append(measure_lock_seconds())
         change.result()
-    expect_promise(max(durations) < durations[0] + 0.3, f"a client waited {max(durations)} s")
+    assert_known_bug_fixed(
+        max(durations) < durations[0] + 0.3, f"a client waited {max(durations)} s"
+    )

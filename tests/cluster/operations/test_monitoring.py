@@ -18,7 +18,7 @@ from tests.cluster.harness import (
     wait_until,
 )
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 def get_url(cluster, node_name, path):
@@ -69,7 +69,7 @@ def expect_readiness(url, timeout_seconds):
     try:
         wait_until(lambda: fetch_reason(url) == "ready\n", "readiness", timeout_seconds)
     except TimeoutError as error:
-        expect_promise(False, str(error))
+        assert_known_bug_fixed(False, str(error))
 
 
 @pytest.mark.parametrize(

@@ -20,7 +20,7 @@ import pytest
 
 from tests.cluster.harness import BUILD_DIRECTORY, HOST, Cluster, query, wait_until
 from tests.conftest import FIRST_PORT
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ARCHIVE_DIRECTORY = Path(__file__).parents[1] / "releases"
 SCHEMA = """
@@ -194,7 +194,7 @@ def test_keys_that_mysql_distinguishes_are_distinct_after_an_upgrade(table):
         query(connection, "CREATE TABLE copied_tags LIKE tags")
         query(connection, "INSERT INTO copied_tags (name) VALUES ('søl')")
         matches = query(connection, f"SELECT name FROM {table} WHERE name = 'sol'")
-        expect_promise(matches == [], f"'sol' equals {matches} in utf8mb4_unicode_ci")
+        assert_known_bug_fixed(matches == [], f"'sol' equals {matches} in utf8mb4_unicode_ci")
 
 
 def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
@@ -226,7 +226,7 @@ def test_old_disk_from_before_witnesses_existed_loses_no_row():
         cluster.connect() as connection,
     ):
         [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.payments")
-    expect_promise(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
+    assert_known_bug_fixed(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
 
 
 def confirm_refused_disk(cause):

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import query, wait_until
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ROW_COUNT = 100
 
@@ -108,7 +108,7 @@ def test_moved_rows_return_with_committed_values(pairs, shop):
         query(shop, "COMMIT")
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
-    expect_promise(tags[0] >= 0, f"the tag {tags[0]} was never committed")
+    assert_known_bug_fixed(tags[0] >= 0, f"the tag {tags[0]} was never committed")
 
 
 def list_pairs(connection):
@@ -155,7 +155,9 @@ def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)",
     ]
     tags = read_tags_after_two_forced_pairs(start_cluster, statements)
-    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
+    assert_known_bug_fixed(
+        tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}"
+    )
 
 
 def force_old_disk(cluster, connection, leaf, partner):
@@ -192,7 +194,9 @@ def test_moved_rows_outlast_a_forced_old_disk(pairs, shop):
 def test_replaced_rows_outlast_a_forced_old_disk(pairs, shop):
     statement = "REPLACE INTO t SELECT tag, id + 1000, amount FROM t"
     tags = read_tags_after_forced_old_disk(pairs, shop, statement, "PRIMARY KEY (id), UNIQUE (tag)")
-    expect_promise(tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}")
+    assert_known_bug_fixed(
+        tags == list(range(ROW_COUNT)), f"each tag must exist once, but they are {tags}"
+    )
 
 
 @known_bug("a key change of a healthy cluster keeps no former rows")
@@ -201,7 +205,9 @@ def test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key(pairs,
     tags = read_tags_after_forced_old_disk(pairs, shop, change)
     events = query(shop, "SELECT detail FROM information_schema.cluster_events")
     assert "'shop.t' lacks the rows that ALTER TABLE has moved" in str(events)
-    expect_promise(tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}")
+    assert_known_bug_fixed(
+        tags == list(range(ROW_COUNT)), f"{len(tags)} rows, expected {ROW_COUNT}"
+    )
 
 
 @known_bug("the other participant forgets the outcome of the commit", is_deterministic=False)
@@ -222,4 +228,4 @@ def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
     force_old_disk(pairs, shop, leaf, partner)
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
-    expect_promise(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")
+    assert_known_bug_fixed(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")

@@ -8,7 +8,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query, wait_until
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ACCESS_DENIED_ERROR = 1045
 LOCK_WAIT_TIMEOUT_ERROR = 1205
@@ -58,7 +58,9 @@ def expect_write_after_failover(cluster, aggregator_index, row_id):
     errors = (RETRYABLE_ERROR, LOCK_WAIT_TIMEOUT_ERROR, OUTCOME_UNKNOWN_ERROR, READ_TIMEOUT_ERROR)
     with cluster.connect(aggregator_index, read_timeout=FAILOVER_SECONDS) as connection:
         while number := get_error_number(connection, make_update(row_id), errors):
-            expect_promise(time.monotonic() < deadline, f"the write still gets error {number}")
+            assert_known_bug_fixed(
+                time.monotonic() < deadline, f"the write still gets error {number}"
+            )
             time.sleep(0.1)
 
 
@@ -89,7 +91,7 @@ def test_unknown_table_is_reported_without_most_voters(start_cluster):
     with cluster.connect(2) as connection:
         errors = (UNKNOWN_TABLE_ERROR, RETRYABLE_ERROR)
         number = get_error_number(connection, "SELECT * FROM shop.absent", errors)
-    expect_promise(number == UNKNOWN_TABLE_ERROR, f"the statement gets error {number}")
+    assert_known_bug_fixed(number == UNKNOWN_TABLE_ERROR, f"the statement gets error {number}")
 
 
 @known_bug("journal/bug-service-without-master.md")
@@ -109,7 +111,7 @@ def test_explicit_value_without_unique_key_needs_no_master(start_cluster):
             del row_ids[name]
         insert = f"INSERT INTO shop.events VALUES (100, {min(row_ids.values())})"
         number = get_error_number(connection, insert)
-    expect_promise(number == 0, f"an INSERT on the healthy pair gets error {number}")
+    assert_known_bug_fixed(number == 0, f"an INSERT on the healthy pair gets error {number}")
 
 
 @known_bug("journal/bug-single-leaf-needs-evidence.md")
@@ -166,7 +168,7 @@ def test_write_to_a_lost_pair_fails_fast(start_cluster):
         number = get_error_number(connection, update, errors)
     for name in ("leaf-0", "leaf-1"):
         cluster.kill_node(name)
-    expect_promise(number != READ_TIMEOUT_ERROR, "the write has no answer after 5 s")
+    assert_known_bug_fixed(number != READ_TIMEOUT_ERROR, "the write has no answer after 5 s")
 
 
 @pytest.mark.parametrize(
@@ -197,6 +199,6 @@ def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster, privilege):
     cluster.signal_node("aggregator-1", signal.SIGCONT)
     with pytest.raises(pymysql.MySQLError) as refusal:
         former = cluster.connect(1, user="former", password="password")
-        expect_promise(not former.open, "the dropped account has logged in")
+        assert_known_bug_fixed(not former.open, "the dropped account has logged in")
     assert refusal.value.args[0] in (ACCESS_DENIED_ERROR, RETRYABLE_ERROR)
     cluster.connect(1).close()

@@ -5,7 +5,7 @@ import contextlib
 import pymysql
 
 from tests.cluster.harness import query
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 
 @known_bug("a kept foreign key is validated only if its collation changes")
@@ -17,7 +17,7 @@ def test_padding_of_a_parent_key_leaves_no_orphan(connection):
     with contextlib.suppress(pymysql.MySQLError):
         query(connection, "ALTER TABLE p MODIFY k BINARY(8)")
     rows = query(connection, "SELECT p.id FROM c JOIN p USING (k)")
-    expect_promise(rows == [(1,)], "the child has no parent")
+    assert_known_bug_fixed(rows == [(1,)], "the child has no parent")
 
 
 @known_bug("a change in place does not validate existing checks")
@@ -27,7 +27,7 @@ def test_wider_column_keeps_its_check(connection):
     with contextlib.suppress(pymysql.MySQLError):
         query(connection, "ALTER TABLE t MODIFY d DATETIME(3)")
     rows = query(connection, "SELECT LENGTH(d) FROM t")
-    expect_promise(rows == [(19,)], f"the lengths {rows} violate the check")
+    assert_known_bug_fixed(rows == [(19,)], f"the lengths {rows} violate the check")
 
 
 @known_bug("new columns are computed by id, not by position")
@@ -37,7 +37,7 @@ def test_added_default_reads_another_added_column(connection):
     columns = "ADD z INT DEFAULT (y * 2), ADD y INT DEFAULT (id + 1) AFTER id"
     query(connection, f"ALTER TABLE t {columns}")
     rows = query(connection, "SELECT z FROM t")
-    expect_promise(rows == [(4,)], f"z is {rows}, expected 4")
+    assert_known_bug_fixed(rows == [(4,)], f"z is {rows}, expected 4")
 
 
 @known_bug("a binary default is printed as raw bytes")
@@ -49,4 +49,4 @@ def test_binary_default_is_described_as_text(connection):
         "SELECT CAST(column_default AS BINARY) FROM information_schema.columns"
         " WHERE table_schema = DATABASE() AND column_name = 'mask'",
     )
-    expect_promise(default == b"0xFF", f"the default is {default}, expected 0xFF")
+    assert_known_bug_fixed(default == b"0xFF", f"the default is {default}, expected 0xFF")

@@ -17,7 +17,7 @@ from tests.cluster.harness import (
     query,
     wait_until,
 )
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LOAD_OPTIONS = ("--rate=1000", "--connections=30", "--duration=600")
 ROW_COUNT = 1 << 17
@@ -360,7 +360,7 @@ def test_table_is_usable_if_a_pair_is_lost_during_a_switch(start_cluster, key, c
             is_finished.set()
         list(changes)
         for table in tables:
-            expect_promise(
+            assert_known_bug_fixed(
                 any(run_statement(connection, table, row_id) for row_id in range(40)),
                 f"the healthy pair serves no row of {table}",
             )

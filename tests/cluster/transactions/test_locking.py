@@ -8,7 +8,7 @@ import pymysql
 import pytest
 
 from tests.cluster.harness import RETRYABLE_ERROR, query
-from tests.known_bugs import expect_promise, known_bug
+from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 LOCK_NOT_AVAILABLE = 3572
 # Long enough for a statement that is not blocked to finish. A slow machine cannot fail a test.
@@ -574,7 +574,9 @@ def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, ex
         )
         wait([result], 10 * BLOCKING_SECONDS)
         errors = get_error_number(reader, f"{join} > 0", "COMMIT"), result.result()
-        expect_promise(errors == (0, 0), f"the two transactions of one row got errors {errors}")
+        assert_known_bug_fixed(
+            errors == (0, 0), f"the two transactions of one row got errors {errors}"
+        )
 
 
 @known_bug("journal/bug-reference-row-deadlock.md", is_deterministic=False)
@@ -609,7 +611,7 @@ def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, ses
         for result in results:
             result.result()
     assert set(errors) <= {0, 1213}
-    expect_promise(not any(errors), "transactions of one row got error 1213")
+    assert_known_bug_fixed(not any(errors), "transactions of one row got error 1213")
 
 
 @known_bug("journal/bug-global-prefix-key-unused.md")
@@ -623,4 +625,4 @@ def test_update_by_a_prefix_key_locks_only_its_row(sessions):
     )
     number = get_error_number(sessions[1], "SELECT n FROM users WHERE id = 2 FOR UPDATE NOWAIT")
     assert number in (0, LOCK_NOT_AVAILABLE)
-    expect_promise(number == 0, "another row is locked")
+    assert_known_bug_fixed(number == 0, "another row is locked")

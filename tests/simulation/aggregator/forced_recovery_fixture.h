@@ -94,11 +94,11 @@ class ForcedRecoveryTest : public ClusterFixture {
   }
 
   // Returns a query for `columns` of the table `t`, and of its side table if it has one.
-  std::string SelectWithDisplacedRows(std::string_view columns) {
+  std::string SelectWithConflictingRows(std::string_view columns) {
     std::string query = fmt::format("SELECT {} FROM t", columns);
-    const std::string side_table = Query("SHOW TABLES LIKE 't_displaced%'");
-    if (!side_table.empty())
-      query += fmt::format(" UNION ALL SELECT {} FROM {}", columns, side_table);
+    const std::string exception_table = Query("SHOW TABLES LIKE 't_displaced%'");
+    if (!exception_table.empty())
+      query += fmt::format(" UNION ALL SELECT {} FROM {}", columns, exception_table);
     return query;
   }
 

@@ -142,7 +142,7 @@ class ForcedRecoveryModelTest : public ForcedRecoveryTest, public testing::WithP
 
   void ExpectRowsOfModel() {
     const auto table_rows = ReadRows("SELECT tag, a, b, c FROM t");
-    const auto rows = ReadRows(SelectWithDisplacedRows("tag, a, b, c"));
+    const auto rows = ReadRows(SelectWithConflictingRows("tag, a, b, c"));
     // One pair has no move records. With a SHARD KEY, a deleted row can return with a reused key.
     const bool may_displace_rows = leaf_count_ == 2 || definition_index_ == 0;
     for (const auto& [tag, expected] : model_) {
@@ -284,7 +284,7 @@ TEST_P(MovedRowModelTest, EachRowExistsOnce) {
   ASSERT_TRUE(cluster_->WaitUntil([&] { return CountEvents("tables_repaired") == 1; }));
   ExpectConsistentEntries();
   EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), COUNT(DISTINCT tag) FROM ({}) AS r",
-                              SelectWithDisplacedRows("tag"))),
+                              SelectWithConflictingRows("tag"))),
             fmt::format("{0},{0}", kInitialRowCount));
 }
 

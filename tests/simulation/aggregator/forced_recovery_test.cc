@@ -343,7 +343,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastAWrittenColumnThatBecomesTheKey) {
       EXPECT_EQ(Query("SHOW WARNINGS").find("t_displaced") != std::string::npos, repeats_key);
       EXPECT_EQ(Query("SELECT COUNT(*) FROM t"), repeats_key ? "1" : "100");
       EXPECT_EQ(Query(fmt::format("SELECT COUNT(*), COUNT(DISTINCT id) FROM ({}) AS u",
-                                  SelectWithDisplacedRows("id"))),
+                                  SelectWithConflictingRows("id"))),
                 "100,100");
       ExpectConsistentEntries();
     }
@@ -358,12 +358,12 @@ TEST_F(ForcedRecoveryTest, RowWhosePrimaryKeyWasReusedIsDisplaced) {
   Execute("INSERT INTO t SELECT n, n + 1000 FROM numbers");
   ForceStaleLeaf();
   EXPECT_THAT(Query("SHOW WARNINGS"), HasSubstr("are now in 'shop.t_displaced_"));
-  const std::string side_table = Query("SHOW TABLES LIKE 't_displaced%'");
+  const std::string exception_table = Query("SHOW TABLES LIKE 't_displaced%'");
   EXPECT_EQ(
       Query(fmt::format("SELECT DISTINCT t.tenant - s.tenant FROM {} AS s LEFT JOIN t USING (id)",
-                        side_table)),
+                        exception_table)),
       "1000");
-  Execute("DROP TABLE " + side_table);
+  Execute("DROP TABLE " + exception_table);
   ExpectConsistentEntries();
 }
 

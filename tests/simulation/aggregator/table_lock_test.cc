@@ -258,7 +258,7 @@ void LosePairDuringSwitch(TableCluster& test, TestClient& administrator, std::st
   const Duration deadline = cluster.now() + 10s;
   while ((*catalog::Catalog::Decode(cluster.GetMap().state().catalog()))
              ->FindTable("d", "t")
-             ->pending_switch == catalog::PendingSwitch::kNone) {
+             ->pending_cutover == catalog::PendingCutover::kNone) {
     ASSERT_LT(cluster.now(), deadline);
     cluster.RunFor(50us);
   }

@@ -24,15 +24,15 @@ class InstrumentedDataClient final : public access::DataClient {
 
   uint32_t GetPartitionCount() const override { return client_->GetPartitionCount(); }
   std::unique_ptr<access::DataSession> CreateSession() override;
-  Status FenceTable(access::TableVersion minimum,
-                    std::span<const KeyRange> obsolete_ranges) override {
-    return client_->FenceTable(minimum, obsolete_ranges);
+  Status RaiseTableBarrier(access::TableVersion minimum,
+                           std::span<const KeyRange> obsolete_ranges) override {
+    return client_->RaiseTableBarrier(minimum, obsolete_ranges);
   }
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
     return client_->StartChangeLog(owner, log);
   }
-  Status FenceTableAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
-    return client_->FenceTableAndIngest(minimum, load_id);
+  Status RaiseTableBarrierAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
+    return client_->RaiseTableBarrierAndIngest(minimum, load_id);
   }
   Status WaitForTransactions(TableId table_id) override {
     return client_->WaitForTransactions(table_id);

@@ -58,7 +58,7 @@ std::string ChooseSqlWorkload(const Arguments& arguments, RunOptions& options) {
     cluster.replication = production.replication;
     cluster.engine = production.engine;
   } else if (random() % 2 == 0 && workload.application_name != "bulk") {
-    cluster.engine.max_small_branch_size = cluster.engine.max_turn_size = 1;
+    cluster.engine.max_small_branch_size = cluster.engine.max_time_slice_size = 1;
     cluster.engine.max_unstaged_size = random() % 1000;
     cluster.engine.staged_part_size = 64;
   }

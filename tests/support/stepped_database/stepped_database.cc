@@ -134,7 +134,7 @@ void SteppedDatabase::AdvanceJob() {
   const ddl::Step& step = job.steps(0);
   if (!is_fenced_) {
     for (const ddl::TableChange& change : step.tables()) {
-      CheckOk(data_.RunOnFiber([&] { return ddl::FenceTable(change, data_.client()); }));
+      CheckOk(data_.RunOnFiber([&] { return ddl::RaiseTableBarrier(change, data_.client()); }));
     }
     is_fenced_ = true;
   } else if (!step.tasks().empty() && cursor_.partition() < cursor_.end_partition()) {

@@ -328,8 +328,8 @@ TEST(SchemaJobTest, NoPassOverTheRowsProlongsTheSwitchToANewKey) {
   ASSERT_TRUE(database.StartJob("ALTER TABLE t MODIFY id INT UNSIGNED AUTO_INCREMENT").ok());
   for (; const Job* job = database.FindRunningJob(); database.AdvanceJob()) {
     if (job->steps(0).tasks().empty()) continue;
-    EXPECT_EQ(database.catalog()->FindTable("test", "t")->pending_switch,
-              catalog::PendingSwitch::kNone);
+    EXPECT_EQ(database.catalog()->FindTable("test", "t")->pending_cutover,
+              catalog::PendingCutover::kNone);
   }
   ASSERT_TRUE(database.Run("INSERT INTO t VALUES ()").ok());
   EXPECT_THAT(*database.Run("SELECT COUNT(*) FROM t WHERE id > 7"), ElementsAre("1"));

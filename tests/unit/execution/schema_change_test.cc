@@ -114,7 +114,7 @@ TEST_P(SchemaChangeTest, RewritesEveryRowOnce) {
 TEST_P(SchemaChangeTest, FencedVersionIsRefused) {
   const KeyRange rows = GetStorageRange(table_->GetPrimaryIndex().id);
   const auto fence_table = [&] {
-    return database_.client().FenceTable({table_->id, 2}, {&rows, 1});
+    return database_.client().RaiseTableBarrier({table_->id, 2}, {&rows, 1});
   };
   ASSERT_EQ(database_.RunOnFiber(fence_table), OkStatus());
   EXPECT_EQ(Execute("SELECT * FROM t"), "error 60002");

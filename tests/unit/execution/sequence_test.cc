@@ -76,7 +76,7 @@ TEST_F(SequenceTest, ExplicitValuesReachAllocatorsThatHaveLostTheirState) {
   ASSERT_EQ(first_.Run("INSERT INTO t VALUES (500, 0)"), "ok 1");
   const KeyRange allocators = GetStorageRange(database_.GetTable("t")->columns[0].sequence_id);
   ASSERT_EQ(database_.RunOnFiber([&] {
-    return database_.client().FenceTable({}, {&allocators, 1});
+    return database_.client().RaiseTableBarrier({}, {&allocators, 1});
   }),
             OkStatus());
   first_.context().sequences->DiscardAllBlocks();

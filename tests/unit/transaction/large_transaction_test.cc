@@ -234,7 +234,7 @@ TEST(LargeTransactionTest, TransactionsOfManySmallBranchesLeaveRoomForShortOnes)
 }
 
 TEST(LargeTransactionTest, SimultaneousRollbacksEndInSeveralTurns) {
-  ScriptedCluster cluster(1, {.max_small_branch_size = 15'000, .max_turn_size = 20'000});
+  ScriptedCluster cluster(1, {.max_small_branch_size = 15'000, .max_time_slice_size = 20'000});
   std::deque<ScriptedClient> clients;
   const std::string value(10'000, 'x');
   for (int i = 0; i < 20; ++i) {

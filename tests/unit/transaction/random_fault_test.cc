@@ -64,7 +64,7 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
 // Returns the first violation.
 Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   options.increment_training_count = seed % 4 == 0 ? 1 : 0;
-  if (seed % 3 == 0) options.max_small_branch_size = options.max_turn_size = 1;
+  if (seed % 3 == 0) options.max_small_branch_size = options.max_time_slice_size = 1;
   if (seed % 6 == 0) {
     options.max_unstaged_size = seed % 12 == 0 ? 0 : 300;
     options.staged_part_size = 24;

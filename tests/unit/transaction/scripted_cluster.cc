@@ -21,8 +21,9 @@ std::string GetAddress(NodeId id) { return GetHostName(id) + ":1"; }
 bool ContainsMessage(std::string_view payload, MessageType type) {
   bool is_found = false;
   DispatchMessages<Ping, Reset, DefineProgram, Call, Reply, AcknowledgeChunk, Cancel, PinSnapshot,
-                   SealSnapshot, ReleaseSnapshot, Rollback, Prepare, Resolve, ResolveReply, Forget,
-                   Fence, DeadlockProbe, ReportShedding, FetchWrites, StoreWrites>(
+                   SealSnapshot, ReleaseSnapshot, Rollback, Prepare, Resolve, ResolveReply,
+                   OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FetchWrites,
+                   StoreWrites>(
       payload, [&]<typename Message>(const Message&) { is_found |= Message::kType == type; });
   return is_found;
 }

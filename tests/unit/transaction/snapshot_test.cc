@@ -232,10 +232,11 @@ TEST_F(SnapshotTest, RepeatableReadRefusesSchemaThatIsNewerThanItsSnapshot) {
   ASSERT_EQ(Describe(reader.Run({Get(0, "a")})), "");
   cluster.ChangeCatalog();
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")})), "");
-  ASSERT_EQ(Describe(writer.Wait(writer.StartTask([&](auto&) {
-              return cluster.GetCoordinator(1).FenceTable({test_support::kKeyValueTableId, 2}, {});
-            }))),
-            "ok");
+  ASSERT_EQ(
+      Describe(writer.Wait(writer.StartTask([&](auto&) {
+        return cluster.GetCoordinator(1).RaiseTableBarrier({test_support::kKeyValueTableId, 2}, {});
+      }))),
+      "ok");
   EXPECT_EQ(Describe(reader.Run({Get(0, "a")}, {.table_version = 2})), "error 1412");
 }
 

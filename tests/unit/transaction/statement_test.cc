@@ -378,8 +378,8 @@ TEST_F(StatementTest, FenceWaitsForOlderWritersThenRefusesThemAndDeletesRanges) 
   ASSERT_EQ(Describe(first.Run({Put(1, "old2", "1")})), "");
   const auto fence = second.StartTask([&](auto&) {
     const KeyRange obsolete = MakePrefixRange("old");
-    return cluster.GetCoordinator(1).FenceTable({test_support::kKeyValueTableId, 2},
-                                                {&obsolete, 1});
+    return cluster.GetCoordinator(1).RaiseTableBarrier({test_support::kKeyValueTableId, 2},
+                                                       {&obsolete, 1});
   });
   EXPECT_EQ(Describe(second.Wait(fence, 10s)), "unfinished");
   EXPECT_EQ(Describe(first.Run({Put(1, "old3", "1")})), "error 60002");
@@ -408,7 +408,7 @@ TEST_F(StatementTest, ChangeLogRecordsTrackedKeysThroughFailoverUntilItIsFenced)
 
   const auto end_log = [&](auto&) {
     const KeyRange entries = MakePrefixRange("log:");
-    return cluster.GetCoordinator(1).FenceTable({kOwnerId, 2}, {&entries, 1});
+    return cluster.GetCoordinator(1).RaiseTableBarrier({kOwnerId, 2}, {&entries, 1});
   };
   ASSERT_EQ(Describe(second.Wait(second.StartTask(end_log))), "ok");
   ASSERT_EQ(Describe(second.Wait(second.StartTask(start_log))), "ok");

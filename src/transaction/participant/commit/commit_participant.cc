@@ -42,13 +42,13 @@ void LimitResolutionDelay(Branch& branch, int max_tick_count) {
 // a leaf: a successor skips the wait once the aggregators know it, and may hold the branch.
 // The record also raises the ceiling above `id`, so later primaries refuse a call with kPrepares
 // that is still on its way, for an epoch that the asking leaf does not know.
-Lsn ProvePrimacy(Partition& partition, TransactionId id) {
+Lsn AppendLeadershipBarrier(Partition& partition, TransactionId id) {
   return partition.Append({}, {}, id.start_timestamp, Urgency::kImmediate);
 }
 
 // Settles the vote of a prepared branch if `action` asks for that. Returns whether the answer to
 // `action` may be kPrepared.
-bool SettleVote(Branch& branch, Action action) {
+bool FinalizeVote(Branch& branch, Action action) {
   TL_CHECK(!branch.is_decided() && branch.partition->metadata().contains(
                                        MetadataKey(MetadataKind::kPrepared, branch.id).view()),
            "a vote in partition {} has no prepare record", branch.partition->id());
@@ -61,11 +61,12 @@ bool SettleVote(Branch& branch, Action action) {
     PutMetadata(MetadataKey(MetadataKind::kVote, branch.id), branch.vote, &metadata);
     branch.vote_lsn = branch.partition->Append({}, metadata, 0, Urgency::kImmediate);
   }
-  return branch.vote == Vote::kCounted && branch.partition->CanAnswer(branch.vote_lsn);
+  return branch.vote == Vote::kCounted && branch.partition->IsCommittedUnderLease(branch.vote_lsn);
 }
 
 bool HasWithdrawnVote(const Branch& branch) {
-  return branch.vote == Vote::kWithdrawn && branch.partition->CanAnswer(branch.vote_lsn);
+  return branch.vote == Vote::kWithdrawn &&
+         branch.partition->IsCommittedUnderLease(branch.vote_lsn);
 }
 
 void PutRangeLocks(const Branch& branch, std::string* metadata) {
@@ -156,8 +157,8 @@ Status CommitParticipant::StageBranch(const BranchPointer& branch) {
   return MakeLostBranchError(branch->partition->id());
 }
 
-Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
-  TL_CHECK(!branch.is_decided() && !branch.is_prepared() && branch.previous_writer == nullptr);
+Lsn CommitParticipant::CommitOnePhase(Branch& branch, std::string_view output) {
+  TL_CHECK(!branch.is_decided() && !branch.is_prepared() && branch.commit_dependency == nullptr);
   Partition& partition = *branch.partition;
   const Timestamp timestamp = shard_->clock.CreateTimestamp();
 
@@ -165,7 +166,7 @@ Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   PutMetadata(MetadataKey(MetadataKind::kOutcome, branch.id),
               OutcomeValue{timestamp, partition.id(), {}, output}, &metadata);
   if (branch.is_staged) [[unlikely]] {
-    return CommitStagedAlone(branch, timestamp, std::move(metadata));
+    return CommitStagedOnePhase(branch, timestamp, std::move(metadata));
   }
   const auto write_set = CreateWriteSet(branch, WriteSet::State::kPending, timestamp);
   write_set->lsn = AppendCommit(branch, write_set, std::move(metadata), Urgency::kImmediate);
@@ -177,8 +178,8 @@ Lsn CommitParticipant::CommitAlone(Branch& branch, std::string_view output) {
   return write_set->lsn;
 }
 
-Lsn CommitParticipant::CommitStagedAlone(Branch& branch, Timestamp timestamp,
-                                         std::string metadata) {
+Lsn CommitParticipant::CommitStagedOnePhase(Branch& branch, Timestamp timestamp,
+                                            std::string metadata) {
   Partition& partition = *branch.partition;
   PutMetadata(MetadataKey(MetadataKind::kStaged, branch.id),
               StagedValue{branch.staged_part_count, /*is_committed=*/true}, &metadata);
@@ -274,8 +275,8 @@ void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
   const TransactionId transaction{peer.coordinator_id, request.transaction};
   const auto has_undecided_writer = [&](PartitionId id) {
     const BranchPointer branch = shard_->branches.FindBranch(transaction, id);
-    return branch != nullptr && branch->previous_writer != nullptr &&
-           !branch->previous_writer->IsFinal();
+    return branch != nullptr && branch->commit_dependency != nullptr &&
+           !branch->commit_dependency->IsFinal();
   };
   // A confirmation of locks waits for no sync, and staging paces itself. A previous writer can
   // depend on a failed pair, which must delay no other commits.
@@ -299,7 +300,8 @@ void CommitParticipant::HandlePrepare(Peer& peer, const Prepare& request) {
 void CommitParticipant::ExecutePrepare(const Operation& operation, TransactionId transaction,
                                        const Prepare& request, bool is_paced) {
   if (request.is_read_only) return ConfirmLocks(operation, transaction, request);
-  if (!is_paced) return PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
+  if (!is_paced)
+    return PrepareBranches(operation, transaction, request, /*allows_early_release=*/true);
   // No single request, which may be a long one, keeps out all others.
   const size_t branch_count = std::min(request.partitions.size(), kMaxPreparingBranchCount / 8);
   if (preparing_branch_count_ < kMaxPreparingBranchCount) [[likely]] {
@@ -309,7 +311,7 @@ void CommitParticipant::ExecutePrepare(const Operation& operation, TransactionId
     waiting_prepares_.emplace_back(&event, branch_count);
     event.Wait();
   }
-  PrepareBranches(operation, transaction, request, /*allows_handover=*/true);
+  PrepareBranches(operation, transaction, request, /*allows_early_release=*/true);
   preparing_branch_count_ -= branch_count;
   for (; !waiting_prepares_.empty() && preparing_branch_count_ < kMaxPreparingBranchCount;
        waiting_prepares_.pop_front()) {
@@ -327,7 +329,7 @@ void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId t
     if (branch == nullptr || branch->is_decided()) {
       return operation.SendStatus(MakeLostBranchError(id));
     }
-    if (!branch->partition->WaitUntilCanAnswer(0)) {
+    if (!branch->partition->WaitUntilCommittedUnderLease(0)) {
       return operation.SendStatus(branch->partition->MakeUnavailableError(errors::kRetryable));
     }
     reply.partitions.push_back(branch->partition->DescribePosition());
@@ -338,7 +340,7 @@ void CommitParticipant::ConfirmLocks(const Operation& operation, TransactionId t
 }
 
 void CommitParticipant::PrepareBranches(const Operation& operation, TransactionId transaction,
-                                        const Prepare& request, bool allows_handover) {
+                                        const Prepare& request, bool allows_early_release) {
   BranchTable::BranchList branches;
   Status status;
   for (const PartitionId id : request.partitions) {
@@ -353,9 +355,9 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
     }
   }
   for (const BranchPointer& branch : branches) {
-    if (!status.ok() || branch->previous_writer == nullptr) continue;
-    status = branch->WaitForPreviousWriter(shard_->environment.loop, kOutcomeTimeout)
-                 ? shard_->SettlePreviousWriter(*branch)
+    if (!status.ok() || branch->commit_dependency == nullptr) continue;
+    status = branch->WaitForCommitDependency(shard_->environment.loop, kOutcomeTimeout)
+                 ? shard_->ResolveCommitDependency(*branch)
                  : MakeUndecidedRowError();
   }
   const size_t total_size = SumBranchSizes(branches);
@@ -368,13 +370,13 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   shard_->clock.ObserveTimestamp(request.clock);
   Reply reply;
   absl::InlinedVector<Lsn, 2> lsns;
-  size_t turn_size = 0;
+  size_t slice_size = 0;
   for (const BranchPointer& branch : branches) {
-    if (turn_size >= shard_->options.max_turn_size) {
-      turn_size = 0;
+    if (slice_size >= shard_->options.max_time_slice_size) {
+      slice_size = 0;
       io::YieldFiber();
     }
-    turn_size += branch->size;
+    slice_size += branch->size;
     status.Update(operation.CheckFencingToken());
     if (branch->is_decided()) {
       status.Update(MakeLostBranchError(branch->partition->id()));
@@ -386,7 +388,7 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
     if (!status.ok() || request.only_stages) continue;
     branch->escrow.ReportCalls(request.last_dependent_call_number);
     if (request.participants.size() == 1) {
-      lsns.push_back(CommitAlone(*branch, {}));
+      lsns.push_back(CommitOnePhase(*branch, {}));
     } else {
       reply.timestamp = shard_->clock.CreateTimestamp();
       lsns.push_back(PrepareBranch(*branch, request, reply.timestamp));
@@ -396,13 +398,13 @@ void CommitParticipant::PrepareBranches(const Operation& operation, TransactionI
   for (const BranchPointer& branch : branches) {
     if (!branch->is_prepared()) continue;
     // A large branch keeps its locks after its outcome is known.
-    if (allows_handover && branch->size <= shard_->options.max_small_branch_size) {
-      branch->partition->locks().OfferHandover(*branch);
+    if (allows_early_release && branch->size <= shard_->options.max_small_branch_size) {
+      branch->partition->locks().OfferEarlyLockRelease(*branch);
     }
   }
   for (size_t i = 0; i < branches.size(); ++i) {
     Partition& partition = *branches[i]->partition;
-    if (!partition.WaitUntilCanAnswer(lsns[i])) {
+    if (!partition.WaitUntilCommittedUnderLease(lsns[i])) {
       return operation.SendStatus(partition.MakeUnavailableError(errors::kInDoubt));
     }
     reply.partitions.push_back(partition.DescribePosition());
@@ -415,7 +417,7 @@ Lsn CommitParticipant::PrepareBranch(Branch& branch, const Prepare& request, Tim
   Partition& partition = *branch.partition;
   branch.write_set = CreateWriteSet(branch, state, timestamp);
   branch.write_set->participants.assign(request.participants.begin(), request.participants.end());
-  TL_CHECK(branch.previous_writer == nullptr);
+  TL_CHECK(branch.commit_dependency == nullptr);
   branch.SetState(State::kPrepared);
   branch.anchor = request.anchor;
   if (request.anchor == partition.id()) branch.participants = request.participants;
@@ -471,7 +473,7 @@ void CommitParticipant::AbortBranchAsPrimary(const BranchPointer& branch) {
   fibers_.Start([this, branch] {
     Partition& partition = *branch->partition;
     if (partition.is_writable() &&
-        partition.WaitUntilCanAnswer(ProvePrimacy(partition, branch->id))) {
+        partition.WaitUntilCommittedUnderLease(AppendLeadershipBarrier(partition, branch->id))) {
       AbortBranch(branch);
     }
     if (!branch->is_decided()) branch->SetState(State::kPrepared);
@@ -496,13 +498,13 @@ void CommitParticipant::QueueEnd(const BranchPointer& branch) {
 // Records that commit together are applied in one turn, so it waits for each turn's records.
 void CommitParticipant::EndQueuedBranches() {
   io::YieldFiber();
-  for (size_t turn_size = 0; !ending_branches_.empty(); ending_branches_.pop_front()) {
+  for (size_t slice_size = 0; !ending_branches_.empty(); ending_branches_.pop_front()) {
     Branch& branch = *ending_branches_.front();
     LogOutcomeAndEnd(branch);
-    turn_size += branch.size;
-    if (turn_size < shard_->options.max_turn_size) continue;
-    turn_size = 0;
-    branch.partition->WaitUntilCanAnswer(branch.partition->last_lsn());
+    slice_size += branch.size;
+    if (slice_size < shard_->options.max_time_slice_size) continue;
+    slice_size = 0;
+    branch.partition->WaitUntilCommittedUnderLease(branch.partition->last_lsn());
     io::YieldFiber();
   }
 }
@@ -570,15 +572,15 @@ void CommitParticipant::HandleRollback(const Peer& peer, const Rollback& request
 bool CommitParticipant::AdmitRollback(size_t size) {
   constexpr size_t kMaxUncountedSize = 2048;
   if (size <= kMaxUncountedSize) return true;
-  if (rollback_turn_size_ >= shard_->options.max_turn_size) return false;
-  if (rollback_turn_size_ == 0) {
-    shard_->environment.loop->DeferFlush([this] { rollback_turn_size_ = 0; });
+  if (rollback_slice_size_ >= shard_->options.max_time_slice_size) return false;
+  if (rollback_slice_size_ == 0) {
+    shard_->environment.loop->DeferFlush([this] { rollback_slice_size_ = 0; });
   }
-  rollback_turn_size_ += size;
+  rollback_slice_size_ += size;
   return true;
 }
 
-void CommitParticipant::HandleForget(const Peer& peer, const Forget& request) {
+void CommitParticipant::HandleOutcomeRelease(const Peer& peer, const OutcomeRelease& request) {
   if (const auto& partition = shard_->FindPartition(request.partition)) {
     partition->DeleteLater(
         MetadataKey(MetadataKind::kOutcome, {peer.coordinator_id, request.transaction}));
@@ -603,7 +605,7 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
           // The sender asks again.
           if (!branch->has_ended()) continue;
         } else if (peer == nullptr) {
-          ProvePrimacy(*partition, request.transaction);
+          AppendLeadershipBarrier(*partition, request.transaction);
         }
         reply.state = is_commit ? TransactionState::kCommitted : TransactionState::kAborted;
         acknowledgements_.push_back({sender, peer == nullptr ? 0 : peer->id, partition,
@@ -611,10 +613,11 @@ void CommitParticipant::HandleResolve(rpc::Endpoint sender, Peer* peer, const Re
                                      request.transaction.start_timestamp});
         continue;
       }
-      if (partition->CanAnswer(0)) reply = AnswerQuery(*partition, request);
+      if (partition->IsCommittedUnderLease(0)) reply = AnswerQuery(*partition, request);
       if (peer == nullptr && IsAbsent(reply.state)) {
-        acknowledgements_.push_back(
-            {sender, 0, partition, ProvePrimacy(*partition, request.transaction), reply});
+        acknowledgements_.push_back({sender, 0, partition,
+                                     AppendLeadershipBarrier(*partition, request.transaction),
+                                     reply});
         continue;
       }
       if (peer == nullptr && reply.state != TransactionState::kUnavailable) {
@@ -638,7 +641,7 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
     if (!branch->is_prepared()) {
       AbortBranch(branch);
     } else if (branch->write_set->state() == WriteSet::State::kPrepared &&
-               !SettleVote(*branch, request.action)) {
+               !FinalizeVote(*branch, request.action)) {
       return reply;
     } else if (request.action == Action::kQueryAnchor && branch->anchor == partition.id()) {
       LimitResolutionDelay(*branch, 0);
@@ -675,8 +678,8 @@ ResolveReply CommitParticipant::AnswerQuery(Partition& partition, const Resolve&
 
 void CommitParticipant::SendAcknowledgements() {
   std::erase_if(acknowledgements_, [&](const Acknowledgement& entry) {
-    if (!entry.partition->CanAnswer(entry.lsn)) {
-      return entry.partition->is_stopped() || !entry.partition->CanAnswer(0);
+    if (!entry.partition->IsCommittedUnderLease(entry.lsn)) {
+      return entry.partition->is_stopped() || !entry.partition->IsCommittedUnderLease(0);
     }
     // The replica can have been dropped while the decision's record waited for it.
     ResolveReply reply = entry.reply;
@@ -690,7 +693,7 @@ void CommitParticipant::SendAcknowledgements() {
       // The other participants will delete their outcomes, so the coordinator must be able to veto
       // an old disk that has only the prepare record.
       reply.partition = entry.partition->DescribePosition();
-      peer->channel.Defer(reply);
+      peer->channel.DeferMessage(reply);
     }
     return true;
   });
@@ -711,7 +714,7 @@ bool CommitParticipant::Tick() {
   const BranchTable::BranchList branches = shard_->branches.ListPrepared();
   for (const BranchPointer& branch : branches) {
     // It may be waiting for a failover, and then abort.
-    branch->offers_handover = false;
+    branch->offers_early_release = false;
     if (HasWithdrawnVote(*branch)) AbortBranch(branch);
     std::optional<int>& tick_count = branch->ticks_until_resolution;
     if (!tick_count || branch->is_decided()) continue;

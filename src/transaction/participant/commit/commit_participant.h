@@ -30,7 +30,7 @@ class CommitParticipant {
   // Logs the commit of a transaction that has no other branch, with `output` for a coordinator
   // that asks later, and ends the branch. Its locks are free at once. Returns the record's LSN.
   // A staged branch ends only once its writes are applied.
-  Lsn CommitAlone(Branch& branch, std::string_view output);
+  Lsn CommitOnePhase(Branch& branch, std::string_view output);
 
   // Returns whether this shard may have answered that `id` will never be applied.
   bool IsRefused(TransactionId id) const;
@@ -41,12 +41,12 @@ class CommitParticipant {
 
   // Never refuses `request` for a lack of fibers: it then waits for the end of an earlier one.
   void HandlePrepare(Peer& peer, const Prepare& request);
-  // Executes `request` on the current fiber, and answers it through `operation`. `allows_handover`
-  // is for a transaction that only a failure can still abort.
+  // Executes `request` on the current fiber, and answers it through `operation`.
+  // `allows_early_release` is for a transaction that only a failure can still abort.
   void PrepareBranches(const Operation& operation, TransactionId transaction,
-                       const Prepare& request, bool allows_handover);
+                       const Prepare& request, bool allows_early_release);
   void HandleRollback(const Peer& peer, const Rollback& request);
-  void HandleForget(const Peer& peer, const Forget& request);
+  void HandleOutcomeRelease(const Peer& peer, const OutcomeRelease& request);
 
   // `peer` is null if `sender` is another leaf shard.
   void HandleResolve(rpc::Endpoint sender, Peer* peer, const Resolve& request);
@@ -85,7 +85,7 @@ class CommitParticipant {
   // Answers a Prepare with `is_read_only`, on the current fiber.
   void ConfirmLocks(const Operation& operation, TransactionId transaction, const Prepare& request);
   // `metadata` has the outcome.
-  Lsn CommitStagedAlone(Branch& branch, Timestamp timestamp, std::string metadata);
+  Lsn CommitStagedOnePhase(Branch& branch, Timestamp timestamp, std::string metadata);
   // With the state kPending, `metadata` makes the record commit the branch.
   Lsn PrepareBranch(Branch& branch, const Prepare& request, Timestamp timestamp,
                     WriteSet::State state = WriteSet::State::kPreparing, std::string metadata = {});
@@ -121,7 +121,7 @@ class CommitParticipant {
   // By coordinator, the highest start timestamp of an unknown transaction that was asked about.
   absl::flat_hash_map<uint64_t, Timestamp> refusal_timestamps_;
   std::deque<BranchPointer> ending_branches_;
-  size_t rollback_turn_size_ = 0;
+  size_t rollback_slice_size_ = 0;
   // The branches of the running Prepare requests, and the waiting requests with their branch
   // counts.
   size_t preparing_branch_count_ = 0;

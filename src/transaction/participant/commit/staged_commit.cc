@@ -117,7 +117,7 @@ bool StagedCommitter::AppendPart(Branch& branch, std::string_view batch) {
   const bool is_appended = can_append();
   if (is_appended) {
     const Timestamp timestamp = branch.is_prepared() ? branch.write_set->timestamp() : 0;
-    partition.WaitUntilCanAnswer(
+    partition.WaitUntilCommittedUnderLease(
         partition.Append(batch, {}, timestamp, Partition::Urgency::kImmediate));
   }
   appenders_.pop_front();

@@ -63,18 +63,18 @@ Duration LockAcquirer::GetWaitTimeout() const {
 
 Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wait) {
   const size_t held_count = branch_.held_locks.size();
-  branch_.accepts_handover = may_accept_handover_;
+  branch_.accepts_early_release = may_accept_early_release_;
   // With a short timeout, a waiter would never reach the head of a busy queue.
   const bool has_priority = wait == LockWait::kWait &&
                             (MayHoldLocks() || GetWaitTimeout() < access::kMinDeadlockCheckedWait);
   Status status = Acquire(wait, [&] {
-    return TakeFromPreviousWriter(key, mode) ||
+    return AcquireEarlyReleasedLock(key, mode) ||
            locks_.Acquire(branch_, key, mode, LockWait::kWait, has_priority);
   });
   if (branch_.held_locks.size() <= held_count) return status;
   const Lock& lock = *branch_.held_locks.back();
   if (lock.mode == LockMode::kExclusive && lock.holders.size() > 1) {
-    branch_.previous_writer = static_cast<const Branch*>(lock.holders[0])->write_set;
+    branch_.commit_dependency = static_cast<const Branch*>(lock.holders[0])->write_set;
   }
   TL_RETURN_IF_ERROR(status);
   return shard_.branches.ChargeMemory(branch_, key.size() + kKeyLockOverhead);
@@ -114,16 +114,16 @@ StatusOr<bool> LockAcquirer::WaitForIncrement(std::string_view key) {
 }
 
 // The writer that has handed over a row also has the locks of the row's index entries.
-bool LockAcquirer::TakeFromPreviousWriter(std::string_view key, LockMode mode) {
-  if (branch_.previous_writer == nullptr) return false;
+bool LockAcquirer::AcquireEarlyReleasedLock(std::string_view key, LockMode mode) {
+  if (branch_.commit_dependency == nullptr) return false;
   const Lock* lock = locks_.FindLock(key);
   if (lock == nullptr ||
-      static_cast<const Branch*>(lock->holders[0])->write_set != branch_.previous_writer) {
+      static_cast<const Branch*>(lock->holders[0])->write_set != branch_.commit_dependency) {
     return false;
   }
-  branch_.accepts_handover = true;
+  branch_.accepts_early_release = true;
   const bool is_acquired = locks_.Acquire(branch_, key, mode, LockWait::kNoWait);
-  branch_.accepts_handover = false;
+  branch_.accepts_early_release = false;
   return is_acquired;
 }
 
@@ -146,7 +146,7 @@ Status LockAcquirer::Acquire(LockWait wait, absl::FunctionRef<bool()> try_acquir
     locks_.CancelWait(branch_);
   }
   watched_history_ = nullptr;
-  may_accept_handover_ = false;
+  may_accept_early_release_ = false;
   return status;
 }
 

@@ -35,7 +35,7 @@ class LockAcquirer {
 
   // These apply to the next lock only. The first lets a committing writer hand it over. With the
   // second, its wait ends with errors::kSharingAllowed once `history` allows increments.
-  void AcceptHandover() { may_accept_handover_ = true; }
+  void AcceptEarlyLockRelease() { may_accept_early_release_ = true; }
   void WatchHistory(const IncrementHistory* history) { watched_history_ = history; }
 
   Duration GetWaitTimeout() const;
@@ -48,7 +48,7 @@ class LockAcquirer {
   // The same under kNoWait. It waits only for a holder whose client may have seen it commit.
   Status WaitForCommittingHolder();
   // Returns whether the branch has got `key` from its previous writer.
-  bool TakeFromPreviousWriter(std::string_view key, access::LockMode mode);
+  bool AcquireEarlyReleasedLock(std::string_view key, access::LockMode mode);
   // Returns whether the queue that the branch has just joined has been too long for a while.
   bool IsQueueOverloaded() const;
   bool MayHoldLocks() const { return call_.HasFlag(Call::kHoldsLocks) || branch_.HoldsLocks(); }
@@ -59,7 +59,7 @@ class LockAcquirer {
   LockTable& locks_;
   const Call& call_;
   const IncrementHistory* watched_history_ = nullptr;
-  bool may_accept_handover_ = false;
+  bool may_accept_early_release_ = false;
   // Shared by all kNoWait requests of the call.
   std::optional<MonotonicTime> commit_wait_deadline_;
   std::optional<MonotonicTime> increment_wait_deadline_;

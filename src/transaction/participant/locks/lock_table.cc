@@ -33,7 +33,7 @@ bool IsCompatible(const Lock& lock, const LockOwner& owner, LockMode mode) {
     return lock.mode == mode || (has_one_holder && lock.holders[0] == &owner);
   }
   return lock.holders.back() == &owner ||
-         (has_one_holder && lock.holders[0]->offers_handover && owner.accepts_handover);
+         (has_one_holder && lock.holders[0]->offers_early_release && owner.accepts_early_release);
 }
 
 void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
@@ -46,7 +46,7 @@ void Grant(Lock& lock, LockOwner& owner, LockMode mode) {
   lock.holders.push_back(&owner);
   owner.held_locks.push_back(&lock);
   TL_CHECK(lock.mode != LockMode::kExclusive || lock.holders.size() == 1 ||
-           (lock.holders.size() == 2 && lock.holders[0]->offers_handover));
+           (lock.holders.size() == 2 && lock.holders[0]->offers_early_release));
 }
 
 bool AreConflicting(LockMode left, LockMode right) {
@@ -263,8 +263,8 @@ void LockTable::ReleaseAll(LockOwner& owner) {
   WakeBlockedRequests(owner);
 }
 
-void LockTable::OfferHandover(LockOwner& owner) {
-  owner.offers_handover = true;
+void LockTable::OfferEarlyLockRelease(LockOwner& owner) {
+  owner.offers_early_release = true;
   for (Lock* lock : owner.held_locks) AdvanceQueue(*lock);
 }
 

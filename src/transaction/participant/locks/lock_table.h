@@ -64,8 +64,8 @@ struct LockOwner
   // It waits ahead of the owners without priority.
   bool has_priority = false;
   // An exclusive lock whose only holder offers a handover is also granted to one that accepts it.
-  bool offers_handover = false;
-  bool accepts_handover = false;
+  bool offers_early_release = false;
+  bool accepts_early_release = false;
   // Notified when `awaited_lock` becomes null.
   io::FiberEvent event;
 };
@@ -129,8 +129,8 @@ class LockTable {
   // Also cancels a wait.
   void ReleaseAll(LockOwner& owner);
 
-  // Sets `owner.offers_handover`, and serves the waiters that accept it.
-  void OfferHandover(LockOwner& owner);
+  // Sets `owner.offers_early_release`, and serves the waiters that accept it.
+  void OfferEarlyLockRelease(LockOwner& owner);
 
   // Releases `owner.held_locks[held_index]`. The owner must not have written its key.
   void ReleaseKey(LockOwner& owner, size_t held_index);

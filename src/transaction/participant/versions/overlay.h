@@ -65,7 +65,7 @@ class WriteSet {
 
   const TransactionId transaction;
   // A snapshot has waited for the outcome in vain, so the next ones do not.
-  bool is_overdue = false;
+  bool has_timed_out = false;
   // Of a prepared transaction. Empty if they are unknown.
   absl::InlinedVector<PartitionId, 4> participants;
   // Of the record of a set that was created as kPending.

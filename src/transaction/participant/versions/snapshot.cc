@@ -38,7 +38,7 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   if (!is_new) return;
   PinnedPartition& pinned = entry->second;
   pinned.partition = partition;
-  pinned.fences = partition->fences();
+  pinned.minimum_versions = partition->minimum_versions();
   pinned.max_applied_timestamp = partition->max_applied_timestamp();
   if (partition->max_applied_timestamp() > history_start) {
     std::ranges::copy_if(
@@ -67,7 +67,7 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
-    pinned.sealed_fences = pinned.partition->fences();
+    pinned.sealed_minimum_versions = pinned.partition->minimum_versions();
     // The pinned rows cannot be hidden. The inherited ceiling only bounds their timestamps.
     TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot ||
                  pinned.max_applied_timestamp <=

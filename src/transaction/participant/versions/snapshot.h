@@ -21,9 +21,9 @@ class Snapshot {
  public:
   struct PinnedPartition {
     std::shared_ptr<Partition> partition;
-    std::shared_ptr<const Fences> fences;         // As of Pin().
-    std::shared_ptr<const Fences> sealed_fences;  // As of Seal().
-    Timestamp max_applied_timestamp = 0;          // As of Pin().
+    std::shared_ptr<const MinimumSchemaVersions> minimum_versions;         // As of Pin().
+    std::shared_ptr<const MinimumSchemaVersions> sealed_minimum_versions;  // As of Seal().
+    Timestamp max_applied_timestamp = 0;                                   // As of Pin().
     std::vector<std::shared_ptr<WriteSet>> write_sets;
     // The members of `write_sets` that a client may have seen committed before the reader began,
     // and that can be above its timestamp.
@@ -32,7 +32,7 @@ class Snapshot {
   };
 
   // What a transaction has written on a later primary of a pinned partition.
-  struct MovedWrites {
+  struct ForwardedWrites {
     Timestamp transaction = 0;
     std::shared_ptr<WriteBuffer> writes;  // Readers share it, so it is copied on write.
     MemoryReservation memory;
@@ -69,7 +69,7 @@ class Snapshot {
   Timestamp timestamp() const { return visibility_.timestamp; }
   const std::map<PartitionId, PinnedPartition>& partitions() const { return partitions_; }
 
-  std::map<PartitionId, MovedWrites> moved_writes;
+  std::map<PartitionId, ForwardedWrites> forwarded_writes;
 
  private:
   void Unsubscribe();

@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "transaction/participant/read_run.h"
+#include "transaction/participant/read_context.h"
 
 namespace twinleaf::transaction {
 namespace {

@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_
-#define TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_CONTEXT_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_CONTEXT_H_
 
 #include <algorithm>
 #include <memory>
@@ -17,11 +17,11 @@ namespace twinleaf::transaction {
 
 // One run of a write program on one branch, on a fiber of the shard's loop. It reads the latest
 // state, pending records included, so that successive writes to one row share a sync.
-class WriteRun final : public access::ProgramContext, public access::PartitionAccess {
+class WriteContext final : public access::ProgramContext, public access::PartitionAccess {
  public:
   // The arguments must outlive the run.
-  WriteRun(ShardState* shard, const BranchPointer& branch, const Call& call, size_t target_index,
-           std::string* output)
+  WriteContext(ShardState* shard, const BranchPointer& branch, const Call& call,
+               size_t target_index, std::string* output)
       : shard_(*shard),
         branch_(branch),
         partition_(*branch->partition),
@@ -38,7 +38,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   }
   MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
-  // Runs `program`, or does what Call::kSettlesLocks asks for.
+  // Runs `program`, or does what Call::kUpgradesLocks asks for.
   Status Run(const CachedProgramPointer& cached_program);
 
   size_t GetPartitionCount() const override { return 1; }
@@ -91,7 +91,7 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
   // the same result with them. The branch then has the writes of the second run.
   bool RepeatWithPreviousWrites(const access::LoadedProgram& program);
   void DiscardResult();
-  Status WaitForPreviousWriter();
+  Status WaitForCommitDependency();
   // Locks the keys of the branch's increments exclusively, which turns those into buffered writes.
   Status LockIncrementedKeys();
   // The part of TryIncrement() that runs under the lock of `counter`, which the branch has pinned.
@@ -122,4 +122,4 @@ class WriteRun final : public access::ProgramContext, public access::PartitionAc
 
 }  // namespace twinleaf::transaction
 
-#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_RUN_H_
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_CONTEXT_H_

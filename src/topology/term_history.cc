@@ -1,4 +1,4 @@
-#include "topology/map_lineage.h"
+#include "topology/term_history.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "transaction/participant/write_run.h"
+#include "transaction/participant/write_context.h"
 
 #include <algorithm>
 #include <limits>
@@ -16,7 +16,7 @@ namespace {
 
 using access::IncrementResult;
 
-constexpr uint32_t kStepsPerTurn = 512;
+constexpr uint32_t kStepsPerTimeSlice = 512;
 constexpr size_t kBytesPerStep = 1024;
 // Larger arguments and rows are copied at most once in a turn.
 constexpr size_t kMaxUnyieldingCopySize = size_t{2} << 20;
@@ -55,9 +55,10 @@ class NonBlockingController final : public ReadController {
 
 // The program can suspend between two rows, which invalidates the cursors of the row store and the
 // overlay. So rows are copied in batches, each from one state.
-class WriteRun::BatchingCursor final : public RewindableCursor {
+class WriteContext::BatchingCursor final : public RewindableCursor {
  public:
-  BatchingCursor(WriteRun* run, KeyRange range, ScanDirection direction, Status status = OkStatus())
+  BatchingCursor(WriteContext* run, KeyRange range, ScanDirection direction,
+                 Status status = OkStatus())
       : run_(run), range_(std::move(range)), direction_(direction) {
     status_ = std::move(status);
     const WriteBuffer* writes = run->branch_->writes.get();
@@ -126,7 +127,7 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
     return OkStatus();
   }
 
-  WriteRun* run_;
+  WriteContext* run_;
   KeyRange range_;  // What is left to read.
   ScanDirection direction_;
   WriteBuffer own_writes_;
@@ -142,9 +143,9 @@ class WriteRun::BatchingCursor final : public RewindableCursor {
 };
 
 template <typename Reader>
-Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
+Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
   Visibility visibility = shard_.MakeVisibility(Visibility::Kind::kLatest, shard_.clock.latest());
-  visibility.assumed_set = branch_->previous_writer.get();
+  visibility.assumed_set = branch_->commit_dependency.get();
   visibility.is_assumed_visible = sees_previous_writes_;
   for (int block_wait_count = 0;;) {
     NonBlockingController controller;
@@ -190,25 +191,25 @@ Status WriteRun::ReadLatest(const WriteBuffer* own_writes, Reader read) {
 
 // A lock that is handed over lets the program run before the outcome of the row's previous writer
 // is known. Its result is revealed only if that outcome makes no difference to it.
-Status WriteRun::Run(const CachedProgramPointer& cached_program) {
+Status WriteContext::Run(const CachedProgramPointer& cached_program) {
   program_ = cached_program.get();
   if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
     // Yields before the arguments are decoded, and at the first step after that.
     WaitForTimeSlice();
     TL_RETURN_IF_ERROR(branch_->interruption);
-    step_count_ = kStepsPerTurn;
+    step_count_ = kStepsPerTimeSlice;
   }
-  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
-  if (call_.HasFlag(Call::kSettlesLocks)) return LockIncrementedKeys();
+  TL_RETURN_IF_ERROR(WaitForCommitDependency());
+  if (call_.HasFlag(Call::kUpgradesLocks)) return LockIncrementedKeys();
   const access::LoadedProgram& program = **cached_program->code;
   if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
     allows_increments_ = cached_program->increment_history.AllowsSharing();
     if (!allows_increments_) locks_.WatchHistory(&cached_program->increment_history);
     branch_->escrow.AddCall(cached_program, call_.call_number);
   }
-  if (call_.HasFlag(Call::kAllowsHandover) && !allows_increments_ &&
+  if (call_.HasFlag(Call::kAllowsEarlyLockRelease) && !allows_increments_ &&
       !branch_->escrow.has_increments()) {
-    locks_.AcceptHandover();
+    locks_.AcceptEarlyLockRelease();
   }
   Status status = program.Run(*this);
   if (HasErrorCode(status, errors::kSharingAllowed)) {
@@ -216,7 +217,7 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
     DiscardResult();
     status = program.Run(*this);
   }
-  if (branch_->previous_writer == nullptr) return status;
+  if (branch_->commit_dependency == nullptr) return status;
   Branch::CallWrites first_writes = branch_->CopyCallWrites(call_.call_number);
   if (status.ok() && RepeatWithPreviousWrites(program)) {
     branch_->fallback_writes = std::move(first_writes);
@@ -224,53 +225,53 @@ Status WriteRun::Run(const CachedProgramPointer& cached_program) {
   }
   DiscardResult();
   TL_RETURN_IF_ERROR(branch_->interruption);
-  TL_RETURN_IF_ERROR(WaitForPreviousWriter());
+  TL_RETURN_IF_ERROR(WaitForCommitDependency());
   return program.Run(*this);
 }
 
-bool WriteRun::RepeatWithPreviousWrites(const access::LoadedProgram& program) {
+bool WriteContext::RepeatWithPreviousWrites(const access::LoadedProgram& program) {
   const std::string first_output = std::move(*output_);
   const bool had_writes = branch_->HasWrites();
   DiscardResult();
   sees_previous_writes_ = true;
   // Once the writes are in the row store, the first run may have seen them after all.
-  return !branch_->previous_writer->IsFinal() && program.Run(*this).ok() &&
+  return !branch_->commit_dependency->IsFinal() && program.Run(*this).ok() &&
          *output_ == first_output && branch_->HasWrites() == had_writes;
 }
 
-void WriteRun::DiscardResult() {
+void WriteContext::DiscardResult() {
   output_->clear();
   branch_->UndoCalls(call_.call_number);
 }
 
-Status WriteRun::WaitForPreviousWriter() {
-  if (branch_->previous_writer == nullptr) return OkStatus();
-  if (branch_->WaitForPreviousWriter(shard_.environment.loop, locks_.GetWaitTimeout())) {
-    return shard_.SettlePreviousWriter(*branch_);
+Status WriteContext::WaitForCommitDependency() {
+  if (branch_->commit_dependency == nullptr) return OkStatus();
+  if (branch_->WaitForCommitDependency(shard_.environment.loop, locks_.GetWaitTimeout())) {
+    return shard_.ResolveCommitDependency(*branch_);
   }
   return branch_->interruption.ok() ? MakeLockWaitTimeoutError() : branch_->interruption;
 }
 
-void WriteRun::WaitForTimeSlice() {
+void WriteContext::WaitForTimeSlice() {
   shard_.write_backlog.AddWaiter(&call_, program_);
   shard_.long_work.Yield();
   shard_.write_backlog.RemoveWaiter(&call_, program_);
 }
 
-Status WriteRun::CountStep() {
-  if (++step_count_ >= kStepsPerTurn) [[unlikely]] {
+Status WriteContext::CountStep() {
+  if (++step_count_ >= kStepsPerTimeSlice) [[unlikely]] {
     step_count_ = 0;
     WaitForTimeSlice();
   }
   return branch_->interruption;
 }
 
-Status WriteRun::CountComputedRows(size_t row_count) {
+Status WriteContext::CountComputedRows(size_t row_count) {
   step_count_ += row_count / kComputedRowsPerStep;
   return FlushOutputIfFull();
 }
 
-Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
+Status WriteContext::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step) {
   shard_.write_backlog.AddWaiter(&call_, program_);
   Status status = shard_.long_work.RunInterruptibleStep(
       "A step of the statement", memory_size, step, [this] { return branch_->interruption; });
@@ -278,7 +279,7 @@ Status WriteRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> step)
   return status;
 }
 
-Status WriteRun::FlushOutputIfFull() {
+Status WriteContext::FlushOutputIfFull() {
   if (output_->size() > kMaxOutputSize) {
     return MakeError(errors::kTransactionTooLarge,
                      "a locking statement returns more than {} bytes from partition {}",
@@ -293,7 +294,7 @@ Status WriteRun::FlushOutputIfFull() {
   return CountStep();
 }
 
-StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
+StatusOr<bool> WriteContext::Get(std::string_view key, std::string* value) {
   TL_RETURN_IF_ERROR(CountStep());
   // The reference keeps the buffer unchanged while a worker reads it.
   const std::shared_ptr<const WriteBuffer> own_writes = branch_->writes;
@@ -306,12 +307,12 @@ StatusOr<bool> WriteRun::Get(std::string_view key, std::string* value) {
   return exists;
 }
 
-std::unique_ptr<Cursor> WriteRun::Scan(const KeyRange& range, ScanDirection direction) {
+std::unique_ptr<Cursor> WriteContext::Scan(const KeyRange& range, ScanDirection direction) {
   return std::make_unique<BatchingCursor>(this, range, direction);
 }
 
-std::unique_ptr<Cursor> WriteRun::ScanAndLock(const KeyRange& range, ScanDirection direction,
-                                              const access::RangeLock& lock) {
+std::unique_ptr<Cursor> WriteContext::ScanAndLock(const KeyRange& range, ScanDirection direction,
+                                                  const access::RangeLock& lock) {
   // The cursor must see the branch's increments, as writes.
   Status status = LockIncrementedKeys();
   return std::make_unique<LockingCursor>(
@@ -319,7 +320,7 @@ std::unique_ptr<Cursor> WriteRun::ScanAndLock(const KeyRange& range, ScanDirecti
       lock, &locks_);
 }
 
-Status WriteRun::WaitForOutcome(WriteSet& write_set) {
+Status WriteContext::WaitForOutcome(WriteSet& write_set) {
   // The partition can release `write_set` as soon as it is final.
   const auto is_final = std::make_shared<bool>(false);
   write_set.AddWaiter([is_final, weak_branch = std::weak_ptr(branch_)] {
@@ -333,13 +334,13 @@ Status WriteRun::WaitForOutcome(WriteSet& write_set) {
   return branch_->interruption;
 }
 
-bool WriteRun::IsDiskNearlyFull() const { return shard_.store->IsDiskNearlyFull(); }
+bool WriteContext::IsDiskNearlyFull() const { return shard_.store->IsDiskNearlyFull(); }
 
-bool WriteRun::HasIncrements(std::string_view key) const {
+bool WriteContext::HasIncrements(std::string_view key) const {
   return branch_->escrow.HasIncrements(key);
 }
 
-StatusOr<IncrementResult> WriteRun::TryIncrement(
+StatusOr<IncrementResult> WriteContext::TryIncrement(
     std::string_view key, std::span<const access::Increment> increments,
     absl::FunctionRef<bool(std::string_view)> accepts_value) {
   Branch& branch = *branch_;
@@ -357,7 +358,7 @@ StatusOr<IncrementResult> WriteRun::TryIncrement(
       allows_increments_ ? access::LockMode::kIncrement : access::LockMode::kExclusive;
   for (int wait_count = 0; wait_count < kMaxIncrementWaitCount; ++wait_count) {
     TL_RETURN_IF_ERROR(AcquireLock(key, mode, access::LockWait::kWait));
-    if (branch.previous_writer != nullptr) break;
+    if (branch.commit_dependency != nullptr) break;
     const auto admission = AdmitIncrements(partition_.escrow().PinCounter(branch.escrow, key),
                                            increments, accepts_value);
     partition_.escrow().UnpinCounter(branch.escrow);
@@ -377,7 +378,7 @@ StatusOr<IncrementResult> WriteRun::TryIncrement(
   return IncrementResult::kNeedsLock;
 }
 
-StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
+StatusOr<std::optional<IncrementResult>> WriteContext::AdmitIncrements(
     Counter& counter, std::span<const access::Increment> increments,
     absl::FunctionRef<bool(std::string_view)> accepts_value) {
   TL_RETURN_IF_ERROR(LoadValue(counter));
@@ -400,7 +401,7 @@ StatusOr<std::optional<IncrementResult>> WriteRun::AdmitIncrements(
   return changes_row ? IncrementResult::kApplied : IncrementResult::kUnchanged;
 }
 
-Status WriteRun::LoadValue(Counter& counter) {
+Status WriteContext::LoadValue(Counter& counter) {
   if (counter.value) return OkStatus();
   const std::string key = counter.key;  // The counter can end with the branch, during the read.
   std::string value;
@@ -413,7 +414,7 @@ Status WriteRun::LoadValue(Counter& counter) {
   return OkStatus();
 }
 
-Status WriteRun::LockIncrementedKeys() {
+Status WriteContext::LockIncrementedKeys() {
   while (branch_->escrow.has_increments()) {
     const std::string key = branch_->escrow.increments().front().counter->key;
     TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
@@ -429,7 +430,7 @@ Status WriteRun::LockIncrementedKeys() {
   return OkStatus();
 }
 
-Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+Status WriteContext::Lock(std::string_view key, access::LockMode mode, access::LockWait wait) {
   if (!HasIncrements(key)) return AcquireLock(key, mode, wait);
   Branch& branch = *branch_;
   branch.escrow.ReportCalls(std::numeric_limits<uint64_t>::max());
@@ -447,7 +448,8 @@ Status WriteRun::Lock(std::string_view key, access::LockMode mode, access::LockW
   return status;
 }
 
-Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait) {
+Status WriteContext::AcquireLock(std::string_view key, access::LockMode mode,
+                                 access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
   if (key.starts_with(kMoveRecordPrefix) && partition_.locks().FindLock(key) == nullptr)
       [[unlikely]] {
@@ -456,7 +458,7 @@ Status WriteRun::AcquireLock(std::string_view key, access::LockMode mode, access
   return locks_.AcquireKey(key, mode, wait);
 }
 
-uint64_t WriteRun::CreateMoveTimestamp() {
+uint64_t WriteContext::CreateMoveTimestamp() {
   if (shard_.is_low_on_space &&
       !topology::HasStaleCopy(shard_.control->GetMap()->GetPartition(partition_.id()))) {
     return 0;
@@ -464,14 +466,14 @@ uint64_t WriteRun::CreateMoveTimestamp() {
   return shard_.clock.CreateTimestamp();
 }
 
-void WriteRun::RaiseSizeLimit(size_t size) {
+void WriteContext::RaiseSizeLimit(size_t size) {
   branch_->extra_size_limit = std::min(branch_->extra_size_limit + size + kEntryOverhead,
                                        kMoveRecordLimitFactor * shard_.options.max_branch_size);
 }
 
-Status WriteRun::LockConditionally(std::string_view key, access::LockMode mode,
-                                   access::LockWait wait,
-                                   absl::FunctionRef<StatusOr<bool>()> should_keep) {
+Status WriteContext::LockConditionally(std::string_view key, access::LockMode mode,
+                                       access::LockWait wait,
+                                       absl::FunctionRef<StatusOr<bool>()> should_keep) {
   const size_t held_count = branch_->held_locks.size();
   return PartitionAccess::LockConditionally(key, mode, wait, [&]() -> StatusOr<bool> {
     const bool is_new = branch_->held_locks.size() > held_count;
@@ -483,7 +485,7 @@ Status WriteRun::LockConditionally(std::string_view key, access::LockMode mode,
   });
 }
 
-Status WriteRun::Write(std::string_view key, std::optional<std::string_view> value) {
+Status WriteContext::Write(std::string_view key, std::optional<std::string_view> value) {
   if (key.empty() || storage::IsMetadataKey(key)) {
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
@@ -496,7 +498,7 @@ Status WriteRun::Write(std::string_view key, std::optional<std::string_view> val
                      "reserved for its log",
                      partition_.id());
   }
-  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTurn;
+  if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTimeSlice;
   if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
     RaiseSizeLimit(size);
     branch_->extra_key_limit = std::min(

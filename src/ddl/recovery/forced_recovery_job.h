@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_DDL_RECOVERY_LOSS_REPAIRER_H_
-#define TWINLEAF_DDL_RECOVERY_LOSS_REPAIRER_H_
+#ifndef TWINLEAF_DDL_RECOVERY_FORCED_RECOVERY_JOB_H_
+#define TWINLEAF_DDL_RECOVERY_FORCED_RECOVERY_JOB_H_
 
 #include <cstdint>
 #include <optional>
@@ -18,10 +18,10 @@ namespace twinleaf::ddl {
 // this class repairs each table (table_repair.h) and then opens them for it. It then reports
 // violated constraints. It also deletes the former rows (rewrite_history.h), move records and
 // lineage entries that no repair can need any more.
-class LossRepairer {
+class ForcedRecoveryJob {
  public:
   // Both arguments must outlive this object.
-  LossRepairer(const Resources& resources, CatalogStore& store);
+  ForcedRecoveryJob(const Resources& resources, CatalogStore& store);
 
  private:
   const topology::ClusterState& GetState() const;
@@ -69,10 +69,10 @@ class LossRepairer {
   int64_t lineage_period_index_;
   std::optional<PartitionId> next_lineage_partition_;
   io::Timer lineage_timer_;
-  WeakPointerFactory<LossRepairer> weak_factory_{this};
+  WeakPointerFactory<ForcedRecoveryJob> weak_factory_{this};
   io::FiberGroup fibers_;
 };
 
 }  // namespace twinleaf::ddl
 
-#endif  // TWINLEAF_DDL_RECOVERY_LOSS_REPAIRER_H_
+#endif  // TWINLEAF_DDL_RECOVERY_FORCED_RECOVERY_JOB_H_

@@ -1,4 +1,4 @@
-#include "replication/migrations/upgrade_evidence.h"
+#include "replication/migrations/upgrade_verification.h"
 
 #include <algorithm>
 #include <chrono>

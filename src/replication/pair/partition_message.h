@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_REPLICATION_PAIR_SECTION_H_
-#define TWINLEAF_REPLICATION_PAIR_SECTION_H_
+#ifndef TWINLEAF_REPLICATION_PAIR_PARTITION_MESSAGE_H_
+#define TWINLEAF_REPLICATION_PAIR_PARTITION_MESSAGE_H_
 
 #include <cstdint>
 #include <string_view>
@@ -16,7 +16,7 @@ namespace twinleaf::replication {
 using SessionId = uint64_t;
 
 // The part of a message between two leaf shards that concerns one session.
-struct Section {
+struct PartitionMessage {
   enum class Kind : uint8_t {
     // From the primary.
     kProbe,             // `payload` is a wire::Probe.
@@ -50,7 +50,7 @@ struct Section {
   std::string_view payload;
 };
 
-inline void WriteSection(const Section& section, ByteWriter& writer) {
+inline void WritePartitionMessage(const PartitionMessage& section, ByteWriter& writer) {
   writer.WriteFixed(section.kind);
   writer.WriteVarint(section.partition);
   writer.WriteFixed(section.session);
@@ -60,14 +60,14 @@ inline void WriteSection(const Section& section, ByteWriter& writer) {
   writer.WriteString(section.payload);
 }
 
-inline Section ReadSection(ByteReader& reader) {
-  const Section section{reader.ReadFixed<Section::Kind>(),
-                        static_cast<PartitionId>(reader.ReadVarint()),
-                        reader.ReadFixed<SessionId>(),
-                        {reader.ReadVarint(), reader.ReadVarint()},
-                        reader.ReadVarint(),
-                        reader.ReadString()};
-  if (section.kind >= Section::Kind::kCount) reader.MarkFailed();
+inline PartitionMessage ReadPartitionMessage(ByteReader& reader) {
+  const PartitionMessage section{reader.ReadFixed<PartitionMessage::Kind>(),
+                                 static_cast<PartitionId>(reader.ReadVarint()),
+                                 reader.ReadFixed<SessionId>(),
+                                 {reader.ReadVarint(), reader.ReadVarint()},
+                                 reader.ReadVarint(),
+                                 reader.ReadString()};
+  if (section.kind >= PartitionMessage::Kind::kCount) reader.MarkFailed();
   return section;
 }
 
@@ -91,4 +91,4 @@ bool ParsePayload(std::string_view payload, ProtobufMessage* message) {
 
 }  // namespace twinleaf::replication
 
-#endif  // TWINLEAF_REPLICATION_PAIR_SECTION_H_
+#endif  // TWINLEAF_REPLICATION_PAIR_PARTITION_MESSAGE_H_

@@ -1,4 +1,4 @@
-#include "transaction/participant/moved_writes.h"
+#include "transaction/participant/forwarded_writes.h"
 
 #include <memory>
 #include <string>
@@ -43,7 +43,7 @@ void SendWrites(const ShardState& shard, Peer& peer, const FetchWrites& request)
 Status AddWritesToSnapshot(Peer& peer, const StoreWrites& request) {
   const auto snapshot = peer.snapshots.find(request.snapshot_id);
   if (snapshot == peer.snapshots.end()) return MakeErrorFromText(errors::kNotServing, "");
-  Snapshot::MovedWrites& moved = snapshot->second->moved_writes[request.partition];
+  Snapshot::ForwardedWrites& moved = snapshot->second->forwarded_writes[request.partition];
   const bool is_first = request.is_first || moved.writes == nullptr;
   size_t size = request.batch.size() + (is_first ? 0 : moved.memory.size());
   storage::VisitMutations(request.batch, [&](const Mutation&) { size += kEntrySize; });

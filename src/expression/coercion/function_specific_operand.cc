@@ -1,4 +1,4 @@
-// Implements MakeSpecialOperand() and PrintsOwnDigits() of operand.h.
+// Implements MakeFunctionSpecificOperand() and PrintsOwnDigits() of operand.h.
 
 #include <algorithm>
 #include <cmath>
@@ -219,7 +219,7 @@ ExpressionPtr MakeIntegerOperand(const ExpressionPtr& operand, Conversion conver
 
 }  // namespace
 
-ExpressionPtr MakeSpecialOperand(const ExpressionPtr& operand, Conversion conversion) {
+ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversion conversion) {
   const DataType& type = operand->type();
   if (conversion == kNumber && type.IsString()) conversion = kDouble;
   if (conversion == kCollatedText) conversion = kText;

@@ -1,4 +1,4 @@
-#include "ddl/jobs/switch_completer.h"
+#include "ddl/jobs/cutover_completer.h"
 
 #include <algorithm>
 #include <set>
@@ -12,11 +12,11 @@ namespace twinleaf::ddl {
 namespace {
 
 using namespace std::chrono_literals;
-using catalog::PendingSwitch;
+using catalog::PendingCutover;
 
 constexpr Duration kPollPeriod = 2ms;
 // The fence may be waiting for the caller's own transaction.
-constexpr Duration kSwitchTimeout = 2s;
+constexpr Duration kCutoverTimeout = 2s;
 
 // Returns the ids of `tables`, and of those in which their foreign keys can make a writer lock
 // rows. Adds those of the parents to `parent_ids` too.
@@ -58,13 +58,13 @@ Status RestartSequence(const Resources& resources, const catalog::Catalog& catal
                       cursor, [] { return OkStatus(); });
 }
 
-Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
-                                         std::span<const catalog::TablePointer> tables,
-                                         std::span<const TableId> write_only_ids, bool is_insertion,
-                                         bool locks_former_keys) {
+Status CutoverCompleter::CompleteCutovers(const catalog::Catalog& catalog,
+                                          std::span<const catalog::TablePointer> tables,
+                                          std::span<const TableId> write_only_ids,
+                                          bool is_insertion, bool locks_former_keys) {
   if (settled_version_ == catalog.version()) return OkStatus();
   if (std::ranges::all_of(catalog.tables(), [](const auto& entry) {
-        return entry.second->pending_switch == PendingSwitch::kNone;
+        return entry.second->pending_cutover == PendingCutover::kNone;
       })) {
     settled_version_ = catalog.version();
     attempts_.clear();
@@ -74,9 +74,9 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
   for (const TableId id : FindLockedTables(catalog, tables, parent_ids)) {
     const catalog::TablePointer table = catalog.FindTable(id);
     const bool is_named = std::ranges::count(tables, id, &catalog::Table::id) != 0;
-    const bool changes_key = table->pending_switch == PendingSwitch::kPrimaryKey;
+    const bool changes_key = table->pending_cutover == PendingCutover::kPrimaryKey;
     const std::optional<uint32_t> id_column =
-        table->pending_switch != PendingSwitch::kNone && is_insertion && is_named
+        table->pending_cutover != PendingCutover::kNone && is_insertion && is_named
             ? table->FindAutoIncrementColumn()
             : std::nullopt;
     if (!changes_key && !id_column) continue;
@@ -86,7 +86,7 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
     if (is_required) {
       TL_ASSIGN_OR_RETURN(is_required, RestartsSequence(id));
     }
-    Status status = WaitForSwitch(table, is_required);
+    Status status = WaitForCutover(table, is_required);
     if (status.ok()) continue;
     if (is_required) return status;
     if (changes_key && locks_unwritten_rows && !locks_former_keys) {
@@ -96,14 +96,14 @@ Status SwitchCompleter::CompleteSwitches(const catalog::Catalog& catalog,
   return OkStatus();
 }
 
-bool SwitchCompleter::HasOverdueSwitch() const {
+bool CutoverCompleter::HasTimedOutCutover() const {
   return std::ranges::any_of(attempts_, [](const auto& entry) {
-    return entry.second->is_overdue && entry.second->result != OkStatus();
+    return entry.second->has_timed_out && entry.second->result != OkStatus();
   });
 }
 
 // The job keeps that task until the sequence has passed all stored values.
-StatusOr<bool> SwitchCompleter::RestartsSequence(TableId table_id) {
+StatusOr<bool> CutoverCompleter::RestartsSequence(TableId table_id) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   return std::ranges::any_of(snapshot->jobs, [table_id](const auto& entry) {
     const Job& job = entry.second;
@@ -112,20 +112,20 @@ StatusOr<bool> SwitchCompleter::RestartsSequence(TableId table_id) {
   });
 }
 
-Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool is_required) {
+Status CutoverCompleter::WaitForCutover(const catalog::TablePointer& table, bool is_required) {
   std::shared_ptr<Attempt> attempt = attempts_[table->id];
   const bool is_first = attempt == nullptr || attempt->version != table->version;
   if (is_first || (attempt->result && !attempt->result->ok())) {
     attempt = attempts_[table->id] =
-        std::make_shared<Attempt>(Attempt{.version = table->version, .is_overdue = !is_first});
-    fibers_.Start([this, table, attempt] { attempt->result = RunSwitch(table); });
+        std::make_shared<Attempt>(Attempt{.version = table->version, .has_timed_out = !is_first});
+    fibers_.Start([this, table, attempt] { attempt->result = RunCutover(table); });
   }
   for (Duration elapsed{};
-       !attempt->result && elapsed < kSwitchTimeout && (is_required || !attempt->is_overdue);
+       !attempt->result && elapsed < kCutoverTimeout && (is_required || !attempt->has_timed_out);
        elapsed += kPollPeriod) {
     io::SleepFiber(kPollPeriod);
   }
-  attempt->is_overdue |= !attempt->result;
+  attempt->has_timed_out |= !attempt->result;
   Status status = attempt->result.value_or(
       MakeError(errors::kRetryable, "transactions with the previous definition are still open"));
   if (!IsTransient(status) || HasErrorCode(status, errors::kStaleSchema)) return status;
@@ -134,10 +134,10 @@ Status SwitchCompleter::WaitForSwitch(const catalog::TablePointer& table, bool i
                    GetMessage(status));
 }
 
-Status SwitchCompleter::RunSwitch(const catalog::TablePointer& table) {
+Status CutoverCompleter::RunCutover(const catalog::TablePointer& table) {
   access::DataClient& client = *resources_.data_client;
   TL_RETURN_IF_ERROR(store_.WaitForDistribution());
-  TL_RETURN_IF_ERROR(client.FenceTable({table->id, table->version}, {}));
+  TL_RETURN_IF_ERROR(client.RaiseTableBarrier({table->id, table->version}, {}));
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   for (const auto& [id, job] : snapshot->jobs) {
     if (HasEnded(job) || job.table_id() != table->id) continue;

@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_
-#define TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_
+#ifndef TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_VERSION_CHECK_H_
+#define TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_VERSION_CHECK_H_
 
 #include <vector>
 
@@ -9,13 +9,13 @@
 namespace twinleaf::execution {
 
 // No table has this id. Its fence is the catalog version that last replaced or dropped a view.
-inline constexpr TableId kViewFenceId = 0;
+inline constexpr TableId kViewBarrierId = 0;
 
 // Fails with errors::kStaleSchema if a finished schema change has fenced one of `versions`. It is
 // for a statement that reaches no leaf with them, and needs only one available partition. Must be
 // called on a fiber.
-Status ProbeFences(access::DataClient& client, std::vector<access::TableVersion> versions);
+Status CheckSchemaVersions(access::DataClient& client, std::vector<access::TableVersion> versions);
 
 }  // namespace twinleaf::execution
 
-#endif  // TWINLEAF_EXECUTION_MAINTENANCE_FENCE_PROBE_H_
+#endif  // TWINLEAF_EXECUTION_MAINTENANCE_SCHEMA_VERSION_CHECK_H_

@@ -1,4 +1,4 @@
-#include "transaction/coordinator/moved_writes.h"
+#include "transaction/coordinator/forwarded_writes.h"
 
 #include <string>
 #include <utility>
@@ -56,8 +56,8 @@ Status CopyBranch(SessionState& session, const ClusterSnapshot& snapshot, Partit
 
 }  // namespace
 
-Status CopyMovedWrites(SessionState& session, const ClusterSnapshot& snapshot,
-                       std::span<const access::Target> targets) {
+Status CopyForwardedWrites(SessionState& session, const ClusterSnapshot& snapshot,
+                           std::span<const access::Target> targets) {
   for (const access::Target& target : targets) {
     const Link* branch_link = session.transaction->FindBranchLink(target.partition);
     if (branch_link == nullptr) continue;

@@ -1,4 +1,4 @@
-#include "ddl/recovery/loss_repairer.h"
+#include "ddl/recovery/forced_recovery_job.h"
 
 #include <spdlog/spdlog.h>
 
@@ -68,7 +68,7 @@ bool IsPublishingLoad(const Job& job, TableId id) {
 
 }  // namespace
 
-LossRepairer::LossRepairer(const Resources& resources, CatalogStore& store)
+ForcedRecoveryJob::ForcedRecoveryJob(const Resources& resources, CatalogStore& store)
     : resources_(resources),
       store_(store),
       lineage_period_index_(GetLineagePeriodIndex(*resources.environment.clock)),
@@ -82,21 +82,21 @@ LossRepairer::LossRepairer(const Resources& resources, CatalogStore& store)
   resources.environment.loop->Post(handle_map_change);
 }
 
-const topology::ClusterState& LossRepairer::GetState() const {
+const topology::ClusterState& ForcedRecoveryJob::GetState() const {
   return resources_.control_client->GetMap()->state();
 }
 
-bool LossRepairer::IsMaster() const {
+bool ForcedRecoveryJob::IsMaster() const {
   return GetState().master_id() == resources_.control_client->GetNodeId();
 }
 
-bool LossRepairer::NeedsRepair() const {
+bool ForcedRecoveryJob::NeedsRepair() const {
   return std::ranges::any_of(GetState().partitions(), [](const topology::Partition& partition) {
     return partition.unrepaired_epoch() != 0;
   });
 }
 
-std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
+std::optional<Job> ForcedRecoveryJob::FindJobWithUnneededRows() {
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   if (!snapshot.ok()) return std::nullopt;
   for (const auto& [id, job] : (*snapshot)->jobs) {
@@ -108,13 +108,13 @@ std::optional<Job> LossRepairer::FindJobWithUnneededRows() {
   return std::nullopt;
 }
 
-bool LossRepairer::HasWork() {
+bool ForcedRecoveryJob::HasWork() {
   return IsMaster() &&
          (NeedsRepair() || GetState().needs_validation() || FindJobWithUnneededRows() ||
           CanDeleteUnusedStorage() || CanDeleteMoveRecords() || CanDeleteLineage());
 }
 
-void LossRepairer::HandleMapChange() {
+void ForcedRecoveryJob::HandleMapChange() {
   // An allocator that has gone back does not know of the blocks that it has handed out.
   const uint64_t loss_epoch_sum = SumLossEpochs(GetState());
   if (std::exchange(loss_epoch_sum_, loss_epoch_sum) != loss_epoch_sum)
@@ -134,7 +134,7 @@ void LossRepairer::HandleMapChange() {
   });
 }
 
-Status LossRepairer::RunNextTask() {
+Status ForcedRecoveryJob::RunNextTask() {
   warnings_.clear();
   if (NeedsRepair()) return RepairTables();
   if (GetState().needs_validation()) return ValidateTables();
@@ -144,7 +144,7 @@ Status LossRepairer::RunNextTask() {
   return CanDeleteUnusedStorage() ? DeleteUnusedStorage() : DeleteLineage();
 }
 
-Status LossRepairer::RepairTables() {
+Status ForcedRecoveryJob::RepairTables() {
   const topology::ClusterMapPointer map = resources_.control_client->GetMap();
   // Jobs on the tables that are open again have begun after the cancellation.
   const auto& repaired_ids = map->state().repaired_table_ids();
@@ -197,7 +197,7 @@ Status LossRepairer::RepairTables() {
   return first_error;
 }
 
-Status LossRepairer::ValidateTables() {
+Status ForcedRecoveryJob::ValidateTables() {
   topology::RepairProgress progress;
   progress.set_loss_epoch_sum(SumLossEpochs(GetState()));
   progress.set_is_validated(true);
@@ -225,7 +225,7 @@ Status LossRepairer::ValidateTables() {
   return SubmitProgress(std::move(progress));
 }
 
-Status LossRepairer::SubmitProgress(topology::RepairProgress progress) {
+Status ForcedRecoveryJob::SubmitProgress(topology::RepairProgress progress) {
   std::vector<std::string> warnings = std::exchange(warnings_, {});
   if (warnings.size() > kMaxWarningCount) {
     for (const std::string& warning : warnings) spdlog::warn("{:?}", warning);
@@ -242,7 +242,7 @@ Status LossRepairer::SubmitProgress(topology::RepairProgress progress) {
   return status;
 }
 
-Status LossRepairer::CheckRepair(const topology::ClusterState& state) const {
+Status ForcedRecoveryJob::CheckRepair(const topology::ClusterState& state) const {
   if (IsMaster() && GetState().term() == state.term() &&
       SumLossEpochs(GetState()) == SumLossEpochs(state))
     return OkStatus();
@@ -250,7 +250,7 @@ Status LossRepairer::CheckRepair(const topology::ClusterState& state) const {
                    "The master has changed, or another FORCE command has run");
 }
 
-Status LossRepairer::CancelUndecidedJobs() {
+Status ForcedRecoveryJob::CancelUndecidedJobs() {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Status reason = MakeError(
       errors::kRetryable, "A FORCE command may have discarded writes of the job; run it again");
@@ -267,7 +267,7 @@ Status LossRepairer::CancelUndecidedJobs() {
   return OkStatus();
 }
 
-Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState& state) {
+Status ForcedRecoveryJob::RepairCurrentTable(TableId id, const topology::ClusterState& state) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const catalog::TablePointer table = snapshot->catalog->FindTable(id);
   if (table == nullptr) return OkStatus();
@@ -283,7 +283,8 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
     TL_ASSIGN_OR_RETURN(const std::optional<Status> outcome,
                         execution::ReadLoadOutcome(client, *table->lock));
     if (outcome == OkStatus()) {
-      TL_RETURN_IF_ERROR(client.FenceTableAndIngest({id, table->version}, table->lock->storage_id));
+      TL_RETURN_IF_ERROR(
+          client.RaiseTableBarrierAndIngest({id, table->version}, table->lock->storage_id));
     }
   }
   TL_ASSIGN_OR_RETURN(const RepairResult result,
@@ -312,7 +313,8 @@ Status LossRepairer::RepairCurrentTable(TableId id, const topology::ClusterState
   return OkStatus();
 }
 
-Status LossRepairer::DisableIndexes(TableId id, const std::set<catalog::StorageId>& index_ids) {
+Status ForcedRecoveryJob::DisableIndexes(TableId id,
+                                         const std::set<catalog::StorageId>& index_ids) {
   while (true) {
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.Synchronize());
     const catalog::TablePointer table = snapshot->catalog->FindTable(id);
@@ -337,7 +339,7 @@ Status LossRepairer::DisableIndexes(TableId id, const std::set<catalog::StorageI
 }
 
 // A running job has storage that no table names.
-bool LossRepairer::CanDeleteUnusedStorage() {
+bool ForcedRecoveryJob::CanDeleteUnusedStorage() {
   if (!has_unused_storage_) return false;
   const StatusOr<SnapshotPointer> snapshot = store_.GetSnapshot();
   return snapshot.ok() && std::ranges::all_of((*snapshot)->jobs, [](const auto& entry) {
@@ -345,7 +347,7 @@ bool LossRepairer::CanDeleteUnusedStorage() {
          });
 }
 
-Status LossRepairer::DeleteUnusedStorage() {
+Status ForcedRecoveryJob::DeleteUnusedStorage() {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   std::set<catalog::StorageId> used_ids = {snapshot->catalog->next_id()};
   for (const auto& [id, table] : snapshot->catalog->tables()) {
@@ -367,12 +369,12 @@ Status LossRepairer::DeleteUnusedStorage() {
     }
     first_unused_id = id + 1;
   }
-  if (!ranges.empty()) TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, ranges));
+  if (!ranges.empty()) TL_RETURN_IF_ERROR(resources_.data_client->RaiseTableBarrier({}, ranges));
   has_unused_storage_ = false;
   return OkStatus();
 }
 
-bool LossRepairer::AreAllCopiesCurrent() const {
+bool ForcedRecoveryJob::AreAllCopiesCurrent() const {
   const auto has_stale_copy = [](const topology::Partition& partition) {
     return HasStaleCopy(partition, partition.epoch());
   };
@@ -380,37 +382,37 @@ bool LossRepairer::AreAllCopiesCurrent() const {
          AreAllPartitionsServing(GetState());
 }
 
-bool LossRepairer::CanDeleteMoveRecords() const {
+bool ForcedRecoveryJob::CanDeleteMoveRecords() const {
   return resources_.data_client->ReadLocalMapCounter(access::kMoveRecordStorageId).value_or(0) !=
              0 &&
          AreAllCopiesCurrent();
 }
 
-Status LossRepairer::DeleteMoveRecords() {
+Status ForcedRecoveryJob::DeleteMoveRecords() {
   const KeyRange range{MakePrefixRange(execution::MakeLineagePrefix()).end,
                        execution::GetStorageRange(access::kMoveRecordStorageId).end};
   // A deposed master's map could lack a later failure.
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
   if (!CanDeleteMoveRecords()) return OkStatus();
-  TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({}, {&range, 1}));
+  TL_RETURN_IF_ERROR(resources_.data_client->RaiseTableBarrier({}, {&range, 1}));
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   catalog::CatalogEditor editor(*snapshot->catalog);
   editor.DeleteEntry(access::MakeMapCounterKey(access::kMoveRecordStorageId));
   return store_.Submit(editor);
 }
 
-void LossRepairer::ScheduleLineageDeletion() {
+void ForcedRecoveryJob::ScheduleLineageDeletion() {
   const int64_t index = GetLineagePeriodIndex(*resources_.environment.clock);
   if (std::exchange(lineage_period_index_, index) == index || !IsMaster()) return;
   next_lineage_partition_ = next_lineage_partition_.value_or(0);
   HandleMapChange();
 }
 
-bool LossRepairer::CanDeleteLineage() const {
+bool ForcedRecoveryJob::CanDeleteLineage() const {
   return next_lineage_partition_ && IsMaster() && AreAllCopiesCurrent();
 }
 
-Status LossRepairer::DeleteLineage() {
+Status ForcedRecoveryJob::DeleteLineage() {
   const PartitionId id = next_lineage_partition_.value_or(0);
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
   TL_RETURN_IF_ERROR(DeleteExpiredLineage(
@@ -424,12 +426,12 @@ Status LossRepairer::DeleteLineage() {
   return OkStatus();
 }
 
-Status LossRepairer::DeleteFormerRows(const Job& job) {
+Status ForcedRecoveryJob::DeleteFormerRows(const Job& job) {
   TL_ASSIGN_OR_RETURN(const catalog::TablePointer definition,
                       catalog::DecodeTable(job.rewrite().definition()));
   const KeyRange range = execution::GetStorageRange(definition->GetPrimaryIndex().id);
   if (job.rewrite().retains_former_rows()) {
-    TL_RETURN_IF_ERROR(resources_.data_client->FenceTable({job.table_id(), 0}, {&range, 1}));
+    TL_RETURN_IF_ERROR(resources_.data_client->RaiseTableBarrier({job.table_id(), 0}, {&range, 1}));
   }
   return store_.UpdateJob(job.id(), [](Job stored_job, JobEditor& editor) {
     stored_job.mutable_rewrite()->clear_retains_former_rows();

@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_DDL_JOBS_SWITCH_COMPLETER_H_
-#define TWINLEAF_DDL_JOBS_SWITCH_COMPLETER_H_
+#ifndef TWINLEAF_DDL_JOBS_CUTOVER_COMPLETER_H_
+#define TWINLEAF_DDL_JOBS_CUTOVER_COMPLETER_H_
 
 #include <cstdint>
 #include <map>
@@ -21,13 +21,13 @@ namespace twinleaf::ddl {
 Status RestartSequence(const Resources& resources, const catalog::Catalog& catalog,
                        TableId table_id, const Step& step);
 
-// Completes each catalog::PendingSwitch once for one SQL thread: fences the table's older versions,
-// and moves a restarted sequence past the stored values. Both steps are idempotent and need no
-// master. The job takes them too.
-class SwitchCompleter {
+// Completes each catalog::PendingCutover once for one SQL thread: fences the table's older
+// versions, and moves a restarted sequence past the stored values. Both steps are idempotent and
+// need no master. The job takes them too.
+class CutoverCompleter {
  public:
   // Both arguments must outlive this object.
-  SwitchCompleter(const Resources& resources, CatalogStore& store)
+  CutoverCompleter(const Resources& resources, CatalogStore& store)
       : resources_(resources), store_(store), fibers_(resources.environment.loop) {}
 
   // Call it on a fiber, before a statement locks or writes rows of `tables`, which belong to
@@ -36,23 +36,23 @@ class SwitchCompleter {
   // write locks both keys of its row, but other locks need `locks_former_keys` of
   // planner::PlanContext, or else this fails with errors::kTableIsLoading. If no unique key would
   // detect a value that a restarted sequence repeats, it fails with errors::kRetryable.
-  Status CompleteSwitches(const catalog::Catalog& catalog,
+  Status CompleteCutovers(const catalog::Catalog& catalog,
                           std::span<const catalog::TablePointer> tables,
                           std::span<const TableId> write_only_ids, bool is_insertion,
                           bool locks_former_keys);
-  bool HasOverdueSwitch() const;
+  bool HasTimedOutCutover() const;
 
  private:
   struct Attempt {
     uint64_t version = 0;
-    bool is_overdue = false;  // This or an earlier attempt has failed or timed out.
+    bool has_timed_out = false;  // This or an earlier attempt has failed or timed out.
     std::optional<Status> result;
   };
 
   // Without `is_required`, it does not wait for an overdue switch.
-  Status WaitForSwitch(const catalog::TablePointer& table, bool is_required);
+  Status WaitForCutover(const catalog::TablePointer& table, bool is_required);
   StatusOr<bool> RestartsSequence(TableId table_id);
-  Status RunSwitch(const catalog::TablePointer& table);
+  Status RunCutover(const catalog::TablePointer& table);
 
   const Resources& resources_;
   CatalogStore& store_;
@@ -64,4 +64,4 @@ class SwitchCompleter {
 
 }  // namespace twinleaf::ddl
 
-#endif  // TWINLEAF_DDL_JOBS_SWITCH_COMPLETER_H_
+#endif  // TWINLEAF_DDL_JOBS_CUTOVER_COMPLETER_H_

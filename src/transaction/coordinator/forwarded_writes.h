@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TRANSACTION_COORDINATOR_MOVED_WRITES_H_
-#define TWINLEAF_TRANSACTION_COORDINATOR_MOVED_WRITES_H_
+#ifndef TWINLEAF_TRANSACTION_COORDINATOR_FORWARDED_WRITES_H_
+#define TWINLEAF_TRANSACTION_COORDINATOR_FORWARDED_WRITES_H_
 
 #include <span>
 
@@ -11,9 +11,9 @@ namespace twinleaf::transaction {
 // A snapshot stays on its leaf when a partition moves, while later writes go to the new primary.
 // For each such partition of `targets`, this copies the writes of `session.transaction` that the
 // leaf of `snapshot` still lacks, so that a read there sees them. Must be called on a fiber.
-Status CopyMovedWrites(SessionState& session, const ClusterSnapshot& snapshot,
-                       std::span<const access::Target> targets);
+Status CopyForwardedWrites(SessionState& session, const ClusterSnapshot& snapshot,
+                           std::span<const access::Target> targets);
 
 }  // namespace twinleaf::transaction
 
-#endif  // TWINLEAF_TRANSACTION_COORDINATOR_MOVED_WRITES_H_
+#endif  // TWINLEAF_TRANSACTION_COORDINATOR_FORWARDED_WRITES_H_

@@ -1,4 +1,4 @@
-#include "replication/migrations/upgrade_evidence.h"
+#include "replication/migrations/upgrade_verification.h"
 
 #include <gtest/gtest.h>
 
@@ -14,9 +14,9 @@ constexpr NodeId kLeafId = 1;
 constexpr NodeId kPartnerId = 2;
 
 // Under release 0.2.0, the partner has stopped in version 10, and the leaf has saved that map.
-class UpgradeEvidenceTest : public testing::Test {
+class UpgradeVerificationTest : public testing::Test {
  protected:
-  UpgradeEvidenceTest() {
+  UpgradeVerificationTest() {
     for (const NodeId id : {kLeafId, kPartnerId}) {
       Node& node = *state_.add_nodes();
       node.set_id(id);
@@ -51,7 +51,7 @@ class UpgradeEvidenceTest : public testing::Test {
   DiskContents disk_{.map_version = 10, .last_epochs = {{0, 5}}};
 };
 
-TEST_F(UpgradeEvidenceTest, LogMayLackOnlyTheLastEpochOfAStartedPrimary) {
+TEST_F(UpgradeVerificationTest, LogMayLackOnlyTheLastEpochOfAStartedPrimary) {
   disk_.last_epochs[0] = 3;
   EXPECT_EQ(CheckDisk(), Partition::OLD_DISK);
   disk_.last_epochs[0] = 4;
@@ -60,7 +60,7 @@ TEST_F(UpgradeEvidenceTest, LogMayLackOnlyTheLastEpochOfAStartedPrimary) {
   EXPECT_EQ(CheckDisk(), Partition::OLD_DISK);
 }
 
-TEST_F(UpgradeEvidenceTest, DiskMustHaveAMapThatTheLeafHasLongOutlived) {
+TEST_F(UpgradeVerificationTest, DiskMustHaveAMapThatTheLeafHasLongOutlived) {
   AddEvent(100, "node_stopped", "aggregator");
   AddEvent(111, "node_stopped", "leaf");
   AddEvent(200, "node_recovered", "leaf");
@@ -69,7 +69,7 @@ TEST_F(UpgradeEvidenceTest, DiskMustHaveAMapThatTheLeafHasLongOutlived) {
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
 }
 
-TEST_F(UpgradeEvidenceTest, TimeWithoutTheLeafOrAMasterDoesNotCount) {
+TEST_F(UpgradeVerificationTest, TimeWithoutTheLeafOrAMasterDoesNotCount) {
   AddEvent(100, "node_stopped", "aggregator");
   AddEvent(200, "master_elected", "aggregator");
   AddEvent(201, "leaf_failed", "leaf");
@@ -78,26 +78,26 @@ TEST_F(UpgradeEvidenceTest, TimeWithoutTheLeafOrAMasterDoesNotCount) {
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
 }
 
-TEST_F(UpgradeEvidenceTest, LeafThatHasServedAloneForHoursNeedsConfirmation) {
+TEST_F(UpgradeVerificationTest, LeafThatHasServedAloneForHoursNeedsConfirmation) {
   AddEvent(7200, "node_stopped", "leaf");
   EXPECT_EQ(CheckDisk(), Partition::UNWITNESSED_COPY);
 }
 
-TEST_F(UpgradeEvidenceTest, SlowShutdownOfTheOtherNodesNeedsNoConfirmation) {
+TEST_F(UpgradeVerificationTest, SlowShutdownOfTheOtherNodesNeedsNoConfirmation) {
   AddEvent(600, "node_stopped", "leaf");
   AddEvent(7200, "node_stopped", "aggregator");
   AddEvent(7300, "node_recovered", "leaf");
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
 }
 
-TEST_F(UpgradeEvidenceTest, RefusalLastsUntilTheDiskIsReplaced) {
+TEST_F(UpgradeVerificationTest, RefusalLastsUntilTheDiskIsReplaced) {
   state_.mutable_partitions(0)->set_refusal(Partition::OLD_DISK);
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
   disk_.has_upgraded_map = true;
   EXPECT_EQ(CheckDisk(), Partition::OLD_DISK);
 }
 
-TEST_F(UpgradeEvidenceTest, FailureOfThePartnerOutlastsItsEvent) {
+TEST_F(UpgradeVerificationTest, FailureOfThePartnerOutlastsItsEvent) {
   state_.clear_events();
   EXPECT_EQ(CheckDisk(), Partition::NO_REFUSAL);
   state_.mutable_nodes(1)->clear_is_stopping();

@@ -8,9 +8,9 @@ namespace {
 using namespace std::chrono_literals;
 
 // The first client is committing a = 10 + 5 and b = 1. Its prepare for b is held back.
-class HandoverTest : public testing::Test {
+class EarlyLockReleaseTest : public testing::Test {
  protected:
-  explicit HandoverTest(const EngineOptions& options = {}) : cluster_(1, options) {
+  explicit EarlyLockReleaseTest(const EngineOptions& options = {}) : cluster_(1, options) {
     EXPECT_EQ(Describe(second_.Run({Put(0, "a", "10"), Get(1, "b")})), "");
     first_.Begin();
     EXPECT_EQ(Describe(first_.Run({Add(0, "a", 5), Put(1, "b", "1")})), "a=15");
@@ -50,7 +50,7 @@ class HandoverTest : public testing::Test {
   Future<Status> first_commit_;
 };
 
-TEST_F(HandoverTest, IndependentResultComesAtOnceAndCommitWaits) {
+TEST_F(EarlyLockReleaseTest, IndependentResultComesAtOnceAndCommitWaits) {
   EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
   const auto commit = second_.StartCommit();
   EXPECT_EQ(Describe(second_.Wait(commit, 100ms)), "unfinished");
@@ -59,7 +59,7 @@ TEST_F(HandoverTest, IndependentResultComesAtOnceAndCommitWaits) {
   EXPECT_EQ(Describe(second_.Run({Get(0, "a")})), "a=16");
 }
 
-TEST_F(HandoverTest, OutputThatRevealsPreviousWriterWaitsForIt) {
+TEST_F(EarlyLockReleaseTest, OutputThatRevealsPreviousWriterWaitsForIt) {
   const auto change = StartChange(Add(0, "a", 1));
   EXPECT_EQ(Describe(second_.Wait(change, 100ms)), "unfinished");
   AbortFirst();
@@ -67,14 +67,14 @@ TEST_F(HandoverTest, OutputThatRevealsPreviousWriterWaitsForIt) {
   EXPECT_EQ(Describe(second_.Commit()), "ok");
 }
 
-TEST_F(HandoverTest, ErrorThatDependsOnPreviousWriterWaitsForIt) {
+TEST_F(EarlyLockReleaseTest, ErrorThatDependsOnPreviousWriterWaitsForIt) {
   const auto change = StartChange(Increment(0, "a", -12));
   EXPECT_EQ(Describe(second_.Wait(change, 100ms)), "unfinished");
   CommitFirst();
   EXPECT_EQ(Describe(second_.Wait(change)), "");
 }
 
-TEST_F(HandoverTest, LaterReadSeesEveryWriteOfPreviousWriter) {
+TEST_F(EarlyLockReleaseTest, LaterReadSeesEveryWriteOfPreviousWriter) {
   EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
   const auto read = second_.Start({Get(1, "b")});
   EXPECT_EQ(Describe(second_.Wait(read, 100ms)), "unfinished");
@@ -82,11 +82,11 @@ TEST_F(HandoverTest, LaterReadSeesEveryWriteOfPreviousWriter) {
   EXPECT_EQ(Describe(second_.Wait(read)), "b=1");
 }
 
-TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotAffectItsSuccessor) {
+TEST_F(EarlyLockReleaseTest, AbortOfPreviousWriterDoesNotAffectItsSuccessor) {
   EXPECT_EQ(BuildOnAbortedWrite(), "ok a=11");
 }
 
-TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
+TEST_F(EarlyLockReleaseTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
   const uint64_t savepoint = second_.session().CreateSavepoint();
   EXPECT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
   ASSERT_TRUE(second_.session().RollbackToSavepoint(savepoint).ok());
@@ -95,12 +95,12 @@ TEST_F(HandoverTest, AbortOfPreviousWriterDoesNotRestoreAnUndoneChange) {
   EXPECT_EQ(Describe(second_.Commit()), "ok");
 }
 
-class HandoverWithOnePrepareSlotTest : public HandoverTest {
+class EarlyLockReleaseWithOnePrepareSlotTest : public EarlyLockReleaseTest {
  protected:
-  HandoverWithOnePrepareSlotTest() : HandoverTest({.max_fiber_count = 3}) {}
+  EarlyLockReleaseWithOnePrepareSlotTest() : EarlyLockReleaseTest({.max_fiber_count = 3}) {}
 };
 
-TEST_F(HandoverWithOnePrepareSlotTest, CommitThatWaitsForItsPreviousWriterDelaysNoOther) {
+TEST_F(EarlyLockReleaseWithOnePrepareSlotTest, CommitThatWaitsForItsPreviousWriterDelaysNoOther) {
   ASSERT_EQ(Describe(second_.Wait(StartChange(Increment(0, "a", 1)), 5ms)), "");
   const auto commit = second_.StartCommit();
   ScriptedClient other(&cluster_, 1);
@@ -111,12 +111,15 @@ TEST_F(HandoverWithOnePrepareSlotTest, CommitThatWaitsForItsPreviousWriterDelays
   EXPECT_EQ(Describe(second_.Wait(commit)), "ok");
 }
 
-class UncheckedHandoverTest : public HandoverTest {
+class UncheckedEarlyLockReleaseTest : public EarlyLockReleaseTest {
  protected:
-  UncheckedHandoverTest() : HandoverTest({.safeguards = {.checks_previous_writer = false}}) {}
+  UncheckedEarlyLockReleaseTest()
+      : EarlyLockReleaseTest({.safeguards = {.checks_commit_dependency = false}}) {}
 };
 
-TEST_F(UncheckedHandoverTest, AbortedWriteSurvives) { EXPECT_EQ(BuildOnAbortedWrite(), "ok a=16"); }
+TEST_F(UncheckedEarlyLockReleaseTest, AbortedWriteSurvives) {
+  EXPECT_EQ(BuildOnAbortedWrite(), "ok a=16");
+}
 
 }  // namespace
 }  // namespace twinleaf::transaction

@@ -1,4 +1,4 @@
-#include "transaction/participant/read_run.h"
+#include "transaction/participant/read_context.h"
 
 #include <absl/cleanup/cleanup.h>
 
@@ -14,7 +14,7 @@ namespace twinleaf::transaction {
 namespace {
 
 constexpr size_t kMaxBoundedOutputSize = 256 << 10;
-constexpr size_t kStepsPerTurn = 8192;
+constexpr size_t kStepsPerTimeSlice = 8192;
 // The stack, cursors and pinned blocks of a run that waits for its receiver.
 constexpr size_t kStreamOverhead = 96 << 10;
 // A value that is looked up is also decoded and written to the output. Those two copies account for
@@ -34,24 +34,24 @@ Status MakeReadOnlyError() {
 
 }  // namespace
 
-Status ReadRun::ReadOnlyAccess::Lock(std::string_view, access::LockMode, access::LockWait) {
+Status ReadContext::ReadOnlyAccess::Lock(std::string_view, access::LockMode, access::LockWait) {
   return MakeReadOnlyError();
 }
 
-Status ReadRun::ReadOnlyAccess::Put(std::string_view, std::string_view) {
+Status ReadContext::ReadOnlyAccess::Put(std::string_view, std::string_view) {
   return MakeReadOnlyError();
 }
 
-Status ReadRun::ReadOnlyAccess::Delete(std::string_view) { return MakeReadOnlyError(); }
+Status ReadContext::ReadOnlyAccess::Delete(std::string_view) { return MakeReadOnlyError(); }
 
-std::optional<size_t> ReadRun::FindDamagedTarget() const {
+std::optional<size_t> ReadContext::FindDamagedTarget() const {
   for (size_t i = 0; i < partitions_.size(); ++i) {
     if (partitions_[i].view.has_store_error()) return i;
   }
   return std::nullopt;
 }
 
-Status ReadRun::AdmitLargeValue(RowView& view, std::string_view key, std::string* value) {
+Status ReadContext::AdmitLargeValue(RowView& view, std::string_view key, std::string* value) {
   const size_t size = value->size();
   if (TryReserveValue(size)) return OkStatus();
   std::string().swap(*value);
@@ -88,8 +88,8 @@ void ScanSignals::WakeRun() {
 
 Status StreamingRun::CountRows(size_t row_count) {
   step_count_ += row_count;
-  if (step_count_ - turn_start_step_count_ < kStepsPerTurn) return OkStatus();
-  turn_start_step_count_ = step_count_;
+  if (step_count_ - slice_start_step_count_ < kStepsPerTimeSlice) return OkStatus();
+  slice_start_step_count_ = step_count_;
   const Duration pause =
       pacer_.EndTimeSlice(clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration());
   pause > Duration() ? io::SleepFiber(pause) : io::YieldFiber();
@@ -118,7 +118,7 @@ Status StreamingRun::FlushOutputIfFull() {
                                                                : SendChunk(1, GetOutput(), 0));
   GetOutput().reserve(chunk_size_ + chunk_size_ / 8);
   // A chunk can cost much more than its steps say, as in a backup, so it ends the turn.
-  return CountRows(kStepsPerTurn);
+  return CountRows(kStepsPerTimeSlice);
 }
 
 Status StreamingRun::SendChunk(uint32_t min_credit, std::string& chunk, size_t split_chunk_size) {
@@ -169,7 +169,7 @@ Status StreamingRun::RunLongStep(size_t memory_size, absl::FunctionRef<void()> s
 
 bool StreamingRun::TryReserveValue(size_t size) {
   // The other copies are made in this turn, before another run can take their room.
-  turn_start_step_count_ = step_count_;
+  slice_start_step_count_ = step_count_;
   if (!value_memory_.TryResize(size * kValueCopyCount)) return false;
   value_memory_.ForceResize(size);
   return true;

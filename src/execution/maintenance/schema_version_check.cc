@@ -1,4 +1,4 @@
-#include "execution/maintenance/fence_probe.h"
+#include "execution/maintenance/schema_version_check.h"
 
 #include <memory>
 #include <utility>
@@ -33,12 +33,12 @@ Status CallAvailablePartition(access::DataClient& client, const ProgramPointer& 
 
 }  // namespace
 
-LoadedProgramPointer LoadFenceProbeProgram() { return std::make_shared<EmptyProgram>(); }
+LoadedProgramPointer LoadSchemaVersionCheckProgram() { return std::make_shared<EmptyProgram>(); }
 
-Status ProbeFences(access::DataClient& client, std::vector<access::TableVersion> versions) {
+Status CheckSchemaVersions(access::DataClient& client, std::vector<access::TableVersion> versions) {
   const auto program =
       std::make_shared<access::Program>(access::Program::Kind::kShortRead, std::move(versions),
-                                        MakeProgramHeader(ProgramKind::kFenceProbe));
+                                        MakeProgramHeader(ProgramKind::kSchemaVersionCheck));
   for (int attempt = 1;; ++attempt) {
     Status status = CallAvailablePartition(client, program);
     if (!HasErrorCode(status, errors::kRetryable) || attempt == kMaxAttemptCount) return status;

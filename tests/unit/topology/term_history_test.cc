@@ -1,4 +1,4 @@
-#include "topology/map_lineage.h"
+#include "topology/term_history.h"
 
 #include <gtest/gtest.h>
 
@@ -19,7 +19,7 @@ ClusterState ChangeCatalog(ClusterState state, int change_count) {
   return state;
 }
 
-TEST(MapLineageTest, LaterVersionOfTheSameHistoryLacksNothing) {
+TEST(TermHistoryTest, LaterVersionOfTheSameHistoryLacksNothing) {
   const ClusterState known = ChangeCatalog(ElectMaster(ElectMaster({}, 1), 2), 3);
   ClusterState newer = ChangeCatalog(known, 1);
   for (uint64_t term_id = 3; term_id < 40; ++term_id) {
@@ -28,7 +28,7 @@ TEST(MapLineageTest, LaterVersionOfTheSameHistoryLacksNothing) {
   }
 }
 
-TEST(MapLineageTest, SecondHistoryLacksTheChangesAfterItsStart) {
+TEST(TermHistoryTest, SecondHistoryLacksTheChangesAfterItsStart) {
   const ClusterState common = ChangeCatalog(ElectMaster({}, 1), 2);
   const ClusterState second = ChangeCatalog(ElectMaster(common, 7), 10);
   EXPECT_FALSE(LacksCatalogChanges(second, ElectMaster(common, 2)));
@@ -37,13 +37,13 @@ TEST(MapLineageTest, SecondHistoryLacksTheChangesAfterItsStart) {
   EXPECT_TRUE(LacksCatalogChanges(ChangeCatalog(ElectMaster({}, 8), 10), common));
 }
 
-TEST(MapLineageTest, ForcedElectionGivesUpOtherHistories) {
+TEST(TermHistoryTest, ForcedElectionGivesUpOtherHistories) {
   const ClusterState known = ChangeCatalog(ElectMaster({}, 1), 2);
   EXPECT_FALSE(
       LacksCatalogChanges(ChangeCatalog(ElectMaster({}, 2, /*is_forced=*/true), 10), known));
 }
 
-TEST(MapLineageTest, DeltaDoesNotFitTheSameVersionOfAnotherHistory) {
+TEST(TermHistoryTest, DeltaDoesNotFitTheSameVersionOfAnotherHistory) {
   const ClusterState base = ElectMaster({}, 1);
   ClusterState other = ElectMaster({}, 2);
   EXPECT_FALSE(ApplyDelta(ComputeDelta(base, ChangeCatalog(base, 1)), other).ok());

@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_READ_RUN_H_
-#define TWINLEAF_TRANSACTION_PARTICIPANT_READ_RUN_H_
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_READ_CONTEXT_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_READ_CONTEXT_H_
 
 #include <algorithm>
 #include <atomic>
@@ -19,10 +19,10 @@
 namespace twinleaf::transaction {
 
 // One run of a read-only program.
-class ReadRun : public access::ProgramContext, public ReadController {
+class ReadContext : public access::ProgramContext, public ReadController {
  public:
   // `output` is cleared. Both arguments must outlive the run.
-  ReadRun(const Call* call, std::string* output) : call_(call), output_(output) {
+  ReadContext(const Call* call, std::string* output) : call_(call), output_(output) {
     output->clear();
     partitions_.reserve(call->targets.size());
   }
@@ -67,7 +67,7 @@ class ReadRun : public access::ProgramContext, public ReadController {
 
   class ReadOnlyAccess final : public access::PartitionAccess {
    public:
-    ReadOnlyAccess(const RowView& row_view, ReadRun* run) : view(row_view), run_(run) {}
+    ReadOnlyAccess(const RowView& row_view, ReadContext* run) : view(row_view), run_(run) {}
 
     PartitionId GetPartitionId() const override { return view.partition(); }
     StatusOr<bool> Get(std::string_view key, std::string* value) override {
@@ -94,7 +94,7 @@ class ReadRun : public access::ProgramContext, public ReadController {
     RowView view;
 
    private:
-    ReadRun* run_;
+    ReadContext* run_;
   };
 
   const Call* call_;
@@ -103,10 +103,10 @@ class ReadRun : public access::ProgramContext, public ReadController {
 };
 
 // A run that never waits, for the shard's loop and for workers. It fails instead, and says why.
-class BoundedRun final : public ReadRun {
+class BoundedRun final : public ReadContext {
  public:
   BoundedRun(const Call* call, std::string* output, size_t max_step_count)
-      : ReadRun(call, output), max_step_count_(max_step_count) {}
+      : ReadContext(call, output), max_step_count_(max_step_count) {}
 
   Status CountRows(size_t row_count) override;
   Status WaitForOutcome(WriteSet& write_set) override;
@@ -148,7 +148,7 @@ struct ScanSignals : std::enable_shared_from_this<ScanSignals> {
 
 // A run on a fiber of a scan loop. It takes turns with the other scans, streams its output, and
 // waits for the receiver and for outcomes.
-class StreamingRun final : public ReadRun {
+class StreamingRun final : public ReadContext {
  public:
   // The arguments are those of Reply.
   using ChunkSender = absl::AnyInvocable<void(std::string chunk, size_t split_chunk_size)>;
@@ -157,7 +157,7 @@ class StreamingRun final : public ReadRun {
   StreamingRun(const Call* call, std::string* output, const io::Environment& shard_environment,
                const LoadMonitor* shard_load, std::shared_ptr<ScanSignals> signals,
                ChunkSender send_chunk)
-      : ReadRun(call, output),
+      : ReadContext(call, output),
         chunk_size_(signals->window_size / signals->GetFullCredit()),
         full_credit_(signals->GetFullCredit()),
         shard_loop_(shard_environment.loop),
@@ -187,11 +187,11 @@ class StreamingRun final : public ReadRun {
   ScanPacer pacer_{clock_.GetMonotonicTime(), shard_load_.GetTotalBusyDuration()};
   std::shared_ptr<ScanSignals> signals_;
   ChunkSender send_chunk_;
-  size_t turn_start_step_count_ = 0;
+  size_t slice_start_step_count_ = 0;
   StreamReservation stream_memory_;
   MemoryReservation value_memory_;
 };
 
 }  // namespace twinleaf::transaction
 
-#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_READ_RUN_H_
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_READ_CONTEXT_H_

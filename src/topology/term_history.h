@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TOPOLOGY_MAP_LINEAGE_H_
-#define TWINLEAF_TOPOLOGY_MAP_LINEAGE_H_
+#ifndef TWINLEAF_TOPOLOGY_TERM_HISTORY_H_
+#define TWINLEAF_TOPOLOGY_TERM_HISTORY_H_
 
 #include <cstdint>
 
@@ -21,4 +21,4 @@ bool LacksCatalogChanges(const ClusterState& newer, const ClusterState& known);
 
 }  // namespace twinleaf::topology
 
-#endif  // TWINLEAF_TOPOLOGY_MAP_LINEAGE_H_
+#endif  // TWINLEAF_TOPOLOGY_TERM_HISTORY_H_
