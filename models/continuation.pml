@@ -1,5 +1,5 @@
 /*
- * A pair that restarts without a master continues its epoch (docs/replication.md). Its primary has
+ * A pair that restarts without a master continues its epoch (docs/internals/replication.md). Its primary has
  * two disks here, one copied from the other, and can start from either. So equal positions need not
  * hold equal records. restart.pml has the restarts that begin an epoch.
  *

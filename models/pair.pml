@@ -1,5 +1,5 @@
 /*
- * The pair protocol of docs/replication.md for one partition on two leaves.
+ * The pair protocol of docs/internals/replication.md for one partition on two leaves.
  *
  * Property: a read that a primary answers sees every write that was acknowledged or read before.
  * The master may drop the replica at any time here. That the product waits for the primary's

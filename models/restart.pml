@@ -1,5 +1,5 @@
 /*
- * The evidence that a restarted primary needs (docs/replication.md), for one partition with two
+ * The evidence that a restarted primary needs (docs/internals/replication.md), for one partition with two
  * leaves, three witnesses, a replacement for one of them, and an aggregator.
  *
  * Properties: an answer holds every write that a client has heard of, and the witnesses never veto

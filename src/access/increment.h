@@ -8,7 +8,7 @@
 #include <string_view>
 
 // Additions to numbers inside a stored value. They commute, so several open transactions can have
-// them on one key. See journal/concurrent-increments.md.
+// them on one key. See journal/design/concurrent-increments.md.
 namespace twinleaf::access {
 
 struct Increment {

@@ -18,7 +18,8 @@
 // A bulk load stores its entries as sorted runs, whose compressed blocks are ordinary values in a
 // key range of the load. Each copy of a partition later merges the runs and ingests the result.
 // A block's key starts with the key of its first entry, so one scan delivers the blocks in the
-// order in which a merge needs them. See journal/bulk-load.md and docs/storage-format.md.
+// order in which a merge needs them. See journal/design/bulk-load.md and
+// docs/internals/storage-format.md.
 namespace twinleaf::access {
 
 // Never reused in a cluster.

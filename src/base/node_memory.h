@@ -13,7 +13,7 @@ namespace twinleaf {
 
 // The node's budget for all memory that grows with the input of clients: messages, plans, large
 // values, buffered rows and transactions. Caches have fixed sizes outside it. All functions are
-// thread-safe. See journal/heavy-clients.md.
+// thread-safe. See journal/design/heavy-clients.md.
 
 inline constexpr size_t kDefaultMemoryBudget = size_t{1} << 30;
 

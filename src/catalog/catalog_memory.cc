@@ -7,7 +7,7 @@
 namespace twinleaf::catalog {
 namespace {
 
-// Measured; see journal/bug-catalog-memory.md.
+// Measured; see journal/bugs/open/catalog-memory.md.
 constexpr size_t kLeafCopyCount = 6;
 constexpr size_t kAggregatorCopyCount = 12;
 constexpr size_t kDecodedElementSize = 768;

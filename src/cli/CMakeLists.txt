@@ -5,6 +5,6 @@ target_compile_definitions(twinleaf PRIVATE TWINLEAF_VERSION="${PROJECT_VERSION}
 target_link_libraries(twinleaf PRIVATE twinleaf_cli CLI11::CLI11 absl::failure_signal_handler absl::symbolize)
 if(NOT TWINLEAF_SANITIZERS)
   target_link_libraries(twinleaf PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${JEMALLOC_LIBRARY}>")
-  # Lets the kernel map the code with huge pages (journal/wake-ups.md).
+  # Lets the kernel map the code with huge pages (journal/design/wake-ups.md).
   target_link_options(twinleaf PRIVATE "LINKER:-z,max-page-size=0x200000,-z,separate-loadable-segments")
 endif()

@@ -21,7 +21,8 @@
 #include "plan/node.h"
 
 // The execution model. An operator is immutable and pushes rows to a callback, keeping its state on
-// the fiber's stack, so a cached plan runs without any set-up. See journal/execution-model.md.
+// the fiber's stack, so a cached plan runs without any set-up. See
+// journal/design/execution-model.md.
 namespace twinleaf::execution {
 
 class Frame;

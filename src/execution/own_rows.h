@@ -9,7 +9,7 @@
 #include "execution/fragment/fragment.h"
 
 // Makes the rows that a transaction has written replace those of its snapshot, with all their index
-// entries. See journal/own-writes.md.
+// entries. See journal/design/own-writes.md.
 namespace twinleaf::execution {
 
 // Appends an IndexPatch to `*arguments` for each of `indexes` that needs one. That takes a call,

@@ -13,8 +13,8 @@
 #include "plan/node.h"
 #include "types/value.h"
 
-// Maps rows to key-value entries. docs/storage-format.md specifies the format. A `row` has one
-// value for each column of the table; a function reads only the columns that it needs.
+// Maps rows to key-value entries. docs/internals/storage-format.md specifies the format. A `row`
+// has one value for each column of the table; a function reads only the columns that it needs.
 namespace twinleaf::execution {
 
 // Returns the first bytes of every key of an index or a sequence.

@@ -13,7 +13,7 @@
 // The table lock of a schema job (catalog::TableLock) is one key in every partition. A transaction
 // shares it in any one partition before it first locks or writes rows of the table, and the job
 // takes it exclusively in all. These are ordinary row locks, so a failure of the job's aggregator
-// or of a pair frees them. See journal/table-locks.md.
+// or of a pair frees them. See journal/design/table-locks.md.
 //
 // The key's value is the outcome of a load: OK if its rows belong to the table, or else its error.
 // All functions must be called on a fiber.

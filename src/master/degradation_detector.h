@@ -14,7 +14,7 @@ namespace twinleaf::master {
 
 // Detects gray failures: nodes that send heartbeats, but whose CPU, disk, link or row store is far
 // worse than that of their peers, although they do no more work. Performs no I/O and reads no
-// clock. docs/control-plane.md lists the rules.
+// clock. docs/internals/control-plane.md lists the rules.
 class DegradationDetector {
  public:
   void RecordHealth(NodeId node_id, BootId boot_id, const topology::NodeHealth& health,

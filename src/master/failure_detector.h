@@ -14,7 +14,7 @@
 namespace twinleaf::master {
 
 // Decides which nodes are down, from the heartbeats that the master receives and the probes of
-// other nodes. Performs no I/O and reads no clock. docs/control-plane.md lists the rules.
+// other nodes. Performs no I/O and reads no clock. docs/internals/control-plane.md lists the rules.
 class FailureDetector {
  public:
   // By observer, the nodes that it should probe.

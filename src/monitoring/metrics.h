@@ -12,7 +12,7 @@
 
 namespace twinleaf::monitoring {
 
-// The answer to one Prometheus scrape. docs/monitoring.md lists the metrics.
+// The answer to one Prometheus scrape. docs/operations/monitoring.md lists the metrics.
 class MetricSet {
  public:
   void AddNodeMetrics(const topology::ClusterMap& map);

@@ -9,7 +9,7 @@
 // Most clients log in without TLS only on that plugin's fast path, for which the server needs
 // SHA256(SHA256(password)). A password record holds that digest encrypted with a key derived from
 // the cluster secret and a random salt, and a salted PBKDF2 hash, which remains usable over TLS
-// after the secret has changed. See journal/password-storage.md.
+// after the secret has changed. See journal/design/password-storage.md.
 namespace twinleaf::mysql {
 
 // Returns 20 random bytes, none of them zero.

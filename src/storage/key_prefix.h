@@ -7,8 +7,8 @@
 #include <string_view>
 
 // The prefix of a RocksDB key is its partition, its index and its first key part, if that is an
-// integer or a string (docs/storage-format.md). Filters hold the prefixes, so a scan of one
-// customer's rows skips the files that have none. Prefixes are a stored format.
+// integer or a string (docs/internals/storage-format.md). Filters hold the prefixes, so a scan of
+// one customer's rows skips the files that have none. Prefixes are a stored format.
 namespace twinleaf::storage {
 
 // Above all that follows a prefix in a key, because no key part starts with 0xff.

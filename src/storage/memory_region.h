@@ -11,7 +11,7 @@ namespace twinleaf::storage {
 // Zeroed, page-aligned address space that takes memory as its owner uses it from the start on.
 //
 // The first access to a huge page takes up to 12 ms on a virtual machine, which would stall an
-// event loop. So a worker makes it, a little ahead of the owner (journal/row-store.md).
+// event loop. So a worker makes it, a little ahead of the owner (journal/design/row-store.md).
 class MemoryRegion {
  public:
   // Without `workers`, the owner takes the page faults itself.

@@ -22,7 +22,7 @@ def connection(cluster, database):
         yield raw_connection
 
 
-@known_bug("journal/bug-rare-differences.md")
+@known_bug("journal/bugs/open/rare-differences.md")
 @pytest.mark.parametrize(
     ("expression", "parameter", "expected"),
     [
@@ -40,7 +40,7 @@ def test_mistyped_parameter_gives_the_value_of_mysql(expression, parameter, expe
     )
 
 
-@known_bug("journal/bug-date-compared-with-text-column.md")
+@known_bug("journal/bugs/open/date-compared-with-text-column.md")
 def test_date_equals_the_date_of_a_text_in_the_same_row(connection):
     outcome = execute(connection, "SELECT day = CONCAT(day, ' 10:00:00') FROM t")
     assert not outcome.error
@@ -49,7 +49,7 @@ def test_date_equals_the_date_of_a_text_in_the_same_row(connection):
     )
 
 
-@known_bug("journal/bug-prefix-index-ranges.md")
+@known_bug("journal/bugs/open/prefix-index-ranges.md")
 def test_update_finds_text_whose_unique_prefix_is_mostly_ignorable(connection):
     scanned = execute(connection, "SELECT id FROM t IGNORE INDEX (name) WHERE name = 'eclairs'")
     updated = execute(connection, "UPDATE t SET day = NULL WHERE name = 'eclairs'")
@@ -58,7 +58,7 @@ def test_update_finds_text_whose_unique_prefix_is_mostly_ignorable(connection):
     assert_known_bug_fixed(updated.affected_rows == 1, "the index misses the row")
 
 
-@known_bug("journal/bug-joined-update-new-values.md")
+@known_bug("journal/bugs/open/joined-update-new-values.md")
 def test_outer_joined_table_reads_the_new_row_of_the_first(connection):
     for statement in (
         "CREATE TABLE u (id INT PRIMARY KEY, copy DATE)",
@@ -70,7 +70,7 @@ def test_outer_joined_table_reads_the_new_row_of_the_first(connection):
     assert_known_bug_fixed(rows == [(b"2025-01-01",)], f"the stored copy is {rows}")
 
 
-@known_bug("journal/bug-volatile-derived-table.md")
+@known_bug("journal/bugs/open/volatile-derived-table.md")
 def test_view_computes_a_uuid_for_each_lookup(connection):
     for statement in (
         "INSERT INTO t (id) VALUES (2), (3)",
@@ -83,7 +83,7 @@ def test_view_computes_a_uuid_for_each_lookup(connection):
     assert_known_bug_fixed(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
 
 
-@known_bug("journal/bug-grouping-name-identity.md")
+@known_bug("journal/bugs/open/grouping-name-identity.md")
 @pytest.mark.parametrize(
     ("query", "expected_row"),
     [
@@ -97,7 +97,7 @@ def test_grouping_distinguishes_names_of_one_expression(query, expected_row, con
     assert_known_bug_fixed(expected_row in outcome.rows, f"{expected_row} is not in {outcome.rows}")
 
 
-@known_bug("journal/bug-enum-after-grouping.md")
+@known_bug("journal/bugs/open/enum-after-grouping.md")
 @pytest.mark.parametrize(
     "query",
     [
@@ -116,7 +116,7 @@ def test_enum_keeps_its_number_after_grouping(query, connection):
     assert_known_bug_fixed(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
 
 
-@known_bug("journal/bug-common-table-sums.md")
+@known_bug("journal/bugs/open/common-table-sums.md")
 def test_references_to_a_common_table_have_equal_sums(connection):
     columns = "id INT PRIMARY KEY, seller INT, item INT, amount DOUBLE, KEY (seller, item)"
     for statement in (
@@ -138,11 +138,11 @@ def test_references_to_a_common_table_have_equal_sums(connection):
     [
         pytest.param(
             "SELECT @n := @n + 1 FROM u FORCE INDEX (k) WHERE @n < 3 ORDER BY k",
-            marks=known_bug("journal/bug-variables-in-subqueries.md"),
+            marks=known_bug("journal/bugs/open/variables-in-subqueries.md"),
         ),
         pytest.param(
             "SELECT ROW_NUMBER() OVER () FROM u GROUP BY k ORDER BY k LIMIT 3",
-            marks=known_bug("journal/bug-inherited-order.md", is_deterministic=False),
+            marks=known_bug("journal/bugs/open/inherited-order.md", is_deterministic=False),
         ),
     ],
 )
@@ -160,14 +160,14 @@ def test_rows_are_evaluated_in_index_order(sql, connection):
     )
 
 
-@known_bug("journal/bug-window-quotient-comparison.md")
+@known_bug("journal/bugs/open/window-quotient-comparison.md")
 def test_quotient_equals_its_own_window_average(connection):
     outcome = execute(connection, "SELECT id / 3 = AVG(id / 3) OVER (PARTITION BY id) FROM t")
     assert not outcome.error
     assert_known_bug_fixed(outcome.rows == [(b"1",)], "the operands have different digits")
 
 
-@known_bug("journal/bug-window-quotient-comparison.md")
+@known_bug("journal/bugs/open/window-quotient-comparison.md")
 @pytest.mark.parametrize(
     "condition",
     [
@@ -182,7 +182,7 @@ def test_nested_quotient_equals_its_window_value(condition, connection):
     assert_known_bug_fixed(set(outcome.rows) == {(b"0",)}, "the operands have different digits")
 
 
-@known_bug("journal/bug-insert-ignore-parent-order.md")
+@known_bug("journal/bugs/open/insert-ignore-parent-order.md")
 def test_insert_ignore_into_a_tree_keeps_the_first_duplicate(connection):
     for statement in (
         "CREATE TABLE u (id INT PRIMARY KEY, k INT UNIQUE, parent INT, "

@@ -85,7 +85,7 @@ def test_history_keeps_the_promises(scenarios, tmp_path):
     assert not checks, output
 
 
-@known_bug("journal/bug-stalls-on-240-nodes.md", is_deterministic=False)
+@known_bug("journal/bugs/open/stalls-on-240-nodes.md", is_deterministic=False)
 @pytest.mark.parametrize(
     "scenario",
     [

@@ -59,7 +59,7 @@ Status CheckUserLockGrant(const topology::Node* local_node, uint64_t map_version
 //   master.
 //
 // An aggregator that was declared down closes the connections of its holders when it learns of
-// that. See journal/lost-locks.md.
+// that. See journal/design/lost-locks.md.
 class UserLocks final : public expression::UserLockAccess {
  public:
   explicit UserLocks(Session* session) : session_(session) {}

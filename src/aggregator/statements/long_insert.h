@@ -14,7 +14,7 @@ namespace twinleaf::aggregator {
 
 // An INSERT or REPLACE with many rows, reduced to one row of each shape. Rows have one shape if
 // they differ only in the values of their extracted literals. Parsing and planning every row
-// would cost several times as much as writing it (journal/load-data.md).
+// would cost several times as much as writing it (journal/design/load-data.md).
 struct ReducedInsert {
   std::string text;
   Row literals;  // Of `text`.

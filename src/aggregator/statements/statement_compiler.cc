@@ -17,7 +17,7 @@ namespace {
 constexpr size_t kMaxInlineParsedSize = size_t{2} << 10;
 constexpr size_t kMaxInlineWork = 4096;
 
-// Upper bounds of the measurements in journal/heavy-clients.md.
+// Upper bounds of the measurements in journal/design/heavy-clients.md.
 constexpr size_t kLiteralBytesPerNode = 112;
 constexpr size_t kTreeBytesPerNode = 544;
 constexpr size_t kTreeBytesPerListNode = 1152;

@@ -23,7 +23,7 @@ using execution::BackupScan;
 constexpr size_t kTasksPerLeaf = 2;
 // Of one task, before compression. Blocks that arrive evenly delay other statements less than
 // bursts do; 75 GB of primaries still take a leaf only about 8 minutes. See
-// journal/backup.md.
+// journal/design/backup.md.
 constexpr uint64_t kMaxBytesPerMicrosecond = 80;
 // Of one call, so that no snapshot keeps a leaf from compacting for long.
 constexpr uint64_t kMaxScanSize = uint64_t{64} << 20;

@@ -10,7 +10,7 @@
 #include "ddl/backup/task_service.h"
 
 // Both functions start and finish `job`, run on a fiber, and return the number of rows. See
-// journal/backup.md.
+// journal/design/backup.md.
 namespace twinleaf::ddl {
 
 // Copies each partition of `database` while the leaves log which rows change, and then reads those

@@ -25,7 +25,7 @@
 namespace twinleaf::ddl {
 namespace {
 
-// A batch holds its row locks for a few milliseconds. See journal/online-schema-changes.md.
+// A batch holds its row locks for a few milliseconds. See journal/design/online-schema-changes.md.
 constexpr uint32_t kMaxBatchRowCount = 1024;
 constexpr uint32_t kMaxBatchSizeShift = std::countr_zero(kMaxBatchRowCount);
 constexpr uint32_t kMaxTimeoutShift = 8;

@@ -12,8 +12,8 @@
 #include "ddl/load/staged_load.h"
 #include "execution/maintenance/bulk_load.h"
 
-// Adds any number of rows to a table atomically, through sorted runs. See journal/bulk-load.md.
-// All functions must be called on a fiber.
+// Adds any number of rows to a table atomically, through sorted runs. See
+// journal/design/bulk-load.md. All functions must be called on a fiber.
 namespace twinleaf::ddl {
 
 class ChangeBuilder;

@@ -10,7 +10,7 @@
 
 // Fills an empty table with more rows than a transaction holds, if each row must see the earlier
 // ones; ddl/load/bulk_load.h is faster otherwise. The rows go to new, unpublished storage in
-// transactions of any size, and are then loaded as sorted runs. See journal/bulk-load.md.
+// transactions of any size, and are then loaded as sorted runs. See journal/design/bulk-load.md.
 namespace twinleaf::ddl {
 
 class OwnedJob;

@@ -14,7 +14,7 @@
 #include "io/fiber.h"
 
 // Gives the columns with a legacy collation the weights of MySQL, by ordinary schema jobs. See
-// journal/bug-legacy-collation-weights.md.
+// journal/bugs/open/legacy-collation-weights.md.
 namespace twinleaf::ddl {
 
 // The columns of one job: all that need no work on rows, all of the table's keys, or one other.

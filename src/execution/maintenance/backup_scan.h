@@ -16,7 +16,7 @@
 #include "catalog/table.h"
 
 // Reads the stored rows of tables for a backup. The leaves compress and checksum them, so that an
-// aggregator only passes bytes on. docs/backup.md specifies the blocks.
+// aggregator only passes bytes on. docs/operations/backup.md specifies the blocks.
 namespace twinleaf::execution {
 
 // The size and the checksum of the rest of a block.

@@ -21,7 +21,7 @@ inline access::LockWait GetLockWait(const plan::RowLock& lock) {
 }
 
 // Finds the rows of a scan in the frame's current partition through plan::Scan::alternatives. See
-// journal/index-choice.md. Immutable.
+// journal/design/index-choice.md. Immutable.
 class AlternativeIndexes {
  public:
   using Keys = std::set<std::string>;

@@ -14,8 +14,8 @@
 
 // What a transaction stores about the rows that it moves, for the repair after FORCE
 // (ddl/recovery/table_repair.h): lineage entries (row_lineage.h), and move records for the rows
-// that a schema change copies from a partition with a stale copy. docs/storage-format.md specifies
-// the format.
+// that a schema change copies from a partition with a stale copy. docs/internals/storage-format.md
+// specifies the format.
 namespace twinleaf::execution {
 
 // The records of an index that stores rows have one key range for each of these.

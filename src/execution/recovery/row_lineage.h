@@ -13,7 +13,8 @@
 // An update of a row's key is a deletion and an insertion, of which FORCE can take back only one.
 // So the transaction also stores lineage entries, in the same partitions: they identify the row
 // across any number of moves, and keep it in the partition that it has left.
-// ddl/recovery/lineage_replay.h reads them, and docs/storage-format.md specifies the format.
+// ddl/recovery/lineage_replay.h reads them, and docs/internals/storage-format.md specifies the
+// format.
 namespace twinleaf::execution {
 
 class EntryWriter;

@@ -34,7 +34,7 @@ bool NeedsLeases(Sequence sequence);
 //
 // An explicit value can lie in the block of another process. If the column has a unique key of its
 // own, that detects the collision. Otherwise blocks are leases, and an explicit value waits until
-// those that could contain it have expired. See journal/auto-increment.md.
+// those that could contain it have expired. See journal/design/auto-increment.md.
 class SequenceCache {
  public:
   // `clock` must be thread-safe.

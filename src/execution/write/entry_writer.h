@@ -22,7 +22,7 @@
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
 // on a leaf if it touches only that partition, and otherwise on the aggregator, which sends them in
-// batches. See journal/write-path.md.
+// batches. See journal/design/write-path.md.
 namespace twinleaf::execution {
 
 // Addresses all copies of a reference table. Partition 0 is written first, which orders writers.

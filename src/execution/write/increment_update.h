@@ -13,7 +13,7 @@ namespace twinleaf::execution {
 
 // An UPDATE of one row by its primary key that only adds to counters: integer or DECIMAL columns
 // without an index. Its conditions and the table's checks compare a counter with a constant, or use
-// no counter. Immutable. See journal/concurrent-increments.md.
+// no counter. Immutable. See journal/design/concurrent-increments.md.
 class IncrementUpdate {
  public:
   // Returns nothing if `fragment` has another form. `fragment` must outlive the result.

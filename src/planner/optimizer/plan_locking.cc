@@ -1,6 +1,6 @@
 // Keeps locking reads from locking far more rows than they return. Partitions and the tables of a
 // join are read independently, so none of them knows which of its rows the result will have. These
-// plans first find the rows without locks. See journal/range-locks.md.
+// plans first find the rows without locks. See journal/design/range-locks.md.
 
 #include <algorithm>
 #include <set>

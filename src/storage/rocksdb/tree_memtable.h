@@ -11,9 +11,9 @@
 namespace twinleaf::storage {
 
 // Returns a factory of RocksDB memtables that index their entries with an EntryTree, which takes
-// fewer cache misses than the default skip list (journal/row-store.md). It needs the bytewise
-// comparator and one writer at a time. The memtables reuse one MemoryRegion of `capacity` bytes,
-// and take what exceeds it from the heap.
+// fewer cache misses than the default skip list (journal/design/row-store.md). It needs the
+// bytewise comparator and one writer at a time. The memtables reuse one MemoryRegion of `capacity`
+// bytes, and take what exceeds it from the heap.
 std::shared_ptr<rocksdb::MemTableRepFactory> CreateTreeMemtableFactory(size_t capacity,
                                                                        io::WorkerPool* workers);
 

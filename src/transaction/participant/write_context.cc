@@ -27,7 +27,7 @@ constexpr size_t kLargeValueDivisor = 64;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
-// The keys of access::kMoveRecordStorageId; see docs/storage-format.md.
+// The keys of access::kMoveRecordStorageId; see docs/internals/storage-format.md.
 constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
 // They have an allowance of this many times a branch's limits, so that they lower none.
 constexpr size_t kMoveRecordLimitFactor = 6;

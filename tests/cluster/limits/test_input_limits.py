@@ -343,7 +343,7 @@ def test_large_catalog_keeps_to_the_limit(start_cluster, kind, definition):
     assert max(peaks.values()) <= 1, peaks
 
 
-@known_bug("journal/bug-catalog-memory.md", is_deterministic=False)
+@known_bug("journal/bugs/open/catalog-memory.md", is_deterministic=False)
 def test_catalog_keeps_to_a_lowered_limit(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, threads=1, partitions=2, memory_limit="512MiB")
     with cluster.connect() as connection:

@@ -49,7 +49,7 @@ def test_restore_keeps_a_large_row(database, connection):
     assert query(connection, SUMMARY.format(f"{database}_copy")) == [(1, size)]
 
 
-@known_bug("journal/bug-job-holds-large-row.md", is_deterministic=False)
+@known_bug("journal/bugs/open/job-holds-large-row.md", is_deterministic=False)
 def test_job_holds_a_large_row_no_longer_than_a_batch(start_cluster):
     def measure_lock_seconds():
         start_time = time.monotonic()

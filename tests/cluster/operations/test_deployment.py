@@ -1,4 +1,4 @@
-"""Starts nodes one by one with the commands of docs/operations.md."""
+"""Starts nodes one by one with the commands of docs/operations/operations.md."""
 
 import contextlib
 import subprocess

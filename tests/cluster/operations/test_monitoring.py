@@ -78,7 +78,9 @@ def expect_readiness(url, timeout_seconds):
         True,
         pytest.param(
             False,
-            marks=known_bug("journal/bug-readiness-ignores-down-leaf.md", is_deterministic=False),
+            marks=known_bug(
+                "journal/bugs/open/readiness-ignores-down-leaf.md", is_deterministic=False
+            ),
         ),
     ],
 )
@@ -96,7 +98,7 @@ def test_aggregator_that_reaches_no_node_is_not_ready(start_cluster, is_simultan
     expect_readiness(url, 60)
 
 
-@known_bug("journal/bug-readiness-ignores-down-leaf.md", is_deterministic=False)
+@known_bug("journal/bugs/open/readiness-ignores-down-leaf.md", is_deterministic=False)
 def test_aggregator_is_ready_once_a_leaf_that_was_declared_down_returns(start_cluster):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     url = get_url(cluster, "aggregator-1", "/health/ready")

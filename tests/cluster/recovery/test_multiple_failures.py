@@ -72,7 +72,7 @@ def kill_master_without_election(cluster):
     cluster.kill_node("aggregator-0")
 
 
-@known_bug("journal/bug-service-without-master.md")
+@known_bug("journal/bugs/open/service-without-master.md")
 def test_partner_serves_its_own_partitions_without_a_master(start_cluster):
     cluster = start_cluster(leaves=2, partitions=2)
     row_ids = create_items(cluster)
@@ -81,7 +81,7 @@ def test_partner_serves_its_own_partitions_without_a_master(start_cluster):
     expect_write_after_failover(cluster, 1, row_ids["leaf-1"])
 
 
-@known_bug("journal/bug-service-without-master.md")
+@known_bug("journal/bugs/open/service-without-master.md")
 def test_unknown_table_is_reported_without_most_voters(start_cluster):
     cluster = start_cluster(leaves=2, partitions=2)
     create_items(cluster)
@@ -94,7 +94,7 @@ def test_unknown_table_is_reported_without_most_voters(start_cluster):
     assert_known_bug_fixed(number == UNKNOWN_TABLE_ERROR, f"the statement gets error {number}")
 
 
-@known_bug("journal/bug-service-without-master.md")
+@known_bug("journal/bugs/open/service-without-master.md")
 def test_explicit_value_without_unique_key_needs_no_master(start_cluster):
     cluster = start_cluster(partitions=4)
     row_ids = create_items(cluster)
@@ -114,7 +114,7 @@ def test_explicit_value_without_unique_key_needs_no_master(start_cluster):
     assert_known_bug_fixed(number == 0, f"an INSERT on the healthy pair gets error {number}")
 
 
-@known_bug("journal/bug-single-leaf-needs-evidence.md")
+@known_bug("journal/bugs/open/single-leaf-needs-evidence.md")
 def test_solo_leaf_serves_without_most_witnesses(start_cluster):
     cluster = start_cluster(leaves=2, partitions=2)
     row_ids = create_items(cluster)
@@ -127,7 +127,7 @@ def test_solo_leaf_serves_without_most_witnesses(start_cluster):
     expect_write_after_failover(cluster, 2, row_ids["leaf-1"])
 
 
-@known_bug("journal/bug-single-leaf-needs-evidence.md", is_deterministic=False)
+@known_bug("journal/bugs/open/single-leaf-needs-evidence.md", is_deterministic=False)
 def test_one_returned_leaf_serves_after_an_aggregator_restart(start_cluster):
     cluster = start_cluster(leaves=2, partitions=2)
     row_ids = create_items(cluster)
@@ -139,7 +139,7 @@ def test_one_returned_leaf_serves_after_an_aggregator_restart(start_cluster):
     expect_write_after_failover(cluster, 0, row_ids["leaf-0"])
 
 
-@known_bug("journal/bug-locks-after-pair-and-aggregator-loss.md", is_deterministic=False)
+@known_bug("journal/bugs/open/locks-after-pair-and-aggregator-loss.md", is_deterministic=False)
 def test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator(start_cluster):
     cluster = start_cluster(partitions=4)
     row_ids = create_items(cluster)
@@ -157,7 +157,7 @@ def test_healthy_pair_frees_the_rows_of_a_commit_that_lost_its_aggregator(start_
     expect_write_after_failover(cluster, 0, min(row_ids.values()))
 
 
-@known_bug("journal/bug-slow-refusals.md", is_deterministic=False)
+@known_bug("journal/bugs/open/slow-refusals.md", is_deterministic=False)
 def test_write_to_a_lost_pair_fails_fast(start_cluster):
     cluster = start_cluster(aggregators=1, leaves=2, partitions=2, threads=1)
     update = make_update(create_items(cluster)["leaf-0"])
@@ -178,7 +178,7 @@ def test_write_to_a_lost_pair_fails_fast(start_cluster):
         pytest.param(
             "SUPER",
             marks=known_bug(
-                "journal/bug-cut-off-aggregator-accepts-login.md", is_deterministic=False
+                "journal/bugs/open/cut-off-aggregator-accepts-login.md", is_deterministic=False
             ),
         ),
     ],

@@ -313,7 +313,7 @@ def test_lowering_auto_increment_repeats_no_id_of_a_concurrent_insert(
             ["AUTO_INCREMENT = 1"],
             "INSERT INTO {} VALUES ()",
             id="insert-without-unique-key",
-            marks=known_bug("journal/bug-lost-pair-during-switch.md", is_deterministic=False),
+            marks=known_bug("journal/bugs/open/lost-pair-during-switch.md", is_deterministic=False),
         ),
     ],
 )

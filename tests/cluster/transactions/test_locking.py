@@ -560,7 +560,7 @@ def test_waiting_update_of_a_reference_row_does_not_block_a_join_of_its_holder(
         assert (get_error_number(reader, *joins, "COMMIT"), result.result()) == (0, 0)
 
 
-@known_bug("journal/bug-reference-row-deadlock.md", is_deterministic=False)
+@known_bug("journal/bugs/open/reference-row-deadlock.md", is_deterministic=False)
 def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, executor):
     reader, updater, *_ = sessions
     create_jobs(reader, 20)
@@ -579,7 +579,7 @@ def test_lock_of_a_reference_row_that_assigns_a_variable_only_waits(sessions, ex
         )
 
 
-@known_bug("journal/bug-reference-row-deadlock.md", is_deterministic=False)
+@known_bug("journal/bugs/open/reference-row-deadlock.md", is_deterministic=False)
 def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, sessions):
     updater = sessions[0]
     create_jobs(updater, 60)
@@ -614,7 +614,7 @@ def test_update_of_a_reference_row_only_waits_for_overlapping_joins(cluster, ses
     assert_known_bug_fixed(not any(errors), "transactions of one row got error 1213")
 
 
-@known_bug("journal/bug-global-prefix-key-unused.md")
+@known_bug("journal/bugs/open/global-prefix-key-unused.md")
 def test_update_by_a_prefix_key_locks_only_its_row(sessions):
     run_statements(
         sessions[0],

@@ -123,7 +123,7 @@ TEST_F(ForcedRecoveryTest, MovedRowsOutlastAnOldDiskOnlyWithinTheRetention) {
     if (age < 24h) {
       EXPECT_EQ(counts, "100,100");
     } else {
-      // An expected failure: journal/bug-force-loses-moved-rows.md.
+      // An expected failure: journal/bugs/open/force-loses-moved-rows.md.
       EXPECT_NONFATAL_FAILURE(EXPECT_EQ(counts, "100,100"), "counts");
     }
   }

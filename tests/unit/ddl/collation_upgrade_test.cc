@@ -180,7 +180,7 @@ TEST_F(CollationUpgradeTest, ConvertsATableThatReferencesItself) {
               ElementsAre(std::to_string(2 * id)));
 }
 
-// Expected failure: journal/bug-legacy-collation-weights.md.
+// Expected failure: journal/bugs/open/legacy-collation-weights.md.
 TEST_F(CollationUpgradeTest, ConvertsACycleOfForeignKeys) {
   CreateLegacyTable("a", "name VARCHAR(9) PRIMARY KEY");
   CreateLegacyTable("b", "name VARCHAR(9) PRIMARY KEY");

@@ -10,7 +10,8 @@
 namespace twinleaf::execution {
 namespace {
 
-// The example of docs/storage-format.md. A change of these bytes makes stored data unreadable.
+// The example of docs/internals/storage-format.md. A change of these bytes makes stored data
+// unreadable.
 TEST(FormatTest, RowEncodingIsStable) {
   catalog::Table table = TableBuilder("t")
                              .AddColumn("id")

@@ -17,7 +17,7 @@
 namespace twinleaf::transaction {
 
 // A shard's part of two-phase commit: it logs prepares and outcomes, answers questions about them,
-// and decides prepared transactions whose coordinator is gone. See docs/transactions.md.
+// and decides prepared transactions whose coordinator is gone. See docs/guide/transactions.md.
 class CommitParticipant {
  public:
   explicit CommitParticipant(ShardState* shard);

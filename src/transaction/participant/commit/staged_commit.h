@@ -15,7 +15,7 @@ namespace twinleaf::transaction {
 // them. A branch's batch is first *staged*: stored in parts, as rows in a reserved key range. Its
 // prepare or commit record then only refers to the parts. After the outcome the batch is applied in
 // parts, while the branch keeps its locks and readers see its write set. Applying is idempotent, so
-// a new primary starts it again. See journal/large-commits.md.
+// a new primary starts it again. See journal/design/large-commits.md.
 class StagedCommitter {
  public:
   explicit StagedCommitter(ShardState* shard) : shard_(*shard) {}

@@ -90,12 +90,12 @@ struct Lock {
 };
 
 // The key locks and range locks of one partition. A range lock is equivalent to a lock of every key
-// in the range, whether or not it exists. See journal/range-locks.md.
+// in the range, whether or not it exists. See journal/design/range-locks.md.
 //
 // In the queue of a key, a holder that needs the lock in another mode is served first, and
 // gets it exclusively. Then come the waiters with priority, and then the others, each in order of
 // arrival. In one queue, the locks that a waiter holds would be blocked for that queue's whole
-// length, and throughput would collapse. See journal/lock-scheduling.md.
+// length, and throughput would collapse. See journal/design/lock-scheduling.md.
 //
 // A conflict that involves a range has no queue. Instead, a blocked request keeps out later ones,
 // except those of the owners that it waits for.

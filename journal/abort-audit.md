@@ -1,44 +1,0 @@
-# Audit: no input reaches an abort
-
-## Problem
-
-Three aborts were found one at a time: a fiber's `mmap`, and two senders of oversized frames. The ways in which a node
-can end had never been listed.
-
-## Method
-
-- Searched `src/` for `TL_CHECK`, `Terminate()`, calls that throw (`at()`, `value()`, `std::sto*`, JSON `dump()`), starts
-  of fibers and senders of frames. Traced those whose condition has a size or a count back to the client.
-- Repeated each of 81 recursive or list-shaped forms of SQL and regular expressions 30, 60, 190, 1,000 and 100,000
-  times, under a memory watchdog and beside a client that measured stalls.
-- Called the functions whose work or memory is not linear with their worst arguments.
-- Sent 3,000 malformed preambles and hellos to node ports, and about 70,000 random statements and 7,000 mutated
-  connections to an aggregator. Ran nodes without descriptors, and with `epoll_ctl` failing.
-- Ran five loads with kills, pauses, cuts, refills, moves, backups and schema changes on a ThreadSanitizer build of
-  f3e43be, for seven minutes in all.
-
-## Result
-
-| Way to end a node | Reachable? | Now |
-|---|---|---|
-| `mmap` of a stack | Yes: commands, prepares, pins, uploads, fences, resolutions, parallel tasks | [One limit per process](bug-fiber-limit.md). Large commits and schema jobs start one fiber each outside it |
-| A frame over 256 MiB | No sender found. Calls, outputs and snapshots go in parts; records and conflicts are bounded by a branch (128 MiB), maps by the catalog (16 MiB). Error messages had no bound | Such a frame fails its link. A message has at most 8 KiB |
-| `epoll_ctl` | Yes, at `fs.epoll.max_user_watches` | [The connection closes](bug-epoll-limit.md) |
-| `std::stod` | Not at first; then a change made it so | [Fixed](bug-extreme-double-to-text.md) |
-| `open` | Not by clients: sockets leave an eighth of the descriptors, up to 1,024 | A leaf whose limit was lowered exited with the cause, and its partner took over. [Time zones](bug-time-zone-read-failure.md) recover |
-| `io_uring_submit` | `EAGAIN` is retried, and prefetches are bounded by the ring | Unchanged |
-| Stack overflow | No form overflowed | [Deep stacks are freed](bug-connection-memory.md) |
-| Key size of a cached page; empty lock range; collation id | Their callers test first | Unchanged |
-| 2^24 requests of one aggregator thread | Needs 30,000 fan-outs to over 550 leaf threads, and several GiB | Unchanged |
-| The kernel's memory limit | Yes: [functions](bug-function-memory.md), [session state](bug-session-state-memory.md), [connections](bug-connection-memory.md), [programs](bug-program-repeats-members.md), [the catalog](bug-catalog-memory.md) | The last is partly open |
-
-The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
-simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution
-message, after which the timestamp 2^64 - 1 failed an assertion of a leaf. A leaf now closes the link if a clock, read
-or commit timestamp exceeds 2^63 - 1 (`FailureTest.LeafRejectsAnOutOfRangeCommitTimestamp`). By reading, a commit
-timestamp below that of the prepare still fails an assertion, and no test shows it. No node sends one, and such a peer
-controls the cluster anyway.
-
-ThreadSanitizer reported one race, twice: a read of a set of strings by threads that RocksDB starts while it opens a
-database. That code is not instrumented, so it is probably the unseen guard of a static variable. There was none in
-Twinleaf's code. The later changes of the thread pool have not run under it.
