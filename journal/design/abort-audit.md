@@ -21,16 +21,16 @@ can end had never been listed.
 
 | Way to end a node | Reachable? | Now |
 |---|---|---|
-| `mmap` of a stack | Yes: commands, prepares, pins, uploads, fences, resolutions, parallel tasks | [One limit per process](../bugs/fixed/fiber-limit.md). Large commits and schema jobs start one fiber each outside it |
+| `mmap` of a stack | Yes: commands, prepares, pins, uploads, fences, resolutions, parallel tasks | [One limit per process](../bugs/fixed/limits/fiber-limit.md). Large commits and schema jobs start one fiber each outside it |
 | A frame over 256 MiB | No sender found. Calls, outputs and snapshots go in parts; records and conflicts are bounded by a branch (128 MiB), maps by the catalog (16 MiB). Error messages had no bound | Such a frame fails its link. A message has at most 8 KiB |
-| `epoll_ctl` | Yes, at `fs.epoll.max_user_watches` | [The connection closes](../bugs/fixed/epoll-limit.md) |
-| `std::stod` | Not at first; then a change made it so | [Fixed](../bugs/fixed/extreme-double-to-text.md) |
-| `open` | Not by clients: sockets leave an eighth of the descriptors, up to 1,024 | A leaf whose limit was lowered exited with the cause, and its partner took over. [Time zones](../bugs/fixed/time-zone-read-failure.md) recover |
+| `epoll_ctl` | Yes, at `fs.epoll.max_user_watches` | [The connection closes](../bugs/fixed/limits/epoll-limit.md) |
+| `std::stod` | Not at first; then a change made it so | [Fixed](../bugs/fixed/sql/extreme-double-to-text.md) |
+| `open` | Not by clients: sockets leave an eighth of the descriptors, up to 1,024 | A leaf whose limit was lowered exited with the cause, and its partner took over. [Time zones](../bugs/fixed/sql/time-zone-read-failure.md) recover |
 | `io_uring_submit` | `EAGAIN` is retried, and prefetches are bounded by the ring | Unchanged |
-| Stack overflow | No form overflowed | [Deep stacks are freed](../bugs/fixed/connection-memory.md) |
+| Stack overflow | No form overflowed | [Deep stacks are freed](../bugs/fixed/limits/connection-memory.md) |
 | Key size of a cached page; empty lock range; collation id | Their callers test first | Unchanged |
 | 2^24 requests of one aggregator thread | Needs 30,000 fan-outs to over 550 leaf threads, and several GiB | Unchanged |
-| The kernel's memory limit | Yes: [functions](../bugs/fixed/function-memory.md), [session state](../bugs/fixed/session-state-memory.md), [connections](../bugs/fixed/connection-memory.md), [programs](../bugs/fixed/program-repeats-members.md), [the catalog](../bugs/open/catalog-memory.md) | The last is partly open |
+| The kernel's memory limit | Yes: [functions](../bugs/fixed/limits/function-memory.md), [session state](../bugs/fixed/limits/session-state-memory.md), [connections](../bugs/fixed/limits/connection-memory.md), [programs](../bugs/fixed/limits/program-repeats-members.md), [the catalog](../bugs/open/catalog-memory.md) | The last is partly open |
 
 The other assertions state invariants of locks, branches, logs and page trees, and were not traced one by one; the
 simulator tests them. Of about 700,000 random frames after a valid hello, one ended a node: a well-formed resolution

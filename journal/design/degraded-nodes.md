@@ -61,7 +61,7 @@ The first thresholds, 30 ms for 1 s, missed the 5 s in the simulator for a node 
 
 ## Not covered
 
-A link that was always slow, and a CPU that is slow without scheduling delays. [Links and reads](../bugs/fixed/slow-links-and-reads.md)
+A link that was always slow, and a CPU that is slow without scheduling delays. [Links and reads](../bugs/fixed/control-plane/slow-links-and-reads.md)
 that become slow were added later.
 
 ## A busy master on an oversubscribed host

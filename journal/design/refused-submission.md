@@ -36,8 +36,8 @@ None of these loses data or gives a wrong answer.
 
 | Fix | State |
 |---|---|
-| Shared runs for the readers of a hot row | [Fixed in another way](../bugs/fixed/hot-row-readers.md) |
-| Admission and growing windows for fan-outs | [Fixed in another way](../bugs/fixed/unread-fan-out-memory.md) |
+| Shared runs for the readers of a hot row | [Fixed in another way](../bugs/fixed/limits/hot-row-readers.md) |
+| Admission and growing windows for fan-outs | [Fixed in another way](../bugs/fixed/limits/unread-fan-out-memory.md) |
 | Urgent elections and one pre-vote at a time; large copies on workers; a rate limit for rollbacks, which did not help when tried | [Open](../bugs/open/stalls-on-240-nodes.md) |
 | A scan waits instead of being refused for 0.5 s after shedding | It had no test there |
 | A `SKIP LOCKED` candidate that fails its recheck is released; sharers of a counter do not deadlock in a schema change | Both are exceptions in the manual |

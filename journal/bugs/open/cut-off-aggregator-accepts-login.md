@@ -3,7 +3,7 @@
 **Found by** a model-run review of accounts, and confirmed by the independent test of limits.
 
 **Symptom.** An aggregator that reached no other node accepted the login for as long as it was cut off. The session got
-no rows, and [no definitions](../fixed/stale-schema-listing.md).
+no rows, and [no definitions](../fixed/control-plane/stale-schema-listing.md).
 
 **Cause.** A successful login read only the local catalog, so that logins need no master.
 

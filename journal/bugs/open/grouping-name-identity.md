@@ -9,7 +9,7 @@ reads the alias.
 **Cause.** A bound expression does not record the name that selected it. Both aliases share the column's node, as do
 two aliases of one computed column of an inner derived table.
 
-**Status.** Open. Node identity repairs the [common](../fixed/rollup-equal-keys.md) [forms](../fixed/having-equal-column.md). A
+**Status.** Open. Node identity repairs the [common](../fixed/sql/rollup-equal-keys.md) [forms](../fixed/sql/having-equal-column.md). A
 separate node for each alias would hide from `HAVING` which column `GROUP BY` lists, so group keys need names.
 
 **Test.** `test_grouping_distinguishes_names_of_one_expression` in

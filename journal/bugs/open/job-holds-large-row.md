@@ -1,6 +1,6 @@
 # A schema job holds a very large row for over 300 ms (open)
 
-**Found by** a model-run review of the [fix of batch timeouts](../fixed/job-batch-timeouts.md).
+**Found by** a model-run review of the [fix of batch timeouts](../fixed/schema/job-batch-timeouts.md).
 
 **Symptom.** On a busy machine, a client waited 2.7 s for the lock of a row of 60 MB, and 0.7 s for one of 10 MB.
 

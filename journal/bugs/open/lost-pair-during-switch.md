@@ -1,6 +1,6 @@
 # A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)
 
-**Found by** a model-run review of the [fix of the double lock](../fixed/key-change-double-lock.md).
+**Found by** a model-run review of the [fix of the double lock](../fixed/schema/key-change-double-lock.md).
 
 **Symptom.** Statements that locked rows by a new primary key, or generated a lowered AUTO_INCREMENT value, got error
 1213 on the healthy pairs too, until the pair returned.

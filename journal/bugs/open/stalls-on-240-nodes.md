@@ -6,7 +6,7 @@
 
 | Scenario | Measured | Cause |
 |---|---|---|
-| `ten-leaves-kill`, `pair-freeze` | An outage of 10.55 s, and errors on other partitions | Unknown. Two clusters stalled together, which [blocked log output](../fixed/blocked-log-output.md) would explain |
+| `ten-leaves-kill`, `pair-freeze` | An outage of 10.55 s, and errors on other partitions | Unknown. Two clusters stalled together, which [blocked log output](../fixed/operations/blocked-log-output.md) would explain |
 | [25 failovers at once](../../design/degraded-nodes.md); no scenario | An outage of 12.6 s on 8 cores. On slow networks, an election of 6.4 s | Copies of the whole map; see below |
 | `bulk-load`, `heavy-large-rows` | A leaf is silent for 0.5 to 0.7 s | Rows of 60 MiB are copied several times on the event loop. Unknown for loads |
 | `heavy-idle-transactions` | A gap of 0.255 s; also 0.17 to 0.27 s on 6 leaves of a busy machine | In two of three histories, the simultaneous rollback of the closed connections delayed others by about 0.15 s. Longer delays occurred at other times too |
@@ -29,8 +29,8 @@ overloaded master sooner, and one pre-vote at a time, which did not shorten its 
 |---|---|---|
 | `ten-leaves-kill`, `pair-freeze`, `rebalance`, `bulk-load`, `large-transactions-with-faults` | 3b9002a | 1.1, 0.7, 1.2, 2.1 and 1.3 s; all pass |
 | `twenty-five-leaves-kill`, `twenty-five-leaves-freeze` | Just before bbc15d8 | 1.9 s each; both pass |
-| `heavy-idle-transactions`, with [paced rollbacks](../fixed/idle-transactions-fill-reserve.md) | e98bcf9 | 0.248 s, after 0.30 s on 3b9002a |
-| `heavy-unread-results`, with the [admission of scans](../fixed/unread-fan-out-memory.md) | e98bcf9 | 0.21 s, after 1.02 s on 3b9002a |
+| `heavy-idle-transactions`, with [paced rollbacks](../fixed/limits/idle-transactions-fill-reserve.md) | e98bcf9 | 0.248 s, after 0.30 s on 3b9002a |
+| `heavy-unread-results`, with the [admission of scans](../fixed/limits/unread-fan-out-memory.md) | e98bcf9 | 0.21 s, after 1.02 s on 3b9002a |
 | `heavy-sorts`, `heavy-locking-reads` | e98bcf9 | **0.26 s each,** against a limit of 0.25 s. On an idle machine and 36ab33d, 0.15 and 0.16 s |
 | `heavy-batch-lookups` | 36ab33d | **0.33 s** on an idle machine. The cause has not been examined |
 

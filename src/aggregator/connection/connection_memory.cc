@@ -7,7 +7,7 @@
 namespace twinleaf::aggregator {
 namespace {
 
-// Measured; see journal/bugs/fixed/connection-memory.md.
+// Measured; see journal/bugs/fixed/limits/connection-memory.md.
 constexpr size_t kConnectionSize = size_t{3} << 10;
 constexpr size_t kTlsStateSize = size_t{20} << 10;
 constexpr size_t kCommandSize = size_t{12} << 10;

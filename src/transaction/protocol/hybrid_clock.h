@@ -17,7 +17,7 @@ using Timestamp = uint64_t;
 //
 // After a timestamp that is ahead of the wall clock, it advances from there with the monotonic
 // clock. So nodes that exchange messages stay in step whatever their wall clocks say. See
-// journal/bugs/fixed/clock-jump-breaks-order.md.
+// journal/bugs/fixed/transactions/clock-jump-breaks-order.md.
 class HybridClock {
  public:
   explicit HybridClock(const io::Clock* clock) : clock_(clock) {}

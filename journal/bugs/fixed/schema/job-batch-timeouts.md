@@ -7,6 +7,6 @@
 **Cause.** A batch of one row was repeated with the same timeouts of 30 and 300 ms.
 
 **Fix.** Once a batch has one row, further timeouts double its limits: up to 120 ms for a lock, and 77 s in all. Short
-lock waits also have priority in a lock's queue. A client of that one row [waits for its rewrite](../open/job-holds-large-row.md).
+lock waits also have priority in a lock's queue. A client of that one row [waits for its rewrite](../../open/job-holds-large-row.md).
 
 **Test.** `SchemaJobProgressTest`.

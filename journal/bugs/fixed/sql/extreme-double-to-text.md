@@ -1,6 +1,6 @@
 # Storing an extreme DOUBLE as text aborted the node
 
-**Found by** random statements in the model-run [audit of aborts](../../design/abort-audit.md). No release had it.
+**Found by** random statements in the model-run [audit of aborts](../../../design/abort-audit.md). No release had it.
 
 **Symptom.** Storing `5e-324` in a short `VARCHAR` ended an aggregator, and an `UPDATE` ended a leaf.
 

@@ -1,6 +1,6 @@
 # A full epoll set aborted the node
 
-**Found by** the model-run [audit of aborts](../../design/abort-audit.md).
+**Found by** the model-run [audit of aborts](../../../design/abort-audit.md).
 
 **Symptom.** With `epoll_ctl` failing as it does at `fs.epoll.max_user_watches`, one more connection ended the
 aggregator.

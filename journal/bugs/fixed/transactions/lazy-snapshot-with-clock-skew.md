@@ -11,7 +11,7 @@ the way to a leaf with a slow clock.
 
 **Fix:** Lazy snapshots are removed, and a transaction's first read waits until all leaves confirm its
 timestamp. Each REPEATABLE READ transaction thus costs two rounds to every leaf thread;
-[lazy-snapshots.md](../../design/lazy-snapshots.md) has the gain that is lost. On paper, a leaf could report the age of
+[lazy-snapshots.md](../../../design/lazy-snapshots.md) has the gain that is lost. On paper, a leaf could report the age of
 every version that it reads, but each row that was written just before the snapshot would then give error
 1213.
 

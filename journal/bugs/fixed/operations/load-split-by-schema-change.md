@@ -8,6 +8,6 @@ rows had two values swapped.
 **Cause.** Each batch resolved the table and the implicit column list again.
 
 **Fix.** The column list is resolved once, against a version that a leaf has confirmed. The batches are one transaction,
-which [records its table](transaction-split-by-truncate.md).
+which [records its table](../schema/transaction-split-by-truncate.md).
 
 **Test.** `ConcurrentSchemaChangeTest.ASmallLoadStoresEqualRowsOrNone`.

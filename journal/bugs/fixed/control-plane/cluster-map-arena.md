@@ -4,7 +4,7 @@
 
 **Symptom.** A node crashed in the destructor of a cluster map. Other builds were not affected.
 
-**Cause.** [Versions that share partitions](../open/stalls-on-240-nodes.md) were kept in a protobuf arena. The library's
+**Cause.** [Versions that share partitions](../../open/stalls-on-240-nodes.md) were kept in a protobuf arena. The library's
 cleanup of map fields assumes another layout than the headers have under ThreadSanitizer.
 
 **Fix.** A map owns its state without an arena, and its destructor releases the shared partitions.

@@ -4,7 +4,7 @@
 
 **Symptom.** A new check over a large JSON document exhausted the memory of each aggregator in turn, 31 times in 20 s.
 
-**Cause.** The [function's memory](function-memory.md) was not bounded, and nothing limited the attempts of a stored
+**Cause.** The [function's memory](../limits/function-memory.md) was not bounded, and nothing limited the attempts of a stored
 job.
 
 **Fix.** A new master counts its takeover in the job before it processes rows, and each checkpoint resets the count. The

@@ -1,6 +1,6 @@
 # Connections and their stacks exceeded the memory limit
 
-**Found by** the independent model-run test of connectors, and the [audit of aborts](../../design/abort-audit.md).
+**Found by** the independent model-run test of connectors, and the [audit of aborts](../../../design/abort-audit.md).
 
 **Symptom.** 10,000 waiting TLS connections took 365 of 256 MiB. 1,000 statements with 190 nested parentheses took 372
 MiB, and kept it. 10,000 incomplete logins took 254 of 128 MiB.

@@ -8,7 +8,7 @@
 definitions lock different keys.
 
 **Fix.** Each SQL thread fences the older versions before it first locks rows by the new key. If a pair is lost in just
-that version, [statements lock both keys](../open/lost-pair-during-switch.md) until it returns. The fence cannot skip such a pair, which may still
+that version, [statements lock both keys](../../open/lost-pair-during-switch.md) until it returns. The fence cannot skip such a pair, which may still
 serve an aggregator with the old definition.
 
 **Test.** `PrimaryKeyChangeTest.LockingReadsExcludeEachOtherIfTheJobLosesItsLockBeforeItsFence`.
