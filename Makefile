@@ -10,7 +10,7 @@ BASE_PORT ?= 3306
 MARKETPLACE_OPTIONS = --ledger $(CLUSTER_DIRECTORY)/ledger \
   --hosts $(shell seq -s , -f 127.0.0.1:%.0f $(BASE_PORT) $$(( $(BASE_PORT) + 2 )))
 
-.PHONY: build run test sanitize lint package configure
+.PHONY: build run test test-fast sanitize lint package configure
 
 build: configure
 	cmake --build build/release -j $(JOBS) --target twinleaf twinleaf-bench
@@ -23,12 +23,15 @@ run: build
 	@echo "Connect: mysql -h 127.0.0.1 -P $(BASE_PORT) -u root marketplace"
 	@echo "Stop:    build/release/twinleaf cluster stop --dir $(CLUSTER_DIRECTORY)"
 
-# Debian's npm conflicts with other vendors' Node.js packages, which include their own.
-test: configure
-	scripts/install-packages scripts/packages.txt
-	command -v npm || echo npm | scripts/install-packages /dev/stdin
+# The unit tests, SQL scripts and simulations, which start no server process.
+test-fast: configure
 	cmake --build build/release -j $(JOBS)
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
+
+# Debian's npm conflicts with other vendors' Node.js packages, which include their own.
+test: test-fast
+	scripts/install-packages scripts/packages.txt
+	command -v npm || echo npm | scripts/install-packages /dev/stdin
 	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(TEST_WORKERS) --dist loadfile \
 	  --ignore tests/faults/test_faults.py
 	PATH="$(CURDIR)/build/tools/bin:$$PATH" /usr/bin/python3 -m pytest -q -n $(FAULT_WORKERS) tests/faults/test_faults.py
@@ -39,6 +42,7 @@ sanitize: configure
 lint: configure
 	scripts/install-packages scripts/packages.txt
 	scripts/install-tools ruff
+	/usr/bin/python3 scripts/check_documents.py
 	JOBS=$(JOBS) scripts/lint
 
 package: build

@@ -12,12 +12,22 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import BUILD_DIRECTORY, Cluster, query
+from tests.cluster.harness import BUILD_DIRECTORY, REPOSITORY_DIRECTORY, Cluster, query
 from tests.differential.reference import MYSQLD, run_mysql
 
 WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 FIRST_PORT = int(os.environ.get("TWINLEAF_TEST_PORT", "23000")) + 1000 * WORKER_INDEX
 DATABASE_NUMBERS = itertools.count()
+
+
+def pytest_configure():
+    if not os.environ.get("CI"):
+        return
+    if os.geteuid() != 0:
+        raise pytest.UsageError("CI is set, so the fault tests must run, and they need root")
+    for program in (MYSQLD, REPOSITORY_DIRECTORY / "build/tools/bin/mysql"):
+        if not program.exists():
+            raise pytest.UsageError(f"CI is set, but {program} is missing; .ci/run installs it")
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""Marks for the tests of open bugs, which the README lists under "Known issues"."""
+"""Marks for the tests of open bugs, which docs/known-issues.md lists."""
 
 import pytest
 
@@ -7,9 +7,12 @@ class KnownBugError(AssertionError):
     """The failure of the one assertion that shows an open bug."""
 
 
-def known_bug(reason: str, *, is_deterministic: bool = True) -> pytest.MarkDecorator:
-    """Expects the test to fail in `assert_known_bug_fixed`. Any other failure fails the test."""
-    return pytest.mark.xfail(reason=reason, raises=KnownBugError, strict=is_deterministic)
+def known_bug(journal_path: str, *, is_deterministic: bool = True) -> pytest.MarkDecorator:
+    """Expects the test to fail in `assert_known_bug_fixed`. Any other failure fails the test.
+
+    `journal_path` names the bug's file in journal/bugs/open, which `make lint` checks.
+    """
+    return pytest.mark.xfail(reason=journal_path, raises=KnownBugError, strict=is_deterministic)
 
 
 def assert_known_bug_fixed(condition: object, message: str) -> None:

@@ -1,0 +1,443 @@
+# Journal
+
+The [manual](../README.md#documentation) describes the product as it is. The journal records how it got there. An entry
+describes the code at the time of writing, so its names and figures can be out of date.
+
+| Directory | Each file has |
+|---|---|
+| `design/` | One design decision or audit: the problem, the options with their measurements, and the reason for the choice |
+| `bugs/open/` | One bug of the [known issues](../docs/known-issues.md): its cause, what was tried, and its expected-failure test |
+| `bugs/fixed/SUBSYSTEM/` | One fixed bug: its symptom, cause, fix and test |
+
+<!-- scripts/check_documents.py --update-index generates the rest. -->
+
+## Design decisions
+
+- [Audit: no input reaches an abort](design/abort-audit.md)
+- [Atomic commit and exactly-once writes](design/atomic-commit.md)
+- [AUTO_INCREMENT without a master or a single pair](design/auto-increment.md)
+- [Backup format and restore](design/backup.md)
+- [The baseline and what later changes gained](design/baseline.md)
+- [Loading more rows than a transaction holds](design/bulk-load.md)
+- [Client sessions](design/client-sessions.md)
+- [Reading the code against what it relies on](design/code-review.md)
+- [MySQL's collation weights](design/collations.md)
+- [One order of commits for all reads](design/commit-order.md)
+- [Comparing concurrent transactions with MySQL](design/concurrency-testing.md)
+- [Concurrent increments](design/concurrent-increments.md)
+- [The rate of restoring a copy](design/copy-rate.md)
+- [Deadlocks and overload](design/deadlocks-and-overload.md)
+- [Degraded nodes](design/degraded-nodes.md)
+- [Testing answers against MySQL](design/differential-testing.md)
+- [Immutable push operators over one slot array](design/execution-model.md)
+- [Failover time](design/failover-time.md)
+- [Failure detection](design/failure-detection.md)
+- [Fewer partitions and rounds for each read](design/fan-out.md)
+- [Heavy clients](design/heavy-clients.md)
+- [The host's environment](design/host-environment.md)
+- [The independent check](design/independent-check.md)
+- [Choosing an index](design/index-choice.md)
+- [Where joins run, and in which order](design/join-planning.md)
+- [Large commits](design/large-commits.md)
+- [REPEATABLE READ without pinning every leaf](design/lazy-snapshots.md)
+- [Reading files for LOAD DATA](design/load-data.md)
+- [Lock scheduling and handover](design/lock-scheduling.md)
+- [Locks that pass to another session](design/lost-locks.md)
+- [The replicated map and the election](design/map-register.md)
+- [Module boundaries, fibers and the runtime](design/module-boundaries.md)
+- [Online schema changes](design/online-schema-changes.md)
+- [Own writes on top of a snapshot](design/own-writes.md)
+- [An ordered cache of pages above RocksDB](design/page-cache.md)
+- [The pair protocol](design/pair-protocol.md)
+- [The types of prepared parameters](design/parameter-types.md)
+- [The parser and the plan cache key](design/parser-and-plan-cache-key.md)
+- [Storing passwords for caching_sha2_password](design/password-storage.md)
+- [Placement and planned moves](design/placement.md)
+- [The poll interval](design/poll-interval.md)
+- [Range locks](design/range-locks.md)
+- [The fixes of a refused submission](design/refused-submission.md)
+- [Evidence after a restart](design/restart-evidence.md)
+- [Making RocksDB cheap enough](design/row-store.md)
+- [The full topology on separate machines](design/separate-machines.md)
+- [Plans address one flat array of slots](design/slot-plans.md)
+- [Snapshots across leaves](design/snapshots.md)
+- [How SQL answers are checked](design/sql-answers.md)
+- [SQL in the simulator](design/sql-in-the-simulator.md)
+- [Refills, dropped data and queues in RocksDB](design/storage-recovery.md)
+- [A table lock that failures release](design/table-locks.md)
+- [Reads of rows that are not in memory](design/uncached-reads.md)
+- [Values, keys and expression evaluation](design/values-and-keys.md)
+- [Wake-ups and send coalescing](design/wake-ups.md)
+- [The write-ahead log and catch-up](design/write-ahead-log.md)
+- [The user code of a write](design/write-cost.md)
+- [One write path for leaves and aggregators](design/write-path.md)
+
+## Open bugs
+
+- [ALTER TABLE can break a foreign key, a CHECK or a default](bugs/open/alter-breaks-constraints.md)
+- [A binary default is described with invalid UTF-8](bugs/open/binary-default-text.md)
+- [A catalog of many megabytes exceeded a small memory limit (partly open)](bugs/open/catalog-memory.md)
+- [Two references to a common table have different sums (open)](bugs/open/common-table-sums.md)
+- [A cut-off aggregator accepted a dropped account](bugs/open/cut-off-aggregator-accepts-login.md)
+- [A DATE does not equal a text column that has a time of day (open)](bugs/open/date-compared-with-text-column.md)
+- [An ENUM is text after ROLLUP or MAX (open)](bugs/open/enum-after-grouping.md)
+- [FORCE lost or doubled rows whose key was updated (partly open)](bugs/open/force-loses-moved-rows.md)
+- [FORCE of an old disk rolls back part of an earlier commit](bugs/open/force-old-disk-splits-commit.md)
+- [FORCE can restore a moved row with values that were never committed (open)](bugs/open/force-restores-uncommitted-values.md)
+- [FORCE commits a transaction that got error 1213](bugs/open/force-revives-withdrawn-commit.md)
+- [CHECK REPLICAS once did not report equal copies after a full disk (open)](bugs/open/full-disks-check-not-equal.md)
+- [No search uses a global key with a prefix (open)](bugs/open/global-prefix-key-unused.md)
+- [Two names of one node are one group key (open)](bugs/open/grouping-name-identity.md)
+- [A subquery or window lost an implied order (partly open)](bugs/open/inherited-order.md)
+- [INSERT IGNORE into a self-referencing table keeps the later duplicate](bugs/open/insert-ignore-parent-order.md)
+- [A schema job holds a very large row for over 300 ms (open)](bugs/open/job-holds-large-row.md)
+- [A joined UPDATE read other versions of its rows than MySQL (partly open)](bugs/open/joined-update-new-values.md)
+- [Columns of release 0.2.0 merge keys that MySQL distinguishes (partly open)](bugs/open/legacy-collation-weights.md)
+- [Rows stay locked if a commit loses a pair and its aggregator (open)](bugs/open/locks-after-pair-and-aggregator-loss.md)
+- [A pair that is lost during the switch to a new key or sequence blocks some statements (partly open)](bugs/open/lost-pair-during-switch.md)
+- [Planned moves failed fan-outs and transactions](bugs/open/planned-moves-fail-statements.md)
+- [Searches through a prefix index missed rows (partly open)](bugs/open/prefix-index-ranges.md)
+- [Rare statements differ from MySQL (partly open)](bugs/open/rare-differences.md)
+- [Readiness ignores a leaf that was declared down (open)](bugs/open/readiness-ignores-down-leaf.md)
+- [Two transactions deadlocked on one row of a reference table (partly open)](bugs/open/reference-row-deadlock.md)
+- [RESTORE keeps a foreign key whose parent has changed](bugs/open/restore-mismatched-parent.md)
+- [A backup with duplicates from an earlier release cannot be restored](bugs/open/restore-of-old-duplicates.md)
+- [Some statements fail without a master (partly open)](bugs/open/service-without-master.md)
+- [A leaf without its partner depends on other nodes (open)](bugs/open/single-leaf-needs-evidence.md)
+- [Some refusals take seconds (open)](bugs/open/slow-refusals.md)
+- [A snapshot failed on a healthy partition while another leaf was down](bugs/open/snapshot-refused-during-failover.md)
+- [Outages and stalls on 240 nodes (partly open)](bugs/open/stalls-on-240-nodes.md)
+- [Function calls ran for minutes and blocked other clients](bugs/open/uninterruptible-function.md)
+- [An only copy of 0.2.0 served from an old disk](bugs/open/upgrade-solo-leaf-old-disk.md)
+- [A filter on a literal of an upgraded view gets error 1267](bugs/open/upgraded-view-collation.md)
+- [Subqueries and conditions missed the assignments of their statement (partly open)](bugs/open/variables-in-subqueries.md)
+- [A volatile derived table ran for each outer row (partly open)](bugs/open/volatile-derived-table.md)
+- [A quotient did not equal its own window maximum (partly open)](bugs/open/window-quotient-comparison.md)
+
+## Fixed bugs: clients
+
+- [Names in account statements were not validated](bugs/fixed/clients/account-statement-names.md)
+- [After USE, two drivers wrote to the previous database](bugs/fixed/clients/driver-database-tracking.md)
+- [IPv4 clients of an IPv6 socket got the wrong account](bugs/fixed/clients/dual-stack-hosts.md)
+- [Privileges differed from MySQL's](bugs/fixed/clients/excess-privileges.md)
+- [SET GLOBAL stored the bits of a double](bugs/fixed/clients/global-double-variable.md)
+- [New connections missed a completed SET GLOBAL](bugs/fixed/clients/global-variable-delay.md)
+- [mysqlimport got error 1238](bugs/fixed/clients/import-tool.md)
+- [A latin1 connection stored text double-encoded](bugs/fixed/clients/latin1-statement-text.md)
+- [A latin1 connection stored other bytes than MySQL](bugs/fixed/clients/latin1-variable-parameter.md)
+- [Settings for the next transaction applied to later ones](bugs/fixed/clients/next-transaction-settings.md)
+- [A DATETIME parameter lost its UTC offset](bugs/fixed/clients/parameter-utc-offset.md)
+- [Preparing a valid statement ended the aggregator](bugs/fixed/clients/prepare-crashes-aggregator.md)
+- [Error 1213 of a prepare kept the transaction open](bugs/fixed/clients/prepare-error-keeps-transaction.md)
+- [A prepared SHOW had no columns](bugs/fixed/clients/prepared-show-columns.md)
+- [A prepared TRUNCATE ran in another database](bugs/fixed/clients/prepared-statement-database.md)
+- [Six gaps in privilege checks](bugs/fixed/clients/privilege-gaps.md)
+- [Three protocol options differed from MySQL](bugs/fixed/clients/protocol-options.md)
+- [A dropped account's connection became a new account](bugs/fixed/clients/recreated-account.md)
+- [REQUIRE NONE was ignored](bugs/fixed/clients/require-ssl-lockout.md)
+- [A value that was read and written back was corrupted](bugs/fixed/clients/result-character-set.md)
+- [Hints and session settings differed from MySQL](bugs/fixed/clients/session-settings.md)
+- [SHOW CREATE ignored ANSI_QUOTES](bugs/fixed/clients/show-create-ansi-quotes.md)
+- [SET_VAR hints were ignored](bugs/fixed/clients/statement-variable-scope.md)
+- [A view kept reading after REVOKE](bugs/fixed/clients/view-after-revoke.md)
+
+## Fixed bugs: control-plane
+
+- [No master appeared once all aggregators had empty disks](bugs/fixed/control-plane/aggregators-with-empty-disks.md)
+- [Nodes crashed under ThreadSanitizer when they freed a map](bugs/fixed/control-plane/cluster-map-arena.md)
+- [CREATE TABLE IF NOT EXISTS ... SELECT trusted an outdated schema](bugs/fixed/control-plane/create-select-trusts-stale-schema.md)
+- [A leaf that no aggregator reached was not replaced](bugs/fixed/control-plane/cut-leaf-idle-aggregators.md)
+- [RESTORE REDUNDANCY replaced a detached leaf](bugs/fixed/control-plane/detached-leaf-is-replaced.md)
+- [A leaf failed and recovered once a second](bugs/fixed/control-plane/flapping-leaf.md)
+- [A cut-off aggregator reported that it was ready](bugs/fixed/control-plane/isolated-aggregator-is-ready.md)
+- [A leaf that lost only large packets kept its primaries](bugs/fixed/control-plane/large-packet-loss.md)
+- [A lasting rise in latency demoted a leaf for ever](bugs/fixed/control-plane/lasting-link-delay.md)
+- [A leaf that was being removed did not fail over](bugs/fixed/control-plane/no-failover-during-removal.md)
+- [Only aggregators observed a leaf that was cut off from them](bugs/fixed/control-plane/observers-without-a-leaf.md)
+- [REMOVE AGGREGATOR removed a leaf](bugs/fixed/control-plane/remove-aggregator-removes-leaf.md)
+- [A removed aggregator read from a demoted primary](bugs/fixed/control-plane/removed-aggregator-stale-read.md)
+- [A removed leaf replaced a new machine with its name](bugs/fixed/control-plane/removed-leaf-replaces-successor.md)
+- [Removed leaves joined again and took partitions](bugs/fixed/control-plane/removed-leaves-rejoin.md)
+- [A leaf with a slow link or slow disk reads was not demoted](bugs/fixed/control-plane/slow-links-and-reads.md)
+- [An aggregator applied a dropped check or a replaced view](bugs/fixed/control-plane/stale-aggregator-constraints.md)
+- [A cut-off aggregator listed an old schema](bugs/fixed/control-plane/stale-schema-listing.md)
+
+## Fixed bugs: limits
+
+- [A burst of wide commits caused failovers](bugs/fixed/limits/commit-burst-causes-failover.md)
+- [Commits were refused or stuck at the fiber limit](bugs/fixed/limits/commits-refused-at-fiber-limit.md)
+- [Connections and their stacks exceeded the memory limit](bugs/fixed/limits/connection-memory.md)
+- [A full epoll set aborted the node](bugs/fixed/limits/epoll-limit.md)
+- [A failed large statement kept its memory](bugs/fixed/limits/failed-statement-keeps-memory.md)
+- [Waiting transactions aborted both leaves](bugs/fixed/limits/fiber-limit.md)
+- [One function call exhausted a node's memory](bugs/fixed/limits/function-memory.md)
+- [Readers of one undecided row crowded out other reads](bugs/fixed/limits/hot-row-readers.md)
+- [One HTTP request exhausted a node](bugs/fixed/limits/http-request-memory.md)
+- [Identifiers had no length limit](bugs/fixed/limits/identifier-memory.md)
+- [Idle transactions got short ones refused, and their rollback stalled leaves](bugs/fixed/limits/idle-transactions-fill-reserve.md)
+- [JSON_ARRAYAGG exceeded the memory limit](bugs/fixed/limits/json-aggregate-memory.md)
+- [A scan hung at a row over 512 KiB](bugs/fixed/limits/large-row-scan-hangs.md)
+- [Concurrent loads exceeded the memory limit](bugs/fixed/limits/load-memory.md)
+- [A lack of kernel memory at a log write ended the node](bugs/fixed/limits/log-write-without-kernel-memory.md)
+- [Long texts stalled an aggregator before their statement ran](bugs/fixed/limits/long-text-stalls-loop.md)
+- [Ordinary queries filled the plan cache](bugs/fixed/limits/plan-cache-memory.md)
+- [Ordinary queries filled the leaves' program caches](bugs/fixed/limits/program-cache-memory.md)
+- [A program repeated an ENUM's members for each reference](bugs/fixed/limits/program-repeats-members.md)
+- [Overlapping range locks took uncounted memory](bugs/fixed/limits/range-lock-memory.md)
+- [Many waiters for a range stalled their leaf](bugs/fixed/limits/range-waiters-stall-leaf.md)
+- [One REGEXP_REPLACE caused a failover](bugs/fixed/limits/regexp-replace-failover.md)
+- [A leaf shed statements without overload](bugs/fixed/limits/request-limit-sustains-itself.md)
+- [The state of idle connections was not counted](bugs/fixed/limits/session-state-memory.md)
+- [An overloaded leaf never shed multi-row writes](bugs/fixed/limits/survivor-never-sheds-writes.md)
+- [Unread results of many leaves exceeded the memory limit](bugs/fixed/limits/unread-fan-out-memory.md)
+- [An update of 18 MB exceeded a budget of 32 MiB](bugs/fixed/limits/update-holds-rows-three-times.md)
+- [One SELECT overflowed the stack](bugs/fixed/limits/window-stack-overflow.md)
+
+## Fixed bugs: operations
+
+- [Overlapping loads or schema changes starved a backup](bugs/fixed/operations/backup-starved-by-jobs.md)
+- [Blocked log output stopped a node](bugs/fixed/operations/blocked-log-output.md)
+- [A pause ended the drain delay](bugs/fixed/operations/drain-delay-after-pause.md)
+- [The drain timeout did not end some transactions](bugs/fixed/operations/drain-timeout-ignored.md)
+- [A drain cut off results](bugs/fixed/operations/drain-truncates-results.md)
+- [A dump changed or could not create some views](bugs/fixed/operations/dump-of-views.md)
+- [After a dump, a view read another database's table](bugs/fixed/operations/dump-rebinds-view.md)
+- [A backup that failed at its manifest kept its name](bugs/fixed/operations/failed-backup-keeps-name.md)
+- [A failed large LOAD DATA REPLACE deleted rows of a child table](bugs/fixed/operations/failed-load-deletes-children.md)
+- [KILL did not end a statement that waited for a stalled backup directory](bugs/fixed/operations/kill-with-stalled-backup-directory.md)
+- [Replacing a view aborted a large load of its table](bugs/fixed/operations/load-aborted-by-view-change.md)
+- [LOAD DATA got error 1792 after a read-only transaction](bugs/fixed/operations/load-after-read-only.md)
+- [A large load that had waited for a schema change got error 1197](bugs/fixed/operations/load-after-schema-change.md)
+- [LOAD DATA changed binary values and NULL markers](bugs/fixed/operations/load-changed-values.md)
+- [A large load got error 1197 during an election](bugs/fixed/operations/load-during-election.md)
+- [LOAD DATA missed documented format errors](bugs/fixed/operations/load-format-errors.md)
+- [LOAD DATA misread binary variables, byte-order marks and line ends](bugs/fixed/operations/load-misreads-file.md)
+- [A load that waits for an election could have started again in the middle of its file](bugs/fixed/operations/load-restarts-in-mid-file.md)
+- [A schema change divided a small load, or swapped its columns](bugs/fixed/operations/load-split-by-schema-change.md)
+- [NOW() changed within a load](bugs/fixed/operations/load-statement-time.md)
+- [A subquery of LOAD DATA had another value in each batch](bugs/fixed/operations/load-subquery-changes.md)
+- [The package had the previous version and lacked the alert rules](bugs/fixed/operations/package-contents.md)
+- [A refused upgrade kept the former release from starting](bugs/fixed/operations/refused-catalog-marks-directory.md)
+- [RESTORE got error 1197 on an idle cluster](bugs/fixed/operations/restore-exceeds-budget.md)
+- [RESTORE of many tables stopped both leaves](bugs/fixed/operations/restore-exhausts-descriptors.md)
+- [RESTORE hung with 6 MB of definitions](bugs/fixed/operations/restore-of-large-schema.md)
+- [A restored default named its former database](bugs/fixed/operations/restored-qualified-default.md)
+- [A stalled backup directory prevented every failover](bugs/fixed/operations/stalled-backup-directory.md)
+- [The upgrade of collations filled the disk of a leaf whose partner had failed](bugs/fixed/operations/upgrade-continues-during-outage.md)
+- [The upgrade of collations merged the children of distinct parents](bugs/fixed/operations/upgrade-merges-children.md)
+
+## Fixed bugs: recovery
+
+- [A deposed master's repair reverted later writes](bugs/fixed/recovery/deposed-master-repairs.md)
+- [Ids that were inserted again after FORCE were also generated](bugs/fixed/recovery/explicit-ids-after-force.md)
+- [The first aggregator's initial disk started a second history](bugs/fixed/recovery/first-aggregator-old-disk.md)
+- [FORCE rolled back half of a transaction from before the failure](bugs/fixed/recovery/force-aborts-committed-transaction.md)
+- [ATTACH LEAF ... FORCE covered half of a pair](bugs/fixed/recovery/force-covers-half-a-pair.md)
+- [The repair after FORCE deleted rows and left violations, silently](bugs/fixed/recovery/force-hides-violations.md)
+- [An outage or FORCE left storage that nothing deleted](bugs/fixed/recovery/force-leaks-storage.md)
+- [FORCE left indexes and reference tables inconsistent](bugs/fixed/recovery/force-leaves-inconsistent-tables.md)
+- [FORCE destroyed rows from before an ALTER TABLE](bugs/fixed/recovery/force-loses-older-rows.md)
+- [A second FORCE lost the rows that the first repair had restored](bugs/fixed/recovery/force-of-unrepaired-copy.md)
+- [FORCE preferred an emptied copy to the stale partner](bugs/fixed/recovery/force-prefers-emptied-copy.md)
+- [FORCE promoted an empty spare](bugs/fixed/recovery/force-promotes-empty-spare.md)
+- [FORCE committed a write that had got error 1213](bugs/fixed/recovery/force-revives-refused-write.md)
+- [A forced election made leaves delete the only copies of partitions](bugs/fixed/recovery/forced-master-deletes-moved-copies.md)
+- [A forced master reused table ids](bugs/fixed/recovery/forced-master-reuses-ids.md)
+- [A load, restore or backup reported success after a FORCE](bugs/fixed/recovery/job-across-force.md)
+- [A leaf without its identity file deleted the last copies](bugs/fixed/recovery/lost-identity.md)
+- [Two records had the same log position](bugs/fixed/recovery/position-reuse.md)
+- [Three kinds of read could be rolled back by an old disk](bugs/fixed/recovery/reads-without-positions.md)
+- [A leaf that failed during its removal left the map too early](bugs/fixed/recovery/removed-partner-as-evidence.md)
+- [The repair after FORCE numbered rows again](bugs/fixed/recovery/repair-repeats-numbering.md)
+- [The master dropped the only current copy for a leaf with an old disk](bugs/fixed/recovery/replica-dropped-for-old-disk.md)
+- [The repair after FORCE took 11 s for 20 tiny tables](bugs/fixed/recovery/slow-repair-of-many-partitions.md)
+- [An acknowledged tail was cut off unsaved](bugs/fixed/recovery/two-old-disks.md)
+
+## Fixed bugs: replication
+
+- [Large writes kept a returned leaf from catching up](bugs/fixed/replication/catch-up-outrun-by-large-writes.md)
+- [CHECK REPLICAS waited ten minutes for a lost request](bugs/fixed/replication/check-replicas-lost-request.md)
+- [CHECK REPLICAS said equal over a damaged block](bugs/fixed/replication/check-replicas-reads-caches.md)
+- [A leaf took its primaries back before it could serve them](bugs/fixed/replication/failback-before-ingestion.md)
+- [A restart after a large commit started a loop of failovers](bugs/fixed/replication/large-commit-failover-loop.md)
+- [A long rebalance stalled every read of all partitions](bugs/fixed/replication/rebalance-starves-reads.md)
+- [The only copy aborted if a refill began during commits of large rows](bugs/fixed/replication/refill-during-large-rows.md)
+- [A refill erased the older copy before it had a new one](bugs/fixed/replication/refill-erases-copy.md)
+
+## Fixed bugs: schema
+
+- [ALTER TABLE stored other values than MySQL](bugs/fixed/schema/altered-values.md)
+- [Adding AUTO_INCREMENT to a column that contains 0 was refused](bugs/fixed/schema/auto-increment-over-zero.md)
+- [Lowering AUTO_INCREMENT blocked all writes to the table](bugs/fixed/schema/auto-increment-reset-blocks-writes.md)
+- [VARCHAR(n) BINARY ignored the character set of its table](bugs/fixed/schema/binary-attribute.md)
+- [A cascade skipped the hidden columns of a schema change](bugs/fixed/schema/cascade-during-conversion.md)
+- [A transaction stored two defaults of one column](bugs/fixed/schema/default-changes-in-transaction.md)
+- [IGNORE skipped rows for a schema job's temporary constraints](bugs/fixed/schema/ignore-temporary-checks.md)
+- [A busy or very large row kept a schema job from ending](bugs/fixed/schema/job-batch-timeouts.md)
+- [A schema job filled the disks of a pair](bugs/fixed/schema/job-fills-disk.md)
+- [Some retry loops of jobs had no end, and one ended too early](bugs/fixed/schema/job-retry-loops.md)
+- [A schema job could stop one master after another](bugs/fixed/schema/job-stops-each-master.md)
+- [A transaction got error 1235 while the columns of its table were reordered](bugs/fixed/schema/kept-default-after-reorder.md)
+- [Two transactions locked one row if the master died in a key change](bugs/fixed/schema/key-change-double-lock.md)
+- [A key change gave a false error 1062 while a leaf was down](bugs/fixed/schema/key-change-false-duplicate.md)
+- [A key change lost the index entries of a row whose old key was updated](bugs/fixed/schema/key-change-misses-moved-row.md)
+- [A table refused all statements if the master died in its schema change](bugs/fixed/schema/master-dies-in-schema-change.md)
+- [A new cascading foreign key refused valid deletes](bugs/fixed/schema/new-foreign-key-refuses-deletes.md)
+- [A new `AUTO_INCREMENT` sequence started below the largest value](bugs/fixed/schema/new-sequence-misses-moved-row.md)
+- [A new sequence repeated ids that were inserted during its job](bugs/fixed/schema/new-sequence-repeats-explicit-ids.md)
+- [Adding an AUTO_INCREMENT column never ended after a key update](bugs/fixed/schema/numbering-never-ends.md)
+- [The numbering of a column repeated ids that clients wrote meanwhile](bugs/fixed/schema/numbering-repeats-written-ids.md)
+- [An INSERT was refused while its omitted column got NOT NULL and a default](bugs/fixed/schema/old-default-meets-new-condition.md)
+- [A default with a table qualifier failed after a rename](bugs/fixed/schema/qualified-default.md)
+- [Any schema change aborted queries that were sending rows](bugs/fixed/schema/query-aborted-by-schema-change.md)
+- [A column could not be renamed and numbered at once](bugs/fixed/schema/renamed-column-not-numbered.md)
+- [TRUNCATE and RENAME committed half of a transaction](bugs/fixed/schema/transaction-split-by-truncate.md)
+- [The table of an unfinished CREATE TABLE ... SELECT stayed](bugs/fixed/schema/unfinished-table.md)
+- [REPLACE deleted rows through an index that was never published](bugs/fixed/schema/unpublished-unique-index.md)
+- [ADD COLUMN changed the rows of existing views](bugs/fixed/schema/view-rebinding.md)
+
+## Fixed bugs: sql
+
+- [IP address functions followed the C library](bugs/fixed/sql/address-functions.md)
+- [An aggregate in a subquery was computed in the wrong query](bugs/fixed/sql/aggregate-owner.md)
+- [A shard key refused values that other columns answer](bugs/fixed/sql/ambiguous-shard-key.md)
+- [A condition captured the id of a row that was not changed](bugs/fixed/sql/assigning-conditions.md)
+- [ORDER BY ran an assignment before the sort](bugs/fixed/sql/assignment-alias-in-order.md)
+- [A comparison of two binary collations depended on its order](bugs/fixed/sql/binary-collation-join.md)
+- [A cascade of a shard key gave error 1452](bugs/fixed/sql/cascade-of-shard-key.md)
+- [Column names ignored case only for ASCII letters](bugs/fixed/sql/column-name-case.md)
+- [Two references to a common table numbered its ties differently](bugs/fixed/sql/common-table-ties.md)
+- [JDBC read a computed TINYINT as a Boolean](bugs/fixed/sql/computed-boolean-length.md)
+- [A CHECK did not see the generated id](bugs/fixed/sql/constraint-on-generated-id.md)
+- [A default read a cast of the input instead of the stored value](bugs/fixed/sql/default-reads-cast-value.md)
+- [A DELETE of a parent and its children gave error 1451](bugs/fixed/sql/delete-children-with-parent.md)
+- [A DOUBLE parameter matched several BIGINT values](bugs/fixed/sql/double-parameter-id.md)
+- [UUID() and RAND() repeated within a statement](bugs/fixed/sql/duplicate-uuids.md)
+- [The invalid value of an ENUM became its empty member](bugs/fixed/sql/enum-error-value.md)
+- [Binary ENUM and SET columns lost spaces and their character set](bugs/fixed/sql/enum-expressions.md)
+- [Storing an extreme DOUBLE as text aborted the node](bugs/fixed/sql/extreme-double-to-text.md)
+- [A FLOAT lost digits in a VARCHAR column](bugs/fixed/sql/float-to-varchar-digits.md)
+- [The foreign keys of a parent applied in another order than in MySQL](bugs/fixed/sql/foreign-key-action-order.md)
+- [A SET column found no parent, and a cascade changed unrelated columns](bugs/fixed/sql/foreign-key-values.md)
+- [SQL_CALC_FOUND_ROWS was refused with user-level locks](bugs/fixed/sql/found-rows-side-effects.md)
+- [A RANGE frame beyond the last date had only its peers](bugs/fixed/sql/frame-beyond-last-date.md)
+- [A parameter as the INTERVAL of a window frame was refused](bugs/fixed/sql/frame-interval-parameter.md)
+- [HAVING took a column for a group key with an equal expression](bugs/fixed/sql/having-equal-column.md)
+- [INSERT IGNORE dropped a row that references itself](bugs/fixed/sql/ignore-drops-self-reference.md)
+- [IGNORE dropped all text after a character that the column lacks](bugs/fixed/sql/ignore-truncates-text.md)
+- [An invalid date literal found no rows instead of an error](bugs/fixed/sql/invalid-date-literal.md)
+- [The invalid value of an ENUM could not be copied](bugs/fixed/sql/invalid-enum-copy.md)
+- [A joined UPDATE skipped a row that its own cascade had moved](bugs/fixed/sql/joined-update-after-cascade.md)
+- [JSON_LENGTH refused a wildcard](bugs/fixed/sql/json-length-wildcard.md)
+- [JSON functions gave other scalars than MySQL](bugs/fixed/sql/json-scalar-types.md)
+- [JSON_SEARCH ignored the collation of its pattern](bugs/fixed/sql/json-search-collation.md)
+- [Writing back an unchanged JSON document counted as a change](bugs/fixed/sql/json-unchanged-update.md)
+- [UPPER and LOWER of latin1 text used Unicode's mappings](bugs/fixed/sql/latin1-case-mapping.md)
+- [A latin1 result dropped characters](bugs/fixed/sql/latin1-drops-characters.md)
+- [A latin1 TEXT column truncated values that fit](bugs/fixed/sql/latin1-text-capacity.md)
+- [LIKE ignored NO_BACKSLASH_ESCAPES and wildcards as escapes](bugs/fixed/sql/like-escapes.md)
+- [LOCATE missed a match in a long text](bugs/fixed/sql/locate-long-text.md)
+- [Operands of unrelated types gave other answers than in MySQL](bugs/fixed/sql/mixed-expressions.md)
+- [Nested IN subqueries exhausted an aggregator](bugs/fixed/sql/nested-in-subquery.md)
+- [A condition went on after a NULL conjunct](bugs/fixed/sql/null-conjunct.md)
+- [A NULL variable made COALESCE compare as text](bugs/fixed/sql/null-variable-type.md)
+- [A column of an enclosing query counted as not grouped](bugs/fixed/sql/outer-column-not-grouped.md)
+- [Statements that had MySQL's answer got error 1235](bugs/fixed/sql/refused-operand-mixes.md)
+- [Regular expressions corrupted binary strings](bugs/fixed/sql/regexp-binary-strings.md)
+- [REGEXP_INSTR saw the text before its position](bugs/fixed/sql/regexp-position.md)
+- [A repeated local time split groups and broke the order](bugs/fixed/sql/repeated-hour-splits-groups.md)
+- [A repeated statement had its side effects twice](bugs/fixed/sql/repeated-side-effects.md)
+- [ROLLUP confused two keys with equal expressions](bugs/fixed/sql/rollup-equal-keys.md)
+- [ROLLUP returned a row for no input, and totals of another sample](bugs/fixed/sql/rollup-rows.md)
+- [A running total in a user variable lost its fraction](bugs/fixed/sql/running-total-variable.md)
+- [Writes to a table that references itself went in partition order](bugs/fixed/sql/self-reference-row-order.md)
+- [Set operations and recursions lost digits](bugs/fixed/sql/set-operation-digits.md)
+- [A skipped row left a gap among the ids of one INSERT](bugs/fixed/sql/skipped-row-generated-ids.md)
+- [Literals from a subquery overrode the collation of a column](bugs/fixed/sql/subquery-literal-collation.md)
+- [A quotient differed from itself across a subquery](bugs/fixed/sql/subquery-quotient-digits.md)
+- [A SUM of quotients lost its extra digits](bugs/fixed/sql/sum-of-quotients.md)
+- [A time with a fraction was read as a date](bugs/fixed/sql/time-text-read-as-date.md)
+- [Time zone names were case-sensitive](bugs/fixed/sql/time-zone-name-case.md)
+- [One failed read made a time zone unknown](bugs/fixed/sql/time-zone-read-failure.md)
+- [UNION turned characters into question marks](bugs/fixed/sql/union-character-set.md)
+- [MODIFY changed which of two duplicates an upsert updates](bugs/fixed/sql/unique-key-order.md)
+- [A subquery ran in the wrong partition if the outer key could not match](bugs/fixed/sql/unmatchable-shard-key.md)
+- [The result of an UPDATE of a unique key depended on the shard key](bugs/fixed/sql/update-order.md)
+- [A subquery of an UPDATE read the statement's own writes](bugs/fixed/sql/update-reads-own-writes.md)
+- [An upsert ignored the table of an assigned column](bugs/fixed/sql/upsert-qualifier.md)
+- [A subquery of an upsert read the wrong version of its table](bugs/fixed/sql/upsert-reads-own-writes.md)
+- [An INSERT read user variables of another row](bugs/fixed/sql/upsert-reads-variable.md)
+- [An upsert read a converted value instead of its source column](bugs/fixed/sql/upsert-source-columns.md)
+- [The first digits of UUID() repeated within a statement](bugs/fixed/sql/uuid-prefix-repeats.md)
+- [Valid statements got errors](bugs/fixed/sql/valid-statement-errors.md)
+- [A condition ran before its variable was assigned](bugs/fixed/sql/variable-condition-pushdown.md)
+- [Names of user variables ignored only the case of ASCII letters](bugs/fixed/sql/variable-name-case.md)
+- [A user variable replaced bytes by question marks](bugs/fixed/sql/variable-replaces-bytes.md)
+- [A view's rows depended on the reader's collation](bugs/fixed/sql/view-reader-collation.md)
+- [The left side of IN was evaluated for each item](bugs/fixed/sql/volatile-in-operand.md)
+- [The year 0 was a leap year](bugs/fixed/sql/year-zero-calendar.md)
+
+## Fixed bugs: storage
+
+- [A leaf without room for a compaction exited, was not demoted, or was never readmitted](bugs/fixed/storage/compaction-without-space.md)
+- [A leaf whose compaction met a damaged block stayed degraded](bugs/fixed/storage/damaged-leaf-never-rebuilt.md)
+- [The disk reserve stopped leaves, and kept deleted rows](bugs/fixed/storage/disk-reserve-blocks-recovery.md)
+- [One damaged block cost all only copies of a shard](bugs/fixed/storage/quarantine-of-only-copies.md)
+- [The remains of a deleted copy could catch up with rows of their own](bugs/fixed/storage/remains-of-deleted-copy.md)
+- [The log for an absent partner filled the survivor's disk](bugs/fixed/storage/retained-log-fills-disk.md)
+- [An unreadable sector caused no failover](bugs/fixed/storage/unreadable-sector.md)
+
+## Fixed bugs: transactions
+
+- [The subquery of SET took no lock](bugs/fixed/transactions/assignment-subquery-takes-no-lock.md)
+- [A subquery that claims a row ran twice](bugs/fixed/transactions/claim-subquery-runs-twice.md)
+- [One wrong wall clock ended the real-time order of commits](bugs/fixed/transactions/clock-jump-breaks-order.md)
+- [A query whose first row needs no table always got error 1213](bugs/fixed/transactions/constant-row-aborts-transaction.md)
+- [A counter stayed shared after a rollback to a savepoint](bugs/fixed/transactions/counter-lock-after-savepoint.md)
+- [Counter updates of one row deadlocked when they added zero](bugs/fixed/transactions/counter-update-deadlock.md)
+- [A schema job's table lock made a client the victim of a deadlock](bugs/fixed/transactions/deadlock-through-table-lock.md)
+- [Idle holders of a shared lock hid a deadlock](bugs/fixed/transactions/deadlock-with-many-holders.md)
+- [Detaching or stopping a leaf ended the snapshots on it](bugs/fixed/transactions/detach-ends-snapshots.md)
+- [Generated ids stayed below an explicit one after a failover](bugs/fixed/transactions/explicit-id-during-failover.md)
+- [A counter update without a match kept no lock under REPEATABLE READ](bugs/fixed/transactions/failed-comparison-keeps-no-lock.md)
+- [A refused large write kept its staged parts](bugs/fixed/transactions/fenced-write-keeps-parts.md)
+- [One failover gave error 1180 to an idle aggregator after a clock jump](bugs/fixed/transactions/idle-aggregator-unknown-outcome.md)
+- [An INSERT did not wait for the holder of its duplicate](bugs/fixed/transactions/insert-passes-row-lock.md)
+- [A large commit blocked plain reads of its rows on other leaves](bugs/fixed/transactions/large-commit-blocks-reads.md)
+- [A large write could commit after its user-level lock was lost](bugs/fixed/transactions/large-write-loses-fencing-token.md)
+- [Under clock skew, REPEATABLE READ saw later writes](bugs/fixed/transactions/lazy-snapshot-with-clock-skew.md)
+- [The next holder of a lock missed the previous holder's commit](bugs/fixed/transactions/lock-released-before-commit-visible.md)
+- [COMMIT ended the snapshot of LOCK TABLES](bugs/fixed/transactions/lock-tables-snapshot.md)
+- [FOR UPDATE OF did not find a view](bugs/fixed/transactions/locking-clause-of-view.md)
+- [NOWAIT met the locks of a large transaction after its COMMIT](bugs/fixed/transactions/locks-after-large-commit.md)
+- [One leaf's failure gave error 1180 after a long lock wait](bugs/fixed/transactions/long-lock-wait-unknown-outcome.md)
+- [RESTORE and LOAD DATA lost rows and index entries](bugs/fixed/transactions/merge-before-staged-commit.md)
+- [A missing part of a staged commit aborted the leaf](bugs/fixed/transactions/missing-staged-part.md)
+- [Locking clauses of inner queries were dropped](bugs/fixed/transactions/nested-locking-clauses.md)
+- [A locked parent row did not block new children](bugs/fixed/transactions/parent-lock-excludes-children.md)
+- [A transaction got answers after it had lost a lock](bugs/fixed/transactions/reads-after-lost-locks.md)
+- [An unchanged upsert locked only one copy of a reference row](bugs/fixed/transactions/reference-lock-on-one-copy.md)
+- [Reads of a reference table chose a copy that could not answer](bugs/fixed/transactions/reference-read-without-master.md)
+- [A leaf that refused service delayed transactions on other pairs](bugs/fixed/transactions/refusing-pair-stalls-others.md)
+- [A rejected row could exhaust AUTO_INCREMENT](bugs/fixed/transactions/rejected-row-advances-sequence.md)
+- [Prepared rows stayed locked for 13 s after a network cut had healed](bugs/fixed/transactions/resolution-after-healed-cut.md)
+- [sql_select_limit locked rows that it did not return](bugs/fixed/transactions/select-limit-locks.md)
+- [New and refilled leaves lost their rows in a compaction](bugs/fixed/transactions/sequence-number-zero.md)
+- [Two transactions deadlocked on one row with a global unique key](bugs/fixed/transactions/sharded-row-deadlock.md)
+- [Transactions that shared a counter missed each other's updates](bugs/fixed/transactions/shared-counter-write-skew.md)
+- [SKIP LOCKED locked matches beyond its limit](bugs/fixed/transactions/skip-locked-beyond-limit.md)
+- [SKIP LOCKED skipped and locked the rows below an aggregate](bugs/fixed/transactions/skip-locked-derived-table.md)
+- [MIN() with SKIP LOCKED locked a row in each partition](bugs/fixed/transactions/skip-locked-extreme.md)
+- [SKIP LOCKED lost rows of a hash join](bugs/fixed/transactions/skip-locked-loses-rows.md)
+- [A snapshot chose a reference table's copy on a failed leaf](bugs/fixed/transactions/snapshot-of-lost-reference-copy.md)
+- [A snapshot read a recreated table as empty](bugs/fixed/transactions/snapshot-of-recreated-table.md)
+- [A snapshot could not read a partition that it wrote after a move](bugs/fixed/transactions/snapshot-write-after-move.md)
+- [A locking read with LIMIT took the order of its subquery](bugs/fixed/transactions/subquery-order-in-locking-read.md)
+- [UNLOCK TABLES did not commit](bugs/fixed/transactions/unlock-tables-commit.md)
+- [A locking read saw its unlocked tables outside the snapshot](bugs/fixed/transactions/unlocked-table-snapshot.md)
+- [Ten connections held one GET_LOCK](bugs/fixed/transactions/user-lock-added-threads.md)
+- [GET_LOCK failed for 11 s after a network cut had healed](bugs/fixed/transactions/user-lock-after-healed-cut.md)
+- [A GET_LOCK holder committed after its aggregator's restart](bugs/fixed/transactions/user-lock-fast-restart.md)
+- [An ALTER TABLE outlived its GET_LOCK](bugs/fixed/transactions/user-lock-schema-job.md)
+- [A leaf that skipped a map version raised no fencing barrier](bugs/fixed/transactions/user-lock-skipped-map-version.md)
+- [A write with error 1180 committed under the next GET_LOCK holder](bugs/fixed/transactions/user-lock-unknown-outcome.md)
