@@ -11,7 +11,7 @@ namespace {
 
 // Each version adds fields and record kinds, in the whole data directory, that a reader of an
 // earlier one would ignore. A file of an earlier version is valid as the present one.
-constexpr uint32_t kFormatVersion = 4;
+constexpr uint32_t kFormatVersion = 5;
 
 StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
   StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);

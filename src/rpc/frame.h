@@ -15,7 +15,7 @@
 namespace twinleaf::rpc {
 
 // Covers the framing and the payloads of all services.
-inline constexpr uint16_t kProtocolVersion = 4;
+inline constexpr uint16_t kProtocolVersion = 5;
 
 // Magic number (32 bits), protocol version (16), receiving shard (16).
 inline constexpr size_t kPreambleSize = 8;

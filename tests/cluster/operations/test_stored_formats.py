@@ -1,10 +1,12 @@
 """Data directories that releases have written must open, whole, in every later release.
 
-`python3 -m tests.cluster.operations.test_stored_formats VERSION` adds the archives of a new release: its data
-directories and a backup. Archives of earlier releases never change. Commit fbb7d93 wrote pre-0.3.0.
+`python3 -m tests.cluster.operations.test_stored_formats VERSION` adds the archives of a new
+release: its data directories and a backup. Archives of earlier releases never change. Commit
+fbb7d93 wrote pre-0.3.0, and commit 7ac74d8 wrote 0.3.0.
 """
 
 import contextlib
+import itertools
 import json
 import re
 import shutil
@@ -90,6 +92,9 @@ QUERIES = [
 # Enough for LOAD DATA to ingest sorted runs.
 LOADED_ROW_COUNT = 80_000
 PAYMENT_COUNT = 50
+ACCOUNT_COUNT = 16
+# Rows of 60,000 bytes, enough for a transaction to be committed in stages.
+STAGED_ROW_COUNT = 700
 ARCHIVE_PORT = FIRST_PORT + 100
 
 
@@ -128,7 +133,7 @@ def test_release_data_opens(archive_path):
         # The version follows the checksum. Release 0.1.0 refuses any but 1, so it cannot misread
         # what a later release has stored.
         versions = {path.read_bytes()[8:12] for path in directory.glob("*/control/identity")}
-        assert versions == {(4).to_bytes(4, "little")}
+        assert versions == {(5).to_bytes(4, "little")}
 
 
 def list_legacy_columns(connection):
@@ -210,9 +215,35 @@ def test_like_range_of_a_legacy_collation_includes_the_highest_weights():
             assert sorted(rows) == texts
 
 
-def test_leaf_that_had_the_only_copy_before_witnesses_existed_serves():
+@pytest.mark.parametrize(
+    "archive_path", sorted(ARCHIVE_DIRECTORY.glob("killed-cluster/*")), ids=lambda p: p.name
+)
+def test_log_tail_of_a_killed_cluster_is_recovered(archive_path):
     with (
-        open_archive(ARCHIVE_DIRECTORY / "single-copy/0.2.0.tar.xz") as (cluster, _),
+        open_archive(archive_path) as (cluster, directory),
+        cluster.connect(database="bank") as connection,
+    ):
+        transfers = query(connection, "SELECT id, source, target FROM transfers")
+        stored_ids = {row[0] for row in transfers}
+        assert stored_ids >= set(json.loads((directory / "acknowledged.json").read_text()))
+        index_scan = "SELECT receipt FROM transfers FORCE INDEX (receipt) WHERE receipt <= 0"
+        assert {-receipt for (receipt,) in query(connection, index_scan)} == stored_ids
+        expected_balances = dict.fromkeys(range(ACCOUNT_COUNT), 0)
+        for _, source, target in transfers:
+            expected_balances[source] -= 1
+            expected_balances[target] += 1
+        assert dict(query(connection, "SELECT id, balance FROM accounts")) == expected_balances
+        count_documents = "SELECT COUNT(*) FROM documents WHERE text = REPEAT('x', 60000)"
+        assert query(connection, count_documents) == [(STAGED_ROW_COUNT,)]
+        # No prepared transaction of the tail still holds a lock.
+        query(connection, "UPDATE accounts SET balance = 0")
+        assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
+
+
+@pytest.mark.parametrize("name", ["single-copy/0.2.0", "single-copy/0.3.0", "killed-partner/0.3.0"])
+def test_leaf_that_had_the_only_copy_serves(name):
+    with (
+        open_archive(ARCHIVE_DIRECTORY / f"{name}.tar.xz") as (cluster, _),
         cluster.connect() as connection,
     ):
         assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
@@ -251,7 +282,7 @@ def count_payments_after_refusal(archive_name, cause):
     with ThreadPoolExecutor() as executor:
         confirmation = executor.submit(wait_until, lambda: confirm_refused_disk(cause), "a refusal")
         with (
-            open_archive(ARCHIVE_DIRECTORY / archive_name / "0.2.0.tar.xz") as (cluster, _),
+            open_archive(ARCHIVE_DIRECTORY / f"{archive_name}.tar.xz") as (cluster, _),
             cluster.connect() as connection,
         ):
             assert confirmation.result()
@@ -260,11 +291,16 @@ def count_payments_after_refusal(archive_name, cause):
 
 
 def test_leaf_whose_partner_failed_before_witnesses_existed_serves_once_it_is_confirmed():
-    assert count_payments_after_refusal("killed-partner", "0.2.0") == PAYMENT_COUNT
+    assert count_payments_after_refusal("killed-partner/0.2.0", "0.2.0") == PAYMENT_COUNT
 
 
 def test_unwitnessed_disk_from_before_a_failover_serves_only_with_force():
-    assert count_payments_after_refusal("disk-before-failover", "disk is old") == 0
+    assert count_payments_after_refusal("disk-before-failover/0.2.0", "disk is old") == 0
+
+
+@pytest.mark.parametrize("name", ["old-disk/0.3.0", "disk-before-failover/0.3.0"])
+def test_witness_files_of_an_earlier_release_detect_a_stale_disk_image(name):
+    assert count_payments_after_refusal(name, "disk") == 0
 
 
 def archive_cluster(directory, archive_path):
@@ -336,7 +372,59 @@ def write_single_copy_archive(version, name, signal_number, image_time=None):
         archive_cluster(directory, ARCHIVE_DIRECTORY / f"{name}/{version}.tar.xz")
 
 
+def run_transfers(cluster, transfer_ids, acknowledged_ids):
+    """Commits transactions on several partitions until the connection fails."""
+    with contextlib.suppress(pymysql.Error), cluster.connect(database="bank") as connection:
+        for transfer_id in transfer_ids:
+            source, target = transfer_id % 7, 7 + transfer_id % (ACCOUNT_COUNT - 7)
+            query(connection, "BEGIN")
+            query(connection, "UPDATE accounts SET balance = balance - 1 WHERE id = %s", [source])
+            query(connection, "UPDATE accounts SET balance = balance + 1 WHERE id = %s", [target])
+            row = (transfer_id, -transfer_id, source, target)
+            query(connection, "INSERT INTO transfers VALUES %s", [row])
+            query(connection, "COMMIT")
+            acknowledged_ids.append(transfer_id)
+
+
+def write_killed_cluster_archive(version):
+    """Kills all nodes under load, so the logs end with unapplied and unresolved transactions."""
+    schema = """
+    CREATE DATABASE bank; USE bank;
+    CREATE TABLE accounts (id INT PRIMARY KEY, balance BIGINT NOT NULL DEFAULT 0);
+    CREATE TABLE transfers (id INT PRIMARY KEY, receipt INT UNIQUE, source INT, target INT);
+    CREATE TABLE documents (id INT PRIMARY KEY, text TEXT);
+    BEGIN
+    """
+    with tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory_name:
+        directory = Path(directory_name)
+        transfer_ids, acknowledged_ids = itertools.count(), []
+        with (
+            ThreadPoolExecutor(8) as executor,
+            Cluster(directory, FIRST_PORT, aggregators=1, leaves=2, partitions=4) as cluster,
+        ):
+            with cluster.connect() as connection:
+                for statement in schema.split(";"):
+                    query(connection, statement)
+                for number in range(ACCOUNT_COUNT):
+                    query(connection, "INSERT INTO accounts (id) VALUES (%s)", [number])
+                add_document = "INSERT INTO documents VALUES (%s, REPEAT('x', 60000))"
+                for number in range(STAGED_ROW_COUNT):
+                    query(connection, add_document, [number])
+                query(connection, "COMMIT")
+            for _ in range(8):
+                executor.submit(run_transfers, cluster, transfer_ids, acknowledged_ids)
+            wait_until(lambda: len(acknowledged_ids) >= 300, "300 transfers")
+            names = ("leaf-0", "leaf-1", "aggregator-0")
+            for name in names:
+                cluster.signal_node(name, signal.SIGSTOP)
+            for name in names:
+                cluster.kill_node(name)
+        (directory / "acknowledged.json").write_text(json.dumps(acknowledged_ids))
+        archive_cluster(directory, ARCHIVE_DIRECTORY / f"killed-cluster/{version}.tar.xz")
+
+
 if __name__ == "__main__":
+    write_killed_cluster_archive(sys.argv[1])
     write_archive(sys.argv[1])
     write_single_copy_archive(sys.argv[1], "single-copy", signal.SIGTERM)
     write_single_copy_archive(sys.argv[1], "killed-partner", signal.SIGKILL)
