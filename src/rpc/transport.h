@@ -43,6 +43,7 @@ enum class Service : uint8_t {
   kBackup,
   kLoadStage,
   kWitness,
+  kTableLock,
   kCount
 };
 
