@@ -17,7 +17,7 @@ namespace twinleaf::cli {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ClusterLayout, aggregator_count, leaf_count, spare_count,
                                    partition_count, aggregator_thread_count, leaf_thread_count,
-                                   memory_limit, base_port)
+                                   memory_limit, witness_log_limit, base_port)
 
 namespace {
 
@@ -80,7 +80,9 @@ StatusOr<LocalCluster> LocalCluster::Open(const std::string& directory) {
   }
   TL_RETURN_IF_ERROR(text.status());
   try {
-    const json stored = json::parse(*text);
+    json stored = json::parse(*text);
+    // Absent before release 0.4.0.
+    stored.emplace("witness_log_limit", replication::kDefaultWitnessLogLimit);
     if (const int version = stored.at("format_version"); version != kLayoutFormatVersion) {
       return MakeError(errors::kUnsupported, "{} has format version {}, expected {}", path, version,
                        kLayoutFormatVersion);
@@ -203,6 +205,7 @@ std::vector<std::string> LocalCluster::GetArguments(uint32_t index) const {
       "--listen=" + GetNodeAddress(index),
       "--http-listen=" + GetLoopbackAddress(GetHttpPort(index)),
       fmt::format("--memory-limit={}", layout_.memory_limit),
+      fmt::format("--witness-log-limit={}", layout_.witness_log_limit),
       fmt::format("--threads={}",
                   is_aggregator ? layout_.aggregator_thread_count : layout_.leaf_thread_count)};
   for (uint32_t seed = 0; seed < std::min(kSeedCount, GetNodeCount()); ++seed) {

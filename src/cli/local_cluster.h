@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "cli/node_process.h"
+#include "replication/witness/witness_options.h"
 
 namespace twinleaf::cli {
 
@@ -24,6 +25,7 @@ struct ClusterLayout {
   uint32_t leaf_thread_count = 1;
   // Of each node. Zero selects an equal share of half of the machine's memory.
   size_t memory_limit = 0;
+  uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
   uint32_t base_port = 3306;
 };
 

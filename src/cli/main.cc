@@ -54,6 +54,14 @@ void AddMemoryLimitOption(CLI::App& command, size_t& limit, const std::string& d
       ->check(CLI::Range(kMinMemoryLimit, SIZE_MAX).description(""));
 }
 
+void AddWitnessLogLimitOption(CLI::App& command, uint64_t& limit) {
+  command
+      .add_option("--witness-log-limit", limit,
+                  "A node's disk space for the writes of leaves that serve without a replica "
+                  "(default: 16GiB)")
+      ->transform(CLI::AsSizeValue(false));
+}
+
 void AddInitCommand(CLI::App& app, Invocation& invocation) {
   InitOptions& options = invocation.init;
   CLI::App* command = AddCommand(app, "init", "Create a cluster, once, for its first aggregator",
@@ -99,6 +107,7 @@ CLI::App* AddNodeCommand(CLI::App& app, Invocation& invocation, topology::Node::
       ->check(CLI::Range(1U, kMaxThreadCount));
   AddMemoryLimitOption(*command, options.memory_limit,
                        "Default: half of the memory of the machine or cgroup");
+  AddWitnessLogLimitOption(*command, options.witness_log_limit);
   command->add_option("--secret-file", options.secret_file,
                       "The cluster secret, which authenticates and encrypts node-to-node traffic");
   command->add_option("--http-listen", control.http_address, "HOST:PORT for monitoring");
@@ -181,6 +190,7 @@ void AddLayoutOptions(CLI::App& command, ClusterLayout& layout) {
   add_count("--leaf-threads", layout.leaf_thread_count, "Overrides --threads", 1, kMaxThreadCount);
   AddMemoryLimitOption(command, layout.memory_limit,
                        "Of each node (default: an equal share of half of the machine's memory)");
+  AddWitnessLogLimitOption(command, layout.witness_log_limit);
   add_count("--base-port", layout.base_port, "The first of 1,000 ports (default: 3306)", 1,
             UINT16_MAX);
 }

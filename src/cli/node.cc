@@ -7,6 +7,7 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
@@ -111,6 +112,17 @@ void CountLeafCatalogMemory(topology::ControlClient* control) {
   });
 }
 
+replication::WitnessOptions MakeWitnessOptions(const NodeOptions& options) {
+  replication::WitnessOptions witness{.log_limit = options.witness_log_limit};
+  witness.max_segment_size =
+      std::min(witness.max_segment_size, std::bit_floor(options.memory_limit / 64));
+  witness.get_free_disk_size = [directory = options.control.data_directory] {
+    std::error_code error;
+    return std::filesystem::space(directory, error).available;
+  };
+  return witness;
+}
+
 class RocksDbPlatform final : public node::Platform {
  public:
   RocksDbPlatform(size_t memory_limit, uint32_t shard_count)
@@ -162,7 +174,8 @@ class Process {
     ServeStatusRequests(agent_->GetMessenger().GetTransport(kControlShard), control);
     if (is_leaf()) CountLeafCatalogMemory(control);
     platform_.emplace(options_.memory_limit, agent_->GetShardCount());
-    node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory);
+    node_.emplace(&runtime_, agent_.get(), &*platform_, options_.control.data_directory,
+                  MakeWitnessOptions(options_));
     TL_RETURN_IF_ERROR(is_leaf() ? OpenLeaf() : OpenAggregator());
     if (options_.control.http_address.empty()) return OkStatus();
     TL_ASSIGN_OR_RETURN(http_server_,

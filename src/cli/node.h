@@ -8,6 +8,7 @@
 #include "aggregator/aggregator_server.h"
 #include "base/status.h"
 #include "membership/control_agent.h"
+#include "replication/witness/witness_options.h"
 
 namespace twinleaf::cli {
 
@@ -28,6 +29,7 @@ struct NodeOptions {
   aggregator::ServerOptions server;
   // Zero selects half of the memory of the machine or cgroup.
   size_t memory_limit = 0;
+  uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
   std::string secret_file;
   // How long an aggregator serves as usual after SIGTERM has failed its readiness check.
   uint32_t drain_delay_seconds = 10;

@@ -13,6 +13,7 @@
 #include "io/environment.h"
 #include "leaf/shard.h"
 #include "membership/control_agent.h"
+#include "replication/witness/witness_options.h"
 #include "replication/witness/witness_server.h"
 #include "storage/row_store.h"
 #include "transaction/coordinator/coordinator.h"
@@ -51,11 +52,12 @@ class Node {
  public:
   // The objects that are pointed to must outlive the node.
   Node(io::Runtime* runtime, membership::ControlAgent* agent, Platform* platform,
-       std::string data_directory)
+       std::string data_directory, replication::WitnessOptions witness_options)
       : runtime_(runtime),
         agent_(agent),
         platform_(platform),
-        data_directory_(std::move(data_directory)) {}
+        data_directory_(std::move(data_directory)),
+        witness_options_(std::move(witness_options)) {}
 
   // Call one of these two, once. They block. The loops, transport, control client, store and
   // directory in `options` are filled in for each shard.
@@ -80,6 +82,7 @@ class Node {
   membership::ControlAgent* agent_;
   Platform* platform_;
   std::string data_directory_;
+  replication::WitnessOptions witness_options_;
   std::unique_ptr<replication::WitnessServer> witness_;
   std::vector<std::unique_ptr<storage::RowStore>> stores_;
   std::vector<std::unique_ptr<leaf::Shard>> shards_;

@@ -16,11 +16,19 @@ bool IsPrimaryAvailable(const Partition& partition, LeafLookup get_leaf) {
   return primary != nullptr && IsCopyAvailable(*primary, get_leaf);
 }
 
-// A new epoch invalidates every request that leaves have sent, and cancels an impossible move.
+// A new epoch invalidates every request that leaves have sent, and cancels a nomination and an
+// impossible move.
 void AdvanceEpoch(Partition* partition) {
   partition->set_epoch(partition->epoch() + 1);
+  partition->clear_candidate_node_id();
   const Copy* target = FindCopy(*partition, partition->move_target_node_id());
   if (target == nullptr || !target->in_sync()) partition->clear_move_target_node_id();
+}
+
+void SetWitnessLogEpoch(Epoch epoch, Partition* partition) {
+  partition->set_witness_log_epoch(epoch);
+  partition->clear_has_witness_log_gap();
+  partition->clear_former_witness_ids();
 }
 
 // AdvanceEpoch() must follow.
@@ -30,6 +38,10 @@ void MarkOutOfSync(Copy* copy, Partition* partition) {
   copy->set_unrepaired_epoch(partition->unrepaired_epoch());
   copy->set_drop_epoch(partition->epoch() + 1);
   partition->set_drop_epoch(copy->drop_epoch());
+  if (partition->witness_log_epoch() == 0 &&
+      std::ranges::count_if(partition->copies(), &Copy::in_sync) <= 1) {
+    SetWitnessLogEpoch(copy->drop_epoch(), partition);
+  }
 }
 
 // A copy that was dropped during a repair may still lack what the forced copy lacked.
@@ -126,9 +138,63 @@ bool DropCopy(LeafLookup get_leaf, Copy* copy, Partition* partition) {
   return true;
 }
 
+bool NominateCandidate(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
+  if (partition->candidate_node_id() != 0 || get_leaf(node_id).is_down ||
+      !NeedsCandidate(*partition, get_leaf)) {
+    return false;
+  }
+  AdvanceEpoch(partition);
+  partition->set_candidate_node_id(node_id);
+  return true;
+}
+
+void ConfirmCandidate(BootId boot_id, const PartitionChange& change, Copy* candidate,
+                      Partition* partition) {
+  Copy* former_primary = FindMutableCopy(partition->primary_node_id(), partition);
+  // Every commit since this epoch has needed the witnesses, whichever copy was the primary.
+  const Epoch drop_epoch = partition->drop_epoch();
+  MarkOutOfSync(former_primary, partition);
+  partition->set_drop_epoch(drop_epoch);
+  *former_primary->mutable_missed_promotion() = change.restart_point();
+  candidate->set_in_sync(true);
+  candidate->set_boot_id(boot_id);
+  candidate->clear_missed_promotion();
+  SetPrimary(candidate->node_id(), partition);
+  if (!change.is_uncompared()) return;
+  RecordRestartPoint(change, partition);
+  partition->set_uncompared_epoch(partition->epoch());
+}
+
+bool SetLossPoint(const PartitionChange& change, Partition* partition) {
+  if (partition->loss_point().new_epoch() == partition->loss_epoch()) return false;
+  *partition->mutable_loss_point() = change.restart_point();
+  partition->set_is_loss_point_witnessed(change.is_loss_point_witnessed());
+  return true;
+}
+
+bool SetWitnessLogGap(Partition* partition) {
+  if (partition->witness_log_epoch() == 0 || partition->has_witness_log_gap()) return false;
+  partition->set_has_witness_log_gap(true);
+  return true;
+}
+
+void RecordFormerWitnesses(const PartitionChange& change, Partition* partition) {
+  constexpr int kMaxFormerWitnessCount = 12;
+  auto& ids = *partition->mutable_former_witness_ids();
+  ids.MergeFrom(partition->witness_ids());
+  const auto is_witness = [&](NodeId id) {
+    return std::ranges::count(change.witness_ids(), id) != 0;
+  };
+  ids.erase(std::remove_if(ids.begin(), ids.end(), is_witness), ids.end());
+  if (ids.size() > kMaxFormerWitnessCount)
+    ids.erase(ids.begin(), ids.end() - kMaxFormerWitnessCount);
+}
+
 bool SetWitnesses(const PartitionChange& change, Partition* partition) {
   if (change.witness_version() != partition->witness_version()) return false;
+  if (partition->witness_log_epoch() != 0) RecordFormerWitnesses(change, partition);
   *partition->mutable_witness_ids() = change.witness_ids();
+  *partition->mutable_lease_voter_ids() = change.lease_voter_ids();
   partition->set_witness_version(partition->witness_version() + 1);
   return true;
 }
@@ -161,6 +227,7 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
       copy->set_boot_id(change.boot_id());
       copy->clear_missed_restart();
       copy->clear_missed_promotion();
+      SetWitnessLogEpoch(0, partition);
       return true;
     case PartitionChange::DROP_COPY:
       // If the requester has restarted since, the copy may be the only one with a current disk.
@@ -178,6 +245,17 @@ bool ApplyPartitionChange(const PartitionChanges& request, const PartitionChange
       return is_confirmed && SetWitnesses(change, partition);
     case PartitionChange::REPORT_REFUSAL:
       return is_primary && is_latest_boot && SetRefusal(change.refusal(), partition);
+    case PartitionChange::NOMINATE_CANDIDATE:
+      return !is_primary && is_latest_boot &&
+             NominateCandidate(requester->node_id(), get_leaf, partition);
+    case PartitionChange::CONFIRM_CANDIDATE:
+      if (!is_latest_boot || requester->node_id() != partition->candidate_node_id()) return false;
+      ConfirmCandidate(request.requester_boot_id(), change, requester, partition);
+      return true;
+    case PartitionChange::REPORT_WITNESS_LOG_GAP:
+      return is_confirmed && SetWitnessLogGap(partition);
+    case PartitionChange::REPORT_LOSS_POINT:
+      return is_confirmed && SetLossPoint(change, partition);
     default:
       return false;
   }
@@ -232,6 +310,21 @@ bool IsServing(const Partition& partition, LeafLookup get_leaf) {
          IsPrimaryAvailable(partition, get_leaf);
 }
 
+bool NeedsCandidate(const Partition& partition, LeafLookup get_leaf) {
+  if (partition.witness_log_epoch() == 0) return false;
+  switch (partition.refusal()) {
+    case Partition::OLD_DISK:
+    case Partition::DAMAGED_LOG:
+    case Partition::EMPTY_COPY:
+      return true;
+    case Partition::DIVERGED_COPY:
+    case Partition::UNWITNESSED_COPY:
+      return false;
+    default:
+      return get_leaf(partition.primary_node_id()).is_down;
+  }
+}
+
 std::string_view DescribeRefusal(Partition::Refusal refusal) {
   switch (refusal) {
     case Partition::NO_PARTNER:
@@ -272,6 +365,12 @@ void PlacePartition(std::span<const rpc::Endpoint> endpoints, LeafLookup get_lea
 }
 
 bool HandleLeafFailures(LeafLookup get_leaf, Partition* partition) {
+  if (const NodeId candidate_id = partition->candidate_node_id();
+      candidate_id != 0 &&
+      (get_leaf(candidate_id).is_down || !NeedsCandidate(*partition, get_leaf))) {
+    AdvanceEpoch(partition);
+    return true;
+  }
   if (partition->copies().empty() || !get_leaf(partition->primary_node_id()).is_down) return false;
   const Copy* successor = FindSuccessor(*partition, get_leaf);
   if (successor == nullptr) return false;
@@ -348,6 +447,10 @@ bool AcceptDataLoss(NodeId node_id, LeafLookup get_leaf, Partition* partition) {
   survivor->set_boot_id(leaf.boot_id);
   SetPrimary(node_id, partition);
   partition->set_loss_epoch(partition->epoch());
+  // The witnesses' records may be those of the history that the operator has rejected.
+  if (partition->refusal() == Partition::DIVERGED_COPY) {
+    SetWitnessLogEpoch(partition->epoch(), partition);
+  }
   partition->clear_drop_epoch();
   partition->clear_refusal();
   return true;
@@ -358,6 +461,7 @@ void SkipLostEpochs(uint64_t count, Partition* partition) {
   if (partition->forced_epoch() == 0) partition->set_first_skipped_epoch(partition->epoch() + 1);
   partition->set_epoch(partition->epoch() + count);
   partition->set_forced_epoch(partition->epoch());
+  partition->clear_candidate_node_id();
   partition->clear_is_primary_started();
 }
 

@@ -36,6 +36,10 @@ bool HasStaleCopy(const Partition& partition, Epoch max_drop_epoch = UINT64_MAX)
 // Returns whether the primary is available, has completed its promotion and reports no refusal.
 bool IsServing(const Partition& partition, LeafLookup get_leaf);
 
+// Returns whether the only in-sync copy is down or has lost records, so that a stale copy should
+// take over with the witnesses' records.
+bool NeedsCandidate(const Partition& partition, LeafLookup get_leaf);
+
 // Returns a sentence for operators, with the cause and the remedy.
 std::string_view DescribeRefusal(Partition::Refusal refusal);
 
@@ -45,7 +49,8 @@ void PlacePartition(std::span<const rpc::Endpoint> endpoints, LeafLookup get_lea
                     Partition* partition);
 
 // Replaces a primary that is down with an in-sync copy that is up. Idempotent: call it for every
-// partition in the map version that changes a leaf's state.
+// partition in the map version that changes a leaf's state. It also cancels the nomination of a
+// candidate that is down or no longer needed.
 //
 // A copy that is down stays in sync until the primary asks to drop it. If both leaves fail at once,
 // nobody asks, and either can restore the partition even if the other returns with an old disk.

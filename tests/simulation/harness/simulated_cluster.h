@@ -46,6 +46,7 @@ struct ClusterOptions {
   access::ProgramLoader program_loader = nullptr;
   aggregator::ServerOptions server;
   bool instruments_calls = false;
+  uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
 };
 
 // Nodes are named "aggregator-0", "leaf-0" and so on; spares are the last leaves. Its functions

@@ -102,8 +102,10 @@ Status SimulatedNode::OpenNode() {
   boot_id_ = agent_->GetMessenger().GetTransport(kControlShard)->GetBootId();
   control_ = agent_->CreateClient(environment);
   platform_ = std::make_unique<SimulatedPlatform>(options_.instruments_calls);
-  node_ = std::make_unique<node::Node>(process_.get(), agent_.get(), platform_.get(),
-                                       options_.agent.data_directory);
+  node_ = std::make_unique<node::Node>(
+      process_.get(), agent_.get(), platform_.get(), options_.agent.data_directory,
+      replication::WitnessOptions{.log_limit = options_.witness_log_limit,
+                                  .max_segment_size = 128 << 10});
   if (is_leaf()) return OpenLeaf();
   TL_RETURN_IF_ERROR(node_->OpenAggregator(options_.server));
   for (const auto& thread : node_->sql_threads()) clients_.emplace_back(thread.environment.loop);

@@ -26,6 +26,8 @@ struct NodeOptions {
   aggregator::ServerOptions server;
   // Gives each SQL thread an InstrumentedDataClient.
   bool instruments_calls = false;
+  // With zero, the loss of a leaf that has no replica needs FORCE.
+  uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
 };
 
 // One machine with a production node on it: a control agent, and leaf shards or SQL threads.
