@@ -1,0 +1,1 @@
+twinleaf_add_library(locking twinleaf_topology PkgConfig::xxhash)

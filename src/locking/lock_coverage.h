@@ -1,0 +1,60 @@
+#ifndef TWINLEAF_LOCKING_LOCK_COVERAGE_H_
+#define TWINLEAF_LOCKING_LOCK_COVERAGE_H_
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "locking/lock_messages.pb.h"
+#include "locking/protocol.h"
+#include "rpc/transport.h"
+#include "topology/cluster_map.h"
+
+namespace twinleaf::locking {
+
+// A holder's evidence that its lock excludes other sessions. A conflicting statement needs both a
+// SQL thread and a leaf that let it pass, so each thread must either enforce the lock or be fenced
+// by the leaves. Performs no I/O and reads no clock.
+class LockCoverage {
+ public:
+  // Records an ENFORCING `reply` of the boot `boot_id` of `participant`.
+  void AddConfirmation(rpc::Endpoint participant, BootId boot_id, const LockReply& reply,
+                       MonotonicTime now);
+  void Clear() { confirmations_.clear(); }
+
+  // Returns LockRequest::enforcing_thread_ids for the requests that are sent at `now`.
+  std::vector<ThreadId> PublishEnforcingThreads(const topology::ClusterMap& map, MonotonicTime now);
+
+  // Returns the time until which every SQL thread of `map` enforces the lock, or is fenced by a
+  // copy of at least half of the partitions.
+  MonotonicTime ComputeExpiryTime(const topology::ClusterMap& map) const;
+
+  // Returns whether `leaf` may have been without an effective fence between its last confirmation
+  // and `reply`.
+  bool HasGap(rpc::Endpoint leaf, BootId boot_id, const LockReply& reply, MonotonicTime now) const;
+  // Returns whether the write report of `reply` shows a write, in that gap and after `grant_time`,
+  // of a thread that did not enforce the lock throughout.
+  bool HasUncoveredWrite(rpc::Endpoint leaf, const LockReply& reply, MonotonicTime grant_time,
+                         MonotonicTime now) const;
+
+ private:
+  // The latest uninterrupted enforcement of one participant.
+  struct Confirmation {
+    BootId boot_id = 0;
+    int64_t enforcement_time = 0;  // As in LockReply.
+    MonotonicTime first_reply_time;
+    MonotonicTime lease_start_time;
+    // When requests last listed this boot of a SQL thread as enforcing.
+    MonotonicTime publication_time = MonotonicTime::min();
+  };
+
+  const Confirmation* FindConfirmation(rpc::Endpoint participant) const;
+  // Returns the latest send time whose request half of the partitions have confirmed, if any.
+  std::optional<MonotonicTime> FindFenceTime(const topology::ClusterMap& map) const;
+
+  std::map<rpc::Endpoint, Confirmation> confirmations_;
+};
+
+}  // namespace twinleaf::locking
+
+#endif  // TWINLEAF_LOCKING_LOCK_COVERAGE_H_
