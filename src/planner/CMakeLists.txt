@@ -1,1 +1,1 @@
-twinleaf_add_library(planner twinleaf_plan twinleaf_sql)
+twinleaf_add_library(planner twinleaf_binder twinleaf_optimizer)

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
+#include "planner/logical_names.h"
 #include "planner/planner.h"
-#include "planner/slots.h"
 
 namespace twinleaf::planner {
 

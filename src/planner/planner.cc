@@ -47,11 +47,12 @@ StatusOr<StatementPlan> PlanExplain(const sql::Statement& statement, const PlanC
   for (const std::string& line : ExplainPlan(explained.statement, planner.slots(), context)) {
     lines.rows.push_back({expression::MakeConstant(Value::String(line), type)});
   }
-  return StatementPlan{
-      .statement = {.body = plan::Query{MakeNode(std::move(lines)), {0}}, .slot_types = {type}},
-      .columns = {{.name = "EXPLAIN", .type = type}},
-      .table_uses = std::move(explained.table_uses),
-      .is_cacheable = false};
+  StatementPlan result;
+  result.statement = {.body = plan::Query{MakeNode(std::move(lines)), {0}}, .slot_types = {type}};
+  result.columns = {{.name = "EXPLAIN", .type = type}};
+  result.table_uses = std::move(explained.table_uses);
+  result.is_cacheable = false;
+  return result;
 }
 
 StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanContext& context,
@@ -60,11 +61,12 @@ StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanC
   const auto run_planner = [&](bool folds_null_variables) {
     planner.emplace(context);
     if (has_repeated_times) planner->ExpectRepeatedTimes();
-    if (folds_null_variables) planner->binder().EnableNullVariableFolding();
+    if (folds_null_variables) planner->binder().variables().EnableNullVariableFolding();
     return PlanWith(statement, *planner);
   };
   Status status = run_planner(/*folds_null_variables=*/true);
-  if (planner->binder().HasInvalidFolding()) status = run_planner(/*folds_null_variables=*/false);
+  if (planner->binder().variables().HasInvalidFolding())
+    status = run_planner(/*folds_null_variables=*/false);
   TL_RETURN_IF_ERROR(status);
   StatementPlan plan = planner->TakePlan();
   // The binder does not see the markers of an unused common table or named window.
@@ -106,14 +108,14 @@ StatusOr<StatementPlan> PlanQuery(const sql::Query& query, const PlanContext& co
 StatusOr<expression::ExpressionPtr> BindTableExpression(const sql::Expression& expression,
                                                         const catalog::Table& table) {
   const PlanContext context;
-  PlanningState state{.max_work = context.max_work};
-  StatementPlan unused_plan;
-  Binder binder(context, state, unused_plan);
+  LogicalStatement statement{.max_work = context.max_work};
+  binder::StatementProperties unused_properties;
+  binder::Binder binder(context, statement, unused_properties);
   binder.MarkAsStored();
-  const BoundFrom from =
-      binder.BindTable(std::make_shared<catalog::Table>(table), table.name, Source::Kind::kTable);
-  Scope row = StatementPlanner::MakeRowScope(*from.group.sources[0], state.slots);
-  return binder.BindExpression(expression, row);
+  const binder::BoundFrom from = binder.tables().BindTable(std::make_shared<catalog::Table>(table),
+                                                           table.name, Source::Kind::kTable);
+  binder::Scope row = binder::MakeRowScope(*from.group.sources[0], statement.slots);
+  return binder.expressions().BindExpression(expression, row);
 }
 
 }  // namespace twinleaf::planner

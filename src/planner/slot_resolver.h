@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "planner/slots.h"
+#include "planner/logical_names.h"
 
 namespace twinleaf::planner {
 

@@ -2,27 +2,18 @@
 
 #include <algorithm>
 
+#include "binder/quotient_digits.h"
 #include "expression/coercion/operand.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {
-
-Scope StatementPlanner::MakeRowScope(const Source& source, const SlotTable& slots) {
-  Scope scope;
-  const catalog::Table& table = *source.table;
-  for (uint32_t position = 0; position < table.columns.size(); ++position) {
-    scope.columns.Add({table.database, source.alias, table.columns[position].name,
-                       slots.MakeReference(source.first_slot + position), source.table, position});
-  }
-  return scope;
-}
 
 namespace {
 
 // MySQL sends a DECIMAL IF or CASE with the digits of the chosen branch: IF(FALSE, 1.50, 0) is 0.
 // So it does the values for which PrintsOwnDigits() is true.
 // Rows that pass through a temporary table, for DISTINCT, a window or a group key, are padded.
-void KeepBranchDigits(BoundQuery& query, SlotTable& slots) {
+void KeepBranchDigits(LogicalQuery& query, SlotTable& slots) {
   if (query.is_distinct || !query.windows.empty()) return;
   const auto is_volatile = [](const Expression& value) {
     return value && value->HasAny(expression::kVolatile);
@@ -76,12 +67,12 @@ Status StatementPlanner::Plan(const sql::SelectStatement& select) {
 
 Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variables,
                                     bool counts_found_rows) {
-  state_.is_select = true;
-  TL_ASSIGN_OR_RETURN(const BoundQueryPointer bound, binder_.BindQuery(query, nullptr));
+  logical_.is_select = true;
+  TL_ASSIGN_OR_RETURN(const LogicalQueryPointer bound, binder_.queries().BindQuery(query, nullptr));
   if (is_for_variables) {
-    binder_.KeepQuotientDigits(*bound, /*is_stored=*/true);
+    binder::KeepQuotientDigits(*bound, /*is_stored=*/true, logical_.slots);
   } else {
-    KeepBranchDigits(*bound, state_.slots);
+    KeepBranchDigits(*bound, logical_.slots);
   }
   if (!is_for_variables && !HasLimit(query) && context_.select_limit != UINT64_MAX) {
     bound->limit = {expression::MakeConstant(Value::Uint(context_.select_limit))};
@@ -89,17 +80,17 @@ Status StatementPlanner::PlanSelect(const sql::Query& query, bool is_for_variabl
   if (bound->limit) bound->limit->counts_skipped_rows = bound->limit->offset != nullptr;
   // AddFoundRowCount() evaluates the query again, which would repeat @n := @n + 1 or GET_LOCK().
   // With OF, it would also count the snapshot's rows instead of the locked ones.
-  const bool is_evaluated_once = state_.assigns_variables || state_.changes_user_locks ||
+  const bool is_evaluated_once = logical_.assigns_variables || binder_.state().changes_user_locks ||
                                  (!query.locking.tables.empty() &&
                                   query.locking.wait != sql::LockingClause::Wait::kSkipLocked);
   if (counts_found_rows && is_evaluated_once && bound->limit) {
     bound->limit->reads_all_rows = true;
     bound->limit.swap(bound->counting_limit);
   }
-  state_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
+  logical_.default_lock = GetDefaultLock(query.locking, context_.locks_all_reads);
   result_.has_locking_read |= context_.locks_all_reads;
   auto& body = result_.statement.body.emplace<plan::Query>();
-  body.root = optimizer_.PlanRoot(*bound);
+  TL_ASSIGN_OR_RETURN(body.root, planner_.PlanRoot(*bound));
   for (const Output& output : bound->outputs) {
     body.outputs.push_back(output.slot);
     result_.columns.push_back(output.column);
@@ -116,15 +107,16 @@ Status StatementPlanner::AddFoundRowCount(sql::Query query, plan::Query& body) {
   query.order_by.clear();
   query.limit = {};
   query.locking = {};
-  TL_ASSIGN_OR_RETURN(BoundQueryPointer rows, binder_.BindQuery(query, nullptr));
+  TL_ASSIGN_OR_RETURN(LogicalQueryPointer rows, binder_.queries().BindQuery(query, nullptr));
   TL_ASSIGN_OR_RETURN(expression::AggregatePtr function,
                       expression::MakeAggregate({.name = "count"}));
-  const Slot slot = state_.slots.Add(function->type(), "found_rows");
-  const BoundQuery count{.from = {.sources = {MakeDerivedSource(std::move(rows))}},
-                         .is_grouped = true,
-                         .aggregates = {{slot, std::move(function)}},
-                         .outputs = {{state_.slots.MakeReference(slot), slot, {}}}};
-  body.root = MakeNode(plan::Join{.left = optimizer_.PlanRoot(count), .right = body.root});
+  const Slot slot = logical_.slots.Add(function->type(), "found_rows");
+  const LogicalQuery count{.from = {.sources = {MakeDerivedSource(std::move(rows))}},
+                           .is_grouped = true,
+                           .aggregates = {{slot, std::move(function)}},
+                           .outputs = {{logical_.slots.MakeReference(slot), slot, {}}}};
+  TL_ASSIGN_OR_RETURN(plan::NodePointer counting, planner_.PlanRoot(count));
+  body.root = MakeNode(plan::Join{.left = std::move(counting), .right = body.root});
   body.found_row_count = slot;
   return OkStatus();
 }
@@ -133,24 +125,24 @@ Status StatementPlanner::Finish(plan::NodePointer* root, SlotSet required,
                                 std::span<plan::WriteTarget> targets) {
   for (plan::WriteTarget& target : targets) {
     for (plan::Assignment& assignment : target.assignments) {
-      assignment.value = optimizer_.LowerForAggregator(assignment.value);
+      TL_ASSIGN_OR_RETURN(assignment.value, planner_.LowerForAggregator(assignment.value));
     }
   }
-  TL_RETURN_IF_ERROR(optimizer_.status());
-  SlotResolver resolver(state_.slots, optimizer_.subqueries());
+  SlotResolver resolver(logical_.slots, planner_.expressions().subqueries());
   for (plan::WriteTarget& target : targets) {
     for (plan::Assignment& assignment : target.assignments) {
       resolver.ResolveExpression(assignment.value, &required);
     }
   }
-  result_.statement.advance_reads = std::move(state_.advance_reads);
+  result_.statement.advance_reads = planner_.expressions().advance_reads();
   for (Expression& read : result_.statement.advance_reads)
     resolver.ResolveExpression(read, &required);
   *root = resolver.ResolveRoot(*root, required);
   TL_ASSIGN_OR_RETURN(result_.statement.subqueries, resolver.TakeSubqueries());
-  result_.statement.slot_types = state_.slots.GetRuntimeTypes();
-  result_.statement.assumed_local_times = std::move(state_.assumed_local_times);
-  result_.work = state_.work;
+  result_.statement.slot_types = logical_.slots.GetRuntimeTypes();
+  result_.statement.assumed_local_times = planner_.tables().assumed_local_times();
+  result_.statement.literal_checks = std::move(binder_.state().literal_checks);
+  result_.work = logical_.work;
   return OkStatus();
 }
 

@@ -4,17 +4,19 @@
 #include <string>
 #include <vector>
 
-#include "planner/binder/binder.h"
-#include "planner/optimizer/optimizer.h"
+#include "binder/binder.h"
+#include "planner/distribution/distributed_planner.h"
 #include "planner/planner.h"
 
 namespace twinleaf::planner {
 
-// Takes one statement through binding, optimization and slot resolution.
+// Takes one statement through binding, optimization, distribution and slot resolution.
 class StatementPlanner {
  public:
   explicit StatementPlanner(const PlanContext& context)
-      : context_(context), binder_(context, state_, result_), optimizer_(state_) {}
+      : context_(context),
+        binder_(context, logical_, result_),
+        planner_(logical_, context.locks_former_keys) {}
 
   // One of these is called once.
   Status Plan(const sql::Query& query, bool is_for_variables = false);
@@ -25,21 +27,18 @@ class StatementPlanner {
   Status Plan(const sql::DeleteStatement& deletion);
 
   // Makes Plan() give a plan::Statement::repeated_time_plan.
-  void ExpectRepeatedTimes() { state_.has_repeated_times = true; }
+  void ExpectRepeatedTimes() { planner_.tables().ExpectRepeatedTimes(); }
 
-  Binder& binder() { return binder_; }
+  binder::Binder& binder() { return binder_; }
   StatementPlan TakePlan() { return std::move(result_); }
-  const SlotTable& slots() const { return state_.slots; }
-
-  // Returns all columns of the table `source`, hidden ones included, for its stored expressions.
-  static Scope MakeRowScope(const Source& source, const SlotTable& slots);
+  const SlotTable& slots() const { return logical_.slots; }
 
  private:
   // The table of an INSERT or LOAD DATA.
   struct InsertTarget {
-    BoundFrom from;
+    binder::BoundFrom from;
     SourcePointer source;
-    Scope row;                      // From MakeRowScope().
+    binder::Scope row;              // From binder::MakeRowScope().
     std::vector<uint32_t> columns;  // The positions that the statement gives values for.
     ExpressionList defaults;        // By position, once they are bound.
   };
@@ -56,15 +55,15 @@ class StatementPlanner {
   // Makes `insert` take one row of `values` for each of `rows`.
   Status FinishInsert(JoinGroup rows, const ExpressionList& values, plan::Insert& insert);
   Status BindUpsert(const sql::InsertStatement& statement, const InsertTarget& target,
-                    const BoundQuery* query, plan::Insert& insert);
+                    const LogicalQuery* query, plan::Insert& insert);
 
   // plan_modify.cc
   Status BindRowRules(const Source& source, plan::WriteTarget& target);
   StatusOr<plan::Assignment> BindAssignment(const Source& source, uint32_t position,
-                                            const sql::Expression& value, Scope& scope);
+                                            const sql::Expression& value, binder::Scope& scope);
   Status BindAutomaticAssignments(const Source& source, plan::WriteTarget& target);
   Status AddModifyTarget(Source& source, TableOperation operation, plan::Modify& modify);
-  Status PlanModify(const BoundQuery& query, plan::Modify modify);
+  Status PlanModify(const LogicalQuery& query, plan::Modify modify);
   Status CheckSubqueryTables(const catalog::Table& target) const;
 
   // statement_planner.cc. Completes `*root`, a part of `result_`, which must write `required` and
@@ -76,11 +75,10 @@ class StatementPlanner {
   Status AddFoundRowCount(sql::Query query, plan::Query& body);
 
   const PlanContext& context_;
-  PlanningState state_{.max_work = context_.max_work,
-                       .locks_former_keys = context_.locks_former_keys};
+  LogicalStatement logical_{.max_work = context_.max_work};
   StatementPlan result_;
-  Binder binder_;
-  Optimizer optimizer_;
+  binder::Binder binder_;
+  DistributedPlanner planner_;
 };
 
 }  // namespace twinleaf::planner

@@ -3,10 +3,10 @@
 #include <cstdlib>
 
 #include "base/errors.h"
+#include "binder/type_name.h"
 #include "catalog/timestamp_default.h"
 #include "ddl/names.h"
 #include "expression/coercion/call_coercion.h"
-#include "planner/binder/type_name.h"
 #include "planner/planner.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -52,7 +52,7 @@ StatusOr<std::string> ResolveCollationName(const sql::CharacterSetOptions& optio
   const sql::TypeName text_type{.kind = sql::TypeName::Kind::kText,
                                 .character_set = options.character_set,
                                 .collation = options.collation};
-  TL_ASSIGN_OR_RETURN(const DataType type, planner::ResolveTypeName(text_type, fallback_collation));
+  TL_ASSIGN_OR_RETURN(const DataType type, binder::ResolveTypeName(text_type, fallback_collation));
   return std::string(GetCollationInfo(type.collation).name);
 }
 
@@ -62,7 +62,7 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
   TL_RETURN_IF_ERROR(ValidateName(definition.name, NameKind::kColumn));
   catalog::Column column{.name = definition.name, .comment = definition.comment};
   TL_ASSIGN_OR_RETURN(const Collation collation, FindCollation(table.collation));
-  TL_ASSIGN_OR_RETURN(column.type, planner::ResolveTypeName(definition.type, collation));
+  TL_ASSIGN_OR_RETURN(column.type, binder::ResolveTypeName(definition.type, collation));
   TL_RETURN_IF_ERROR(ValidateColumnType(column.type, column.name));
   column.type.nullable = definition.is_nullable.value_or(true) && !definition.is_auto_increment;
   if (definition.is_auto_increment) {

@@ -27,7 +27,7 @@ struct Namespace {
   std::vector<Column> unqualified;  // In the order of `*`, with each column of USING once.
 };
 
-// Whether a name can denote an item of the select list, as planner::ResolveColumn() decides it.
+// Whether a name can denote an item of the select list, as binder::ResolveColumn() decides it.
 enum class AliasRule : uint8_t { kHidden, kOnlyInSubqueries, kAfterColumns, kHaving };
 
 struct Scope {

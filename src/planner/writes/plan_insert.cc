@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/errors.h"
+#include "binder/quotient_digits.h"
 #include "planner/statement_planner.h"
 #include "planner/writes/upsert_reads.h"
 
@@ -18,7 +19,7 @@ bool IsDefault(const sql::Expression& node) {
 
 StatusOr<uint32_t> FindTargetColumn(const catalog::Table& table, const std::string& name) {
   if (const std::optional<uint32_t> position = table.FindColumn(name)) return *position;
-  return MakeUnknownColumnError({.name = name}, "field list");
+  return binder::MakeUnknownColumnError({.name = name}, "field list");
 }
 
 // Returns the positions of the columns `names`, or of all visible columns if there are none.
@@ -45,9 +46,9 @@ Status MakeValueCountError(size_t row_number) {
 
 // Adds the columns of the FROM clause of `query` that those of `target` do not hide. After
 // grouping, only the selected ones remain.
-void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Namespace& columns) {
-  if (query.from_columns == nullptr) return;
-  const auto add_column = [&](ScopeColumn column, std::vector<ScopeColumn>& list) {
+void AddSourceColumns(const LogicalQuery& query, const binder::Namespace& from_columns,
+                      const catalog::Table& target, binder::Namespace& columns) {
+  const auto add_column = [&](binder::ScopeColumn column, std::vector<binder::ScopeColumn>& list) {
     if (query.is_grouped) {
       const auto output = std::ranges::find_if(
           query.outputs, [&](const Output& item) { return IsSameValue(item.value, column.value); });
@@ -55,17 +56,17 @@ void AddSourceColumns(const BoundQuery& query, const catalog::Table& target, Nam
     }
     list.push_back(std::move(column));
   };
-  for (const ScopeColumn& column : query.from_columns->unqualified) {
+  for (const binder::ScopeColumn& column : from_columns.unqualified) {
     if (!target.FindColumn(column.name)) add_column(column, columns.unqualified);
   }
-  for (const ScopeColumn& column : query.from_columns->qualified) {
+  for (const binder::ScopeColumn& column : from_columns.qualified) {
     if (column.table_alias != target.name) add_column(column, columns.qualified);
   }
 }
 
 // Gives an unordered scan of one table the order of its index, which it has on a single server. The
 // rows may refer to the ids that they get in that order.
-void OrderByScannedIndex(const SlotTable& slots, BoundQuery& query) {
+void OrderByScannedIndex(const SlotTable& slots, LogicalQuery& query) {
   const auto has_subquery = [](const Expression& condition) {
     return condition->HasAny(expression::kUsesSubqueries);
   };
@@ -76,7 +77,8 @@ void OrderByScannedIndex(const SlotTable& slots, BoundQuery& query) {
     return;
   }
   const Source& source = *query.from.sources[0];
-  for (const uint32_t index : {ChooseAccessPath(source, query.from.conditions, {}).index, 0U}) {
+  for (const uint32_t index :
+       {optimizer::ChooseAccessPath(source, query.from.conditions, {}).index, 0U}) {
     for (const catalog::IndexColumn& column : source.table->indexes[index].columns) {
       query.order.push_back({slots.MakeReference(source.first_slot + column.position)});
     }
@@ -114,7 +116,7 @@ Expression MakeStoredValue(const Expression& value, const catalog::Column& colum
 
 // Replaces the references in `value` to columns of the table `source` by their `values`.
 StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& source,
-                                       const ExpressionList& values, PlanningState& state) {
+                                       const ExpressionList& values, LogicalStatement& state) {
   if (!ReadsAny(value, source.slots)) return value;
   bool is_supported = !value->HasAny(expression::kUsesSubqueries);
   TL_ASSIGN_OR_RETURN(
@@ -140,7 +142,7 @@ StatusOr<Expression> SubstituteColumns(const Expression& value, const Source& so
 
 // As in MySQL, a subquery of an upsert sees the statement's earlier rows, but a derived table keeps
 // the rows of its first use. `reads` are the tables of the assignments of `target`.
-TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
+TargetRead PlanTargetReads(std::span<const binder::FromBinder::TableRead> reads,
                            const plan::WriteTarget& target, const catalog::Catalog& catalog,
                            bool has_one_row, bool is_read_in_advance) {
   const catalog::Table& table = *target.table;
@@ -155,7 +157,7 @@ TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
       });
   std::vector<Source*> derived_reads;
   bool has_direct_read = false;
-  for (const Binder::TableRead& read : reads) {
+  for (const binder::FromBinder::TableRead& read : reads) {
     if (read.source->table->id != table.id) continue;
     has_direct_read |= !read.is_in_derived_table;
     if (read.is_in_derived_table) derived_reads.push_back(read.source.get());
@@ -171,7 +173,7 @@ TargetRead PlanTargetReads(std::span<const Binder::TableRead> reads,
 
 StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
     const sql::TableName& name, bool is_replace) {
-  TL_ASSIGN_OR_RETURN(const sql::TableName full_name, binder_.QualifyName(name));
+  TL_ASSIGN_OR_RETURN(const sql::TableName full_name, binder_.state().QualifyName(name));
   const catalog::TablePointer table = context_.catalog->FindTable(full_name.database, name.name);
   if (table == nullptr) {
     if (context_.catalog->FindView(full_name.database, name.name) != nullptr) {
@@ -180,11 +182,11 @@ StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
     return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", full_name.database,
                      name.name);
   }
-  binder_.RecordTableUse(full_name, TableOperation::kInsert);
-  if (is_replace) binder_.RecordTableUse(full_name, TableOperation::kDelete);
-  InsertTarget target{.from = binder_.BindTable(table, name.name, Source::Kind::kTable)};
+  binder_.state().RecordTableUse(full_name, TableOperation::kInsert);
+  if (is_replace) binder_.state().RecordTableUse(full_name, TableOperation::kDelete);
+  InsertTarget target{.from = binder_.tables().BindTable(table, name.name, Source::Kind::kTable)};
   target.source = target.from.group.sources[0];
-  target.row = MakeRowScope(*target.source, state_.slots);
+  target.row = binder::MakeRowScope(*target.source, logical_.slots);
   target.defaults.resize(table->columns.size());
   return target;
 }
@@ -195,10 +197,11 @@ Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& value
     if (values[position] != nullptr) continue;
     Expression& default_value = target.defaults[position];
     if (default_value == nullptr) {
-      TL_ASSIGN_OR_RETURN(default_value, binder_.BindDefault(table.columns[position], target.row));
+      TL_ASSIGN_OR_RETURN(default_value,
+                          binder_.expressions().BindDefault(table.columns[position], target.row));
     }
     TL_ASSIGN_OR_RETURN(values[position],
-                        SubstituteColumns(default_value, *target.source, values, state_));
+                        SubstituteColumns(default_value, *target.source, values, logical_));
   }
   return OkStatus();
 }
@@ -210,30 +213,31 @@ StatusOr<ExpressionList> StatementPlanner::BindValueRow(const sql::ExpressionLis
     if (IsDefault(*nodes[i])) continue;
     const DataType& type = target.source->table->columns[target.columns[i]].type;
     TL_ASSIGN_OR_RETURN(const Expression value,
-                        binder_.BindColumnValue(*nodes[i], type, target.row));
+                        binder_.expressions().BindColumnValue(*nodes[i], type, target.row));
     TL_ASSIGN_OR_RETURN(values[target.columns[i]],
-                        SubstituteColumns(value, *target.source, values, state_));
+                        SubstituteColumns(value, *target.source, values, logical_));
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));
   return values;
 }
 
 Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
-                                    const InsertTarget& target, const BoundQuery* query,
+                                    const InsertTarget& target, const LogicalQuery* query,
                                     plan::Insert& insert) {
   const Source& source = *target.source;
   const catalog::Table& table = *source.table;
   insert.on_duplicate = plan::Insert::OnDuplicate::kUpdate;
-  binder_.RecordTableUse({table.database, table.name}, TableOperation::kUpdate);
-  binder_.SetProposedRow(&source, insert.proposed_row[0]);
-  Scope scope{.columns = target.from.columns};
+  binder_.state().RecordTableUse({table.database, table.name}, TableOperation::kUpdate);
+  binder_.expressions().SetProposedRow(&source, insert.proposed_row[0]);
+  binder::Scope scope{.columns = target.from.columns};
   const auto add_column = [&](const std::string& alias, const std::string& name,
                               uint32_t position) {
-    ScopeColumn column{.table_alias = alias,
-                       .name = name,
-                       .value = expression::MakeColumn(
-                           insert.proposed_row[position],
-                           table.columns[position].type.WithNullable(true), alias + "." + name)};
+    binder::ScopeColumn column{
+        .table_alias = alias,
+        .name = name,
+        .value = expression::MakeColumn(insert.proposed_row[position],
+                                        table.columns[position].type.WithNullable(true),
+                                        alias + "." + name)};
     if (!table.FindColumn(name)) scope.columns.unqualified.push_back(column);
     scope.columns.qualified.push_back(std::move(column));
   };
@@ -247,28 +251,31 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
     add_column(statement.row_alias, aliases.empty() ? table.columns[position].name : aliases[i],
                position);
   }
-  if (query != nullptr) AddSourceColumns(*query, table, scope.columns);
-  std::map<std::string, DataType> source_variables = state_.assigned_variables;
-  const size_t first_variable_read = state_.variable_reads.size();
-  const ptrdiff_t first_read = std::ssize(binder_.table_reads());
-  const ptrdiff_t first_subquery = std::ssize(state_.subqueries);
+  if (query != nullptr)
+    AddSourceColumns(*query, binder_.queries().outermost_columns(), table, scope.columns);
+  std::map<std::string, DataType> source_variables = binder_.variables().assigned_variables();
+  const size_t first_variable_read = logical_.variable_reads.size();
+  const ptrdiff_t first_read = std::ssize(binder_.tables().table_reads());
+  const ptrdiff_t first_subquery = std::ssize(logical_.subqueries);
   for (const sql::Assignment& assignment : statement.on_duplicate_key_update) {
-    TL_ASSIGN_OR_RETURN(const ScopeColumn* assigned,
-                        FindColumn(target.from.columns, *assignment.column, "field list"));
-    if (assigned == nullptr) return MakeUnknownColumnError(*assignment.column, "field list");
+    TL_ASSIGN_OR_RETURN(const binder::ScopeColumn* assigned,
+                        binder::FindColumn(target.from.columns, *assignment.column, "field list"));
+    if (assigned == nullptr)
+      return binder::MakeUnknownColumnError(*assignment.column, "field list");
     TL_ASSIGN_OR_RETURN(const uint32_t position, FindTargetColumn(table, assignment.column->name));
     TL_ASSIGN_OR_RETURN(insert.target.assignments.emplace_back(),
                         BindAssignment(source, position, *assignment.value, scope));
   }
-  for (const std::string& name : std::span(state_.variable_reads).subspan(first_variable_read)) {
+  for (const std::string& name : std::span(logical_.variable_reads).subspan(first_variable_read)) {
     if (const auto variable = source_variables.extract(name))
-      insert.row_variables.push_back({name, state_.slots.Add(variable.mapped(), "@" + name)});
+      insert.row_variables.push_back({name, logical_.slots.Add(variable.mapped(), "@" + name)});
   }
-  std::vector reads(binder_.table_reads().begin() + first_read, binder_.table_reads().end());
-  const std::ranges::subrange subqueries(state_.subqueries.begin() + first_subquery,
-                                         state_.subqueries.end());
+  std::vector reads(binder_.tables().table_reads().begin() + first_read,
+                    binder_.tables().table_reads().end());
+  const std::ranges::subrange subqueries(logical_.subqueries.begin() + first_subquery,
+                                         logical_.subqueries.end());
   bool is_read_in_advance = query != nullptr;
-  for (BoundSubquery& subquery : subqueries) {
+  for (LogicalSubquery& subquery : subqueries) {
     if (!HasTable(subquery.query->from, table.id)) continue;
     if (query != nullptr) {
       result_.is_cacheable = false;  // The plan depends on the values of LIMIT.
@@ -276,20 +283,20 @@ Status StatementPlanner::BindUpsert(const sql::InsertStatement& statement,
       is_read_in_advance &= subquery.is_read_in_advance;
     }
     const std::vector<const Source*> repeated = FindRepeatedReads(subquery, table.id);
-    for (Binder::TableRead& read : reads)
+    for (binder::FromBinder::TableRead& read : reads)
       read.is_in_derived_table &= std::ranges::count(repeated, read.source.get()) == 0;
   }
   insert.target_read =
       PlanTargetReads(reads, insert.target, *context_.catalog,
                       query == nullptr && statement.rows.size() == 1, is_read_in_advance);
-  for (BoundSubquery& subquery : subqueries) {
+  for (LogicalSubquery& subquery : subqueries) {
     if (insert.target_read == TargetRead::kInitial) subquery.is_read_in_advance = false;
     if (insert.target_read == TargetRead::kLatest && !subquery.outer_slots.empty())
       subquery.is_deterministic = false;
   }
   for (const plan::Assignment& assignment : insert.target.assignments) {
     if (ReadsAny(assignment.value, source.slots)) {
-      binder_.RecordTableUse({table.database, table.name}, TableOperation::kSelect);
+      binder_.state().RecordTableUse({table.database, table.name}, TableOperation::kSelect);
     }
   }
   return BindAutomaticAssignments(source, insert.target);
@@ -303,7 +310,7 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
   if (is_replace) insert.on_duplicate = plan::Insert::OnDuplicate::kReplace;
   for (const catalog::Column& column : target.source->table->columns) {
     const DataType& type = values ? (*values)[insert.proposed_row.size()]->type() : column.type;
-    insert.proposed_row.push_back(state_.slots.Add(type, "new." + column.name));
+    insert.proposed_row.push_back(logical_.slots.Add(type, "new." + column.name));
   }
   TL_RETURN_IF_ERROR(BindRowRules(*target.source, insert.target));
   return &insert;
@@ -311,11 +318,11 @@ StatusOr<plan::Insert*> StatementPlanner::StartInsert(const InsertTarget& target
 
 Status StatementPlanner::FinishInsert(JoinGroup rows, const ExpressionList& values,
                                       plan::Insert& insert) {
-  BoundQuery query{.from = std::move(rows)};
+  LogicalQuery query{.from = std::move(rows)};
   for (size_t i = 0; i < values.size(); ++i) {
     query.outputs.push_back({values[i], insert.proposed_row[i], {}});
   }
-  insert.source = optimizer_.PlanRoot(query);
+  TL_ASSIGN_OR_RETURN(insert.source, planner_.PlanRoot(query));
   return Finish(&insert.source, {insert.proposed_row.begin(), insert.proposed_row.end()},
                 {&insert.target, 1});
 }
@@ -326,17 +333,18 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   column_types.reserve(target.columns.size());
   for (const uint32_t position : target.columns)
     column_types.push_back(target.source->table->columns[position].type);
-  binder_.SetTargetColumns(*statement.query, column_types);
-  TL_ASSIGN_OR_RETURN(const BoundQueryPointer query, binder_.BindQuery(*statement.query, nullptr));
+  binder_.queries().SetTargetColumns(*statement.query, column_types);
+  TL_ASSIGN_OR_RETURN(const LogicalQueryPointer query,
+                      binder_.queries().BindQuery(*statement.query, nullptr));
   if (query->outputs.size() != target.columns.size()) return MakeValueCountError(1);
-  binder_.KeepQuotientDigits(*query, /*is_stored=*/true);
+  binder::KeepQuotientDigits(*query, /*is_stored=*/true, logical_.slots);
   const bool needs_order = query->order.empty() && target.source->table->ReferencesItself();
-  if (needs_order) OrderByScannedIndex(state_.slots, *query);
+  if (needs_order) OrderByScannedIndex(logical_.slots, *query);
   ExpressionList values(target.defaults.size());
   for (size_t i = 0; i < target.columns.size(); ++i) {
     const Output& output = query->outputs[i];
-    values[target.columns[i]] =
-        expression::MakeColumn(output.slot, output.column.type, state_.slots.GetName(output.slot));
+    values[target.columns[i]] = expression::MakeColumn(output.slot, output.column.type,
+                                                       logical_.slots.GetName(output.slot));
     // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
     if (output.value->IsCall("set_user_variable") && query->having && !query->order.empty() &&
         !statement.on_duplicate_key_update.empty()) {
@@ -358,8 +366,8 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
 }
 
 Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
-  state_.default_lock = plan::RowLock{access::LockMode::kShared};
-  if (statement.is_ignore) binder_.AllowImplicitDefaults();
+  logical_.default_lock = plan::RowLock{access::LockMode::kShared};
+  if (statement.is_ignore) binder_.expressions().AllowImplicitDefaults();
   TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(statement.table, statement.is_replace));
   TL_ASSIGN_OR_RETURN(target.columns, FindTargetColumns(*target.source->table, statement.columns));
   if (statement.query != nullptr) return PlanInsertQuery(statement, target);
@@ -374,7 +382,7 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
   }
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,
                       StartInsert(target, nullptr, statement.is_replace, statement.is_ignore));
-  if (state_.assigns_variables) {
+  if (logical_.assigns_variables) {
     insert->evaluation_order = target.columns;
     for (uint32_t position = 0; position < target.defaults.size(); ++position) {
       if (std::ranges::count(target.columns, position) == 0)
@@ -386,13 +394,16 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, nullptr, *insert));
   }
   if (Status status = CheckSubqueryTables(*target.source->table); !status.ok()) {
-    if (binder_.unaliased_subquery_tables().contains(target.source->table->id)) return status;
+    if (binder_.tables().unaliased_subquery_tables().contains(target.source->table->id))
+      return status;
     // In MySQL, the subquery of each row would see the rows before it.
     if (rows_read_target && statement.rows.size() > 1)
       return MakeUnsupportedError("a subquery of the target table in an INSERT of several rows");
   }
   for (ExpressionList& row : values.rows) {
-    for (Expression& value : row) value = optimizer_.LowerForAggregator(value);
+    for (Expression& value : row) {
+      TL_ASSIGN_OR_RETURN(value, planner_.LowerForAggregator(value));
+    }
   }
   values.slots = insert->proposed_row;
   insert->source = MakeNode(std::move(values));
@@ -400,7 +411,7 @@ Status StatementPlanner::Plan(const sql::InsertStatement& statement) {
 }
 
 Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
-  state_.default_lock = plan::RowLock{access::LockMode::kShared};
+  logical_.default_lock = plan::RowLock{access::LockMode::kShared};
   TL_ASSIGN_OR_RETURN(InsertTarget target, BindInsertTarget(load.table, load.is_replace));
   const catalog::Table& table = *target.source->table;
   std::vector<std::string> column_names;
@@ -423,7 +434,7 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
       collation = Collation::kBinary;
     }
   }
-  BoundFrom fields = binder_.BindTable(file, "file", Source::Kind::kVirtual);
+  binder::BoundFrom fields = binder_.tables().BindTable(file, "file", Source::Kind::kVirtual);
   ExpressionList values(table.columns.size());
   auto position = target.columns.begin();
   for (size_t i = 0; i < file->columns.size(); ++i) {
@@ -431,7 +442,7 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
     if (load.fields.empty() || load.fields[i]->kind == sql::Expression::Kind::kColumn) {
       values[*position++] = field;
     } else {
-      binder_.SubstituteUserVariable(load.fields[i]->name, field);
+      binder_.variables().SubstituteUserVariable(load.fields[i]->name, field);
     }
   }
   for (const sql::Assignment& assignment : load.assignments) {
@@ -441,8 +452,8 @@ Status StatementPlanner::Plan(const sql::LoadDataStatement& load) {
       continue;
     }
     TL_ASSIGN_OR_RETURN(const Expression value,
-                        binder_.BindExpression(*assignment.value, target.row));
-    TL_ASSIGN_OR_RETURN(values[column], SubstituteColumns(value, *target.source, values, state_));
+                        binder_.expressions().BindExpression(*assignment.value, target.row));
+    TL_ASSIGN_OR_RETURN(values[column], SubstituteColumns(value, *target.source, values, logical_));
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));
   TL_ASSIGN_OR_RETURN(plan::Insert * insert,

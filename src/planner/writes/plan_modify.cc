@@ -5,15 +5,17 @@
 
 #include "base/errors.h"
 #include "expression/coercion/call_coercion.h"
-#include "planner/optimizer/access_path.h"
-#include "planner/optimizer/row_estimates.h"
+#include "optimizer/access_path/access_path.h"
+#include "optimizer/join_order/row_estimates.h"
+#include "optimizer/rewrite/join_simplification.h"
 #include "planner/statement_planner.h"
 
 namespace twinleaf::planner {
 namespace {
 
 // Returns the stored table that `column` belongs to.
-StatusOr<Source*> GetTargetSource(const ScopeColumn& column, std::string_view statement_name) {
+StatusOr<Source*> GetTargetSource(const binder::ScopeColumn& column,
+                                  std::string_view statement_name) {
   if (column.source != nullptr && column.source->kind == Source::Kind::kTable) return column.source;
   if (column.source == nullptr && !column.database.empty()) {
     return MakeUnsupportedError("changing rows through a view");
@@ -37,9 +39,9 @@ std::vector<plan::SortKey> ChooseWriteOrder(const JoinGroup& from,
     return std::ranges::count(target.assignments, position, &plan::Assignment::column) > 0;
   };
   const ExpressionList conjuncts =
-      FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), (*source)->slots));
+      optimizer::FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), (*source)->slots));
   const auto is_searched = [&](uint32_t index) {
-    return !FindIndexRanges(**source, index, conjuncts).empty();
+    return !optimizer::FindIndexRanges(**source, index, conjuncts).empty();
   };
 
   std::optional<uint32_t> ordering_index;
@@ -99,7 +101,7 @@ ExpressionList DeriveOwnConditions(const Source& source, const JoinGroup& from) 
             rewritten, [&](const Expression& other) { return IsSameValue(other, condition); }))
       rewritten.push_back(condition);
   }
-  return FindUsableConjuncts(rewritten, Subtract(from.GetSlots(), source.slots));
+  return optimizer::FindUsableConjuncts(rewritten, Subtract(from.GetSlots(), source.slots));
 }
 
 bool HasLimit(const SourcePointer& source) {
@@ -128,20 +130,20 @@ bool HasConstantRow(const sql::TableReference& tables) {
 // Returns the source with which a single server would start: the one with the fewest rows by its
 // own conditions, and among those the first one whose lookup by the others gains least.
 const Source* FindFirstSource(JoinGroup from) {
-  SimplifyJoins(from);
+  optimizer::SimplifyJoins(from);
   const Source* first = nullptr;
   std::pair<double, bool> best_rank;
   for (const SourcePointer& source : from.sources) {
     if (source->kind == Source::Kind::kOuterJoin || !source->earlier_slots.empty()) continue;
     // No condition moves below a limit. Such a table ranks just after the lookups of one key.
     constexpr double kLimitedRowCount = 2000;
-    const double row_count = HasLimit(source)
-                                 ? kLimitedRowCount
-                                 : EstimateRows(*source, DeriveOwnConditions(*source, from), {});
+    const double row_count =
+        HasLimit(source) ? kLimitedRowCount
+                         : optimizer::EstimateRows(*source, DeriveOwnConditions(*source, from), {});
     const bool has_key_lookup =
         source->kind == Source::Kind::kTable &&
         std::ranges::any_of(source->table->indexes, [&](const catalog::Index& index) {
-          return IsUniqueKeyFixed(index, *source, from.conditions);
+          return optimizer::IsUniqueKeyFixed(index, *source, from.conditions);
         });
     const std::pair rank(row_count, has_key_lookup);
     if (first == nullptr || rank < best_rank) {
@@ -184,9 +186,9 @@ void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
              });
     };
     const ExpressionList own_conditions =
-        FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
+        optimizer::FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
     const auto is_constant_key = [&](const catalog::Index& index) {
-      return IsUniqueKeyFixed(index, source, own_conditions);
+      return optimizer::IsUniqueKeyFixed(index, source, own_conditions);
     };
     if (std::ranges::none_of(targets, reads_new_row) ||
         !Intersect(early_reads, source.slots).empty() ||
@@ -215,16 +217,17 @@ Status StatementPlanner::BindRowRules(const Source& source, plan::WriteTarget& t
   const catalog::Table& table = *source.table;
   target.table = source.table;
   target.row.assign(source.slots.begin(), source.slots.end());
-  Scope row = MakeRowScope(source, state_.slots);
+  binder::Scope row = binder::MakeRowScope(source, logical_.slots);
   for (uint32_t position = 0; position < table.columns.size(); ++position) {
     const std::optional<std::string>& text = table.columns[position].generation_expression;
     if (!text) continue;
-    TL_ASSIGN_OR_RETURN(Expression value, binder_.BindStoredExpression(*text, row));
+    TL_ASSIGN_OR_RETURN(Expression value, binder_.expressions().BindStoredExpression(*text, row));
     target.generated_columns.push_back({position, std::move(value)});
   }
   for (const catalog::CheckConstraint& check : table.checks) {
     if (!check.is_enforced || check.state == catalog::SchemaState::kDeleteOnly) continue;
-    TL_ASSIGN_OR_RETURN(Expression condition, binder_.BindStoredExpression(check.expression, row));
+    TL_ASSIGN_OR_RETURN(Expression condition,
+                        binder_.expressions().BindStoredExpression(check.expression, row));
     target.checks.push_back({check.name, std::move(condition)});
   }
   return OkStatus();
@@ -232,31 +235,32 @@ Status StatementPlanner::BindRowRules(const Source& source, plan::WriteTarget& t
 
 StatusOr<plan::Assignment> StatementPlanner::BindAssignment(const Source& source, uint32_t position,
                                                             const sql::Expression& value,
-                                                            Scope& scope) {
+                                                            binder::Scope& scope) {
   const catalog::Column& column = source.table->columns[position];
   plan::Assignment assignment{position, nullptr};
   if (value.kind == sql::Expression::Kind::kDefault && value.arguments.empty()) {
-    Scope row = MakeRowScope(source, state_.slots);
-    TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindDefault(column, row));
+    binder::Scope row = binder::MakeRowScope(source, logical_.slots);
+    TL_ASSIGN_OR_RETURN(assignment.value, binder_.expressions().BindDefault(column, row));
     if (column.sequence_id != 0) assignment.value = expression::MakeConstant(Value::Int(0));
     return assignment;
   }
-  TL_ASSIGN_OR_RETURN(assignment.value, binder_.BindColumnValue(value, column.type, scope));
+  TL_ASSIGN_OR_RETURN(assignment.value,
+                      binder_.expressions().BindColumnValue(value, column.type, scope));
   return assignment;
 }
 
 Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::WriteTarget& target) {
   const std::vector<catalog::Column>& columns = source.table->columns;
-  Scope empty_scope;
+  binder::Scope empty_scope;
   for (uint32_t position = 0; position < columns.size(); ++position) {
     if (!columns[position].on_update_expression ||
         std::ranges::find(target.assignments, position, &plan::Assignment::column) !=
             target.assignments.end()) {
       continue;
     }
-    TL_ASSIGN_OR_RETURN(
-        Expression value,
-        binder_.BindStoredExpression(*columns[position].on_update_expression, empty_scope));
+    TL_ASSIGN_OR_RETURN(Expression value,
+                        binder_.expressions().BindStoredExpression(
+                            *columns[position].on_update_expression, empty_scope));
     TL_ASSIGN_OR_RETURN(value, expression::MakeAutomaticValue(value, columns[position].type));
     target.automatic_assignments.push_back({position, std::move(value)});
   }
@@ -264,7 +268,7 @@ Status StatementPlanner::BindAutomaticAssignments(const Source& source, plan::Wr
 }
 
 Status StatementPlanner::CheckSubqueryTables(const catalog::Table& target) const {
-  const std::vector<TableId>& tables = binder_.subquery_tables();
+  const std::vector<TableId>& tables = binder_.tables().subquery_tables();
   if (std::ranges::find(tables, target.id) == tables.end()) return OkStatus();
   return MakeError(errors::kTargetTableInSubquery,
                    "You can't specify target table '{}' for update in FROM clause", target.name);
@@ -274,11 +278,11 @@ Status StatementPlanner::AddModifyTarget(Source& source, TableOperation operatio
                                          plan::Modify& modify) {
   source.lock.emplace();
   source.is_written = true;
-  binder_.RecordTableUse({source.table->database, source.table->name}, operation);
+  binder_.state().RecordTableUse({source.table->database, source.table->name}, operation);
   return BindRowRules(source, modify.targets.emplace_back());
 }
 
-Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify) {
+Status StatementPlanner::PlanModify(const LogicalQuery& query, plan::Modify modify) {
   SlotSet read_slots;
   for (const Expression& condition : query.from.conditions) CollectSlots(condition, &read_slots);
   for (const OrderKey& key : query.order) CollectSlots(key.value, &read_slots);
@@ -288,15 +292,15 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
     required.insert(target.row.begin(), target.row.end());
     for (const plan::Assignment& item : target.assignments) CollectSlots(item.value, &read_slots);
   }
-  modify.has_joins = query.from.sources.size() > 1 || !state_.subqueries.empty();
+  modify.has_joins = query.from.sources.size() > 1 || !logical_.subqueries.empty();
   if (!modify.has_joins && read_slots.empty()) {
     // A statement that reads no column needs no SELECT privilege.
     std::erase_if(result_.table_uses,
                   [](const TableUse& use) { return use.operation == TableOperation::kSelect; });
   }
-  state_.default_lock = plan::RowLock{access::LockMode::kShared};
-  modify.source = optimizer_.PlanRoot(query);
-  result_.is_unrestricted_write = state_.locks_whole_table && !query.limit;
+  logical_.default_lock = plan::RowLock{access::LockMode::kShared};
+  TL_ASSIGN_OR_RETURN(modify.source, planner_.PlanRoot(query));
+  result_.is_unrestricted_write = planner_.tables().locks_whole_table() && !query.limit;
   const auto* remote = std::get_if<plan::Remote>(&modify.source->operation);
   if (query.order.empty() && (remote == nullptr || remote->route.SpansPartitions())) {
     if (std::vector<plan::SortKey> keys = ChooseWriteOrder(query.from, modify.targets[0]);
@@ -309,18 +313,20 @@ Status StatementPlanner::PlanModify(const BoundQuery& query, plan::Modify modify
 }
 
 Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
-  if (update.is_ignore) binder_.AllowImplicitDefaults();
+  if (update.is_ignore) binder_.expressions().AllowImplicitDefaults();
   TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*update.tables, update.order_by, update.limit));
-  const Binder::CommonTables common_tables(binder_, update.with, nullptr);
-  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*update.tables, nullptr));
-  BoundQuery query{.from = std::move(from.group)};
-  Scope scope{.columns = std::move(from.columns), .query = &query};
+  const binder::CommonTableBinder::WithScope with_scope(binder_.common_tables(), update.with,
+                                                        nullptr);
+  TL_ASSIGN_OR_RETURN(binder::BoundFrom from, binder_.tables().BindFrom(*update.tables, nullptr));
+  LogicalQuery query{.from = std::move(from.group)};
+  binder::Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_ignore = update.is_ignore};
   std::vector<Source*> sources;
   SlotSet foreign_reads;  // By the assignments so far, of other tables than their own.
   SlotSet early_reads;
   for (const sql::Assignment& assignment : update.assignments) {
-    TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*assignment.column, scope));
+    TL_ASSIGN_OR_RETURN(const binder::ScopeColumn column,
+                        binder::ResolveColumn(*assignment.column, scope));
     TL_ASSIGN_OR_RETURN(Source * source, GetTargetSource(column, "UPDATE"));
     const size_t index = std::ranges::find(sources, source) - sources.begin();
     if (index == sources.size()) {
@@ -338,13 +344,13 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
     AddAll(Subtract(GetSlots(modify.targets[index].assignments.back().value), source->slots),
            &foreign_reads);
   }
-  TL_RETURN_IF_ERROR(binder_.BindWhere(update.where, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindWhere(update.where, scope));
   const auto starts_with_derived_row = [&] {
     return HasConstantRow(*update.tables) ||
            std::ranges::any_of(query.from.sources, [&](const SourcePointer& source) {
              if (!HasLimit(source) || !source->earlier_slots.empty()) return false;
              result_.is_cacheable = false;
-             return HasAtMostOneRow(*source->query, context_.parameters);
+             return optimizer::HasAtMostOneRow(*source->query, context_.parameters);
            });
   };
   for (size_t i = 0; i < sources.size(); ++i) {
@@ -356,22 +362,24 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
   }
   if (sources.size() > 1 && !HasRightJoin(*update.tables) && !starts_with_derived_row())
     ShareFirstTarget(sources, query.from, early_reads, modify.targets);
-  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(update.order_by, update.limit, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }
 
 Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
   TL_RETURN_IF_ERROR(CheckJoinHasNoLimit(*deletion.tables, deletion.order_by, deletion.limit));
-  const Binder::CommonTables common_tables(binder_, deletion.with, nullptr);
-  TL_ASSIGN_OR_RETURN(BoundFrom from, binder_.BindFrom(*deletion.tables, nullptr));
-  BoundQuery query{.from = std::move(from.group)};
-  Scope scope{.columns = std::move(from.columns), .query = &query};
+  const binder::CommonTableBinder::WithScope with_scope(binder_.common_tables(), deletion.with,
+                                                        nullptr);
+  TL_ASSIGN_OR_RETURN(binder::BoundFrom from, binder_.tables().BindFrom(*deletion.tables, nullptr));
+  LogicalQuery query{.from = std::move(from.group)};
+  binder::Scope scope{.columns = std::move(from.columns), .query = &query};
   plan::Modify modify{.is_delete = true, .is_ignore = deletion.is_ignore};
   for (const sql::TableName& name : deletion.targets.empty() ? from.aliases : deletion.targets) {
-    const auto column = std::ranges::find_if(scope.columns.qualified, [&](const ScopeColumn& item) {
-      return item.table_alias == name.name &&
-             (name.database.empty() || item.database == name.database);
-    });
+    const auto column =
+        std::ranges::find_if(scope.columns.qualified, [&](const binder::ScopeColumn& item) {
+          return item.table_alias == name.name &&
+                 (name.database.empty() || item.database == name.database);
+        });
     if (column == scope.columns.qualified.end()) {
       return MakeError(errors::kUnknownTargetTable, "Unknown table '{}' in MULTI DELETE",
                        name.name);
@@ -383,8 +391,8 @@ Status StatementPlanner::Plan(const sql::DeleteStatement& deletion) {
     modify.targets.back().generated_columns.clear();
     modify.targets.back().checks.clear();
   }
-  TL_RETURN_IF_ERROR(binder_.BindWhere(deletion.where, scope));
-  TL_RETURN_IF_ERROR(binder_.BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindWhere(deletion.where, scope));
+  TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(deletion.order_by, deletion.limit, scope));
   return PlanModify(query, std::move(modify));
 }
 

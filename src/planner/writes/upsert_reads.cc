@@ -5,10 +5,10 @@
 #include <algorithm>
 
 #include "expression/function.h"
-#include "planner/optimizer/access_path.h"
-#include "planner/optimizer/input_requirements.h"
-#include "planner/optimizer/key_ranges.h"
-#include "planner/optimizer/row_estimates.h"
+#include "optimizer/access_path/access_path.h"
+#include "optimizer/access_path/input_requirements.h"
+#include "optimizer/access_path/key_ranges.h"
+#include "optimizer/join_order/row_estimates.h"
 
 namespace twinleaf::planner {
 namespace {
@@ -46,23 +46,23 @@ bool IsCorrelated(const Source& source, const SlotSet& outer_slots) {
   return is_correlated;
 }
 
-bool HasConstantKey(const Source& table, const BoundSubquery& subquery) {
+bool HasConstantKey(const Source& table, const LogicalSubquery& subquery) {
   ExpressionList conditions = subquery.query->from.conditions;
   if (!subquery.in_operands.empty()) conditions.push_back(subquery.value);
   std::erase_if(conditions, [&](const Expression& condition) {
     return !Subtract(GetSlots(condition), table.slots).empty();
   });
   return std::ranges::any_of(table.table->indexes, [&](const catalog::Index& index) {
-    return IsUniqueKeyFixed(index, table, conditions);
+    return optimizer::IsUniqueKeyFixed(index, table, conditions);
   });
 }
 
 // Returns whether `extremum` is at an end of one range of `index` that decides all `conditions`.
 bool IsAtEndOfRange(const Source& table, uint32_t index, const ExpressionList& conditions,
                     Slot extremum) {
-  const plan::Slots key = GetOrderedKeySlots(table, index);
+  const plan::Slots key = optimizer::GetOrderedKeySlots(table, index);
   const auto last = std::ranges::find(key, extremum);
-  const auto is_fixed = [&](Slot slot) { return IsFixed(slot, table, conditions); };
+  const auto is_fixed = [&](Slot slot) { return optimizer::IsFixed(slot, table, conditions); };
   const auto is_range = [&](const Expression& conjunct) {
     if (!ReadsAny(conjunct, table.slots)) return true;
     const bool is_negated_bound =
@@ -72,16 +72,16 @@ bool IsAtEndOfRange(const Source& table, uint32_t index, const ExpressionList& c
     return expression::IsOneOf(condition->GetFunctionName(),
                                {"=", "<=>", "<", "<=", ">", ">=", "between", "is_null"}) &&
            std::any_of(key.begin(), last + 1, [&](Slot slot) {
-             return !FindKeyRanges({slot}, {condition}, table.slots, 0).empty();
+             return !optimizer::FindKeyRanges({slot}, {condition}, table.slots, 0).empty();
            });
   };
   return last != key.end() && std::all_of(key.begin(), last, is_fixed) &&
          std::ranges::all_of(conditions, is_range);
 }
 
-bool ReadsOnlyEndsOfIndexes(const Source& table, const BoundSubquery& subquery) {
-  const BoundQuery& query = *subquery.query;
-  const std::vector<plan::SortKey> extrema = GetExtremumOrders(query);
+bool ReadsOnlyEndsOfIndexes(const Source& table, const LogicalSubquery& subquery) {
+  const LogicalQuery& query = *subquery.query;
+  const std::vector<plan::SortKey> extrema = optimizer::GetExtremumOrders(query);
   return !extrema.empty() && query.group_keys.empty() && query.from.sources.size() == 1 &&
          subquery.outer_slots.empty() && std::ranges::all_of(extrema, [&](plan::SortKey extremum) {
            return std::ranges::any_of(table.usable_indexes, [&](uint32_t index) {
@@ -98,11 +98,11 @@ bool HasTable(const JoinGroup& group, TableId target) {
   });
 }
 
-bool IsReadInAdvance(const BoundSubquery& subquery, TableId target, RowView parameters) {
+bool IsReadInAdvance(const LogicalSubquery& subquery, TableId target, RowView parameters) {
   return std::ranges::all_of(subquery.query->from.sources, [&](const SourcePointer& source) {
     if (FindTables(*source, target).empty()) return true;
     if (source->kind == Source::Kind::kDerived) {
-      return HasAtMostOneRow(*source->query, parameters) &&
+      return optimizer::HasAtMostOneRow(*source->query, parameters) &&
              !IsCorrelated(*source, subquery.outer_slots);
     }
     // MySQL merges no derived table of the target.
@@ -112,7 +112,7 @@ bool IsReadInAdvance(const BoundSubquery& subquery, TableId target, RowView para
   });
 }
 
-std::vector<const Source*> FindRepeatedReads(const BoundSubquery& subquery, TableId target) {
+std::vector<const Source*> FindRepeatedReads(const LogicalSubquery& subquery, TableId target) {
   std::vector<const Source*> tables;
   for (const SourcePointer& source : subquery.query->from.sources) {
     const bool is_repeated = source->kind == Source::Kind::kTable

@@ -1,0 +1,1 @@
+twinleaf_add_library(binder twinleaf_logical twinleaf_sql)

@@ -1,0 +1,318 @@
+#include "binder/from_binder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "binder/common_table_binder.h"
+#include "binder/expression_binder.h"
+#include "binder/query_binder.h"
+#include "binder/quotient_digits.h"
+#include "sql/parser.h"
+
+namespace twinleaf::binder {
+namespace {
+
+// A merged expression is copied to each of its uses.
+constexpr int kMaxMergedDepth = 3;
+
+Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source) {
+  const catalog::Table& table = *source.table;
+  std::set<uint32_t> listed;
+  std::set<uint32_t> ignored;
+  bool has_list = false;
+  for (const sql::IndexHint& hint : hints) {
+    const bool is_ignore = hint.kind == sql::IndexHint::Kind::kIgnore;
+    has_list |= !is_ignore;
+    for (const std::string& name : hint.indexes) {
+      const catalog::Index* index = table.FindIndex(name);
+      if (index == nullptr) {
+        return MakeError(errors::kUnknownIndex, "Key '{}' doesn't exist in table '{}'", name,
+                         source.alias);
+      }
+      (is_ignore ? ignored : listed).insert(index - table.indexes.data());
+    }
+  }
+  std::erase_if(source.usable_indexes, [&](uint32_t index) {
+    return ignored.contains(index) || (has_list && !listed.contains(index));
+  });
+  return OkStatus();
+}
+
+// Returns whether the tables of `query` can be joined directly with those around it.
+bool CanMerge(const LogicalQuery& query, bool is_nullable) {
+  if (IsMaterialized(query) || !query.order.empty()) return false;
+  return std::ranges::all_of(query.outputs, [&](const Output& output) {
+    if (IsColumn(output.value) && output.value->index() == output.slot) return true;
+    // A computed value would not become NULL in an outer join.
+    return !is_nullable &&
+           !output.value->HasAny(expression::kVolatile | expression::kUsesSubqueries) &&
+           output.value->depth() <= kMaxMergedDepth;
+  });
+}
+
+std::vector<std::string> FindCommonNames(const Namespace& left, const Namespace& right) {
+  std::vector<std::string> names;
+  for (const ScopeColumn& column : left.unqualified) {
+    if (std::ranges::any_of(right.unqualified, [&](const ScopeColumn& other) {
+          return catalog::AreNamesEqual(column.name, other.name);
+        })) {
+      names.push_back(column.name);
+    }
+  }
+  return names;
+}
+
+// Binds USING (`names`): removes those columns from `second` and moves them to the front of
+// `first`.
+StatusOr<ExpressionList> MergeColumns(const std::vector<std::string>& names, Namespace& first,
+                                      Namespace& second) {
+  ExpressionList conditions;
+  for (const std::string& name : names) {
+    const sql::Expression reference{.name = name};
+    ExpressionList operands;
+    for (const Namespace* side : {&first, &second}) {
+      TL_ASSIGN_OR_RETURN(const ScopeColumn* column, FindColumn(*side, reference, "from clause"));
+      if (column == nullptr) return MakeUnknownColumnError(reference, "from clause");
+      operands.push_back(column->value);
+    }
+    TL_ASSIGN_OR_RETURN(conditions.emplace_back(), expression::MakeCall("=", std::move(operands)));
+  }
+  const auto is_merged = [&](const ScopeColumn& column) {
+    return std::ranges::any_of(
+        names, [&](const std::string& name) { return catalog::AreNamesEqual(name, column.name); });
+  };
+  std::ranges::stable_partition(first.unqualified, is_merged);
+  std::erase_if(second.unqualified, is_merged);
+  return conditions;
+}
+
+Status MergeAliases(BoundFrom& left, BoundFrom& right) {
+  for (sql::TableName& alias : right.aliases) {
+    if (std::ranges::any_of(left.aliases, [&](const sql::TableName& other) {
+          return other.name == alias.name && (other.database == alias.database ||
+                                              other.database.empty() || alias.database.empty());
+        })) {
+      return MakeError(errors::kDuplicateAlias, "Not unique table/alias: '{}'", alias.name);
+    }
+    left.aliases.push_back(std::move(alias));
+  }
+  if (left.group.sources.size() + right.group.sources.size() > sql::kMaxJoinedTables) {
+    return MakeError(errors::kTooManyTables, "Too many tables; a join can use only {} tables",
+                     sql::kMaxJoinedTables);
+  }
+  return OkStatus();
+}
+
+}  // namespace
+
+StatusOr<BoundFrom> FromBinder::BindFrom(const sql::TableReference& reference, Scope* outer,
+                                         bool is_nullable) {
+  switch (reference.kind) {
+    case sql::TableReference::Kind::kTable:
+      return BindNamedTable(reference, outer, is_nullable);
+    case sql::TableReference::Kind::kJoin:
+      return state_.Nest(1, [&] { return BindJoin(reference, outer, is_nullable); });
+    case sql::TableReference::Kind::kDerived:
+      break;
+  }
+  TL_ASSIGN_OR_RETURN(LogicalQueryPointer query, BindDerivedQuery(*reference.query, outer));
+  return BindDerived(std::move(query), reference.alias, reference.columns, is_nullable);
+}
+
+BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::string& alias,
+                                Source::Kind kind) {
+  auto source = std::make_shared<Source>();
+  source->kind = kind;
+  source->alias = alias;
+  source->table = table;
+  if (kind == Source::Kind::kTable) state_.properties.source_table_ids.push_back(table->id);
+  source->first_slot = statement_.slots.size();
+  BoundFrom from{.group = {.sources = {source}}, .aliases = {{table->database, alias}}};
+  for (uint32_t position = 0; position < table->columns.size(); ++position) {
+    const catalog::Column& column = table->columns[position];
+    const Slot slot = statement_.slots.Add(column.type, alias + "." + column.name);
+    source->slots.insert(slot);
+    if (column.is_hidden) continue;
+    from.columns.Add({table->database, alias, column.name, statement_.slots.MakeReference(slot),
+                      table, position, source.get()});
+  }
+  for (uint32_t index = 0; index < table->indexes.size(); ++index) {
+    if (table->indexes[index].state == catalog::SchemaState::kPublic) {
+      source->usable_indexes.push_back(index);
+    }
+  }
+  return from;
+}
+
+StatusOr<BoundFrom> FromBinder::BindDerived(LogicalQueryPointer query, const std::string& alias,
+                                            const std::vector<std::string>& names,
+                                            bool is_nullable) {
+  if (!names.empty() && names.size() != query->outputs.size()) {
+    return MakeError(errors::kColumnListMismatch,
+                     "In definition of view, derived table or common table expression, SELECT list "
+                     "and column names list have different column counts");
+  }
+  const bool is_merged = CanMerge(*query, is_nullable);
+  std::vector<DataType> declared_types;
+  if (!is_merged && !IsMaterialized(*query) && !query->is_volatile &&
+      !query->from.sources.empty()) {
+    declared_types = KeepQuotientDigits(*query, /*is_stored=*/false, statement_.slots);
+  }
+  BoundFrom from{.aliases = {{"", alias}}};
+  for (size_t i = 0; i < query->outputs.size(); ++i) {
+    const Output& output = query->outputs[i];
+    const std::string& name = names.empty() ? output.column.name : names[i];
+    if (std::ranges::any_of(from.columns.qualified, [&](const ScopeColumn& column) {
+          return catalog::AreNamesSpelledAlike(column.name, name);
+        })) {
+      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", name);
+    }
+    DataType type = output.column.type;
+    const bool is_quotient = !declared_types.empty() && declared_types[i] != type;
+    type.nullable |= is_quotient;  // Namespace::MakeNullable() changes only columns.
+                                   // A stored predicate is an integer, also in JSON.
+    if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
+    Expression value = is_merged ? output.value
+                                 : expression::MakeColumn(output.slot, std::move(type),
+                                                          statement_.slots.GetName(output.slot),
+                                                          output.value->coercibility());
+    // HAVING and ROLLUP distinguish two columns with one slot by the addresses of their nodes.
+    if (is_merged && IsColumn(value)) {
+      value = expression::MakeColumn(value->index(), value->type(), value->label(),
+                                     value->coercibility());
+    }
+    if (is_quotient) {
+      TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), declared_types[i]));
+    }
+    from.columns.Add(
+        {"", alias, name, std::move(value), output.column.table, output.column.position});
+  }
+  if (is_merged) {
+    from.group = std::move(query->from);
+    for (const SourcePointer& source : from.group.sources) {
+      source->is_merged = true;
+      source->merged_alias = alias;
+    }
+  } else {
+    from.group.sources.push_back(MakeDerivedSource(std::move(query)));
+    from.group.sources[0]->alias = alias;
+  }
+  return from;
+}
+
+StatusOr<BoundFrom> FromBinder::BindNamedTable(const sql::TableReference& reference, Scope* outer,
+                                               bool is_nullable) {
+  const std::string& alias = reference.alias.empty() ? reference.table.name : reference.alias;
+  if (const auto definition = common_tables_.FindDefinition(reference.table))
+    return common_tables_.BindReference(*definition, alias, outer, is_nullable);
+  TL_ASSIGN_OR_RETURN(const sql::TableName name, state_.QualifyName(reference.table));
+  if (catalog::TablePointer table = state_.context.catalog->FindTable(name.database, name.name)) {
+    TL_RETURN_IF_ERROR(statement_.ChargeWork(1 + table->columns.size() / 4));
+    state_.RecordTableUse(name, TableOperation::kSelect);
+    state_.block_tables.emplace(alias, name);
+    if (state_.block_depth > 0 && state_.derived_depth == 0) {
+      subquery_tables_.push_back(table->id);
+      if (alias == name.name) unaliased_subquery_tables_.insert(table->id);
+    }
+    BoundFrom from = BindTable(table, alias, Source::Kind::kTable);
+    table_reads_.push_back({from.group.sources[0], state_.derived_depth > 0});
+    TL_RETURN_IF_ERROR(ApplyIndexHints(reference.index_hints, *from.group.sources[0]));
+    return from;
+  }
+  if (const catalog::View* view = state_.context.catalog->FindView(name.database, name.name)) {
+    state_.RecordTableUse(name, TableOperation::kSelect);
+    state_.block_tables.emplace(alias, name);
+    return BindView(*view, alias, is_nullable);
+  }
+  if (state_.context.find_virtual_table != nullptr) {
+    if (catalog::TablePointer table = state_.context.find_virtual_table(name.database, name.name)) {
+      return BindTable(table, alias, Source::Kind::kVirtual);
+    }
+  }
+  return MakeError(errors::kUnknownTable, "Table '{}.{}' doesn't exist", name.database, name.name);
+}
+
+StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::string& alias,
+                                         bool is_nullable) {
+  TL_RETURN_IF_ERROR(statement_.ChargeWork(view.query.size() / 64));
+  TL_ASSIGN_OR_RETURN(const sql::QueryPointer definition, sql::ParseQuery(view.query));
+  const CommonTableBinder::WithScope empty_scope(common_tables_);
+  const std::string_view database = std::exchange(state_.database, view.default_database);
+  const Collation collation = std::exchange(state_.collation, view.collation);
+  ++state_.view_depth;
+  ++state_.expansion_depth;
+  StatusOr<LogicalQueryPointer> query = BindDerivedQuery(*definition, nullptr);
+  --state_.expansion_depth;
+  --state_.view_depth;
+  state_.collation = collation;
+  state_.database = database;
+
+  if (HasErrorCode(query.status(), errors::kUnknownTable) ||
+      HasErrorCode(query.status(), errors::kUnknownColumn)) {
+    return MakeError(errors::kInvalidView,
+                     "View '{}.{}' references invalid table(s) or column(s): {}", view.database,
+                     view.name, GetMessage(query.status()));
+  }
+  TL_RETURN_IF_ERROR(query.status());
+  TL_ASSIGN_OR_RETURN(BoundFrom from,
+                      BindDerived(*std::move(query), alias, view.column_names, is_nullable));
+  for (const SourcePointer& source : from.group.sources) source->is_merged = false;
+  for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
+  for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
+  from.aliases[0].database = view.database;
+  return from;
+}
+
+StatusOr<LogicalQueryPointer> FromBinder::BindDerivedQuery(const sql::Query& query, Scope* outer) {
+  ++state_.derived_depth;
+  StatusOr<LogicalQueryPointer> bound = queries_.BindQuery(query, outer);
+  --state_.derived_depth;
+  return bound;
+}
+
+StatusOr<BoundFrom> FromBinder::BindJoin(const sql::TableReference& join, Scope* outer,
+                                         bool is_nullable) {
+  const bool is_left = join.join_kind == sql::JoinKind::kLeft;
+  const bool is_right = join.join_kind == sql::JoinKind::kRight;
+  TL_ASSIGN_OR_RETURN(BoundFrom left, BindFrom(*join.left, outer, is_nullable || is_right));
+  TL_ASSIGN_OR_RETURN(BoundFrom right, BindFrom(*join.right, outer, is_nullable || is_left));
+  TL_RETURN_IF_ERROR(MergeAliases(left, right));
+  BoundFrom& preserved = is_right ? right : left;
+  BoundFrom& other = is_right ? left : right;
+  if (is_left || is_right) other.columns.MakeNullable();
+
+  Scope scope{.parent = outer, .clause = {"on clause"}};
+  ExpressionList conditions;
+  const bool merges_columns = join.is_natural || !join.columns.empty();
+  if (merges_columns) {
+    TL_ASSIGN_OR_RETURN(
+        conditions,
+        MergeColumns(join.is_natural ? FindCommonNames(left.columns, right.columns) : join.columns,
+                     preserved.columns, other.columns));
+  }
+  scope.columns = std::move(merges_columns ? preserved.columns : left.columns);
+  scope.columns.Append(std::move(merges_columns ? other.columns : right.columns));
+  if (join.condition != nullptr) {
+    TL_ASSIGN_OR_RETURN(const Expression condition,
+                        expressions_.BindCondition(*join.condition, scope));
+    conditions = expression::SplitConjunction(condition);
+  }
+  if (join.is_straight) {
+    for (const SourcePointer& source : right.group.sources) {
+      AddAll(left.group.GetSlots(), &source->earlier_slots);
+    }
+  }
+  other.group.Append({.conditions = std::move(conditions)});
+  if (is_left || is_right) {
+    auto source = std::make_shared<Source>();
+    source->kind = Source::Kind::kOuterJoin;
+    source->slots = other.group.GetSlots();
+    source->group = std::move(other.group);
+    other.group = {.sources = {std::move(source)}};
+  }
+  preserved.group.Append(std::move(other.group));
+  return BoundFrom{std::move(preserved.group), std::move(scope.columns), std::move(left.aliases)};
+}
+
+}  // namespace twinleaf::binder

@@ -1,0 +1,29 @@
+#ifndef TWINLEAF_BINDER_OPERATORS_H_
+#define TWINLEAF_BINDER_OPERATORS_H_
+
+#include <string>
+#include <string_view>
+
+#include "binder/logical_names.h"
+#include "sql/ast_expression.h"
+
+namespace twinleaf::binder {
+
+// Returns the name of `op` for expression::MakeCall().
+std::string_view GetOperatorName(sql::Operator op);
+
+Status MakeOperandError(size_t expected_count);
+
+// Returns the only element of `terms`, or else the call of the function `name` with all.
+StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms, bool is_stored);
+
+// Expands a comparison of rows, which may have a single field, into comparisons of values.
+StatusOr<Expression> CompareRows(sql::Operator op, const ExpressionList& left,
+                                 const ExpressionList& right, bool is_stored);
+
+// Returns a text that identifies how rows are nested in `node`, which is empty if none are.
+std::string FormatNesting(const sql::Expression& node);
+
+}  // namespace twinleaf::binder
+
+#endif  // TWINLEAF_BINDER_OPERATORS_H_

@@ -1,0 +1,167 @@
+#include "binder/subquery_binder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "binder/expression_binder.h"
+#include "binder/operators.h"
+#include "binder/query_binder.h"
+#include "binder/quotient_digits.h"
+#include "binder/set_operation_binder.h"
+#include "logical/volatile_tables.h"
+
+namespace twinleaf::binder {
+namespace {
+
+using expression::MakeCall;
+using expression::MakeConstant;
+using Kind = sql::Expression::Kind;
+using sql::Operator;
+
+ExpressionList GetOutputReferences(const LogicalQuery& query) {
+  ExpressionList references;
+  references.reserve(query.outputs.size());
+  for (const Output& output : query.outputs) references.push_back(MakeOutputReference(output));
+  return references;
+}
+
+}  // namespace
+
+StatusOr<ExpressionList> SubqueryBinder::BindFields(const sql::Expression& node, Scope& scope) {
+  TL_ASSIGN_OR_RETURN(LogicalSubquery subquery, BindSubquery(*node.query, scope));
+  LogicalQuery& query = *subquery.query;
+  const std::vector<DataType> declared_types =
+      KeepQuotientDigits(query, /*is_stored=*/false, statement_.slots);
+  if (query.outputs.size() > 1 && query.limit && subquery.is_deterministic &&
+      subquery.outer_slots.empty()) {
+    // All fields must come from one run, because another one could choose a different row.
+    const SourcePointer row = MakeDerivedSource(subquery.query);
+    row->is_read_once = true;
+    subquery.query = std::make_shared<LogicalQuery>(LogicalQuery{.from = {.sources = {row}}});
+    for (const Output& output : query.outputs)
+      subquery.query->outputs.push_back({MakeOutputReference(output), output.slot, output.column});
+  }
+  ExpressionList fields;
+  for (const Expression& field : GetOutputReferences(query)) {
+    subquery.value = field;
+    const DataType& type = declared_types[fields.size()];
+    Expression value = AddSubquery(subquery, RemoveBooleanWidth(field->type()).WithNullable(true));
+    if (type != field->type()) {
+      TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), type));
+    }
+    fields.push_back(std::move(value));
+  }
+  return fields;
+}
+
+StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node, Scope& scope) {
+  ExpressionList left;
+  if (node.kind == Kind::kQuantified) {
+    TL_ASSIGN_OR_RETURN(left, expressions_.BindRow(*node.arguments[0], scope));
+    if (!FormatNesting(*node.arguments[0]).empty()) return MakeOperandError(1);
+    TL_RETURN_IF_ERROR(state_.derivation.DeriveRows({&left, 1}));
+    if (scope.clause.allows_aggregates)
+      std::ranges::copy(left, std::back_inserter(scope.query->subquery_inputs));
+    if (node.op == (node.is_all ? Operator::kNotEqual : Operator::kEqual))
+      set_operations_.SetComparedOperation(std::get_if<sql::SetOperation>(&node.query->body));
+  }
+  TL_ASSIGN_OR_RETURN(LogicalSubquery subquery, BindSubquery(*node.query, scope));
+  set_operations_.SetComparedOperation(nullptr);
+  LogicalQuery& query = *subquery.query;
+  for (const Expression& field : left) TL_RETURN_IF_ERROR(statement_.ChargeCopy(field));
+  if (!query.limit) query.order.clear();
+  if (node.kind == Kind::kExists) {
+    subquery.kind = plan::Subquery::Kind::kExists;
+    if (!query.limit) {
+      query.outputs.clear();
+      query.is_distinct = false;
+      query.limit = {MakeConstant(Value::Int(1)), nullptr};
+    }
+    return AddSubquery(std::move(subquery), DataType::Boolean().WithNullable(false));
+  }
+  // `a op ALL (q)` is `NOT (a NOT op ANY (q))`.
+  subquery.kind = plan::Subquery::Kind::kAny;
+  if (!query.limit && std::ranges::any_of(query.outputs, [](const Output& output) {
+        return HasQuotient(*output.value);
+      })) {
+    query.is_distinct = false;  // It would round the quotient, and decides nothing.
+  }
+  const std::vector<DataType> declared_types =
+      KeepQuotientDigits(query, /*is_stored=*/false, statement_.slots);
+  ExpressionList right = GetOutputReferences(query);
+  for (size_t i = 0; i < right.size(); ++i) {
+    if (declared_types[i] == right[i]->type()) continue;
+    TL_ASSIGN_OR_RETURN(right[i], MakeQuotient(right[i], declared_types[i]));
+  }
+  const LogicalQueryPointer volatile_fields = ExtractVolatileFields(left);
+  const bool is_not_in = node.is_all && node.op == Operator::kNotEqual;
+  TL_ASSIGN_OR_RETURN(subquery.value, CompareRows(is_not_in ? Operator::kEqual : node.op, left,
+                                                  right, state_.IsStored()));
+  if (is_not_in || (!node.is_all && node.op == Operator::kEqual)) {
+    subquery.in_operands = std::move(left);
+  } else if (node.is_all) {
+    TL_ASSIGN_OR_RETURN(subquery.value, MakeCall("not", {subquery.value}));
+  }
+  Expression any =
+      AttachVolatileFields(volatile_fields, AddSubquery(std::move(subquery), DataType::Boolean()));
+  if (node.is_all) return MakeCall("not", {std::move(any)});
+  return any;
+}
+
+LogicalQueryPointer SubqueryBinder::ExtractVolatileFields(ExpressionList& fields) {
+  if (state_.context.catalog == nullptr || state_.stored_expression_depth > 0)
+    return nullptr;  // No subqueries there.
+  LogicalQueryPointer query;
+  for (Expression& field : fields) {
+    if (!field->HasAny(expression::kVolatile)) continue;
+    if (query == nullptr) query = std::make_shared<LogicalQuery>(LogicalQuery{.is_volatile = true});
+    AddOutput(field, {.name = "operand"}, {}, *query, statement_.slots);
+    field = MakeOutputReference(query->outputs.back());
+  }
+  return query;
+}
+
+Expression SubqueryBinder::AttachVolatileFields(LogicalQueryPointer fields, Expression value) {
+  if (fields == nullptr) return value;
+  LogicalSubquery subquery{
+      .query = std::make_shared<LogicalQuery>(LogicalQuery{.is_volatile = true}),
+      .outer_slots = GetSlots(value),
+      .is_deterministic = false};
+  for (const Output& field : fields->outputs) {
+    subquery.outer_slots.erase(field.slot);
+    CollectSlots(field.value, &subquery.outer_slots);
+  }
+  subquery.query->from.sources.push_back(MakeDerivedSource(std::move(fields)));
+  AddOutput(std::move(value), {.name = "comparison"}, {}, *subquery.query, statement_.slots);
+  subquery.value = MakeOutputReference(subquery.query->outputs[0]);
+  return AddSubquery(std::move(subquery), DataType::Boolean());
+}
+
+StatusOr<LogicalSubquery> SubqueryBinder::BindSubquery(const sql::Query& query, Scope& scope) {
+  if (state_.context.catalog == nullptr)
+    return MakeUnsupportedError("subqueries in a table definition");
+  Scope boundary{.parent = &scope};
+
+  LogicalSubquery subquery;
+  const ptrdiff_t first_read = std::ssize(statement_.variable_reads);
+  TL_ASSIGN_OR_RETURN(subquery.query, queries_.BindQuery(query, &boundary));
+  subquery.read_variables.insert(statement_.variable_reads.begin() + first_read,
+                                 statement_.variable_reads.end());
+  subquery.outer_slots = std::move(boundary.outer_slots);
+  subquery.is_deterministic = !subquery.query->is_volatile && !statement_.assigns_variables;
+  MarkVolatileTables(subquery, statement_);
+  return subquery;
+}
+
+Expression SubqueryBinder::AddSubquery(LogicalSubquery subquery, const DataType& type) {
+  SlotSet arguments = GetSlots(subquery.value);
+  for (const Output& output : subquery.query->outputs) arguments.erase(output.slot);
+  const Coercibility coercibility =
+      type.IsString() ? subquery.value->coercibility() : Coercibility::kImplicit;
+  AddAll(subquery.outer_slots, &arguments);
+  statement_.subqueries.push_back(std::move(subquery));
+  return expression::MakeSubquery(statement_.subqueries.size() - 1, type,
+                                  statement_.slots.MakeReferences(arguments), coercibility);
+}
+
+}  // namespace twinleaf::binder

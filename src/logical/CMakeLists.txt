@@ -1,0 +1,1 @@
+twinleaf_add_library(logical twinleaf_plan)

@@ -1,0 +1,74 @@
+#include "logical/volatile_tables.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "logical/traversal.h"
+
+namespace twinleaf::logical {
+namespace {
+
+using Node = expression::Expression;
+
+bool ReadsSlots(const LogicalQuery& query, const SlotSet& slots) {
+  bool is_read = false;
+  VisitAllNodes(query, [&](const Node& node) {
+    is_read |= node.kind() == ExpressionKind::kColumn && slots.contains(node.index());
+  });
+  return is_read;
+}
+
+// Returns whether MySQL merges the derived table `query` into a SELECT statement.
+bool IsMergeable(const LogicalQuery& query) {
+  bool has_assignment = false;
+  VisitAllNodes(query,
+                [&](const Node& node) { has_assignment |= node.IsCall("set_user_variable"); });
+  return !has_assignment && !IsMaterialized(query) && !query.from.sources.empty() &&
+         query.from.sources[0]->branches.empty();
+}
+
+}  // namespace
+
+void MarkVolatileTables(LogicalSubquery& subquery, const LogicalStatement& statement) {
+  if (!subquery.query->is_volatile) return;
+  const unsigned varying_properties =
+      expression::kVolatile | (statement.assigns_variables ? expression::kNeedsSession : 0);
+  subquery.is_deterministic = true;
+  const auto visit = [&](const Node& node) {
+    if (node.HasAny(varying_properties) || (node.kind() == ExpressionKind::kSubquery &&
+                                            !statement.subqueries[node.index()].is_deterministic)) {
+      subquery.is_deterministic = false;
+    }
+  };
+  const auto should_enter = [&](Source& source) {
+    source.is_read_once |= source.query != nullptr && source.query->is_volatile &&
+                           !source.alias.empty() &&
+                           !(statement.is_select && IsMergeable(*source.query)) &&
+                           !ReadsSlots(*source.query, subquery.outer_slots);
+    return !source.is_read_once;
+  };
+  VisitQueryNodes(*subquery.query, visit, should_enter);
+}
+
+bool AssignsOuterVariable(const LogicalQuery& query, const LogicalStatement& statement) {
+  if (!query.is_volatile || !statement.assigns_variables) return false;
+  std::set<std::string_view> assigned_names;
+  std::map<std::string_view, std::set<const Node*>> reads;
+  VisitAllNodes(query, [&](const Node& node) {
+    const bool is_assignment = node.IsCall("set_user_variable");
+    if (!is_assignment && !node.IsCall("get_user_variable") && !node.IsCall("get_decimal_variable"))
+      return;
+    const Node& name = *node.arguments()[0];
+    if (is_assignment) {
+      assigned_names.insert(name.constant().GetString());
+    } else {
+      reads[name.constant().GetString()].insert(&name);
+    }
+  });
+  return std::ranges::any_of(assigned_names, [&](std::string_view name) {
+    return std::ranges::count(statement.variable_reads, name) > std::ssize(reads[name]);
+  });
+}
+
+}  // namespace twinleaf::logical

@@ -1,0 +1,1 @@
+twinleaf_add_library(optimizer twinleaf_logical)

@@ -1,0 +1,305 @@
+#include "optimizer/access_path/key_ranges.h"
+
+#include <algorithm>
+#include <iterator>
+#include <optional>
+
+#include "types/key_encoding.h"
+
+namespace twinleaf::optimizer {
+namespace {
+
+// A conjunction multiplies the alternatives of its terms only up to this number.
+constexpr size_t kMaxProductSize = 4096;
+// Each range has its own copy of the excluded values.
+constexpr size_t kMaxExcludedCount = 16;
+
+struct Constraint {
+  std::optional<plan::KeyValue> equal;
+  std::optional<plan::Bound> lower;
+  std::optional<plan::Bound> upper;
+  ExpressionList excluded;
+  Expression guard;  // Only in the first column. See plan::IndexRange.
+};
+
+// One constraint for each key column.
+using Box = std::vector<Constraint>;
+// A union of boxes. It is empty if nothing is known.
+using Boxes = std::vector<Box>;
+
+bool IsConstrained(const Constraint& constraint) {
+  return constraint.equal || constraint.lower || constraint.upper || !constraint.excluded.empty() ||
+         constraint.guard;
+}
+
+// Adds to `box` what it lacks. Dropping the other constraints only widens the result.
+void Narrow(const Box& other, Box& box) {
+  for (size_t i = 0; i < box.size(); ++i) {
+    // A value that is known before any row is read routes a statement earlier.
+    if (other[i].equal &&
+        (!box[i].equal || box[i].equal->value->HasAny(expression::kUsesColumns))) {
+      box[i].equal = other[i].equal;
+    }
+    if (!box[i].lower) box[i].lower = other[i].lower;
+    if (!box[i].upper) box[i].upper = other[i].upper;
+    if (!box[i].guard) box[i].guard = other[i].guard;
+    for (const Expression& value : other[i].excluded) {
+      if (box[i].excluded.size() < kMaxExcludedCount) box[i].excluded.push_back(value);
+    }
+  }
+}
+
+// Returns whether `other` constrains a column that `boxes` does not already fix.
+bool AddsConstraint(const Boxes& other, const Boxes& boxes) {
+  for (size_t i = 0; i < boxes[0].size(); ++i) {
+    if (std::ranges::any_of(other, [&](const Box& box) { return IsConstrained(box[i]); }) &&
+        std::ranges::any_of(boxes, [&](const Box& box) { return !box[i].equal; })) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns bounds of the values of `column` that match the LIKE `pattern`.
+StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& pattern) {
+  using expression::MakeCall;
+  using expression::MakeConstant;
+  constexpr uint32_t kMaxPaddedLength = 3072;
+  const auto make_string = [&](std::string_view text) {
+    return MakeConstant(Value::String(text),
+                        DataType::Text(text.size(), pattern->type().collation));
+  };
+  TL_ASSIGN_OR_RETURN(const Expression prefix,
+                      MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
+  const CollationInfo& collation = GetCollationInfo(column.collation);
+  // In ICU's weights, a run of U+FFFF sorts after a single 0xff.
+  const uint32_t suffix_length = collation.weighting == Weighting::kIcuRoot
+                                     ? std::clamp<uint32_t>(column.length, 1, kMaxPaddedLength)
+                                     : 1;
+  TL_ASSIGN_OR_RETURN(
+      const Expression upper,
+      MakeCall("concat", {prefix, make_string(std::string(suffix_length, '\xff'))}));
+  if (!collation.pads_with_spaces) return Constraint{.lower = {{prefix}}, .upper = {{upper}}};
+  if (column.length > kMaxPaddedLength || collation.weighting == Weighting::kIcuRoot)
+    return Constraint{.upper = {{upper}}};
+  // With PAD SPACE, a prefix sorts after its continuations with characters below the space.
+  const std::string lowest_character(1, collation.weighting >= Weighting::kUca400 ? '\t' : '\0');
+  TL_ASSIGN_OR_RETURN(const Expression lower,
+                      MakeCall("rpad", {prefix, MakeConstant(Value::Int(column.length)),
+                                        make_string(lowest_character)}));
+  return Constraint{.lower = {{lower}}, .upper = {{upper}}};
+}
+
+// Returns whether `column` is compared with `value` by the legacy version of its own collation. Its
+// index then omits only matches that MySQL does not have either, and a join must not become a scan
+// while the tables are converted one after the other.
+bool HasLegacyOperand(const Expression& column, const Expression& value) {
+  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *value);
+  return column->type().IsString() &&
+         CanUseKey(column->type(), value->type(), /*is_range=*/false) && comparison.ok() &&
+         IsLegacyVersionOf(comparison->collation, column->type().collation);
+}
+
+class RangeFinder {
+ public:
+  RangeFinder(const plan::Slots& key, const SlotSet& own_slots, unsigned excluded_properties)
+      : key_(key), own_slots_(own_slots), excluded_properties_(excluded_properties) {}
+
+  Boxes AnalyzeConjunction(const ExpressionList& conjuncts) const {
+    std::vector<Boxes> terms;
+    for (const Expression& conjunct : conjuncts) {
+      if (Boxes term = Analyze(conjunct); !term.empty()) terms.push_back(std::move(term));
+    }
+    if (terms.empty()) return {};
+    std::ranges::stable_sort(terms, {}, &Boxes::size);
+    Boxes result = std::move(terms[0]);
+    for (size_t i = 1; i < terms.size(); ++i) {
+      const Boxes& term = terms[i];
+      const size_t size = result.size() * term.size();
+      if (term.size() > 1 &&
+          (size > std::max(kMaxProductSize, term.size()) || !AddsConstraint(term, result))) {
+        continue;
+      }
+      Boxes product;
+      for (const Box& box : result) {
+        for (const Box& other : term) Narrow(other, product.emplace_back(box));
+      }
+      result = std::move(product);
+    }
+    return result;
+  }
+
+ private:
+  Boxes Analyze(const Expression& condition) const {
+    const std::string_view name = condition->GetFunctionName();
+    const ExpressionList& arguments = condition->arguments();
+    if (name == "and") return AnalyzeConjunction(arguments);
+    if (name == "or") return AnalyzeDisjunction(arguments);
+    if (name == "=" || name == "<=>" || name == "<" || name == "<=" || name == ">" ||
+        name == ">=") {
+      Boxes boxes = AnalyzeComparison(name, arguments[0], arguments[1], /*is_mirrored=*/false);
+      if (!boxes.empty()) return boxes;
+      return AnalyzeComparison(name, arguments[1], arguments[0], /*is_mirrored=*/true);
+    }
+    if (name == "<>") {
+      Boxes boxes = AnalyzeExclusion(arguments[0], std::span(arguments).last(1));
+      if (!boxes.empty()) return boxes;
+      return AnalyzeExclusion(arguments[1], std::span(arguments).first(1));
+    }
+    if (name == "not" && arguments[0]->IsCall("in")) {
+      const std::span operands(arguments[0]->arguments());
+      return AnalyzeExclusion(operands[0], operands.subspan(1));
+    }
+    if (name == "is_null") {
+      return MakeBoxes(
+          arguments[0],
+          {.equal = {{expression::MakeConstant(Value::Null()), /*matches_null=*/true}}});
+    }
+    // NO_BACKSLASH_ESCAPES gives an empty escape.
+    if (name == "like" && (arguments.size() == 2 || arguments[2]->constant() == Value::String("")))
+      return AnalyzeLike(arguments[0], arguments[1]);
+    if (name != "in" && name != "between") return {};
+    const bool is_range = name == "between";
+    if (!std::all_of(arguments.begin() + 1, arguments.end(), [&](const Expression& value) {
+          return IsUsable(arguments[0], value, is_range);
+        })) {
+      return {};
+    }
+    if (is_range) {
+      return MakeBoxes(arguments[0], {.lower = {{arguments[1]}}, .upper = {{arguments[2]}}});
+    }
+    Boxes boxes;
+    for (size_t i = 1; i < arguments.size(); ++i) {
+      boxes.push_back(std::move(MakeBoxes(arguments[0], {.equal = {{arguments[i]}}})[0]));
+    }
+    return boxes;
+  }
+
+  Boxes AnalyzeExclusion(const Expression& column, std::span<const Expression> values) const {
+    if (values.size() > kMaxExcludedCount ||
+        !std::ranges::all_of(values, [&](const Expression& value) {
+          return IsUsable(column, value, /*is_range=*/false) &&
+                 plan::IsEqualityOfKeys(column->type(), value->type());
+        })) {
+      return {};
+    }
+    return MakeBoxes(column, {.excluded = {values.begin(), values.end()}});
+  }
+
+  // A term that is the same for all rows, as in `? IS NULL OR a = ?`, guards the whole key space.
+  Boxes AnalyzeDisjunction(const ExpressionList& terms) const {
+    const auto is_guard = [&](const Expression& term) {
+      return !term->HasAny(excluded_properties_ | expression::kVolatile | expression::kUsesColumns |
+                           expression::kUsesSubqueries);
+    };
+    if (std::ranges::all_of(terms, is_guard)) return {};
+    Boxes boxes;
+    for (const Expression& term : terms) {
+      if (is_guard(term)) {
+        boxes.emplace_back(key_.size())[0].guard = term;
+        continue;
+      }
+      Boxes alternatives = Analyze(term);
+      // Nested products must not make a plan much larger than its statement.
+      if (alternatives.empty() || boxes.size() > std::max(kMaxProductSize, terms.size())) return {};
+      std::ranges::move(alternatives, std::back_inserter(boxes));
+    }
+    return boxes;
+  }
+
+  Boxes AnalyzeComparison(std::string_view name, const Expression& column, const Expression& value,
+                          bool is_mirrored) const {
+    const bool is_equality = name == "=" || name == "<=>";
+    if (!IsUsable(column, value, !is_equality)) return {};
+    if (is_equality) return MakeBoxes(column, {.equal = {{value, name == "<=>"}}});
+    const plan::Bound bound{value, name.ends_with('=')};
+    if (name.starts_with('<') != is_mirrored) return MakeBoxes(column, {.upper = bound});
+    return MakeBoxes(column, {.lower = bound});
+  }
+
+  // Bounds the column by the leading letters and digits of the pattern. They form no contractions,
+  // and the byte 0xff, which no text column holds, has the highest weight.
+  Boxes AnalyzeLike(const Expression& column, const Expression& pattern) const {
+    if (!IsUsable(column, pattern, /*is_range=*/true) || !column->type().IsString() ||
+        !pattern->type().IsString() || column->type().IsBinaryString() ||
+        pattern->type().IsBinaryString()) {
+      return {};
+    }
+    StatusOr<Constraint> bounds = MakePrefixBounds(column->type(), pattern);
+    return bounds.ok() ? MakeBoxes(column, *std::move(bounds)) : Boxes();
+  }
+
+  size_t FindPosition(const Expression& column) const {
+    return IsColumn(column) ? std::ranges::find(key_, column->index()) - key_.begin() : key_.size();
+  }
+
+  bool IsUsable(const Expression& column, const Expression& value, bool is_range) const {
+    return FindPosition(column) < key_.size() &&
+           !value->HasAny(excluded_properties_ | expression::kVolatile) &&
+           !ReadsAny(value, own_slots_) &&
+           (CanCompareByKey(column, value, is_range) ||
+            (!is_range && HasLegacyOperand(column, value)));
+  }
+
+  Boxes MakeBoxes(const Expression& column, Constraint constraint) const {
+    const size_t position = FindPosition(column);
+    if (position == key_.size()) return {};
+    Boxes boxes(1, Box(key_.size()));
+    boxes[0][position] = std::move(constraint);
+    return boxes;
+  }
+
+  const plan::Slots& key_;
+  const SlotSet& own_slots_;
+  unsigned excluded_properties_;
+};
+
+}  // namespace
+
+bool MayEqualSeveralKeys(const DataType& value, const DataType& key) {
+  if (key.id == TypeId::kTimestamp)
+    return value.id != TypeId::kTimestamp && value.id != TypeId::kNull;
+  return value.IsFloatingPoint() && (key.id == TypeId::kBigInt || key.id == TypeId::kBit);
+}
+
+bool CanCompareByKey(const Expression& column, const Expression& value, bool is_range) {
+  const DataType& type = column->type();
+  if (!CanUseKey(type, value->type(), is_range)) return false;
+  if (!type.IsString() || !value->type().IsString()) return true;
+  const StatusOr<DataType> comparison = expression::GetComparisonType(*column, *value);
+  return comparison.ok() && comparison->collation == type.collation;
+}
+
+std::vector<plan::IndexRange> FindKeyRanges(const plan::Slots& key, const ExpressionList& conjuncts,
+                                            const SlotSet& own_slots,
+                                            unsigned excluded_properties) {
+  std::vector<plan::IndexRange> ranges;
+  if (key.empty()) return ranges;
+  for (const Box& box :
+       RangeFinder(key, own_slots, excluded_properties).AnalyzeConjunction(conjuncts)) {
+    if (!IsConstrained(box[0])) return {};
+    plan::IndexRange& range = ranges.emplace_back();
+    range.guard = box[0].guard;
+    for (const Slot slot : key) {
+      // A column of the primary key can be in the index too.
+      const Constraint& constraint = box[std::ranges::find(key, slot) - key.begin()];
+      if (!constraint.equal) {
+        range.lower = constraint.lower;
+        range.upper = constraint.upper;
+        range.excluded = constraint.excluded;
+        break;
+      }
+      range.prefix.push_back(*constraint.equal);
+    }
+    const auto is_repeated = [&](size_t part) {
+      return std::ranges::find(key, key[part]) != key.begin() + part;
+    };
+    while (!range.lower && !range.upper && range.excluded.empty() && !range.prefix.empty() &&
+           is_repeated(range.prefix.size() - 1)) {
+      range.prefix.pop_back();
+    }
+  }
+  return ranges;
+}
+
+}  // namespace twinleaf::optimizer

@@ -1,0 +1,89 @@
+#include "optimizer/rewrite/join_simplification.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "optimizer/access_path/key_ranges.h"
+
+namespace twinleaf::optimizer {
+namespace {
+
+using expression::kUsesSubqueries;
+using expression::kVolatile;
+
+// Returns whether `conjunct` cannot be true if all of `slots` are NULL.
+bool RejectsNulls(const Expression& conjunct, const SlotSet& slots) {
+  const auto is_null = [&](const Expression& value) {
+    return IsColumn(value) && slots.contains(value->index());
+  };
+  const std::string_view name = conjunct->GetFunctionName();
+  const ExpressionList& arguments = conjunct->arguments();
+  if (name == "=" || name == "<>" || name == "<" || name == "<=" || name == ">" || name == ">=") {
+    return is_null(arguments[0]) || is_null(arguments[1]);
+  }
+  if (name == "in" || name == "between" || name == "like") return is_null(arguments[0]);
+  return name == "not" && arguments[0]->IsCall("is_null") && is_null(arguments[0]->arguments()[0]);
+}
+
+// Turns the outer joins whose unmatched rows would be filtered out into inner joins.
+void SimplifyOuterJoins(JoinGroup& group) {
+  for (size_t i = 0; i < group.sources.size();) {
+    const SourcePointer source = group.sources[i];
+    if (source->kind != Source::Kind::kOuterJoin ||
+        std::ranges::none_of(group.conditions, [&](const Expression& conjunct) {
+          return RejectsNulls(conjunct, source->slots);
+        })) {
+      ++i;
+      continue;
+    }
+    const JoinGroup& inner = source->group;
+    group.sources.insert(group.sources.erase(group.sources.begin() + i), inner.sources.begin(),
+                         inner.sources.end());
+    group.conditions.insert(group.conditions.end(), inner.conditions.begin(),
+                            inner.conditions.end());
+    i = 0;
+  }
+}
+
+// Given `a = b` and `a = constant`, adds `b = constant`, so that either table can be read first.
+void PropagateConstants(ExpressionList& conjuncts, const SlotSet& own_slots) {
+  std::map<Slot, Expression> constants;
+  std::vector<std::pair<Expression, Expression>> equal_columns;
+  for (const Expression& conjunct : conjuncts) {
+    if (!conjunct->IsCall("=") || conjunct->HasAny(kVolatile | kUsesSubqueries)) continue;
+    for (size_t side = 0; side < 2; ++side) {
+      const Expression& column = conjunct->arguments()[side];
+      const Expression& value = conjunct->arguments()[1 - side];
+      if (!IsColumn(column) || !own_slots.contains(column->index())) continue;
+      if (!ReadsAny(value, own_slots)) {
+        if (CanCompareByKey(column, value, false)) constants.emplace(column->index(), value);
+      } else if (IsColumn(value) && HaveSameKeyEncoding(column->type(), value->type())) {
+        equal_columns.emplace_back(column, value);
+      }
+    }
+  }
+  for (size_t previous_size = 0; previous_size != constants.size();) {
+    previous_size = constants.size();
+    for (const auto& [known, column] : equal_columns) {
+      const auto constant = constants.find(known->index());
+      if (constant == constants.end() || constants.contains(column->index()) ||
+          !CanCompareByKey(column, constant->second, false)) {
+        continue;
+      }
+      constants.emplace(column->index(), constant->second);
+      if (auto equality = expression::MakeCall("=", {column, constant->second}); equality.ok()) {
+        conjuncts.push_back(*std::move(equality));
+      }
+    }
+  }
+}
+
+}  // namespace
+
+void SimplifyJoins(JoinGroup& group) {
+  SimplifyOuterJoins(group);
+  if (group.sources.size() > 1) PropagateConstants(group.conditions, group.GetSlots());
+}
+
+}  // namespace twinleaf::optimizer

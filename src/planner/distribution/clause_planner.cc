@@ -1,0 +1,232 @@
+#include "planner/distribution/clause_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "optimizer/rewrite/evaluation_order.h"
+#include "planner/distribution/eager_aggregation.h"
+#include "planner/distribution/stream_operations.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using plan::Computation;
+
+constexpr double kGroupSize = 10;
+
+// Returns `value` with the volatile expressions of `computed` replaced by their slots, so that an
+// alias of RAND() has one value in all clauses.
+StatusOr<Expression> ReuseVolatileValues(const Expression& value,
+                                         const std::vector<Computation>& computed) {
+  if (!value->HasAny(expression::kVolatile)) return value;
+  return expression::Rewrite(value, [&](const Expression& node) {
+    const auto found = std::ranges::find(computed, node, &Computation::value);
+    return found == computed.end()
+               ? nullptr
+               : expression::MakeColumn(found->slot, node->type(), {}, node->coercibility());
+  });
+}
+
+void ListArguments(expression::AggregateCall& call, std::vector<Expression*>* values) {
+  for (Expression& argument : call.arguments) values->push_back(&argument);
+  for (auto& key : call.order_by) values->push_back(&key.expression);
+}
+
+ExpressionList MakeGroupKeys(ExpressionList values) {
+  std::ranges::transform(values, values.begin(), MakeGroupKey);
+  return values;
+}
+
+}  // namespace
+
+Status ClausePlanner::ApplyClauses(const LogicalQuery& query) {
+  if (query.is_grouped) TL_RETURN_IF_ERROR(ApplyGrouping(query));
+  if (query.having != nullptr) TL_RETURN_IF_ERROR(ApplyHaving(query));
+  if (optimizer::SortsBeforeWindows(query)) {
+    TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(query.order));
+    ApplyOrderAndLimit(keys, std::nullopt, stream_);
+  }
+  for (const LogicalWindow& window : query.windows) TL_RETURN_IF_ERROR(ApplyWindow(window));
+  if (query.is_distinct) TL_RETURN_IF_ERROR(ApplyDistinct(query));
+  TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(query.order));
+  ApplyOrderAndLimit(keys, query.limit, stream_);
+  if (query.counting_limit) {
+    stream_.Close();
+    stream_.node = MakeNode(plan::Limit{stream_.node, *query.counting_limit});
+  }
+  if (query.is_distinct) return OkStatus();
+  return ComputeOutputs(query);
+}
+
+Status ClausePlanner::ApplyGrouping(const LogicalQuery& query) {
+  plan::Aggregate aggregate{.aggregates = query.aggregates,
+                            .has_default_row = query.group_keys.empty()};
+  TL_ASSIGN_OR_RETURN(aggregate.keys, ComputeSlots(MakeGroupKeys(query.group_keys)));
+  return ApplyAggregate(std::move(aggregate));
+}
+
+Status ClausePlanner::ApplyHaving(const LogicalQuery& query) {
+  if (query.having->HasAny(expression::kVolatile))
+    TL_RETURN_IF_ERROR(ComputeOutputs(query, /*only_volatile=*/true));
+  TL_ASSIGN_OR_RETURN(const Expression condition, ReuseVolatileValues(query.having, computed_));
+  stream_.residual = expression::SplitConjunction(condition);
+  return expressions_.ApplyResidual(stream_);
+}
+
+Status ClausePlanner::ApplyDistinct(const LogicalQuery& query) {
+  TL_RETURN_IF_ERROR(ComputeOutputs(query));
+  ExpressionList outputs;
+  for (const Output& output : query.outputs)
+    outputs.push_back(statement_.slots.MakeReference(output.slot));
+  TL_ASSIGN_OR_RETURN(const plan::Slots slots, ComputeSlots(MakeGroupKeys(std::move(outputs))));
+  const SlotSet keys(slots.begin(), slots.end());
+  return ApplyAggregate({.keys = {keys.begin(), keys.end()}});
+}
+
+StatusOr<plan::Slots> ClausePlanner::ComputeSlots(const ExpressionList& values) {
+  plan::Slots slots;
+  std::vector<Computation> added;
+  for (const Expression& value : values) {
+    const auto found = std::ranges::find_if(
+        computed_, [&](const Computation& other) { return IsSameValue(other.value, value); });
+    if (IsColumn(value) || found != computed_.end()) {
+      slots.push_back(IsColumn(value) ? value->index() : found->slot);
+      continue;
+    }
+    slots.push_back(
+        statement_.slots.Add(value->type(), fmt::format("key{}", computed_.size() + 1)));
+    TL_ASSIGN_OR_RETURN(Expression reusing, ReuseVolatileValues(value, computed_));
+    added.push_back({slots.back(), std::move(reusing)});
+    computed_.push_back({slots.back(), value});
+  }
+  TL_RETURN_IF_ERROR(expressions_.ApplyProjection(std::move(added), stream_));
+  return slots;
+}
+
+StatusOr<std::vector<plan::SortKey>> ClausePlanner::ComputeSortKeys(
+    const std::vector<OrderKey>& keys) {
+  ExpressionList values;
+  values.reserve(keys.size());
+  for (const OrderKey& key : keys) values.push_back(key.value);
+  TL_ASSIGN_OR_RETURN(const plan::Slots slots, ComputeSlots(values));
+  std::vector<plan::SortKey> sort_keys;
+  for (const Slot slot : slots) {
+    sort_keys.push_back({slot, keys[sort_keys.size()].is_descending});
+  }
+  return sort_keys;
+}
+
+Status ClausePlanner::ComputeOutputs(const LogicalQuery& query, bool only_volatile) {
+  std::vector<Computation> added;
+  const size_t earlier_count = computed_.size();
+  for (const Output& output : query.outputs) {
+    const Expression& value = output.value;
+    if ((IsColumn(value) && value->index() == output.slot) ||
+        (only_volatile && !value->HasAny(expression::kVolatile))) {
+      continue;
+    }
+    const auto earlier_end = computed_.begin() + earlier_count;
+    const auto found = std::find_if(computed_.begin(), earlier_end, [&](const Computation& other) {
+      return IsSameValue(other.value, value);
+    });
+    if (found == earlier_end) {
+      added.push_back({output.slot, value});
+      computed_.push_back(added.back());
+    } else if (found->slot != output.slot) {
+      added.push_back({output.slot, statement_.slots.MakeReference(found->slot)});
+    }
+  }
+  return expressions_.ApplyProjection(std::move(added), stream_);
+}
+
+Status ClausePlanner::ApplyAggregate(plan::Aggregate aggregate) {
+  std::vector<expression::AggregateCall> calls;
+  calls.reserve(aggregate.aggregates.size());
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    calls.push_back(output.function->call());
+  }
+  std::vector<Expression*> arguments;
+  for (expression::AggregateCall& call : calls) ListArguments(call, &arguments);
+  TL_RETURN_IF_ERROR(expressions_.Lower(arguments, stream_));
+  for (size_t i = 0; i < calls.size(); ++i) {
+    TL_ASSIGN_OR_RETURN(aggregate.aggregates[i].function,
+                        expression::MakeAggregate(std::move(calls[i])));
+  }
+  if (aggregate.has_default_row ? stream_.IsSplit() : !stream_.IsPartitionedBy(aggregate.keys)) {
+    plan::Aggregate partial = aggregate;
+    partial.phase = plan::Aggregate::Phase::kPartial;
+    partial.has_default_row = false;
+    if (plan::NodePointer input = statement_.volatile_call_count == 0
+                                      ? AggregateBeforeJoins(stream_.node, aggregate)
+                                      : nullptr) {
+      stream_.node = std::move(input);
+      partial.phase = plan::Aggregate::Phase::kAfterJoin;
+    }
+    stream_.EndPartition();
+    stream_.Push(std::move(partial));
+    stream_.Gather();
+    aggregate.phase = plan::Aggregate::Phase::kFinal;
+  } else if (!stream_.is_open && statement_.volatile_call_count == 0) {
+    if (plan::NodePointer input = AggregateBeforeJoins(stream_.node, aggregate)) {
+      stream_.node = std::move(input);
+      aggregate.phase = plan::Aggregate::Phase::kFinal;
+    }
+  }
+  if (aggregate.has_default_row) {
+    // The columns of the default row are NULL, whatever its partition.
+    for (ExpressionList& values : stream_.partition_key) {
+      std::erase_if(
+          values, [&](const Expression& value) { return ReadsAny(value, stream_.produced_slots); });
+    }
+  }
+  for (const plan::AggregateOutput& output : aggregate.aggregates) {
+    stream_.produced_slots.insert(output.slot);
+  }
+  stream_.row_count = aggregate.keys.empty() ? 1 : std::max(1.0, stream_.row_count / kGroupSize);
+  stream_.is_ordered &= aggregate.aggregates.empty();
+  stream_.Push(std::move(aggregate));
+  return OkStatus();
+}
+
+Status ClausePlanner::ApplyWindow(const LogicalWindow& window) {
+  plan::Window node{.functions = window.functions};
+  TL_ASSIGN_OR_RETURN(node.partition_keys, ComputeSlots(MakeGroupKeys(window.partition_keys)));
+  TL_ASSIGN_OR_RETURN(node.order_keys, ComputeSortKeys(window.order_keys));
+  std::vector<expression::AggregateCall> calls(node.functions.size());
+  std::vector<Expression*> arguments;
+  for (size_t i = 0; i < calls.size(); ++i) {
+    plan::WindowFunction& function = node.functions[i];
+    if (function.aggregate) calls[i] = function.aggregate->call();
+    ListArguments(calls[i], &arguments);
+    for (Expression& argument : function.arguments) arguments.push_back(&argument);
+    arguments.push_back(&function.start.value);
+    arguments.push_back(&function.end.value);
+  }
+  std::vector<plan::SortKey> keys;
+  for (const Slot slot : node.partition_keys) keys.push_back({slot});
+  keys.insert(keys.end(), node.order_keys.begin(), node.order_keys.end());
+  TL_ASSIGN_OR_RETURN(const plan::Slots tie_breakers, ComputeSlots(window.tie_breakers));
+  for (const Slot slot : tie_breakers) keys.push_back({slot});
+  stream_.is_ordered = false;
+  // The leaves sort in any case. A sort that ends on the aggregator closes the stream.
+  const bool may_need_aggregator = std::ranges::any_of(arguments, [](const Expression* value) {
+    return *value && (*value)->HasAny(expression::kUsesSubqueries | expression::kNeedsSession);
+  });
+  if (stream_.IsPartitionedBy(node.partition_keys) && !may_need_aggregator) {
+    if (!keys.empty()) stream_.Push(plan::Sort{.keys = std::move(keys)});
+  } else {
+    ApplyOrderAndLimit(keys, std::nullopt, stream_);
+    stream_.Close();
+  }
+  TL_RETURN_IF_ERROR(expressions_.Lower(arguments, stream_));
+  for (size_t i = 0; i < calls.size(); ++i) {
+    plan::WindowFunction& function = node.functions[i];
+    stream_.produced_slots.insert(function.slot);
+    if (!function.aggregate) continue;
+    TL_ASSIGN_OR_RETURN(function.aggregate, expression::MakeAggregate(std::move(calls[i])));
+  }
+  stream_.Push(std::move(node));
+  return OkStatus();
+}
+
+}  // namespace twinleaf::planner

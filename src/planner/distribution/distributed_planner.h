@@ -1,0 +1,56 @@
+#ifndef TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
+#define TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_
+
+#include <utility>
+
+#include "planner/distribution/expression_planner.h"
+#include "planner/distribution/join_planner.h"
+#include "planner/distribution/query_planner.h"
+#include "planner/distribution/source_planner.h"
+#include "planner/distribution/table_planner.h"
+#include "planner/locking/lock_planner.h"
+
+namespace twinleaf::planner {
+
+// Turns the logical plan of one statement into a distributed plan. The parts call each other as the
+// query blocks nest, and ask the optimizer for the rewrites, join order and access paths of each.
+class DistributedPlanner {
+ public:
+  // See PlanContext for `locks_former_keys`.
+  DistributedPlanner(LogicalStatement& statement, bool locks_former_keys)
+      : queries_(statement, &joins_, &locks_, &expressions_),
+        joins_(statement, &sources_, &expressions_),
+        sources_(statement, &queries_, &joins_, &tables_, &locks_, &expressions_),
+        tables_(statement, &expressions_),
+        locks_(statement, locks_former_keys, &joins_, &tables_, &expressions_),
+        expressions_(statement, &queries_) {}
+  DistributedPlanner(const DistributedPlanner&) = delete;
+  DistributedPlanner& operator=(const DistributedPlanner&) = delete;
+
+  // Returns a plan for the aggregator that writes the slots of the outputs of `query`.
+  StatusOr<plan::NodePointer> PlanRoot(const LogicalQuery& query) {
+    TL_ASSIGN_OR_RETURN(Stream stream, queries_.PlanQuery(query, {}));
+    stream.Close();
+    return std::move(stream.node);
+  }
+
+  // Returns `value` with its subqueries planned for evaluation on the aggregator.
+  StatusOr<Expression> LowerForAggregator(const Expression& value) {
+    return expressions_.LowerForAggregator(value);
+  }
+
+  TablePlanner& tables() { return tables_; }
+  const ExpressionPlanner& expressions() const { return expressions_; }
+
+ private:
+  QueryPlanner queries_;
+  JoinPlanner joins_;
+  SourcePlanner sources_;
+  TablePlanner tables_;
+  LockPlanner locks_;
+  ExpressionPlanner expressions_;
+};
+
+}  // namespace twinleaf::planner
+
+#endif  // TWINLEAF_PLANNER_DISTRIBUTION_DISTRIBUTED_PLANNER_H_

@@ -1,0 +1,192 @@
+#include "planner/distribution/join_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "optimizer/join_order/join_order.h"
+#include "optimizer/rewrite/subquery_rewriter.h"
+#include "planner/distribution/expression_planner.h"
+#include "planner/distribution/hash_keys.h"
+#include "planner/distribution/source_planner.h"
+#include "planner/distribution/stream_operations.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using expression::kVolatile;
+
+constexpr double kMaxFanOutLookupCount = 100;
+
+// Planning a derived table a second time, for lookups, doubles the work at each level of nesting.
+constexpr int kMaxLookupDepth = 2;
+
+bool RouteReadsAny(const plan::Route& route, const SlotSet& slots) {
+  return std::ranges::any_of(route.keys, [&](const ExpressionList& key) {
+    return std::ranges::any_of(key,
+                               [&](const Expression& value) { return ReadsAny(value, slots); });
+  });
+}
+
+}  // namespace
+
+StatusOr<Stream> JoinPlanner::PlanGroup(JoinGroup group, const optimizer::OrderRequest& order,
+                                        const QueryRequest& request) {
+  TL_ASSIGN_OR_RETURN(
+      const optimizer::JoinOrder joins,
+      optimizer::OrderJoins(std::move(group), order, request.run_count.has_value(), statement_));
+  Stream stream;
+  if (request.run_count || joins.sources.empty() ||
+      joins.sources[0].source->kind == Source::Kind::kOuterJoin) {
+    stream = Stream::MakeSingleRow();
+  }
+  if (request.run_count) {
+    stream.produced_slots = request.outer_slots;
+    stream.row_count = *request.run_count;
+  }
+  for (const auto& [source, conjuncts, match_count, is_semi_join] : joins.sources) {
+    if (stream.node == nullptr) {
+      TL_ASSIGN_OR_RETURN(stream, sources_.PlanSource(*source, conjuncts, order));
+      continue;
+    }
+    const bool is_outer = source->kind == Source::Kind::kOuterJoin;
+    const JoinStep step{.source = *source,
+                        .conjuncts = is_outer ? source->group.conditions : conjuncts,
+                        .match_count = match_count,
+                        .keeps_left_side = is_outer || request.run_count || stream.is_ordered ||
+                                           !source->earlier_slots.empty(),
+                        .has_limit = order.has_limit,
+                        .is_semi_join = is_semi_join};
+    TL_ASSIGN_OR_RETURN(stream, JoinSource(std::move(stream), step));
+    if (is_outer) TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
+  }
+  TL_RETURN_IF_ERROR(expressions_.ApplyFilter(joins.conditions, stream));
+  stream.residual.insert(stream.residual.end(), joins.volatile_conditions.begin(),
+                         joins.volatile_conditions.end());
+  return stream;
+}
+
+StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
+  const bool is_outer = step.source.kind == Source::Kind::kOuterJoin;
+  ExpressionList own_conjuncts;
+  ExpressionList links;
+  for (const Expression& conjunct : step.conjuncts) {
+    const bool is_link = ReadsAny(conjunct, left.produced_slots) || conjunct->HasAny(kVolatile);
+    (is_link ? links : own_conjuncts).push_back(conjunct);
+  }
+  TL_ASSIGN_OR_RETURN(Stream right, sources_.PlanSource(step.source, own_conjuncts, {}));
+  const double row_count = left.row_count * step.match_count;
+  double cost = left.cost + right.cost;
+  bool is_hashed = true;
+  if (!links.empty() &&
+      (step.source.kind == Source::Kind::kTable ||
+       (lookup_depth_ < kMaxLookupDepth && statement_.volatile_call_count == 0))) {
+    ++lookup_depth_;
+    TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanSource(step.source, step.conjuncts, {}));
+    --lookup_depth_;
+    if (step.is_semi_join && !lookup.is_open) {
+      TL_ASSIGN_OR_RETURN(std::optional<Stream> joined, TrySemiJoin(left, step, right.cost));
+      if (joined) return *std::move(joined);
+    }
+    // The calls of a closed stream cannot be batched.
+    const double lookup_cost = lookup.cost + (lookup.is_open ? 0 : optimizer::kFanOutCost);
+    // The size of the hash table is a guess, but the cost of few indexed lookups has a bound.
+    const bool has_few_lookups = left.row_count <= kMaxFanOutLookupCount &&
+                                 left.row_count < right.row_count &&
+                                 lookup_cost <= optimizer::kFanOutCost + optimizer::kMaxLookupCost;
+    if (has_few_lookups || left.row_count * lookup_cost <= right.cost ||
+        (lookup_cost <= optimizer::kMaxLookupCost && lookup_cost <= right.cost)) {
+      cost = left.cost + left.row_count * lookup.cost;
+      right = std::move(lookup);
+      links.clear();
+      is_hashed = false;
+    }
+  }
+  // The smaller side goes into the hash table.
+  if (is_hashed && !step.keeps_left_side && left.row_count < right.row_count)
+    std::swap(left, right);
+
+  TL_ASSIGN_OR_RETURN(std::optional<Stream> joined,
+                      JoinInPartition(left, right, links, is_outer, is_hashed));
+  if (!joined) {
+    const bool is_batched = !is_hashed && right.is_open;
+    if (step.has_limit) ApplyPagination(statement_.slots, left);
+    left.Close();
+    right.Close();
+    TL_ASSIGN_OR_RETURN(joined, BuildJoin(std::move(left), std::move(right), links, is_outer,
+                                          is_hashed, is_batched));
+  }
+  joined->row_count = std::min(row_count, optimizer::kTableRowCount * optimizer::kTableRowCount);
+  joined->cost = cost;
+  return *std::move(joined);
+}
+
+// The distinct rows of a subquery come together on the aggregator, which prevents batched lookups.
+// A semi-join needs no DISTINCT.
+StatusOr<std::optional<Stream>> JoinPlanner::TrySemiJoin(const Stream& left, const JoinStep& step,
+                                                         double max_cost) {
+  const LogicalQueryPointer query = optimizer::SubqueryRewriter::RemoveDistinct(step.source);
+  if (query == nullptr) return std::nullopt;
+  TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanDerived(*query, step.conjuncts));
+  if (!lookup.is_open || !lookup.residual.empty() || left.row_count * lookup.cost > max_cost)
+    return std::nullopt;
+  lookup.Push(plan::Limit{.limit = {expression::MakeConstant(Value::Int(1))}});
+  Stream joined = left;
+  if (step.has_limit) ApplyPagination(statement_.slots, joined);
+  ApplyBatchedFilter(plan::Join::Kind::kSemi, std::move(lookup), joined);
+  return joined;
+}
+
+StatusOr<std::optional<Stream>> JoinPlanner::JoinInPartition(Stream left, Stream right,
+                                                             const ExpressionList& links,
+                                                             bool is_outer, bool is_hashed) {
+  if (!left.is_open || !right.is_open) return std::nullopt;
+  right.AddEqualities(links);
+  if (left.IsReplicated() && !is_outer && !RouteReadsAny(right.route, left.produced_slots) &&
+      !right.IsReplicated()) {
+    // Each partition joins its own rows of `right` with its copy of `left`.
+    left.route = right.route;
+    left.partition_key = right.partition_key;
+    if (right.route.kind == plan::Route::Kind::kFirst) right.route = {plan::Route::Kind::kAny};
+  }
+  if (!left.IsColocatedWith(right)) return std::nullopt;
+  left.Absorb(right);
+  if (!is_outer) {
+    for (size_t i = 0; i < right.partition_key.size(); ++i) {
+      left.partition_key[i].insert(left.partition_key[i].end(), right.partition_key[i].begin(),
+                                   right.partition_key[i].end());
+    }
+  }
+  TL_ASSIGN_OR_RETURN(Stream joined, BuildJoin(std::move(left), std::move(right), links, is_outer,
+                                               is_hashed, false));
+  if (joined.node == nullptr) return std::nullopt;
+  return joined;
+}
+
+// Returns a stream without a node if the condition of an outer join cannot run where `left` does.
+StatusOr<Stream> JoinPlanner::BuildJoin(Stream left, Stream right, const ExpressionList& links,
+                                        bool is_outer, bool is_hashed, bool is_batched) {
+  const SlotSet left_slots = left.produced_slots;
+  AddAll(right.produced_slots, &left.produced_slots);
+  ExpressionList conditions = links;
+  ExpressionList& waiting = is_outer ? conditions : left.residual;
+  waiting.insert(waiting.end(), right.residual.begin(), right.residual.end());
+  ExpressionList lowered_conditions;
+  for (const Expression& condition : conditions) {
+    TL_ASSIGN_OR_RETURN(const Expression lowered, expressions_.TryLower(condition, left));
+    if (lowered == nullptr && is_outer) return Stream();
+    (lowered ? lowered_conditions : left.residual).push_back(lowered ? lowered : condition);
+  }
+  if (!is_outer) left.AddEqualities(lowered_conditions);
+  if (is_hashed) {
+    right.Push(plan::Materialize{
+        .keys = FindHashKeys(lowered_conditions, right.produced_slots, left_slots)});
+  }
+  plan::Join join{is_outer ? plan::Join::Kind::kLeftOuter : plan::Join::Kind::kInner,
+                  std::move(left.node), std::move(right.node),
+                  expression::MakeConjunction(std::move(lowered_conditions))};
+  if (is_batched) join.batched_left_slots.emplace();
+  left.node = MakeNode(std::move(join));
+  return left;
+}
+
+}  // namespace twinleaf::planner

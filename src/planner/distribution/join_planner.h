@@ -1,0 +1,53 @@
+#ifndef TWINLEAF_PLANNER_DISTRIBUTION_JOIN_PLANNER_H_
+#define TWINLEAF_PLANNER_DISTRIBUTION_JOIN_PLANNER_H_
+
+#include <optional>
+
+#include "optimizer/access_path/access_path.h"
+#include "planner/distribution/query_request.h"
+#include "planner/distribution/stream.h"
+
+namespace twinleaf::planner {
+
+class ExpressionPlanner;
+class SourcePlanner;
+
+// Chooses for each join where it runs, and whether it finds matches by lookups or in a hash table.
+class JoinPlanner {
+ public:
+  JoinPlanner(LogicalStatement& statement, SourcePlanner* sources, ExpressionPlanner* expressions)
+      : statement_(statement), sources_(*sources), expressions_(*expressions) {}
+
+  // Conjuncts that must wait are left in the stream's `residual`.
+  StatusOr<Stream> PlanGroup(JoinGroup group, const optimizer::OrderRequest& order,
+                             const QueryRequest& request);
+
+ private:
+  // A source, and the conjuncts that join it to the sources before it.
+  struct JoinStep {
+    const Source& source;
+    const ExpressionList& conjuncts;
+    double match_count;  // Estimated, for each left row.
+    bool keeps_left_side;
+    bool has_limit;  // The rows after the first few in the requested order may not be needed.
+    bool is_semi_join = false;  // Nothing after the step reads the slots of `source`.
+  };
+
+  StatusOr<Stream> JoinSource(Stream left, const JoinStep& step);
+  StatusOr<std::optional<Stream>> TrySemiJoin(const Stream& left, const JoinStep& step,
+                                              double max_cost);
+  StatusOr<std::optional<Stream>> JoinInPartition(Stream left, Stream right,
+                                                  const ExpressionList& links, bool is_outer,
+                                                  bool is_hashed);
+  StatusOr<Stream> BuildJoin(Stream left, Stream right, const ExpressionList& links, bool is_outer,
+                             bool is_hashed, bool is_batched);
+
+  LogicalStatement& statement_;
+  SourcePlanner& sources_;
+  ExpressionPlanner& expressions_;
+  int lookup_depth_ = 0;
+};
+
+}  // namespace twinleaf::planner
+
+#endif  // TWINLEAF_PLANNER_DISTRIBUTION_JOIN_PLANNER_H_

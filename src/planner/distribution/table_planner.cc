@@ -1,0 +1,168 @@
+#include "planner/distribution/table_planner.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "optimizer/join_order/row_estimates.h"
+#include "optimizer/rewrite/ambiguous_keys.h"
+#include "planner/distribution/expression_planner.h"
+#include "planner/distribution/stream_operations.h"
+
+namespace twinleaf::planner {
+namespace {
+
+using expression::kUsesSubqueries;
+using expression::kVolatile;
+
+// The rows that an ordered scan is taken to return before a limit above it is reached.
+constexpr double kRowCountBeforeLimit = 1e3;
+
+// Returns the slots of the columns that locate a row: its primary key and its shard key.
+SlotSet GetLocatorSlots(const Source& source) {
+  SlotSet slots;
+  for (const catalog::IndexColumn& column : source.table->GetPrimaryIndex().columns) {
+    slots.insert(source.first_slot + column.position);
+  }
+  for (const uint32_t position : source.table->shard_key)
+    slots.insert(source.first_slot + position);
+  return slots;
+}
+
+}  // namespace
+
+std::vector<plan::ColumnSlot> ListColumns(const Source& source, const SlotSet& slots) {
+  std::vector<plan::ColumnSlot> columns;
+  for (const Slot slot : slots) columns.push_back({slot - source.first_slot, slot});
+  return columns;
+}
+
+StatusOr<Stream> TablePlanner::PlanTable(const Source& source, ExpressionList conjuncts,
+                                         const optimizer::OrderRequest& order) {
+  TL_ASSIGN_OR_RETURN(conjuncts, optimizer::ExpandAmbiguousKeys(
+                                     source, conjuncts, statement_,
+                                     has_repeated_times_ ? nullptr : &assumed_local_times_));
+  Stream stream{.is_open = true,
+                .route = optimizer::FindRoute(source, conjuncts),
+                .produced_slots = source.slots};
+  for (const uint32_t position : source.table->shard_key) {
+    stream.partition_key.push_back({statement_.slots.MakeReference(source.first_slot + position)});
+  }
+  stream.AddEqualities(conjuncts);
+  ExpressionList filters;
+  for (const Expression& conjunct : conjuncts) {
+    TL_ASSIGN_OR_RETURN(const Expression lowered, expressions_.TryLower(conjunct, stream));
+    (lowered ? filters : stream.residual).push_back(lowered ? lowered : conjunct);
+  }
+  stream.AddEqualities(filters);
+  const std::optional<plan::RowLock> lock = source.lock ? source.lock : statement_.default_lock;
+  const bool locks_ranges = lock && lock->wait != plan::RowLock::Wait::kSkipLocked;
+  optimizer::AccessPath path =
+      optimizer::ChooseAccessPath(source, filters, {order.keys, order.has_limit, locks_ranges});
+  stream.route = std::move(path.route);
+  stream.is_ordered = path.is_ordered;
+  if (path.is_ordered) stream.ordered_direction = path.direction;
+  stream.row_count = path.row_count;
+  if (path.is_ordered && order.has_limit && !locks_ranges)
+    stream.row_count = std::min(stream.row_count, kRowCountBeforeLimit);
+  stream.cost = path.cost + stream.cost * stream.row_count;
+  locks_whole_table_ |= source.lock && path.ranges.empty() && path.alternatives.empty();
+  plan::Scan scan{source.table, path.index, std::move(path.ranges), path.direction};
+  scan.lock = lock;
+  (lock ? stream.reads_latest_rows : stream.reads_snapshot) = true;
+  if (scan.lock) scan.lock->is_acquired = source.acquires_locks;
+  scan.alternatives = std::move(path.alternatives);
+  scan.stops_early = order.has_limit && (order.keys.empty() || path.is_ordered);
+  scan.key_slot = source.key_slot;
+  scan.last_key = source.last_key;
+  if (source.table->indexes[path.index].is_global) {
+    SlotSet entry_slots = GetLocatorSlots(source);
+    if (stream.route.keys.empty()) {
+      // Saves the fetches of rows that the entries rule out.
+      const plan::Slots key = optimizer::GetOrderedKeySlots(source, path.index);
+      entry_slots.insert(key.begin(), key.end());
+      scan.filter = expression::MakeConjunction(optimizer::FindUsableConjuncts(
+          filters, Subtract(source.slots, {key.begin(), key.end()})));
+      if (scan.filter && scan.filter->HasAny(kUsesSubqueries | kVolatile)) scan.filter = nullptr;
+    }
+    // The lock of an entry keeps its row from moving before it is fetched. But a unique key names
+    // one row, whose lock comes first: see access::LockRetention.
+    SlotSet unique_key;
+    if (locks_ranges && source.acquires_locks && source.table->indexes[path.index].is_unique) {
+      const plan::Slots key = optimizer::GetOrderedKeySlots(source, path.index);
+      unique_key.insert(key.begin(), key.end());
+      AddAll(unique_key, &entry_slots);
+      scan.lock->retention = access::LockRetention::kIfAbsent;
+    }
+    scan.columns = ListColumns(source, entry_slots);
+    stream.node = MakeNode(std::move(scan));
+    ApplyPagination(statement_.slots, stream);
+    stream.residual.clear();
+    TL_RETURN_IF_ERROR(FetchRows(source, conjuncts, unique_key, stream));
+    return stream;
+  }
+  scan.columns = ListColumns(source, source.slots);
+  scan.filter = expression::MakeConjunction(std::move(filters));
+  stream.node = MakeNode(std::move(scan));
+  return stream;
+}
+
+StatusOr<ExpressionList> TablePlanner::PinRow(const Source& source, bool is_nullable,
+                                              plan::Project* copies) {
+  return PinSlots(GetLocatorSlots(source), is_nullable, copies);
+}
+
+StatusOr<ExpressionList> TablePlanner::PinSlots(const SlotSet& slots, bool is_nullable,
+                                                plan::Project* copies) {
+  ExpressionList conditions;
+  for (const Slot slot : slots) {
+    Expression column = statement_.slots.MakeReference(slot);
+    if (is_nullable) {
+      column = expression::MakeColumn(slot, column->type().WithNullable(true), column->label());
+    }
+    const Slot copy = statement_.slots.Add(column->type(), "found " + column->label());
+    copies->computations.push_back({copy, column});
+    TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
+                        expression::MakeCall(column->type().nullable ? "<=>" : "=",
+                                             {column, statement_.slots.MakeReference(copy)}));
+  }
+  return conditions;
+}
+
+Status TablePlanner::FetchRows(const Source& source, const ExpressionList& conjuncts,
+                               const SlotSet& unique_key, Stream& rows) {
+  rows.Close();
+  plan::Project copies;
+  TL_ASSIGN_OR_RETURN(ExpressionList key_conditions,
+                      PinRow(source, /*is_nullable=*/false, &copies));
+  TL_ASSIGN_OR_RETURN(
+      const ExpressionList unique_conditions,
+      PinSlots(Subtract(unique_key, GetLocatorSlots(source)), /*is_nullable=*/false, &copies));
+  rows.Push(std::move(copies));
+
+  // The other conjuncts only filter, so that they cannot change the index or the route.
+  Source by_key = source;
+  by_key.usable_indexes = {0};
+  by_key.key_slot.reset();
+  by_key.last_key = nullptr;
+  TL_ASSIGN_OR_RETURN(Stream lookup, PlanTable(by_key, key_conditions, {}));
+  plan::Scan scan = std::get<plan::Scan>(lookup.node->operation);
+  if (!unique_key.empty()) {
+    scan.lock->retention = access::LockRetention::kIfPresent;
+    rows.residual = conjuncts;
+  }
+  for (const Expression& conjunct : unique_key.empty() ? conjuncts : unique_conditions) {
+    TL_ASSIGN_OR_RETURN(const Expression lowered, expressions_.TryLower(conjunct, lookup));
+    (lowered ? key_conditions : rows.residual).push_back(lowered ? lowered : conjunct);
+  }
+  scan.filter = expression::MakeConjunction(std::move(key_conditions));
+  lookup.node = MakeNode(std::move(scan));
+  lookup.Close();
+  plan::Join join{.left = std::move(rows.node), .right = std::move(lookup.node)};
+  join.repeats_until_matched = !unique_key.empty();
+  join.batched_left_slots.emplace();
+  rows.node = MakeNode(std::move(join));
+  if (unique_key.empty()) return OkStatus();
+  return expressions_.ApplyFilter(std::exchange(rows.residual, {}), rows);
+}
+
+}  // namespace twinleaf::planner
