@@ -74,10 +74,28 @@ struct StatementOptions {
 // The storage id of all move records (execution/recovery/move_record.h).
 inline constexpr uint32_t kMoveRecordStorageId = 0;
 
+// The value of an index's map counter once one of its rows has moved without a record.
+inline constexpr uint64_t kHasUnrecordedMoves = 2;
+
 struct MoveRecordPlacement {
   PartitionId holder = 0;  // The partition that stores the record.
   Epoch epoch = 0;         // Of the partition that the record is about.
   uint64_t timestamp = 0;
+};
+
+class DataSession;
+class ForcedRecovery;
+
+// Work that a transaction defers until just before its commit.
+class CommitHook {
+ public:
+  virtual ~CommitHook() = default;
+
+  // Precedes each call of a kWrite program.
+  virtual void HandleWrite(const Program& program) = 0;
+  virtual bool IsDue() const = 0;
+  // Runs as a statement of its own if IsDue(). An error rolls back the transaction.
+  virtual Status Run(DataSession& session) = 0;
 };
 
 // The transaction state of one client connection. Used on one loop; calls that wait must be made
@@ -96,6 +114,10 @@ class DataSession {
   virtual void Rollback() = 0;
   // Also waits until the leaves that answer have released the locks.
   virtual void RollbackAndWait() = 0;
+
+  // Returns null outside a transaction. The slot ends with the transaction's locks and writes, so
+  // the pointer is valid only until the next call.
+  virtual std::unique_ptr<CommitHook>* GetCommitHookSlot() { return nullptr; }
 
   // Takes the snapshot of a kRepeatableRead transaction now instead of at its first read.
   virtual Status AcquireTransactionSnapshot() = 0;
@@ -118,6 +140,9 @@ class DataSession {
   // Otherwise it returns nothing if the partition's disk has no room to spare for lineage entries.
   virtual std::optional<MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
                                                              uint32_t index_id) = 0;
+
+  // Raises the map counter `index_id` to kHasUnrecordedMoves in the background.
+  virtual void ReportUnrecordedMove(uint32_t /*index_id*/) {}
 
   // Makes the session depend on a lock that ends if this aggregator is declared down after version
   // `map_version` of the cluster map; zero removes the dependency. A leaf that knows of such a
@@ -194,6 +219,9 @@ class DataClient {
   // Waits until the transactions that have locked or written rows of the table so far have ended,
   // and reads see their writes. It delays no statement.
   virtual Status WaitForTransactions(TableId table_id) = 0;
+
+  // Returns null if this client has no cluster to recover.
+  virtual ForcedRecovery* GetForcedRecovery() { return nullptr; }
 
   // A counter of the cluster map starts at zero, only rises, and needs no partition. It is for rare
   // use: a raise needs the master, and is a new version of the catalog. A read needs the master or

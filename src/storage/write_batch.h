@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 
 // The payload of a log record: blind writes to one partition, applied in order and atomically.
-// A batch is a plain string, and the concatenation of two batches is a batch.
+// A batch is a plain string, and appending the mutations of another one gives a batch.
 namespace twinleaf::storage {
 
 struct Mutation {
@@ -39,10 +39,23 @@ inline void AppendMutation(const Mutation& mutation, std::string* batch) {
   writer.WriteString(mutation.value);
 }
 
+// A batch can start with this byte and a string, its header. The header describes the mutations for
+// readers of the log (transaction/log/record.h), and has no effect when the batch is applied.
+inline constexpr char kBatchHeaderTag = 7;
+
+// Reads the header at the start of a batch. Returns an empty view if the batch has none.
+inline std::string_view ReadBatchHeader(ByteReader& reader) {
+  if (!reader.remaining().starts_with(kBatchHeaderTag)) return {};
+  reader.ReadFixed<char>();
+  return reader.ReadString();
+}
+
 // Calls `visit(mutation)` for each mutation of `batch`. Returns false if `batch` is malformed.
 template <typename Visitor>
 bool VisitMutations(std::string_view batch, Visitor visit) {
-  for (ByteReader reader(batch); !reader.empty();) {
+  ByteReader reader(batch);
+  ReadBatchHeader(reader);
+  while (!reader.empty()) {
     const Mutation mutation{reader.ReadFixed<Mutation::Kind>(), reader.ReadString(),
                             reader.ReadString()};
     if (!reader.ok() || mutation.kind < Mutation::Kind::kPut ||
@@ -51,7 +64,7 @@ bool VisitMutations(std::string_view batch, Visitor visit) {
     }
     visit(mutation);
   }
-  return true;
+  return reader.ok();
 }
 
 }  // namespace twinleaf::storage

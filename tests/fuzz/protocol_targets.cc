@@ -52,13 +52,7 @@ struct MessageSet {
   }
 };
 
-using TransactionMessages =
-    MessageSet<transaction::Ping, transaction::Reset, transaction::DefineProgram, transaction::Call,
-               transaction::Reply, transaction::AcknowledgeChunk, transaction::Cancel,
-               transaction::PinSnapshot, transaction::SealSnapshot, transaction::ReleaseSnapshot,
-               transaction::Rollback, transaction::Prepare, transaction::Resolve,
-               transaction::ResolveReply, transaction::OutcomeRelease,
-               transaction::SchemaVersionBarrier, transaction::DeadlockProbe>;
+using TransactionMessages = transaction::WithAllMessages<MessageSet>;
 
 }  // namespace
 

@@ -31,6 +31,10 @@ std::vector<std::string> MakeMysqlSeeds();
 void FuzzNodeMessages(std::string_view input);
 std::vector<std::string> MakeNodeMessageSeeds();
 
+// record_target.cc
+void FuzzLogRecords(std::string_view input);
+std::vector<std::string> MakeLogRecordSeeds();
+
 // log_target.cc
 void FuzzLogRecovery(std::string_view input);
 std::vector<std::string> MakeLogSeeds();
@@ -41,6 +45,7 @@ inline constexpr Target kTargets[] = {
     {"leaf_program", FuzzLeafProgram, MakeLeafProgramSeeds},
     {"mysql_packets", FuzzMysqlPackets, MakeMysqlSeeds},
     {"node_messages", FuzzNodeMessages, MakeNodeMessageSeeds},
+    {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
 };
 

@@ -8,17 +8,18 @@
 
 namespace twinleaf::transaction {
 
-void UploadCall(const access::Program& program, const Call& call, Request& request,
+void UploadCall(const access::Program& program, size_t argument_size,
+                absl::FunctionRef<void(ByteWriter&)> encode_call, Request& request,
                 StatementWaiter& waiter, io::WorkerPool& compute_workers) {
   constexpr size_t kMaxInlineCopySize = size_t{4} << 20;
   std::string bytes;
-  bytes.reserve(program.code.size() + call.GetArgumentSize() + kMessagePartSize);
+  bytes.reserve(program.code.size() + argument_size + kMessagePartSize);
   MemoryReservation memory;
   memory.ForceResize(bytes.capacity() - kMessagePartSize);
   const auto encode = [&] {
     ByteWriter writer(&bytes);
     Encode(DefineProgram::Describe(0, program), writer);
-    Encode(call, writer);
+    encode_call(writer);
   };
   memory.size() > kMaxInlineCopySize ? io::RunOnWorker(compute_workers, encode) : encode();
   // The shard keeps only the latest token, and another request may have sent one meanwhile.

@@ -41,7 +41,7 @@ class ClusterSnapshot {
   // Returns whether `partition` is pinned, and nothing suggests that its leaf has failed since.
   bool CanRead(PartitionId partition) const;
 
-  // Notes that every shard has been sent a read with Call::kReleasesSnapshot, and has answered.
+  // Notes that every shard has been sent a read with Read::releases_snapshot, and has answered.
   void MarkReleased() { links_.clear(); }
 
   // See SealSnapshot.

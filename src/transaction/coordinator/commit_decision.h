@@ -16,8 +16,8 @@ struct InDoubtTransaction {
   Timestamp transaction = 0;
   Timestamp clock = 0;           // The coordinator's, when it requested the commit.
   Timestamp vote_timestamp = 0;  // The highest of the votes that have arrived.
-  List<PartitionId> participants;
-  List<PartitionId> missing_votes;  // Not empty.
+  PartitionList participants;
+  PartitionList missing_votes;  // Not empty.
 };
 
 // Returns whether the commit that `request` asked for may or may not have happened. That includes

@@ -29,7 +29,7 @@ class RoutingCoordinator final : public Coordinator {
 
   Status RaiseTableBarrier(access::TableVersion minimum,
                            std::span<const KeyRange> obsolete_ranges) override {
-    SchemaVersionBarrier message{.minimum = {minimum.table_id, minimum.version}};
+    SchemaVersionBarrier message{.minimum = minimum};
     for (const KeyRange& range : obsolete_ranges) {
       message.obsolete_ranges.push_back({range.begin, range.end});
     }
@@ -38,14 +38,13 @@ class RoutingCoordinator final : public Coordinator {
 
   Status StartChangeLog(access::TableVersion owner, const access::ChangeLog& log) override {
     SchemaVersionBarrier message{
-        .minimum = {owner.table_id, owner.version},
+        .minimum = owner,
         .change_log = {log.key_prefix, {log.tracked_prefixes.begin(), log.tracked_prefixes.end()}}};
     return RaiseBarrierInAllPartitions(message);
   }
 
   Status RaiseTableBarrierAndIngest(access::TableVersion minimum, access::LoadId load_id) override {
-    SchemaVersionBarrier message{.minimum = {minimum.table_id, minimum.version},
-                                 .ingested_load_id = load_id};
+    SchemaVersionBarrier message{.minimum = minimum, .ingested_load_id = load_id};
     return RaiseBarrierInAllPartitions(message);
   }
 

@@ -22,6 +22,13 @@ std::optional<access::MoveRecordPlacement> MoveRecordPlacer::PlaceRecord(Partiti
                                      router_->clock().CreateTimestamp()};
 }
 
+void MoveRecordPlacer::ReportUnrecordedMove(uint32_t index_id) const {
+  constexpr uint64_t kValue = access::kHasUnrecordedMoves;
+  if (client_->ReadLocalMapCounter(index_id).value_or(kValue) < kValue) {
+    client_->RaiseMapCounterLater(index_id, kValue);
+  }
+}
+
 // All aggregators choose alike while no leaf fails, so a later record replaces an earlier one.
 std::optional<PartitionId> MoveRecordPlacer::ChooseHolder(PartitionId partition) const {
   const topology::ClusterMap& map = *control_->GetMap();

@@ -19,6 +19,7 @@ class MoveRecordPlacer {
 
   std::optional<access::MoveRecordPlacement> PlaceRecord(PartitionId partition,
                                                          uint32_t index_id) const;
+  void ReportUnrecordedMove(uint32_t index_id) const;
 
  private:
   std::optional<PartitionId> ChooseHolder(PartitionId partition) const;

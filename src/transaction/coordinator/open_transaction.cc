@@ -3,35 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/check.h"
 #include "base/errors.h"
-#include "transaction/coordinator/commit_decision.h"
 
 namespace twinleaf::transaction {
-namespace {
-
-Status MakeFailedLeafError(PartitionId partition) {
-  return MakeError(errors::kRetryable,
-                   "the transaction was rolled back: the leaf of partition {} has failed, does "
-                   "not answer or was replaced; try again",
-                   partition);
-}
-
-// Returns the status of a round without prepare records. `failed` may be null.
-Status TranslateFailure(const Request* failed) {
-  if (failed == nullptr) return OkStatus();
-  if (HasErrorCode(failed->status, errors::kRetryable)) return failed->status;
-  return MakeFailedLeafError(failed->target_indexes[0]);
-}
-
-// Waits for the read-only votes of `batch`.
-Status ConfirmLocks(RequestBatch& batch) {
-  return TranslateFailure(batch.Wait(
-      false, [](const Request& request) { return request.is_in_flight(); },
-      [](const Request& request) { return NeedsRerouting(request) || !request.status.ok(); }));
-}
-
-}  // namespace
 
 OpenTransaction::~OpenTransaction() { SendRollbacks(); }
 
@@ -113,20 +87,10 @@ void OpenTransaction::UndoCalls(uint64_t first_call_number, bool releases_locks)
   }
 }
 
-void OpenTransaction::SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
-                                   RequestBatch& batch) {
-  for (const auto& [partition, link] : branch_links_) batch.AddTarget(link, partition);
-  for (Request& request : batch.requests()) {
-    if (has_writes_) request.prepare_count = request.target_indexes.size();
-    router_->StartRequest(request);
-    Prepare message{request.id, start_timestamp_, clock, request.target_indexes, GetAnchor()};
-    message.last_dependent_call_number = last_dependent_call_number;
-    message.is_read_only = !has_writes_;
-    if (participants.size() <= kMaxSharedParticipantCount ||
-        message.partitions[0] == message.anchor) {
-      message.participants.assign(participants.begin(), participants.end());
-    }
-    request.link->channel.Send(message);
+void OpenTransaction::AddParticipants(CommitRound& round,
+                                      std::optional<PartitionId> excluded) const {
+  for (const auto& [partition, link] : branch_links_) {
+    if (partition != excluded) round.AddParticipant(partition, link);
   }
 }
 
@@ -141,89 +105,68 @@ Status OpenTransaction::CheckPrimaries() const {
 Status OpenTransaction::CheckLocks(std::optional<PartitionId> confirmed,
                                    StatementWaiter* waiter) const {
   TL_RETURN_IF_ERROR(CheckPrimaries());
-  RequestBatch batch(router_, waiter);
-  for (const auto& [partition, link] : branch_links_) {
-    if (partition != confirmed) batch.AddTarget(link, partition);
-  }
-  for (Request& request : batch.requests()) {
+  return RunLockValidation(confirmed, /*ends_branches=*/false, waiter);
+}
+
+Status OpenTransaction::RunLockValidation(std::optional<PartitionId> excluded, bool ends_branches,
+                                          StatementWaiter* waiter) const {
+  CommitRound round(router_, waiter, start_timestamp_);
+  AddParticipants(round, excluded);
+  for (Request& request : round.requests()) {
     router_->StartRequest(request);
-    request.link->channel.Send(Prepare{.request_id = request.id,
-                                       .transaction = start_timestamp_,
-                                       .partitions = request.target_indexes,
-                                       .is_read_only = true,
-                                       .keeps_branches = true});
+    request.link->channel.Send(
+        ValidateLocks{request.id, start_timestamp_, round.ListPartitions(request), ends_branches});
   }
-  return ConfirmLocks(batch);
+  return round.WaitForReplies(/*fails_on_suspicion=*/true);
 }
 
 Status OpenTransaction::StageBranches(StatementWaiter* waiter) const {
-  RequestBatch batch(router_, waiter);
-  for (const auto& [partition, link] : branch_links_) batch.AddTarget(link, partition);
+  CommitRound round(router_, waiter, start_timestamp_);
+  AddParticipants(round);
   // One shard stages all its branches before it prepares any.
-  if (batch.requests().size() == 1) return OkStatus();
-  for (Request& request : batch.requests()) {
+  if (round.requests().size() == 1) return OkStatus();
+  for (Request& request : round.requests()) {
     router_->StartRequest(request);
-    request.link->channel.Send(Prepare{.request_id = request.id,
-                                       .transaction = start_timestamp_,
-                                       .partitions = request.target_indexes,
-                                       .only_stages = true});
+    request.link->channel.Send(
+        StageWrites{request.id, start_timestamp_, round.ListPartitions(request)});
   }
-  return TranslateFailure(batch.Wait(
-      false, [](const Request& request) { return request.is_in_flight(); },
-      [](const Request& request) { return !request.status.ok(); }));
+  return round.WaitForReplies(/*fails_on_suspicion=*/false);
 }
 
 Status OpenTransaction::Commit(StatementWaiter* waiter) {
-  for (const UsedLink& used : links_) {
-    if (has_writes_) router_->WaitForPrepareCapacity(*used.link);
+  if (!has_writes_) {
+    TL_RETURN_IF_ERROR(CheckPrimaries());
+    return RunLockValidation(std::nullopt, /*ends_branches=*/true, waiter);
   }
+  for (const UsedLink& used : links_) router_->WaitForPrepareCapacity(*used.link);
   TL_RETURN_IF_ERROR(CheckPrimaries());
-  if (needs_staging_ && has_writes_) TL_RETURN_IF_ERROR(StageBranches(waiter));
+  if (needs_staging_) TL_RETURN_IF_ERROR(StageBranches(waiter));
   // Beside a write, a branch that only holds locks logs a prepare record too. If it merely
   // confirmed them, a failover could pass them on before the writes are prepared.
-  absl::InlinedVector<PartitionId, 4> participants;
-  for (const auto& [partition, link] : branch_links_) participants.push_back(partition);
+  CommitRound round(router_, waiter, start_timestamp_);
+  AddParticipants(round);
   const Timestamp clock = router_->clock().CreateTimestamp();
-  RequestBatch batch(router_, waiter);
-  SendPrepares(participants, clock, batch);
-  return has_writes_ ? FinishCommit(participants, clock, batch) : ConfirmLocks(batch);
-}
-
-Status OpenTransaction::FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
-                                     RequestBatch& batch) {
-  TL_CHECK(!participants.empty() && std::ranges::is_sorted(participants) &&
-           clock >= start_timestamp_);
-  // From here on, only a participant that will never have a vote allows a rollback.
-  auto links = std::exchange(links_, {});
-  if (const Request* refusal = batch.Wait(
-          false, [](const Request& request) { return request.is_in_flight(); },
-          [](const Request& request) {
-            return !request.status.ok() && !HasErrorCode(request.status, errors::kInDoubt);
-          })) {
-    links_ = std::move(links);
-    AnnounceAbort(*router_, start_timestamp_, participants);
-    return refusal->status;
-  }
-  InDoubtTransaction commit{.transaction = start_timestamp_, .clock = clock};
-  for (const Request& request : batch.requests()) {
-    if (IsInDoubt(*router_, request)) {
-      commit.missing_votes.insert(commit.missing_votes.end(), request.target_indexes.begin(),
-                                  request.target_indexes.end());
+  for (Request& request : round.requests()) {
+    request.prepare_count = request.target_indexes.size();
+    router_->StartRequest(request);
+    CommitRequest fields{request.id, start_timestamp_, round.ListPartitions(request), clock,
+                         last_dependent_call_number};
+    if (round.participant_count() == 1) {
+      request.link->channel.Send(CommitOnePhase{std::move(fields)});
     } else {
-      commit.vote_timestamp = std::max(commit.vote_timestamp, request.timestamp);
+      request.link->channel.Send(Prepare{std::move(fields), round.DescribeParticipants(request)});
     }
   }
-  if (commit.missing_votes.empty()) {
-    AnnounceCommit(*router_, start_timestamp_, commit.vote_timestamp, participants);
-    return OkStatus();
-  }
-  commit.participants.assign(participants.begin(), participants.end());
-  const PartitionId failed_partition = commit.missing_votes[0];
-  const TransactionState state = ResolveCommit(*router_, batch.waiter(), std::move(commit)).state;
-  if (state == TransactionState::kCommitted) return OkStatus();
-  if (state != TransactionState::kAborted) return MakeOutcomeUnknownError(state, failed_partition);
-  links_ = std::move(links);
-  return MakeFailedLeafError(failed_partition);
+  return FinishCommit(round, clock);
+}
+
+Status OpenTransaction::FinishCommit(CommitRound& round, Timestamp clock) {
+  // From here on, the destructor may roll back only if some participant will never have a vote.
+  auto links = std::move(links_);
+  links_.clear();
+  Status status = round.DecideOutcome(clock);
+  if (!status.ok() && !HasErrorCode(status, errors::kOutcomeUnknown)) links_ = std::move(links);
+  return status;
 }
 
 }  // namespace twinleaf::transaction

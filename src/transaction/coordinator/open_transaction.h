@@ -3,9 +3,11 @@
 
 #include <absl/container/btree_map.h>
 
-#include <span>
+#include <optional>
 #include <vector>
 
+#include "access/data_session.h"
+#include "transaction/coordinator/commit_round.h"
 #include "transaction/coordinator/request_batch.h"
 #include "transaction/coordinator/router.h"
 
@@ -55,22 +57,21 @@ class OpenTransaction {
   // that the transaction has kept all its locks until this call. Call it once.
   Status Commit(StatementWaiter* waiter);
 
-  // Ends the commit of the sorted `participants`, whose requests to prepare were sent with `batch`
-  // when the clock was `clock`. Returns what Commit() does, or the error of a participant.
-  Status FinishCommit(std::span<const PartitionId> participants, Timestamp clock,
-                      RequestBatch& batch);
+  // Ends a commit whose requests `round` has sent. See CommitRound::DecideOutcome().
+  Status FinishCommit(CommitRound& round, Timestamp clock);
 
   Timestamp start_timestamp() const { return start_timestamp_; }
   uint64_t GetLastCallNumber() const;
   bool has_branches() const { return !branch_links_.empty(); }
 
-  uint64_t last_dependent_call_number = 0;  // See Prepare.
+  uint64_t last_dependent_call_number = 0;  // See CommitRequest.
+  std::unique_ptr<access::CommitHook> commit_hook;
   // The programs with Effect::kLockOnly that have succeeded.
   std::vector<access::Program::Id> lock_program_ids;
   // The partitions in which it has increments.
-  absl::InlinedVector<PartitionId, 4> increment_partitions;
+  PartitionList increment_partitions;
   // The partitions in which it has got a lock from a transaction that was still committing.
-  absl::InlinedVector<PartitionId, 4> early_release_partitions;
+  PartitionList early_release_partitions;
   // UndoCalls() removes those whose copies it outdates.
   absl::btree_map<PartitionId, CopyPosition> copy_positions;
 
@@ -85,8 +86,10 @@ class OpenTransaction {
   void SendRollbacks();
   // Returns errors::kRetryable unless all shards have staged their large branches.
   Status StageBranches(StatementWaiter* waiter) const;
-  void SendPrepares(std::span<const PartitionId> participants, Timestamp clock,
-                    RequestBatch& batch);
+  // Sends ValidateLocks for all branches but that on `excluded`, and waits for the replies.
+  Status RunLockValidation(std::optional<PartitionId> excluded, bool ends_branches,
+                           StatementWaiter* waiter) const;
+  void AddParticipants(CommitRound& round, std::optional<PartitionId> excluded = {}) const;
 
   Router* router_;
   const Timestamp start_timestamp_;

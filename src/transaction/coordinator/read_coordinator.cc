@@ -291,23 +291,22 @@ Status ReadCoordinator::SendReads(const Invocation& invocation, RequestBatch& ba
       !IsLarge(invocation)) {
     SplitRequests(batch.requests());
   }
-  transaction::Call message{.read_timestamp = read_timestamp_};
+  Read message;
+  message.read_timestamp = read_timestamp_;
   if (state_.transaction != nullptr) message.transaction = state_.transaction->start_timestamp();
   const bool releases_snapshot =
       snapshot_ != nullptr && is_single_call_ && !has_transaction_snapshot_;
   if (snapshot_ != nullptr) {
     message.snapshot_id = snapshot_->id();
-    if (has_transaction_snapshot_ && snapshot_->catalog_version() != router_->catalog_version()) {
-      message.flags |= Call::kHasNewerCatalog;
-    }
+    message.has_newer_catalog =
+        has_transaction_snapshot_ && snapshot_->catalog_version() != router_->catalog_version();
   }
   message.chunk_window = ChooseChunkWindow(batch.requests().size());
-  const uint8_t flags = message.flags;
   for (size_t i = 0; i < batch.requests().size(); ++i) {
     Request& request = batch.requests()[i];
     const bool is_last_on_link =
         i + 1 == batch.requests().size() || batch.requests()[i + 1].link != request.link;
-    message.flags = releases_snapshot && is_last_on_link ? flags | Call::kReleasesSnapshot : flags;
+    message.releases_snapshot = releases_snapshot && is_last_on_link;
     if (is_single_call_ && !has_transaction_snapshot_) PaceFanOut(i);
     state_.SendCall(invocation, message, request);
   }

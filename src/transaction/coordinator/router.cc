@@ -262,8 +262,12 @@ void Router::HandleMessages(const rpc::Message& message) {
   link.silent_tick_count = 0;
   link.is_suspected = false;
   link.has_answered = true;
-  if (!DispatchMessages<Reply, ResolveReply, Ping, DeadlockProbe, AcknowledgeCallPart, OutputPart>(
-          message.payload, [&](const auto& decoded) { Handle(link, decoded); })) {
+  using Handlers = MessageHandlers<&Router::HandleReply, &Router::HandleResolveReply,
+                                   &Router::HandlePing, &Router::HandleDeadlockProbe,
+                                   &Router::HandleAcknowledgeCallPart, &Router::HandleOutputPart>;
+  if (!Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& decoded) {
+        (this->*handler)(link, decoded);
+      })) {
     transport_->CloseLink(message.sender);
   }
 }
@@ -280,14 +284,14 @@ Request* Router::FindRequest(const Link& link, uint64_t request_id) const {
                                                                                    : nullptr;
 }
 
-void Router::Handle(Link& link, const AcknowledgeCallPart& acknowledgement) {
+void Router::HandleAcknowledgeCallPart(Link& link, const AcknowledgeCallPart& acknowledgement) {
   if (Request* request = FindRequest(link, acknowledgement.request_id)) {
     request->call_part_credit += acknowledgement.credit;
     request->event->Notify();
   }
 }
 
-void Router::Handle(Link& link, const OutputPart& part) {
+void Router::HandleOutputPart(Link& link, const OutputPart& part) {
   Request* request = FindRequest(link, part.request_id);
   if (request == nullptr || request->output_memory == nullptr || !request->output_status.ok() ||
       part.target_index >= request->target_indexes.size())
@@ -304,7 +308,7 @@ void Router::Handle(Link& link, const OutputPart& part) {
   request->outputs[part.target_index].append(part.bytes);
 }
 
-void Router::Handle(Link& link, const Reply& reply) {
+void Router::HandleReply(Link& link, const Reply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   if (clock_.LeadsWallClockBy(kMaxUnannouncedLead)) [[unlikely]] {
     AnnounceClock();
@@ -343,13 +347,13 @@ void Router::Handle(Link& link, const Reply& reply) {
   request->event->Notify();
 }
 
-void Router::Handle(Link&, const ResolveReply& reply) {
+void Router::HandleResolveReply(Link&, const ResolveReply& reply) {
   clock_.ObserveTimestamp(reply.timestamp);
   RecordPosition(reply.partition);
   resolver_.HandleReply(reply);
 }
 
-void Router::Handle(Link& link, const Ping& ping) {
+void Router::HandlePing(Link& link, const Ping& ping) {
   const uint64_t map_version = control_->GetMap()->version();
   if (ping.map_version > map_version) {
     control_->ReportNewerMap(link.channel.endpoint().node_id, ping.map_version);
@@ -362,7 +366,7 @@ void Router::Handle(Link& link, const Ping& ping) {
                          .clock_query = ping.clock_query});
 }
 
-void Router::Handle(Link&, const DeadlockProbe& probe) {
+void Router::HandleDeadlockProbe(Link&, const DeadlockProbe& probe) {
   if (probe.target.coordinator_id != coordinator_id_ || probe.target.start_timestamp == 0) return;
   const MonotonicTime now = environment_.clock->GetMonotonicTime();
   if (now - probe_window_start_ > kProbeWindow) {

@@ -57,7 +57,8 @@ struct Request {
   bool is_in_flight() const { return id != 0; }
 
   Link* link = nullptr;
-  List<uint32_t> target_indexes;  // For the sender's use.
+  // Its targets, as indexes into the sender's list of the whole round.
+  List<uint32_t> target_indexes;
   uint64_t id = 0;
   uint64_t fencing_token = 0;
   uint32_t prepare_count = 0;       // The branches that it asks to log a vote.
@@ -202,12 +203,12 @@ class Router {
   void HandleMessages(const rpc::Message& message);
   // Returns null unless the request is in flight on `link`.
   Request* FindRequest(const Link& link, uint64_t request_id) const;
-  void Handle(Link& link, const AcknowledgeCallPart& acknowledgement);
-  void Handle(Link& link, const OutputPart& part);
-  void Handle(Link& link, const Reply& reply);
-  void Handle(Link& link, const ResolveReply& reply);
-  void Handle(Link& link, const Ping& ping);
-  void Handle(Link& link, const DeadlockProbe& probe);
+  void HandleAcknowledgeCallPart(Link& link, const AcknowledgeCallPart& acknowledgement);
+  void HandleOutputPart(Link& link, const OutputPart& part);
+  void HandleReply(Link& link, const Reply& reply);
+  void HandleResolveReply(Link& link, const ResolveReply& reply);
+  void HandlePing(Link& link, const Ping& ping);
+  void HandleDeadlockProbe(Link& link, const DeadlockProbe& probe);
   void RecordPosition(const Reply::Partition& partition);
   void FinishRequest(Request& request);
 

@@ -23,7 +23,27 @@ void Session::BeginTransaction(access::Isolation isolation) {
   reads_.BeginTransaction(isolation == access::Isolation::kRepeatableRead);
 }
 
+std::unique_ptr<access::CommitHook>* Session::GetCommitHookSlot() {
+  if (!is_in_transaction_) return nullptr;
+  if (state_.transaction == nullptr)
+    state_.transaction = std::make_unique<OpenTransaction>(router_);
+  return &state_.transaction->commit_hook;
+}
+
+Status Session::RunCommitHook() {
+  // A failed call destroys the transaction.
+  const std::unique_ptr<access::CommitHook> hook = std::move(state_.transaction->commit_hook);
+  if (!hook->IsDue()) return OkStatus();
+  BeginStatement({});
+  Status status = EndStatement(hook->Run(*this));
+  if (!status.ok()) Rollback();
+  return status;
+}
+
 Status Session::Commit() {
+  if (state_.transaction != nullptr && state_.transaction->commit_hook != nullptr) [[unlikely]] {
+    TL_RETURN_IF_ERROR(RunCommitHook());
+  }
   const std::unique_ptr<OpenTransaction> transaction = std::move(state_.transaction);
   Rollback();
   return transaction == nullptr ? OkStatus() : transaction->Commit(&state_.waiter);
@@ -79,11 +99,12 @@ void Session::BeginStatement(const access::StatementOptions& options) {
   if (!is_in_transaction_ || state_.repair_map == nullptr) {
     state_.repair_map = router_->repair_map();
   }
-  deadlock_flag_ = std::exchange(has_lost_deadlock_, false) ? Call::kIsLastAttempt : 0;
+  deadlock_policy_ = std::exchange(has_lost_deadlock_, false) ? DeadlockPolicy::kLastAttempt
+                                                              : DeadlockPolicy::kAbortTransaction;
   if (options.restarts_after_deadlock && state_.transaction == nullptr) {
-    deadlock_flag_ = Call::kRestartsAfterDeadlock;
+    deadlock_policy_ = DeadlockPolicy::kRestartStatement;
   } else if (options.restarts_after_deadlock && options.locks_all_copies) {
-    deadlock_flag_ = Call::kHasRevocableLocks;
+    deadlock_policy_ = DeadlockPolicy::kRevokeStatementLocks;
     earlier_lock_program_count_ = state_.transaction->lock_program_ids.size();
   }
   locks_all_copies_ = options.locks_all_copies;
@@ -126,7 +147,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
   if (!std::exchange(is_admitted_, true))
     TL_RETURN_IF_ERROR(state_.NoteFailure(AdmitCall(invocation)));
   if (state_.transaction != nullptr)
-    TL_RETURN_IF_ERROR(state_.NoteFailure(UpgradeLocks(invocation)));
+    TL_RETURN_IF_ERROR(state_.NoteFailure(EndRowSharing(invocation)));
   auto result = program->kind == access::Program::Kind::kWrite ? CallWrite(invocation)
                                                                : reads_.CallRead(invocation);
   if (!result.ok()) {
@@ -140,11 +161,12 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
                        targets[0].partition);
     }
     // The locks of a refused first statement protect nothing, and would keep the scarce memory.
-    if (deadlock_flag_ == Call::kRestartsAfterDeadlock && is_in_transaction_ &&
+    if (deadlock_policy_ == DeadlockPolicy::kRestartStatement && is_in_transaction_ &&
         HasErrorCode(result.status(), errors::kTransactionTooLarge)) {
       state_.transaction = nullptr;
     }
-    if (deadlock_flag_ != Call::kRestartsAfterDeadlock || result.status() != MakeDeadlockError()) {
+    if (deadlock_policy_ != DeadlockPolicy::kRestartStatement ||
+        result.status() != MakeDeadlockError()) {
       return state_.NoteFailure(result.status());
     }
     state_.transaction = nullptr;
@@ -182,7 +204,8 @@ Status Session::EndStatement(Status status) {
     if (status.ok()) return Commit();
     RollbackAndWait();
   } else if (!status.ok()) {
-    const bool releases_locks = will_restart && deadlock_flag_ == Call::kHasRevocableLocks;
+    const bool releases_locks =
+        will_restart && deadlock_policy_ == DeadlockPolicy::kRevokeStatementLocks;
     state_.transaction->UndoCalls(first_statement_call_number_, releases_locks);
     if (releases_locks) state_.transaction->lock_program_ids.resize(earlier_lock_program_count_);
   }

@@ -28,6 +28,7 @@ class Session final : public access::DataSession {
   Status Commit() override;
   void Rollback() override;
   void RollbackAndWait() override;
+  std::unique_ptr<access::CommitHook>* GetCommitHookSlot() override;
   Status AcquireTransactionSnapshot() override { return reads_.AcquireTransactionSnapshot(); }
   uint64_t CreateSavepoint() override { return last_call_number_; }
   Status RollbackToSavepoint(uint64_t savepoint) override;
@@ -36,6 +37,9 @@ class Session final : public access::DataSession {
   std::optional<access::MoveRecordPlacement> PlaceMoveRecord(PartitionId partition,
                                                              uint32_t index_id) override {
     return move_record_placer_->PlaceRecord(partition, index_id);
+  }
+  void ReportUnrecordedMove(uint32_t index_id) override {
+    move_record_placer_->ReportUnrecordedMove(index_id);
   }
   void SetFencingToken(uint64_t map_version) override { state_.waiter.fencing_token = map_version; }
   std::weak_ptr<const void> WatchUndecidedCommits() const override {
@@ -53,17 +57,18 @@ class Session final : public access::DataSession {
   void Interrupt() override;
 
  private:
+  // An error has rolled back the transaction.
+  Status RunCommitHook();
   // Waits briefly for the shards of `invocation` to have room, or returns errors::kRetryable.
   Status AdmitCall(const Invocation& invocation);
 
   StatusOr<std::unique_ptr<access::CallResult>> CallWrite(const Invocation& invocation);
-  // Returns the flags that let `invocation` share its row with other transactions.
-  uint8_t ChooseSharingFlags(const Invocation& invocation) const;
+  RowSharing ChooseRowSharing(const Invocation& invocation) const;
   // Makes the transaction the only user of the rows that it has changed, as in MySQL, if
   // `invocation` could read something that their locks protect.
-  Status UpgradeLocks(const Invocation& invocation);
-  Status UpgradePartitionLocks(const access::Program& program,
-                               absl::InlinedVector<PartitionId, 4>& partitions);
+  Status EndRowSharing(const Invocation& invocation);
+  // Sends UpgradeLocks to each of `partitions`, and removes it from the list.
+  Status UpgradePartitionLocks(PartitionList& partitions);
   // Returns whether the shard answers a ping.
   bool ConfirmLink(Link* link);
   Status RunAutocommitWrite(const Invocation& invocation, std::string* output);
@@ -72,7 +77,12 @@ class Session final : public access::DataSession {
   std::optional<Status> TryInsertAndCommit(const Invocation& invocation);
   Status RunWrites(const Invocation& invocation, List<uint32_t> target_indexes,
                    std::span<std::string> outputs);
-  transaction::Call MakeWriteCall(Timestamp transaction, uint8_t flags);
+  // Notes the reply to a request that locks rows of `partition` and has not been refused. Returns
+  // errors::kRetryable if the transaction is lost.
+  Status AddWriteReply(const Request& request, PartitionId partition);
+  LockOptions MakeLockOptions(bool may_hold_locks) const;
+  // Sets the fields of `call` that do not depend on its targets or its type.
+  void FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCall& call) const;
   Status WaitForWrites(RequestBatch& batch);
 
   Router* router_;
@@ -89,8 +99,7 @@ class Session final : public access::DataSession {
   bool is_restartable_ = false;
   bool has_chosen_partition_ = false;  // ChooseAvailablePartition() has routed the next call.
   bool needs_outcome_ = true;
-  // Call::kRestartsAfterDeadlock, Call::kHasRevocableLocks, Call::kIsLastAttempt or zero.
-  uint16_t deadlock_flag_ = 0;
+  DeadlockPolicy deadlock_policy_ = DeadlockPolicy::kAbortTransaction;
   bool locks_all_copies_ = false;
   // Where an attempt of such a statement has lost a deadlock. The next one locks that copy first.
   std::optional<PartitionId> contended_copy_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "transaction/coordinator/call_upload.h"
 
 namespace twinleaf::transaction {
 
@@ -12,14 +11,14 @@ PartitionId Invocation::GetRefusedPartition(const Request& request) const {
                                     : request.partitions[0];
 }
 
-void SessionState::SendCall(const Invocation& invocation, Call message, Request& request) {
-  const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite ||
-                                  message.HasFlag(Call::kUpgradesLocks);
+void SessionState::StartCall(const Invocation& invocation, Call& message, Request& request) {
+  const bool can_wait_for_locks = invocation.program.kind == access::Program::Kind::kWrite;
   router->StartRequest(request, can_wait_for_locks ? message.transaction : 0);
   message.request_id = request.id;
   request.output_memory = &output_memory;
 
   message.shared_arguments = invocation.shared_arguments;
+  message.targets.clear();
   message.targets.reserve(request.target_indexes.size());
   for (const uint32_t index : request.target_indexes) {
     const access::Target& target = invocation.targets[index];
@@ -30,13 +29,6 @@ void SessionState::SendCall(const Invocation& invocation, Call message, Request&
     if (IsClosed(target.partition)) epoch.epoch = 0;
     message.targets.push_back({epoch, has_branch, target.arguments});
   }
-  const size_t argument_size = message.GetArgumentSize();
-  if (IsLargeCall(invocation.program, argument_size)) [[unlikely]] {
-    return UploadCall(invocation.program, message, request, waiter,
-                      *router->environment().compute_workers);
-  }
-  message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
-  request.link->channel.Send(message);
 }
 
 Status SessionState::WaitBeforeRetry(PartitionId partition, RetryState& retry) const {

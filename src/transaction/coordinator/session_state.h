@@ -1,11 +1,13 @@
 #ifndef TWINLEAF_TRANSACTION_COORDINATOR_SESSION_STATE_H_
 #define TWINLEAF_TRANSACTION_COORDINATOR_SESSION_STATE_H_
 
+#include <concepts>
 #include <memory>
 #include <span>
 #include <string_view>
 
 #include "access/data_session.h"
+#include "transaction/coordinator/call_upload.h"
 #include "transaction/coordinator/open_transaction.h"
 #include "transaction/coordinator/request_batch.h"
 #include "transaction/coordinator/router.h"
@@ -20,14 +22,28 @@ struct Invocation {
   const access::Program& program;
   std::string_view shared_arguments;
   std::span<const access::Target> targets;
-  uint8_t write_flags = 0;  // Of Call::Flag.
 };
 
 // What the reads and the writes of one session share.
 struct SessionState {
-  // Sends `message` with the targets of `request`, which is started here. A large call suspends the
-  // fiber.
-  void SendCall(const Invocation& invocation, Call message, Request& request);
+  // Starts `request`, sets the program, arguments and targets of `message` for it, and sends that.
+  // A large call suspends the fiber.
+  template <std::derived_from<Call> Message>
+  void SendCall(const Invocation& invocation, Message& message, Request& request) {
+    StartCall(invocation, message, request);
+    const size_t argument_size = message.GetArgumentSize();
+    if (IsLargeCall(invocation.program, argument_size)) [[unlikely]] {
+      message.program_slot = 0;
+      return UploadCall(
+          invocation.program, argument_size,
+          [&](ByteWriter& writer) { EncodeMessage(message, writer); }, request, waiter,
+          *router->environment().compute_workers);
+    }
+    message.program_slot = router->DefineProgramOnLink(*request.link, invocation.program);
+    request.link->channel.Send(message);
+  }
+  // The part of SendCall() that does not depend on the type of the message.
+  void StartCall(const Invocation& invocation, Call& message, Request& request);
 
   // Returns OK if the statement should try `partition` again.
   Status WaitBeforeRetry(PartitionId partition, RetryState& retry) const;

@@ -44,6 +44,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   }
   if (state_.transaction == nullptr)
     state_.transaction = std::make_unique<OpenTransaction>(router_);
+  if (const auto& hook = state_.transaction->commit_hook) hook->HandleWrite(invocation.program);
   const bool is_lock_only = invocation.program.effect == Effect::kLockOnly;
   if (is_lock_only &&
       std::ranges::count(state_.transaction->lock_program_ids, invocation.program.id) != 0) {
@@ -53,12 +54,10 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   ++last_call_number_;
   List<uint32_t> indexes(target_count);
   std::iota(indexes.begin(), indexes.end(), 0);
-  Invocation write = invocation;
-  write.write_flags = ChooseSharingFlags(invocation);
   Status status;
   if (target_count > 1 && target_count == router_->partition_count()) {
     const auto run_alone = [&](uint32_t index) {
-      if (status.ok()) status = RunWrites(write, {index}, result->outputs());
+      if (status.ok()) status = RunWrites(invocation, {index}, result->outputs());
       indexes.erase(indexes.begin() + index);
     };
     // While it waits for the reader of that copy, it holds no other.
@@ -72,7 +71,7 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
     // way they queue on the first copy.
     run_alone(0);
   }
-  if (status.ok()) status = RunWrites(write, std::move(indexes), result->outputs());
+  if (status.ok()) status = RunWrites(invocation, std::move(indexes), result->outputs());
   if (status.ok() && is_lock_only) {
     state_.transaction->lock_program_ids.push_back(invocation.program.id);
     if (router_->catalog_version() != catalog_version) {
@@ -84,55 +83,83 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::CallWrite(const Invocatio
   return status;
 }
 
-uint8_t Session::ChooseSharingFlags(const Invocation& invocation) const {
+RowSharing Session::ChooseRowSharing(const Invocation& invocation) const {
   const Effect effect = invocation.program.effect;
   if (effect < Effect::kRowChange || !is_in_transaction_ || invocation.targets.size() != 1 ||
-      locks_all_copies_)
-    return 0;
-  return Call::kAllowsEarlyLockRelease |
-         (effect == Effect::kIncrement ? Call::kAllowsIncrements : 0);
+      locks_all_copies_) {
+    return RowSharing::kNone;
+  }
+  return effect == Effect::kIncrement ? RowSharing::kIncrements : RowSharing::kEarlyLockRelease;
 }
 
-Status Session::UpgradeLocks(const Invocation& invocation) {
+Status Session::EndRowSharing(const Invocation& invocation) {
   Effect effect = invocation.program.effect;
   // A key of another type can turn the lookup of a row into a scan of all partitions.
   if (effect != Effect::kInsertion && invocation.targets.size() != 1) effect = Effect::kAny;
   if (effect == Effect::kInsertion || effect == Effect::kIncrement) return OkStatus();
   state_.transaction->last_dependent_call_number = last_call_number_;
-  TL_RETURN_IF_ERROR(
-      UpgradePartitionLocks(invocation.program, state_.transaction->increment_partitions));
+  TL_RETURN_IF_ERROR(UpgradePartitionLocks(state_.transaction->increment_partitions));
   // A previous writer still has its other locks.
   if (effect == Effect::kRowChange) return OkStatus();
-  return UpgradePartitionLocks(invocation.program, state_.transaction->early_release_partitions);
+  return UpgradePartitionLocks(state_.transaction->early_release_partitions);
 }
 
 // One at a time and in the order of the statements, which is the application's lock order.
-Status Session::UpgradePartitionLocks(const access::Program& program,
-                                      absl::InlinedVector<PartitionId, 4>& partitions) {
-  for (; !partitions.empty(); partitions.erase(partitions.begin())) {
-    const access::Target target{partitions.front()};
-    std::string output;
-    TL_RETURN_IF_ERROR(
-        RunWrites({program, {}, {&target, 1}, Call::kUpgradesLocks}, {0}, {&output, 1}));
+Status Session::UpgradePartitionLocks(PartitionList& partitions) {
+  const Timestamp transaction = state_.transaction->start_timestamp();
+  for (RetryState retry; !partitions.empty();) {
+    const PartitionId partition = partitions.front();
+    // An open branch cannot move, so there is no other leaf to try.
+    Link* link = router_->FindLink(partition);
+    if (!IsUsable(link)) return MakeFailedLeafError(partition);
+    RequestBatch batch(router_, &state_.waiter);
+    batch.AddTarget(link, 0);
+    Request& request = batch.requests()[0];
+    router_->StartRequest(request, transaction);
+    link->channel.Send(
+        UpgradeLocks{request.id, transaction, partition, MakeLockOptions(/*may_hold_locks=*/true)});
+    const Status status = WaitForWrites(batch);
+    // The shard refuses it while its fencing barrier is pending.
+    const bool is_refused = HasErrorCode(request.status, errors::kNotServing);
+    if (!is_refused) TL_RETURN_IF_ERROR(AddWriteReply(request, partition));
+    TL_RETURN_IF_ERROR(status);
+    if (is_refused) {
+      TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(partition, retry));
+    } else {
+      partitions.erase(partitions.begin());
+      retry = {};
+    }
   }
   return OkStatus();
 }
 
-transaction::Call Session::MakeWriteCall(Timestamp transaction, uint8_t flags) {
-  // Transactions that share a row must not miss each other's later updates.
-  const bool keeps_unchanged_rows =
-      isolation_ != access::Isolation::kReadCommitted ||
-      (state_.transaction != nullptr && !state_.transaction->increment_partitions.empty());
-  transaction::Call call{
-      .flags = static_cast<uint16_t>(flags | deadlock_flag_ |
-                                     (keeps_unchanged_rows ? Call::kKeepsUnchangedRows : 0)),
-      .transaction = transaction,
-      .clock = router_->clock().latest(),
-      .call_number = last_call_number_,
-      .lock_wait_milliseconds = static_cast<uint64_t>(std::max<int64_t>(
-          std::chrono::duration_cast<std::chrono::milliseconds>(lock_wait_timeout_).count(), 0))};
+LockOptions Session::MakeLockOptions(bool may_hold_locks) const {
+  const int64_t timeout_milliseconds = lock_wait_timeout_ / std::chrono::milliseconds(1);
+  return {static_cast<uint64_t>(std::max<int64_t>(timeout_milliseconds, 0)), deadlock_policy_,
+          may_hold_locks};
+}
+
+void Session::FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCall& call) const {
+  call.transaction = transaction;
+  call.clock = router_->clock().latest();
+  call.lock_options = MakeLockOptions(may_hold_locks);
   reads_.FillWriteCall(call);
-  return call;
+}
+
+Status Session::AddWriteReply(const Request& request, PartitionId partition) {
+  if (locks_all_copies_ && (HasErrorCode(request.status, errors::kRestartStatement) ||
+                            request.status == MakeDeadlockError())) {
+    contended_copy_ = partition;
+  }
+  if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
+  if (HasErrorCode(request.status, errors::kInDoubt) ||
+      (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {
+    return MakeError(errors::kRetryable,
+                     "partition {} is unavailable: its leaf has failed; try again", partition);
+  }
+  state_.transaction->AddBranches(request);
+  reads_.AddWriteConflicts(request);
+  return OkStatus();
 }
 
 // Every write is awaited, also after an error, so that the transaction knows all its branches.
@@ -169,13 +196,16 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
       continue;
     }
     const bool may_hold_locks = state_.transaction->has_branches() || invocation.targets.size() > 1;
+    Write message;
+    FillWriteCall(state_.transaction->start_timestamp(), may_hold_locks, message);
+    message.call_number = last_call_number_;
+    message.row_sharing = ChooseRowSharing(invocation);
+    // Transactions that share a row must not miss each other's later updates.
+    message.keeps_unchanged_rows = isolation_ != access::Isolation::kReadCommitted ||
+                                   !state_.transaction->increment_partitions.empty();
     for (Request& request : batch.requests()) {
       state_.transaction->AddCall(request.link, last_call_number_);
-      state_.SendCall(
-          invocation,
-          MakeWriteCall(state_.transaction->start_timestamp(),
-                        invocation.write_flags | (may_hold_locks ? Call::kHoldsLocks : 0)),
-          request);
+      state_.SendCall(invocation, message, request);
     }
     Status status = WaitForWrites(batch);
     target_indexes.clear();
@@ -186,19 +216,7 @@ Status Session::RunWrites(const Invocation& invocation, List<uint32_t> target_in
                               request.target_indexes.end());
         continue;
       }
-      if (locks_all_copies_ && (HasErrorCode(request.status, errors::kRestartStatement) ||
-                                request.status == MakeDeadlockError())) {
-        contended_copy_ = invocation.GetRefusedPartition(request);
-      }
-      if (HasErrorCode(request.status, errors::kRetryable)) return request.status;
-      if (HasErrorCode(request.status, errors::kInDoubt) ||
-          (request.status.ok() && request.outputs.size() != request.target_indexes.size())) {
-        return MakeError(errors::kRetryable,
-                         "partition {} is unavailable: its leaf has failed; try again",
-                         invocation.GetRefusedPartition(request));
-      }
-      state_.transaction->AddBranches(request);
-      reads_.AddWriteConflicts(request);
+      TL_RETURN_IF_ERROR(AddWriteReply(request, invocation.GetRefusedPartition(request)));
       if (!request.status.ok()) continue;
       for (size_t i = 0; i < request.outputs.size(); ++i) {
         outputs[request.target_indexes[i]] = std::move(request.outputs[i]);
@@ -218,8 +236,6 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
       !invocation.shared_arguments.empty()) {
     return std::nullopt;
   }
-  RequestBatch batch(router_, &state_.waiter);
-  List<PartitionId> participants;
   size_t argument_size = 0;
   for (const access::Target& target : invocation.targets) {
     Link* link = router_->FindLink(target.partition);
@@ -227,25 +243,21 @@ std::optional<Status> Session::TryInsertAndCommit(const Invocation& invocation) 
     if (!IsUsable(link) || !router_->IsConfirmed(*link) || argument_size > kMaxArgumentSize) {
       return std::nullopt;
     }
-    batch.AddTarget(link, participants.size());
-    participants.push_back(target.partition);
   }
-  std::ranges::sort(participants);
-
   OpenTransaction transaction(router_);
-  for (Request& request : batch.requests()) {
-    transaction.AddCall(request.link, 0);
-    transaction::Call message = MakeWriteCall(transaction.start_timestamp(), Call::kPrepares);
-    message.anchor = participants[0];
-    if (participants.size() <= kMaxSharedParticipantCount ||
-        request.link == router_->FindLink(message.anchor)) {
-      message.participants = participants;
-    }
-    state_.SendCall(invocation, std::move(message), request);
-    // The requests of a commit have partition ids as their targets.
-    for (uint32_t& index : request.target_indexes) index = invocation.targets[index].partition;
+  CommitRound round(router_, &state_.waiter, transaction.start_timestamp());
+  for (const access::Target& target : invocation.targets) {
+    round.AddParticipant(target.partition, router_->FindLink(target.partition));
   }
-  Status status = transaction.FinishCommit(participants, transaction.start_timestamp(), batch);
+  WriteAndPrepare message;
+  FillWriteCall(transaction.start_timestamp(), /*may_hold_locks=*/false, message);
+  message.lock_options.may_wait = false;
+  for (Request& request : round.requests()) {
+    transaction.AddCall(request.link, 0);
+    message.participants = round.DescribeParticipants(request);
+    state_.SendCall(invocation, message, request);
+  }
+  Status status = transaction.FinishCommit(round, transaction.start_timestamp());
   const bool needs_ordinary_run = HasErrorCode(status, errors::kLockNotAvailable) ||
                                   HasErrorCode(status, errors::kNotServing) ||
                                   HasErrorCode(status, errors::kRetryable);
@@ -275,7 +287,9 @@ Status Session::RunAutocommitWrite(const Invocation& invocation, std::string* ou
       batch.AddTarget(link, 0);
       Request& request = batch.requests()[0];
       request.min_commit_timestamp = transaction;
-      state_.SendCall(invocation, MakeWriteCall(transaction, Call::kAutocommit), request);
+      WriteAndCommit message;
+      FillWriteCall(transaction, /*may_hold_locks=*/false, message);
+      state_.SendCall(invocation, message, request);
       if (!needs_outcome_) {
         batch.Wait(true, std::mem_fn(&Request::is_in_flight), NeedsRerouting);
         if (request.is_in_flight() || IsInDoubt(*router_, request)) {

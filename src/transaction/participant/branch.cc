@@ -206,7 +206,7 @@ void BranchTable::EndBranch(Branch& branch, const Status& reason) {
                                  : reason);
   }
   branch.SetState(Branch::State::kEnded);
-  if (const WriteSetList& sets = branch.partition->write_sets();
+  if (const WriteSetList& sets = branch.partition->versions().write_sets();
       !sets.empty() && sets.back()->transaction == branch.id &&
       sets.back()->state() == WriteSet::State::kPending && HasUnwrittenLocks(branch)) {
     branch.partition->locks().set_early_release_lsn(sets.back()->lsn);
@@ -244,7 +244,8 @@ Status BranchTable::ChargeMemory(Branch& branch, size_t size) {
   };
   const auto is_ending = [](const auto& entry) {
     const Branch& other = *entry.second;
-    return other.is_decided() && other.partition->is_writable() && !other.partition->IsStalled();
+    return other.is_decided() && other.partition->is_writable() &&
+           !other.partition->pipeline().IsStalled();
   };
   while (!has_room()) [[unlikely]] {
       if (is_short || std::ranges::none_of(branches_, is_ending)) {

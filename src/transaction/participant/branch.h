@@ -14,7 +14,7 @@
 #include "io/long_work.h"
 #include "transaction/participant/escrow/escrow_table.h"
 #include "transaction/participant/options.h"
-#include "transaction/participant/partition.h"
+#include "transaction/participant/partition/partition.h"
 
 namespace twinleaf::transaction {
 
@@ -55,6 +55,7 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   bool is_decided() const { return state_ >= State::kEndPending; }
   // Stays true in the states after kPrepared.
   bool is_prepared() const { return write_set != nullptr; }
+  bool is_anchor() const { return participants.anchor == partition->id(); }
   bool HasWrites() const {
     return (writes != nullptr && !writes->empty()) || is_staged || escrow.has_increments();
   }
@@ -101,12 +102,12 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   size_t argument_size = 0;  // Of its latest call, for all targets on this shard.
   bool is_autocommit = false;
   // The lowest version of each table that it has used.
-  absl::InlinedVector<access::TableVersion, 2> tables;
+  TableVersionList tables;
 
   // While it is open. Readers on other threads share `writes`, so it is copied on write.
   std::shared_ptr<WriteBuffer> writes;
   std::vector<UndoEntry> undo_log;
-  // For each call with Call::kHasRevocableLocks, its number and the locks before it.
+  // For each call with DeadlockPolicy::kRevokeStatementLocks, its number and the locks before it.
   std::vector<std::pair<uint64_t, LockSavepoint>> lock_savepoints;
 
   // The writes of the prepared transaction that has handed over a lock, until their outcome is
@@ -120,14 +121,18 @@ struct Branch : LockOwner, std::enable_shared_from_this<Branch> {
   bool is_staged = false;
   std::shared_ptr<WriteSet> staged_set;
   uint64_t staged_part_count = 0;
+  uint64_t applied_part_count = 0;
 
   // While it is prepared.
   std::shared_ptr<WriteSet> write_set;
-  PartitionId anchor = 0;
-  List<PartitionId> participants;
+  Timestamp prepare_timestamp = 0;
+  Participants participants;
   // A change of `vote` takes effect when the record `vote_lsn` is committed.
   Vote vote = Vote::kRevocable;
   Lsn vote_lsn = 0;
+  // A forced recovery determines the outcome. Meanwhile the branch accepts no decision, and its
+  // vote is neither reported nor changed.
+  bool is_frozen = false;
   // Empty while an attempt at a resolution is in progress.
   std::optional<int> ticks_until_resolution;
 

@@ -15,6 +15,10 @@ constexpr uint32_t kPartWindow = 4;
 constexpr size_t kAdmittedCopyCount = 4;
 constexpr size_t kRetainedCopyCount = 1;
 
+Status MakeMalformedCallError() {
+  return MakeError(errors::kInternal, "a large call is malformed");
+}
+
 class Upload final : public Operation {
  public:
   Upload(ShardState* shard, Peer& peer, const CallPart& first_part, std::string* bytes)
@@ -66,7 +70,8 @@ void CallAssembler::HandlePart(Peer& peer, const CallPart& part) {
 }
 
 void CallAssembler::ReceiveCall(Peer& peer, const CallPart& first_part) {
-  const uint64_t fencing_token = peer.GetFencingToken(first_part.request_id);
+  const uint64_t request_id = first_part.request_id;
+  const uint64_t fencing_token = peer.GetFencingToken(request_id);
   std::string bytes;
   std::optional<Upload> upload(std::in_place, &shard_, peer, first_part, &bytes);
   MemoryReservation memory;
@@ -79,12 +84,9 @@ void CallAssembler::ReceiveCall(Peer& peer, const CallPart& first_part) {
   if (upload->is_cancelled()) return upload->SendStatus(MakeCancelledError());
 
   DefineProgram definition;
-  Call call;
   ByteReader reader(bytes);
   Decode(reader, definition);
-  Decode(reader, call);
-  if (!reader.ok())
-    return upload->SendStatus(MakeError(errors::kInternal, "a large call is malformed"));
+  if (!reader.ok()) return upload->SendStatus(MakeMalformedCallError());
   CachedProgramPointer program;
   io::RunOnWorker(*shard_.environment.compute_workers,
                   [&] { program = programs_.LoadUncachedProgram(definition); });
@@ -94,10 +96,13 @@ void CallAssembler::ReceiveCall(Peer& peer, const CallPart& first_part) {
   upload.reset();
   memory.ForceResize(bytes.size() * kRetainedCopyCount);
   const FencingToken last_token =
-      std::exchange(present_peer.last_token, {call.request_id, fencing_token});
-  handler_(present_peer, call, program);
+      std::exchange(present_peer.last_token, {request_id, fencing_token});
+  present_peer.SetProgram(0, std::move(program));
+  if (!handler_(present_peer, reader.remaining())) {
+    shard_.SendStatus(present_peer, request_id, MakeMalformedCallError());
+  }
   present_peer.last_token = last_token;
-  if (const auto entry = present_peer.operations.find(call.request_id);
+  if (const auto entry = present_peer.operations.find(request_id);
       entry != present_peer.operations.end()) {
     entry->second->memory = std::move(memory);
   }

@@ -10,7 +10,8 @@ namespace twinleaf::transaction {
 // compute worker.
 class CallAssembler {
  public:
-  using CallHandler = absl::AnyInvocable<void(Peer&, const Call&, const CachedProgramPointer&)>;
+  // Starts the encoded call, whose program is in slot 0. Returns false if it is malformed.
+  using CallHandler = absl::AnyInvocable<bool(Peer&, std::string_view message)>;
 
   CallAssembler(ShardState* shard, const ProgramCache* programs, CallHandler handler)
       : shard_(*shard),

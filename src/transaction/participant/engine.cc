@@ -5,9 +5,11 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "transaction/participant/barriers.h"
+#include "transaction/participant/commit/branch_recovery.h"
+#include "transaction/participant/drain.h"
 #include "transaction/participant/forwarded_writes.h"
 #include "transaction/participant/locks/deadlock_detector.h"
+#include "transaction/participant/schema_barrier.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -27,7 +29,6 @@ constexpr int kProgressTickCount = CountTicks(5s);
 // overflow. No wall clock exceeds kMaxTimestamp.
 template <typename Message>
 bool HasValidTimestamps(const Message& message) {
-  constexpr Timestamp kMaxTimestamp = INT64_MAX;
   Timestamp timestamp = 0;
   if constexpr (requires { message.clock; }) timestamp = message.clock;
   if constexpr (requires { message.timestamp; }) timestamp = std::max(timestamp, message.timestamp);
@@ -43,10 +44,13 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
       programs_(shard_.program_loader, options.increment_training_count,
                 shard_.environment.compute_workers),
       tick_timer_(shard_.environment.loop),
-      participant_(&shard_),
-      reads_(&shard_),
-      writes_(&shard_, &participant_),
-      assembler_(&shard_, &programs_, std::bind_front(&Engine::StartCall, this)),
+      resolver_(
+          shard_.environment, shard_.control,
+          [this](rpc::Endpoint receiver, const Resolve& message) {
+            shard_.SendToLeaf(receiver, message);
+          },
+          [this](rpc::Endpoint receiver) { shard_.transport->CloseLink(receiver); }),
+      assembler_(&shard_, &programs_, std::bind_front(&Engine::StartAssembledCall, this)),
       barrier_fibers_(shard_.environment.loop) {
   shard_.log->SetObserver(this);
   shard_.transport->SetHandler(rpc::Service::kRequest,
@@ -57,7 +61,7 @@ Engine::Engine(EngineDependencies dependencies, const EngineOptions& options)
   shard_.transport->AddLinkFailureHandler([this](rpc::Endpoint endpoint) { DropPeer(endpoint); });
   shard_.control->AddMapListener([this] {
     fencing_barrier_.HandleMapChanged();
-    participant_.resolver().HandleMapChanged();
+    resolver_.HandleMapChanged();
     const topology::Node* node = shard_.control->GetMap()->FindNode(shard_.control->GetNodeId());
     if (node == nullptr || !node->is_stopping()) {
       shard_.stop_time.reset();
@@ -77,9 +81,8 @@ void Engine::NotifyWhenIdle(Task callback) {
 void Engine::HandlePrimaryStarted(PartitionId id, Epoch epoch) {
   HandlePrimaryStopped(id);
   auto partition = std::make_shared<Partition>(id, epoch, shard_.log, shard_.store, &shard_.clock);
-  partition->start_time = shard_.environment.clock->GetMonotonicTime();
   shard_.partitions[id] = partition;
-  if (!participant_.RecoverBranches(partition)) return HandlePrimaryStopped(id);
+  if (!RecoverBranches(shard_, finalizer_, partition)) return HandlePrimaryStopped(id);
   ScheduleTick();
 }
 
@@ -103,11 +106,12 @@ void Engine::HandleCommitted(PartitionId id, Lsn lsn) {
 }
 
 void Engine::HandleLeaseRestored(PartitionId id) {
-  if (const auto& partition = shard_.FindPartition(id)) partition->HandleLeaseRestored();
+  if (const auto& partition = shard_.FindPartition(id)) partition->pipeline().HandleLeaseRestored();
 }
 
 void Engine::HandleBlockedChanged(PartitionId id, bool is_blocked) {
-  if (const auto& partition = shard_.FindPartition(id)) partition->HandleBlockedChanged(is_blocked);
+  if (const auto& partition = shard_.FindPartition(id))
+    partition->pipeline().HandleBlockedChanged(is_blocked);
 }
 
 bool Engine::HasLargeCommit(PartitionId id) {
@@ -131,14 +135,23 @@ bool Engine::CancelDrain(PartitionId id) {
 }
 
 void Engine::HandleRequests(const rpc::Message& message) {
+  // The most frequent messages come first.
+  using Handlers = MessageHandlers<
+      &Engine::HandleRead, &Engine::HandleWriteAndCommit, &Engine::HandleOutcomeRelease,
+      &Engine::HandleWrite, &Engine::HandleResolve, &Engine::HandlePrepare,
+      &Engine::HandleCommitOnePhase, &Engine::HandleWriteAndPrepare, &Engine::HandleValidateLocks,
+      &Engine::HandleUpgradeLocks, &Engine::HandleStageWrites, &Engine::HandleRollback,
+      &Engine::HandlePing, &Engine::HandleReset, &Engine::HandleDefineProgram,
+      &Engine::HandleAcknowledgeChunk, &Engine::HandleCancel, &Engine::HandlePinSnapshot,
+      &Engine::HandleSealSnapshot, &Engine::HandleReleaseSnapshot,
+      &Engine::HandleSchemaVersionBarrier, &Engine::HandleDeadlockProbe,
+      &Engine::HandleReportShedding, &Engine::HandleFencingToken, &Engine::HandleCallPart,
+      &Engine::HandleFetchWrites, &Engine::HandleStoreWrites>;
   bool is_in_range = true;
   const bool is_valid =
-      DispatchMessages<Call, OutcomeRelease, Prepare, Resolve, Rollback, Ping, Reset, DefineProgram,
-                       AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot,
-                       SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken, CallPart,
-                       FetchWrites, StoreWrites>(message.payload, [&](const auto& request) {
+      Handlers::DispatchPayload(message.payload, [&](auto handler, const auto& request) {
         is_in_range = is_in_range && HasValidTimestamps(request);
-        if (is_in_range) Handle(FindOrCreatePeer(message), request);
+        if (is_in_range) (this->*handler)(FindOrCreatePeer(message), request);
       });
   if (!is_valid || !is_in_range) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
@@ -151,16 +164,16 @@ void Engine::HandleResolutionMessages(const rpc::Message& message) {
         is_in_range = is_in_range && HasValidTimestamps(request);
         if (!is_in_range) return;
         if constexpr (std::is_same_v<Message, Resolve>) {
-          participant_.HandleResolve(message.sender, nullptr, request);
+          outcomes_.HandleResolve(message.sender, nullptr, request);
         } else {
-          participant_.resolver().HandleReply(request);
+          resolver_.HandleReply(request);
         }
       });
   if (!is_valid || !is_in_range) shard_.transport->CloseLink(message.sender);
   ScheduleTick();
 }
 
-void Engine::Handle(Peer& peer, const Ping& message) {
+void Engine::HandlePing(Peer& peer, const Ping& message) {
   shard_.clock.ObserveTimestamp(message.clock);
   // A higher query is one of an earlier boot.
   if (message.clock_query != 0 && message.clock_query <= peer.last_clock_query) {
@@ -178,56 +191,79 @@ void Engine::Handle(Peer& peer, const Ping& message) {
   }
 }
 
-void Engine::Handle(Peer& peer, const Reset&) { DropPeer(peer.channel.endpoint()); }
+void Engine::HandleReset(Peer& peer, const Reset&) { DropPeer(peer.channel.endpoint()); }
 
-void Engine::Handle(Peer& peer, const DefineProgram& message) {
-  if (message.slot >= kProgramSlotCount) return;
-  if (message.slot >= peer.programs.size()) peer.programs.resize(message.slot + 1);
-  peer.programs[message.slot] = programs_.LoadProgram(message);
+void Engine::HandleDefineProgram(Peer& peer, const DefineProgram& message) {
+  if (message.slot < kProgramSlotCount)
+    peer.SetProgram(message.slot, programs_.LoadProgram(message));
 }
 
-void Engine::Handle(Peer& peer, const Call& message) {
+template <typename Starter>
+void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter start) {
   // The definition is missing if it was sent on a link that has failed.
-  if (message.program_slot >= peer.programs.size() ||
-      peer.programs[message.program_slot] == nullptr || message.targets.empty() ||
-      peer.operations.contains(message.request_id)) {
+  if (call.program_slot >= peer.programs.size() || peer.programs[call.program_slot] == nullptr ||
+      call.targets.empty() || peer.operations.contains(call.request_id)) {
     return shard_.transport->CloseLink(peer.channel.endpoint());
   }
-  CachedProgramPointer& program = peer.programs[message.program_slot];
-  StartCall(peer, message, program);
-  if (message.program_slot == 0) program.reset();
+  CachedProgramPointer& program = peer.programs[call.program_slot];
+  if (AdmitRequest(peer, call.request_id, call.targets[0].partition.id, fiber_count)) {
+    program->code.ok() ? start(program)
+                       : shard_.SendStatus(peer, call.request_id, program->code.status());
+  }
+  if (call.program_slot == 0) program.reset();
 }
 
-void Engine::Handle(Peer& peer, const CallPart& message) {
+void Engine::HandleRead(Peer& peer, const Read& message) {
+  StartCall(peer, message, 1,
+            [&](const auto& program) { reads_.HandleRead(peer, message, program); });
+}
+
+void Engine::HandleWrite(Peer& peer, const Write& message) {
+  StartCall(peer, message, message.targets.size(),
+            [&](const auto& program) { writes_.HandleWrite(peer, message, program); });
+}
+
+void Engine::HandleWriteAndCommit(Peer& peer, const WriteAndCommit& message) {
+  StartCall(peer, message, message.targets.size(),
+            [&](const auto& program) { writes_.HandleWriteAndCommit(peer, message, program); });
+}
+
+void Engine::HandleWriteAndPrepare(Peer& peer, const WriteAndPrepare& message) {
+  StartCall(peer, message, message.targets.size(),
+            [&](const auto& program) { writes_.HandleWriteAndPrepare(peer, message, program); });
+}
+
+void Engine::HandleUpgradeLocks(Peer& peer, const UpgradeLocks& message) {
+  if (AdmitRequest(peer, message.request_id, message.partition))
+    writes_.HandleUpgradeLocks(peer, message);
+}
+
+void Engine::HandleCallPart(Peer& peer, const CallPart& message) {
   if (message.offset != 0 || AdmitFibers(peer, message.request_id))
     assembler_.HandlePart(peer, message);
 }
 
-void Engine::StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program) {
-  CountRequest(peer);
-  if (!PassFencingBarrier(peer, message.request_id, message.targets[0].partition.id)) return;
-  if (!program->code.ok()) {
-    shard_.SendStatus(peer, message.request_id, program->code.status());
-  } else if (program->kind == access::Program::Kind::kWrite ||
-             message.HasFlag(Call::kUpgradesLocks)) {
-    if (!AdmitFibers(peer, message.request_id, message.targets.size())) return;
-    writes_.HandleCall(peer, message, program);
-  } else if (AdmitFibers(peer, message.request_id)) {
-    reads_.HandleCall(peer, message, program);
-  }
+bool Engine::StartAssembledCall(Peer& peer, std::string_view message) {
+  using Handlers = MessageHandlers<&Engine::HandleRead, &Engine::HandleWrite,
+                                   &Engine::HandleWriteAndCommit, &Engine::HandleWriteAndPrepare>;
+  bool is_started = false;
+  Handlers::DispatchPayload(message, [&](auto handler, const auto& call) {
+    if (HasValidTimestamps(call) && !std::exchange(is_started, true)) (this->*handler)(peer, call);
+  });
+  return is_started;
 }
 
-void Engine::Handle(Peer& peer, const AcknowledgeChunk& message) {
+void Engine::HandleAcknowledgeChunk(Peer& peer, const AcknowledgeChunk& message) {
   const auto entry = peer.operations.find(message.request_id);
   if (entry != peer.operations.end()) entry->second->HandleChunkAcknowledged();
 }
 
-void Engine::Handle(Peer& peer, const Cancel& message) {
+void Engine::HandleCancel(Peer& peer, const Cancel& message) {
   const auto entry = peer.operations.find(message.request_id);
   if (entry != peer.operations.end()) entry->second->Cancel();
 }
 
-void Engine::Handle(Peer& peer, const PinSnapshot& message) {
+void Engine::HandlePinSnapshot(Peer& peer, const PinSnapshot& message) {
   CountRequest(peer);
   if (!message.partitions.empty() &&
       !PassFencingBarrier(peer, message.request_id, message.partitions[0].id)) {
@@ -236,52 +272,83 @@ void Engine::Handle(Peer& peer, const PinSnapshot& message) {
   if (AdmitFibers(peer, message.request_id)) reads_.HandlePinSnapshot(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const SealSnapshot& message) {
+void Engine::HandleSealSnapshot(Peer& peer, const SealSnapshot& message) {
   reads_.HandleSealSnapshot(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const ReleaseSnapshot& message) {
+void Engine::HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message) {
   peer.snapshots.erase(message.snapshot_id);
 }
 
-void Engine::Handle(Peer& peer, const FetchWrites& message) { SendWrites(shard_, peer, message); }
+void Engine::HandleFetchWrites(Peer& peer, const FetchWrites& message) {
+  SendWrites(shard_, peer, message);
+}
 
-void Engine::Handle(Peer& peer, const StoreWrites& message) {
+void Engine::HandleStoreWrites(Peer& peer, const StoreWrites& message) {
   shard_.SendStatus(peer, message.request_id, AddWritesToSnapshot(peer, message));
 }
 
-void Engine::Handle(Peer& peer, const Rollback& message) {
-  participant_.HandleRollback(peer, message);
+void Engine::HandleRollback(Peer& peer, const Rollback& message) {
+  finalizer_.HandleRollback(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const Prepare& message) {
+void Engine::HandleValidateLocks(Peer& peer, const ValidateLocks& message) {
   CountRequest(peer);
-  participant_.HandlePrepare(peer, message);
+  commits_.HandleValidateLocks(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const Resolve& message) {
-  participant_.HandleResolve(peer.channel.endpoint(), &peer, message);
+void Engine::HandleStageWrites(Peer& peer, const StageWrites& message) {
+  CountRequest(peer);
+  commits_.HandleStageWrites(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const OutcomeRelease& message) {
-  participant_.HandleOutcomeRelease(peer, message);
+void Engine::HandleCommitOnePhase(Peer& peer, const CommitOnePhase& message) {
+  CountRequest(peer);
+  commits_.HandleCommitOnePhase(peer, message);
 }
 
-void Engine::Handle(Peer& peer, const SchemaVersionBarrier& message) {
-  // The coordinator repeats a fence after this refusal.
+void Engine::HandlePrepare(Peer& peer, const Prepare& message) {
+  CountRequest(peer);
+  commits_.HandlePrepare(peer, message);
+}
+
+void Engine::HandleResolve(Peer& peer, const Resolve& message) {
+  outcomes_.HandleResolve(peer.channel.endpoint(), &peer, message);
+}
+
+void Engine::HandleOutcomeRelease(Peer& peer, const OutcomeRelease& message) {
+  outcomes_.HandleOutcomeRelease(peer, message);
+}
+
+void Engine::HandleSchemaVersionBarrier(Peer& peer, const SchemaVersionBarrier& message) {
+  // The coordinator repeats a barrier after this refusal.
   if (!io::CanStartFibers(1) && !message.partitions.empty()) {
     return shard_.RefuseRequest(peer, message.request_id, message.partitions[0].id);
   }
   barrier_fibers_.Start([&] { RaiseSchemaBarriers(shard_, peer, message); });
 }
 
-void Engine::Handle(Peer&, const DeadlockProbe& message) { HandleDeadlockProbe(shard_, message); }
+void Engine::HandleDeadlockProbe(Peer&, const DeadlockProbe& message) {
+  ForwardDeadlockProbe(shard_, message);
+}
 
-void Engine::Handle(Peer& peer, const ReportShedding& message) {
+void Engine::HandleReportShedding(Peer& peer, const ReportShedding& message) {
   shard_.refusals.AddRefusals(RefusalCause::kQueueingDelay, message.statement_count);
   shard_.load_monitor.AddRefusals(message.statement_count);
   // A coordinator that admits nothing would never learn that its limit has been raised.
   shard_.SendStatus(peer, 0, OkStatus());
+}
+
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static): MessageHandlers needs a member.
+void Engine::HandleFencingToken(Peer& peer, const FencingToken& message) {
+  peer.last_token = message;
+}
+
+bool Engine::AdmitRequest(Peer& peer, uint64_t request_id, PartitionId partition,
+                          size_t fiber_count) {
+  CountRequest(peer);
+  return PassFencingBarrier(peer, request_id, partition) &&
+         AdmitFibers(peer, request_id, fiber_count);
 }
 
 bool Engine::PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition) {
@@ -345,7 +412,7 @@ void Engine::DropPeer(rpc::Endpoint endpoint) {
   const auto entry = peers_by_endpoint_.extract(endpoint);
   if (entry.empty()) return;
   Peer& peer = *entry.mapped();
-  participant_.HandlePeerLost(peer);
+  in_doubt_monitor_.HandlePeerLost(peer);
   for (const auto& [request_id, operation] : peer.operations) operation->Cancel();
   shard_.peers.erase(PeerId{peer.id});
 }
@@ -361,8 +428,10 @@ void Engine::Tick() {
     shard_.is_low_on_space = shard_.store->GetFreeDiskSize() <
                              std::max(kMinSpareDiskSize, shard_.store->GetStoredSize() / 2);
   }
-  bool is_busy = participant_.Tick();
-  for (const auto& [id, partition] : shard_.partitions) is_busy |= partition->Tick();
+  bool is_busy = outcomes_.Tick();
+  is_busy |= in_doubt_monitor_.Tick();
+  is_busy |= log_closer_.Tick();
+  for (const auto& [id, partition] : shard_.partitions) is_busy |= partition->pipeline().Tick();
   size_t active_peer_count = 0;
   for (const auto& [id, peer] : shard_.peers) {
     active_peer_count += std::exchange(peer->has_sent_request, false) ? 1 : 0;

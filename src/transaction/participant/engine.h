@@ -6,7 +6,12 @@
 #include "io/fiber.h"
 #include "replication/replicated_log.h"
 #include "transaction/participant/call_assembler.h"
-#include "transaction/participant/commit/commit_participant.h"
+#include "transaction/participant/commit/branch_finalizer.h"
+#include "transaction/participant/commit/commit_executor.h"
+#include "transaction/participant/commit/in_doubt_monitor.h"
+#include "transaction/participant/commit/log_closer.h"
+#include "transaction/participant/commit/outcome_responder.h"
+#include "transaction/participant/commit/outcome_sweeper.h"
 #include "transaction/participant/fencing_barrier.h"
 #include "transaction/participant/options.h"
 #include "transaction/participant/program_cache.h"
@@ -41,31 +46,48 @@ class Engine final : public replication::PrimaryObserver {
   void HandleRequests(const rpc::Message& message);
   void HandleResolutionMessages(const rpc::Message& message);
 
-  void Handle(Peer& peer, const Ping& message);
-  void Handle(Peer& peer, const Reset& message);
-  void Handle(Peer& peer, const DefineProgram& message);
-  void Handle(Peer& peer, const Call& message);
-  void Handle(Peer& peer, const CallPart& message);
-  void Handle(Peer& peer, const AcknowledgeChunk& message);
-  void Handle(Peer& peer, const Cancel& message);
-  void Handle(Peer& peer, const PinSnapshot& message);
-  void Handle(Peer& peer, const SealSnapshot& message);
-  void Handle(Peer& peer, const ReleaseSnapshot& message);
-  void Handle(Peer& peer, const FetchWrites& message);
-  void Handle(Peer& peer, const StoreWrites& message);
-  void Handle(Peer& peer, const Rollback& message);
-  void Handle(Peer& peer, const Prepare& message);
-  void Handle(Peer& peer, const Resolve& message);
-  void Handle(Peer& peer, const OutcomeRelease& message);
-  void Handle(Peer& peer, const SchemaVersionBarrier& message);
-  void Handle(Peer& peer, const DeadlockProbe& message);
-  void Handle(Peer& peer, const ReportShedding& message);
-  static void Handle(Peer& peer, const FencingToken& message) { peer.last_token = message; }
+  // Calls.
+  void HandleDefineProgram(Peer& peer, const DefineProgram& message);
+  void HandleRead(Peer& peer, const Read& message);
+  void HandleWrite(Peer& peer, const Write& message);
+  void HandleWriteAndCommit(Peer& peer, const WriteAndCommit& message);
+  void HandleWriteAndPrepare(Peer& peer, const WriteAndPrepare& message);
+  void HandleUpgradeLocks(Peer& peer, const UpgradeLocks& message);
+  void HandleCallPart(Peer& peer, const CallPart& message);
+  void HandleAcknowledgeChunk(Peer& peer, const AcknowledgeChunk& message);
+  void HandleCancel(Peer& peer, const Cancel& message);
+  // Commits.
+  void HandleValidateLocks(Peer& peer, const ValidateLocks& message);
+  void HandleStageWrites(Peer& peer, const StageWrites& message);
+  void HandleCommitOnePhase(Peer& peer, const CommitOnePhase& message);
+  void HandlePrepare(Peer& peer, const Prepare& message);
+  void HandleResolve(Peer& peer, const Resolve& message);
+  void HandleOutcomeRelease(Peer& peer, const OutcomeRelease& message);
+  void HandleRollback(Peer& peer, const Rollback& message);
+  // Snapshots.
+  void HandlePinSnapshot(Peer& peer, const PinSnapshot& message);
+  void HandleSealSnapshot(Peer& peer, const SealSnapshot& message);
+  void HandleReleaseSnapshot(Peer& peer, const ReleaseSnapshot& message);
+  void HandleFetchWrites(Peer& peer, const FetchWrites& message);
+  void HandleStoreWrites(Peer& peer, const StoreWrites& message);
+  // Links and control.
+  void HandlePing(Peer& peer, const Ping& message);
+  void HandleReset(Peer& peer, const Reset& message);
+  void HandleFencingToken(Peer& peer, const FencingToken& message);
+  void HandleSchemaVersionBarrier(Peer& peer, const SchemaVersionBarrier& message);
+  void HandleDeadlockProbe(Peer& peer, const DeadlockProbe& message);
+  void HandleReportShedding(Peer& peer, const ReportShedding& message);
 
+  // Counts a request for `partition`. Answers it and returns false if it cannot start.
+  bool AdmitRequest(Peer& peer, uint64_t request_id, PartitionId partition, size_t fiber_count = 1);
   // Refuses the request for `partition`, and returns false, if its fencing token has to wait.
   bool PassFencingBarrier(Peer& peer, uint64_t request_id, PartitionId partition);
 
-  void StartCall(Peer& peer, const Call& message, const CachedProgramPointer& program);
+  // Calls `start(program)` if `call`, which needs `fiber_count` fibers, may start.
+  template <typename Starter>
+  void StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter start);
+  // See CallAssembler::CallHandler.
+  bool StartAssembledCall(Peer& peer, std::string_view message);
   // Adds a request to the measurement of this loop iteration.
   void CountRequest(Peer& peer);
   // Refuses the request and returns false if `fiber_count` more would exceed the fiber limit.
@@ -86,9 +108,16 @@ class Engine final : public replication::PrimaryObserver {
   size_t iteration_request_count_ = 0;
   io::Timer tick_timer_;
   FencingBarrier fencing_barrier_{&shard_};
-  CommitParticipant participant_;
-  ReadExecutor reads_;
-  WriteExecutor writes_;
+  Resolver resolver_;
+  StagedCommitter staged_committer_{&shard_};
+  BranchFinalizer finalizer_{&shard_, &staged_committer_};
+  CommitExecutor commits_{&shard_, &staged_committer_, &finalizer_};
+  OutcomeResponder outcomes_{&shard_, &finalizer_};
+  InDoubtMonitor in_doubt_monitor_{&shard_, &resolver_, &finalizer_};
+  OutcomeSweeper sweeper_{&shard_, &resolver_};
+  LogCloser log_closer_{&shard_};
+  ReadExecutor reads_{&shard_};
+  WriteExecutor writes_{&shard_, &commits_, &finalizer_, &outcomes_};
   CallAssembler assembler_;
   io::FiberGroup barrier_fibers_;
 };

@@ -15,8 +15,8 @@ void FencingBarrier::HandleMapChanged() {
   }
   if (failure_map_version_ > previous_version) {
     for (const auto& [id, partition] : shard_->partitions) {
-      tails_.push_back({partition, partition->last_lsn()});
-      partition->ExpediteRecord(partition->last_lsn());
+      tails_.push_back({partition, partition->pipeline().last_lsn()});
+      partition->pipeline().ExpediteRecord(partition->pipeline().last_lsn());
     }
   }
   DropCommittedTails();
@@ -29,7 +29,8 @@ bool FencingBarrier::Admits(uint64_t token) {
 
 void FencingBarrier::DropCommittedTails() {
   std::erase_if(tails_, [](const LogTail& tail) {
-    return tail.partition->is_stopped() || tail.partition->IsCommittedUnderLease(tail.lsn);
+    return tail.partition->is_stopped() ||
+           tail.partition->pipeline().IsCommittedUnderLease(tail.lsn);
   });
 }
 

@@ -40,7 +40,7 @@ struct EngineOptions {
   // logged in parts of the second size. See StagedCommitter.
   size_t max_unstaged_size = size_t{8} << 20;
   size_t staged_part_size = size_t{1} << 20;
-  // In bytes. See Partition::AdmitWriter().
+  // In bytes. See CommitPipeline::AdmitWriter().
   size_t stalled_write_reserve = size_t{256} << 10;
   // Bounds the fibers of waiting writes and of commits (a half each), and of waiting reads and
   // scans (a quarter each). Each takes two of the process's 65,530 memory mappings.
@@ -51,6 +51,9 @@ struct EngineOptions {
   uint32_t scan_parallelism = 1;
   // An outcome that no coordinator has released is deleted after one to three of these periods.
   Duration outcome_retention = std::chrono::seconds(60);
+  // The period of close records in partitions without changes. Each costs one sync on both leaves.
+  // See LogCloser.
+  Duration idle_close_period = std::chrono::seconds(5);
   // The commits that IncrementHistory observes before a program shares its rows.
   uint64_t increment_training_count = 8;
   // A row whose queue has had this many waiters for a while refuses further ones, so that it cannot

@@ -67,12 +67,7 @@ class ReloadingProgram final : public access::LoadedProgram {
 };
 
 std::vector<access::TableVersion> ListTables(const DefineProgram& definition) {
-  std::vector<access::TableVersion> tables;
-  tables.reserve(definition.tables.size());
-  for (const DefineProgram::Table& table : definition.tables) {
-    tables.push_back({table.id, table.version});
-  }
-  return tables;
+  return {definition.tables.begin(), definition.tables.end()};
 }
 
 }  // namespace

@@ -47,15 +47,15 @@ Timestamp ChoosePresentTimestamp(const Snapshot& snapshot, HybridClock& clock) {
   Timestamp minimum = 0;
   Timestamp preferred = clock.CreateTimestamp();
   for (const auto& [id, pinned] : snapshot.partitions()) {
-    minimum = std::max(minimum, pinned.partition->max_commit_timestamp());
-    preferred = std::min(preferred, pinned.partition->committed_ceiling());
+    minimum = std::max(minimum, pinned.partition->versions().max_commit_timestamp());
+    preferred = std::min(preferred, pinned.partition->limits().committed_ceiling());
   }
   return std::max(minimum, preferred);
 }
 
 // Returns the writes that the caller's transaction has buffered for `target`, or null.
 StatusOr<std::shared_ptr<const WriteBuffer>> FindOwnWrites(const ShardState& shard,
-                                                           const Peer& peer, const Call& call,
+                                                           const Peer& peer, const Read& call,
                                                            const Call::Target& target) {
   if (!target.has_branch) return nullptr;
   const BranchPointer branch =
@@ -90,7 +90,7 @@ Status CheckSnapshotSchemaBarriers(const Snapshot::PinnedPartition& pinned,
     return fence != pinned.sealed_minimum_versions->end() && table.version < fence->second;
   };
   return std::ranges::any_of(program.tables, is_fenced)
-             ? pinned.partition->CheckSchemaBarriers(program.tables)
+             ? pinned.partition->schema_versions().CheckTables(program.tables)
              : OkStatus();
 }
 
@@ -102,7 +102,7 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
     const bool has_later_barrier =
         pinned.partition->is_stopped()
             ? table.version > 1
-            : pinned.partition->minimum_versions()->contains(table.table_id);
+            : pinned.partition->schema_versions().minimum_versions()->contains(table.table_id);
     const bool is_newer =
         fence != pinned.minimum_versions->end() ? table.version > fence->second : has_later_barrier;
     if (is_newer) {
@@ -117,9 +117,10 @@ Status CheckSchemaAge(const Snapshot::PinnedPartition& pinned, const CachedProgr
 
 // A read that needs a snapshot, because it waits or leaves the shard's loop. It runs on a fiber,
 // which it gives up for the wait for an outcome if fibers are scarce.
-class ReadExecutor::Read final : public Operation, public std::enable_shared_from_this<Read> {
+class ReadExecutor::ReadOperation final : public Operation,
+                                          public std::enable_shared_from_this<ReadOperation> {
  public:
-  Read(ReadExecutor* executor, Peer& peer, const Call& call, CachedProgramPointer program)
+  ReadOperation(ReadExecutor* executor, Peer& peer, const Read& call, CachedProgramPointer program)
       : Operation(executor->shard_, peer, call.request_id),
         executor_(*executor),
         shard_(*executor->shard_),
@@ -150,7 +151,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
     }
     if (resume_timer_.is_pending()) return;
     if (HasErrorCode(status, errors::kNotServing)) {
-      if (Peer* peer = FindPeer()) shard_.RefuseRequest(*peer, call_->request_id, refused_id_);
+      RefuseRequest(refused_id_);
     } else if (!status.ok()) {
       Reply reply{.status = status};
       if (stalled_id_) reply.partitions.push_back({*stalled_id_});
@@ -206,7 +207,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
     suspension_ = {blocker, thread, reads.insert(reads.end(), shared_from_this())};
     ScheduleResumption(kOutcomeTimeout);
     blocker->AddWaiter([weak_read = weak_from_this()] {
-      const std::shared_ptr<Read> read = weak_read.lock();
+      const std::shared_ptr<ReadOperation> read = weak_read.lock();
       if (read && read->resume_timer_.is_pending()) read->ScheduleResumption(Duration::zero());
     });
   }
@@ -216,7 +217,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
   }
 
   void Resume() {
-    const std::shared_ptr<Read> read = shared_from_this();
+    const std::shared_ptr<ReadOperation> read = shared_from_this();
     executor_.suspended_reads_.erase(suspension_.position);
     if (is_cancelled()) return SendStatus(MakeCancelledError());
     const Status status = suspension_.blocker->IsFinal() ? executor_.CheckFiberLimit(*call_)
@@ -256,7 +257,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
   Status WaitForTargets(std::span<const Call::Target> targets) {
     const auto is_ready = [&](const Call::Target& target) {
       const auto& partition = shard_.FindServingPartition(target.partition);
-      return partition != nullptr && partition->IsCommittedUnderLease(0) &&
+      return partition != nullptr && partition->pipeline().HasLease() &&
              shard_.HasClockReached(*partition);
     };
     for (;;) {
@@ -266,7 +267,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
       std::shared_ptr<Partition> partition = shard_.FindServingPartition(target->partition);
       if (partition == nullptr) return Refuse(target->partition.id);
       shard_.WaitForClock(*partition);
-      if (partition->WaitUntilCommittedUnderLease(0)) continue;
+      if (partition->pipeline().WaitForLease()) continue;
       if (!partition->is_writable()) return Refuse(partition->id());
       stalled_id_ = partition->id();
       return partition->MakeUnavailableError(errors::kRetryable);
@@ -282,7 +283,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
     snapshot_ = std::make_shared<Snapshot>(*shard_.store);
     for (const Call::Target& target : call_->targets) {
       const auto& partition = shard_.FindServingPartition(target.partition);
-      if (timestamp != 0 && timestamp < partition->history_start()) {
+      if (timestamp != 0 && timestamp < partition->versions().history_start()) {
         return MakeError(errors::kRestartStatement, "partition {} has changed during the statement",
                          partition->id());
       }
@@ -307,7 +308,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
       return Refuse(call_->targets[0].partition.id);
     }
     snapshot_ = entry->second;
-    if (call_->HasFlag(Call::kReleasesSnapshot)) snapshots.erase(entry);
+    if (call_->releases_snapshot) snapshots.erase(entry);
     return OkStatus();
   }
 
@@ -318,7 +319,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
     // All before the first wait, so that one sync commits them.
     for (const auto& [id, pinned] : snapshot_->partitions()) {
       if (call_->read_timestamp != 0 ||
-          snapshot_->timestamp() > pinned.partition->committed_ceiling()) {
+          snapshot_->timestamp() > pinned.partition->limits().committed_ceiling()) {
         pinned.partition->RaiseCeiling(snapshot_->timestamp());
       }
     }
@@ -329,7 +330,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
         return Refuse(target.partition.id);
       }
       TL_RETURN_IF_ERROR(CheckSnapshotSchemaBarriers(pinned->second, *program_));
-      if (call_->HasFlag(Call::kHasNewerCatalog)) {
+      if (call_->has_newer_catalog) {
         TL_RETURN_IF_ERROR(CheckSchemaAge(pinned->second, *program_));
       }
       ++pinned->second.partition->request_count;
@@ -462,7 +463,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
 
   ReadExecutor& executor_;
   ShardState& shard_;
-  const OwnedMessage<Call> call_;
+  const OwnedMessage<Read> call_;
   const CachedProgramPointer program_;
   // Shared with the waiter lists of write sets, which can outlive the read.
   const std::shared_ptr<io::FiberEvent> event_ = std::make_shared<io::FiberEvent>();
@@ -482,7 +483,7 @@ class ReadExecutor::Read final : public Operation, public std::enable_shared_fro
   struct Suspension {
     WriteSet* blocker = nullptr;  // `snapshot_` keeps it.
     Thread thread = Thread::kShardLoop;
-    std::list<std::shared_ptr<Read>>::iterator position;
+    std::list<std::shared_ptr<ReadOperation>>::iterator position;
   } suspension_;
   io::Timer resume_timer_{shard_.environment.loop};  // Pending while the read is suspended.
 };
@@ -493,7 +494,7 @@ ReadExecutor::ReadExecutor(ShardState* shard) : shard_(shard), fibers_(shard->en
   }
 }
 
-void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program) {
+void ReadExecutor::HandleRead(Peer& peer, const Read& call, const CachedProgramPointer& program) {
   if (call.read_timestamp != 0) {
     shard_->clock.ObserveTimestamp(call.read_timestamp);
     shard_->clock.CreateTimestamp();
@@ -509,11 +510,12 @@ void ReadExecutor::HandleCall(Peer& peer, const Call& call, const CachedProgramP
     return shard_->SendStatus(peer, call.request_id, std::move(status));
   }
   fibers_.Start([&] {
-    std::make_shared<Read>(this, peer, call, program)->Execute(*thread, std::move(missing_block));
+    std::make_shared<ReadOperation>(this, peer, call, program)
+        ->Execute(*thread, std::move(missing_block));
   });
 }
 
-Status ReadExecutor::CheckFiberLimit(const Call& call) const {
+Status ReadExecutor::CheckFiberLimit(const Read& call) const {
   if (fibers_.size() < shard_->options.max_fiber_count / 4) return OkStatus();
   shard_->refusals.AddRefusals(RefusalCause::kWaitingReads);
   return MakeError(errors::kRetryable, "the leaf of partition {} is overloaded",
@@ -543,7 +545,7 @@ ReadExecutor::Thread ReadExecutor::ChooseBlockingThread(const CachedProgram& pro
 }
 
 std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
-    Peer& peer, const Call& call, const CachedProgram& program,
+    Peer& peer, const Read& call, const CachedProgram& program,
     std::optional<storage::MissingBlock>* missing_block) {
   BoundedRun run(&call, &inline_output_, shard_->options.max_inline_step_count);
   absl::InlinedVector<Partition*, 16> partitions;
@@ -552,10 +554,10 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   Timestamp timestamp = call.read_timestamp;
   for (const Call::Target& target : call.targets) {
     Partition* partition = shard_->FindServingPartition(target.partition).get();
-    if (partition == nullptr || !partition->CheckSchemaBarriers(program.tables).ok())
+    if (partition == nullptr || !partition->schema_versions().CheckTables(program.tables).ok())
       return Thread::kShardLoop;
     if (call.read_timestamp == 0) {
-      timestamp = std::max(timestamp, partition->max_commit_timestamp());
+      timestamp = std::max(timestamp, partition->versions().max_commit_timestamp());
     } else {
       partition->RaiseCeiling(timestamp);
     }
@@ -565,12 +567,12 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   for (size_t i = 0; i < partitions.size(); ++i) {
     const Partition& partition = *partitions[i];
     const auto own_writes = FindOwnWrites(*shard_, peer, call, call.targets[i]);
-    if (!own_writes.ok() || timestamp < partition.max_applied_timestamp() ||
-        timestamp > partition.committed_ceiling()) {
+    if (!own_writes.ok() || timestamp < partition.versions().max_applied_timestamp() ||
+        timestamp > partition.limits().committed_ceiling()) {
       return Thread::kShardLoop;
     }
-    run.AddView({{partition.id(), shard_->store, ReadMode::kCacheOnly, &partition.overlay(),
-                  own_writes->get()},
+    run.AddView({{partition.id(), shard_->store, ReadMode::kCacheOnly,
+                  &partition.versions().overlay(), own_writes->get()},
                  shard_->MakeVisibility(Visibility::Kind::kTimestamp, timestamp),
                  &run});
   }
@@ -591,7 +593,7 @@ std::optional<ReadExecutor::Thread> ReadExecutor::TryInlineRead(
   }
   if (run.blocker() != nullptr) return Thread::kShardLoop;
   for (Partition* partition : partitions) {
-    if (!partition->IsCommittedUnderLease(0)) return Thread::kShardLoop;
+    if (!partition->pipeline().HasLease()) return Thread::kShardLoop;
   }
   reply.read_positions.reserve(partitions.size());
   for (Partition* partition : partitions) {
@@ -614,7 +616,7 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   for (const PartitionEpoch target : request.partitions) {
     if (std::shared_ptr<Partition> partition = shard_->FindServingPartition(target)) {
       shard_->WaitForClock(*partition);
-      partition->WaitUntilCommittedUnderLease(0);
+      partition->pipeline().WaitForLease();
     }
   }
   if (operation.is_cancelled()) return;
@@ -623,8 +625,8 @@ void ReadExecutor::PinPartitions(Peer& peer, const PinSnapshot& borrowed_request
   Reply reply;
   for (const PartitionEpoch target : request.partitions) {
     const auto& partition = shard_->FindServingPartition(target);
-    if (partition == nullptr || !partition->accepts_pins || !partition->IsCommittedUnderLease(0) ||
-        !shard_->HasClockReached(*partition)) {
+    if (partition == nullptr || !partition->drain().accepts_pins ||
+        !partition->pipeline().HasLease() || !shard_->HasClockReached(*partition)) {
       continue;
     }
     snapshot->Pin(partition);

@@ -21,12 +21,12 @@ class ReadExecutor {
  public:
   explicit ReadExecutor(ShardState* shard);
 
-  void HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program);
+  void HandleRead(Peer& peer, const Read& call, const CachedProgramPointer& program);
   void HandlePinSnapshot(Peer& peer, const PinSnapshot& request);
   void HandleSealSnapshot(Peer& peer, const SealSnapshot& request);
 
  private:
-  class Read;
+  class ReadOperation;
 
   struct ScanLoop {
     io::EventLoop* loop = nullptr;
@@ -38,11 +38,11 @@ class ReadExecutor {
   enum class Thread : uint8_t { kShardLoop, kWorker, kScanLoop };
 
   // Returns errors::kRetryable if there is no fiber for another read of `call`.
-  Status CheckFiberLimit(const Call& call) const;
+  Status CheckFiberLimit(const Read& call) const;
   // Returns where a run that has missed the cache continues.
   Thread ChooseBlockingThread(const CachedProgram& program) const;
   // Returns nothing if it has answered, and otherwise where the read continues.
-  std::optional<Thread> TryInlineRead(Peer& peer, const Call& call, const CachedProgram& program,
+  std::optional<Thread> TryInlineRead(Peer& peer, const Read& call, const CachedProgram& program,
                                       std::optional<storage::MissingBlock>* missing_block);
   // The reads of one partition's present state share a snapshot until the loop sends its output,
   // since no client can learn of a newer state before. A pin costs time for each write in flight,
@@ -58,7 +58,7 @@ class ReadExecutor {
   std::string inline_output_;
   std::map<PartitionId, std::shared_ptr<Snapshot>> shared_snapshots_;
   // The reads that wait for an outcome without a fiber.
-  std::list<std::shared_ptr<Read>> suspended_reads_;
+  std::list<std::shared_ptr<ReadOperation>> suspended_reads_;
   io::FiberGroup fibers_;
   // After `fibers_`, because a scan uses the stack of the fiber that started it.
   std::vector<ScanLoop> scan_loops_;

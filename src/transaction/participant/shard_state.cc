@@ -15,6 +15,7 @@ const std::shared_ptr<Partition> kNoPartition;
 Operation::Operation(ShardState* shard, Peer& peer, uint64_t request_id)
     : shard_(shard),
       peer_id_(peer.id),
+      coordinator_id_(peer.coordinator_id),
       request_id_(request_id),
       fencing_token_(peer.GetFencingToken(request_id)),
       start_time_(shard->environment.clock->GetMonotonicTime()) {
@@ -36,6 +37,10 @@ void Operation::SendReply(Reply& reply) const {
 void Operation::SendStatus(Status status) const {
   Reply reply{.status = std::move(status)};
   SendReply(reply);
+}
+
+void Operation::RefuseRequest(PartitionId partition) const {
+  if (Peer* peer = FindPeer()) shard_->RefuseRequest(*peer, request_id_, partition);
 }
 
 Status Operation::CheckFencingToken() const {
@@ -86,7 +91,8 @@ void ShardState::RefuseRequest(Peer& peer, uint64_t request_id, PartitionId part
               MakeError(errors::kNotServing, "its primary is not serving yet or any more")};
   reply.partitions.push_back({partition});
   const std::shared_ptr<Partition>& primary = FindPartition(partition);
-  reply.is_draining = primary != nullptr && primary->is_writable() && primary->drain_timestamp != 0;
+  reply.is_draining =
+      primary != nullptr && primary->is_writable() && primary->drain().max_start_timestamp != 0;
   SendReply(peer, reply);
 }
 
@@ -107,12 +113,12 @@ Status ShardState::ResolveCommitDependency(Branch& branch) {
 }
 
 void ShardState::AdvanceClock(const Partition& partition) {
-  const Timestamp ceiling = partition.inherited_ceiling();
+  const Timestamp ceiling = partition.limits().inherited_ceiling();
   const Timestamp now = clock.CreateTimestamp();
   if (now >= ceiling) return;
   const Duration delay = std::min<Duration>(
       std::chrono::microseconds(ceiling - now),
-      partition.start_time + kMaxCeilingLead - environment.clock->GetMonotonicTime());
+      partition.start_time() + kMaxCeilingLead - environment.clock->GetMonotonicTime());
   if (delay > Duration::zero()) io::SleepFiber(delay);
   clock.ObserveTimestamp(ceiling);
 }

@@ -14,11 +14,12 @@
 #include "replication/replicated_log.h"
 #include "topology/control_client.h"
 #include "transaction/participant/admission/load_monitor.h"
+#include "transaction/participant/admission/refusal_log.h"
 #include "transaction/participant/admission/write_backlog.h"
+#include "transaction/participant/admission/write_throttle.h"
 #include "transaction/participant/branch.h"
-#include "transaction/participant/commit/refusal_log.h"
 #include "transaction/participant/options.h"
-#include "transaction/participant/partition.h"
+#include "transaction/participant/partition/partition.h"
 #include "transaction/participant/program_cache.h"
 #include "transaction/participant/versions/snapshot.h"
 #include "transaction/protocol/channel.h"
@@ -36,6 +37,11 @@ struct Peer {
   // Returns zero if the request has none. Valid while the request's message is handled.
   uint64_t GetFencingToken(uint64_t request_id) const {
     return last_token.request_id == request_id ? last_token.map_version : 0;
+  }
+
+  void SetProgram(uint32_t slot, CachedProgramPointer program) {
+    if (slot >= programs.size()) programs.resize(slot + 1);
+    programs[slot] = std::move(program);
   }
 
   PeerId id = 0;
@@ -74,12 +80,19 @@ class Operation {
   // Does nothing if the link has failed since the request.
   void SendReply(Reply& reply) const;
   void SendStatus(Status status) const;
+  // See ShardState::RefuseRequest().
+  void RefuseRequest(PartitionId partition) const;
 
   // Returns null if the link has failed since the request.
   Peer* FindPeer() const;
 
   // Returns errors::kRetryable if the request has a fencing token that is no longer valid.
   Status CheckFencingToken() const;
+
+  // Returns the id of the requesting coordinator's transaction with `start_timestamp`.
+  TransactionId GetTransactionId(Timestamp start_timestamp) const {
+    return {coordinator_id_, start_timestamp};
+  }
 
   bool is_cancelled() const { return is_cancelled_; }
 
@@ -88,6 +101,7 @@ class Operation {
  private:
   ShardState* shard_;
   PeerId peer_id_;
+  uint64_t coordinator_id_;
   uint64_t request_id_;
   uint64_t fencing_token_;
   MonotonicTime start_time_;
@@ -128,6 +142,13 @@ struct ShardState : EngineDependencies {
   void SendReply(Peer& peer, Reply& reply) const;
   void SendStatus(Peer& peer, uint64_t request_id, Status status) const;
 
+  // Sends Resolve or ResolveReply to another leaf shard.
+  template <typename Message>
+  void SendToLeaf(rpc::Endpoint receiver, const Message& message) const {
+    transport->Send(receiver, rpc::Service::kResolution,
+                    [&](ByteWriter& writer) { EncodeMessage(message, writer); });
+  }
+
   // Answers errors::kNotServing, and tells the coordinator which map this shard has.
   void RefuseRequest(Peer& peer, uint64_t request_id, PartitionId partition) const;
 
@@ -143,7 +164,7 @@ struct ShardState : EngineDependencies {
     if (!HasClockReached(partition)) AdvanceClock(partition);
   }
   bool HasClockReached(const Partition& partition) const {
-    return clock.latest() >= partition.inherited_ceiling() ||
+    return clock.latest() >= partition.limits().inherited_ceiling() ||
            !options.safeguards.restores_timestamp_ceiling;
   }
 
@@ -164,6 +185,7 @@ struct ShardState : EngineDependencies {
   absl::btree_map<PeerId, std::unique_ptr<Peer>> peers;
   LoadMonitor load_monitor;
   WriteBacklog write_backlog{environment.clock};
+  WriteThrottle write_throttle{environment.clock};
   RefusalLog refusals;
   RequestStatistics statistics;
   // Since when the map says that this leaf is stopping.

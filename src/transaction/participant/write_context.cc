@@ -4,7 +4,7 @@
 #include <limits>
 #include <utility>
 
-#include "access/sorted_run.h"
+#include "access/key_class.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
@@ -15,6 +15,7 @@ namespace twinleaf::transaction {
 namespace {
 
 using access::IncrementResult;
+using access::KeyClass;
 
 constexpr uint32_t kStepsPerTimeSlice = 512;
 constexpr size_t kBytesPerStep = 1024;
@@ -27,10 +28,8 @@ constexpr size_t kLargeValueDivisor = 64;
 constexpr size_t kMaxOutputSize = size_t{64} << 20;
 // The memory of a buffered write beyond its key and value.
 constexpr size_t kEntryOverhead = 96;
-// The keys of access::kMoveRecordStorageId; see docs/internals/storage-format.md.
-constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
-// They have an allowance of this many times a branch's limits, so that they lower none.
-constexpr size_t kMoveRecordLimitFactor = 6;
+// Entries of KeyClass::kAuxiliary have an allowance of this many times a branch's limits.
+constexpr size_t kAuxiliaryLimitFactor = 6;
 // Per branch. Lookups among them are linear.
 constexpr size_t kMaxIncrementCount = 32;
 // After this many waits for other increments, an update queues for the exclusive lock.
@@ -150,7 +149,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
   for (int block_wait_count = 0;;) {
     NonBlockingController controller;
     RowView view({partition_.id(), shard_.store, storage::ReadMode::kCacheOnly,
-                  &partition_.overlay(), own_writes},
+                  &partition_.versions().overlay(), own_writes},
                  visibility, &controller);
     Status status;
     const auto missing_block = shard_.store->RunNonBlockingRead([&] { status = read(view); });
@@ -189,9 +188,7 @@ Status WriteContext::ReadLatest(const WriteBuffer* own_writes, Reader read) {
   }
 }
 
-// A lock that is handed over lets the program run before the outcome of the row's previous writer
-// is known. Its result is revealed only if that outcome makes no difference to it.
-Status WriteContext::Run(const CachedProgramPointer& cached_program) {
+Status WriteContext::RunProgram(const CachedProgramPointer& cached_program) {
   program_ = cached_program.get();
   if (branch_->argument_size > kMaxUnyieldingCopySize) [[unlikely]] {
     // Yields before the arguments are decoded, and at the first step after that.
@@ -200,15 +197,25 @@ Status WriteContext::Run(const CachedProgramPointer& cached_program) {
     step_count_ = kStepsPerTimeSlice;
   }
   TL_RETURN_IF_ERROR(WaitForCommitDependency());
-  if (call_.HasFlag(Call::kUpgradesLocks)) return LockIncrementedKeys();
+  if (call_.row_sharing != RowSharing::kNone) return RunWithRowSharing(cached_program);
+  return (*cached_program->code)->Run(*this);
+}
+
+Status WriteContext::EndRowSharing() {
+  TL_RETURN_IF_ERROR(WaitForCommitDependency());
+  return LockIncrementedKeys();
+}
+
+// A lock that is handed over lets the program run before the outcome of the row's previous writer
+// is known. Its result is revealed only if that outcome makes no difference to it.
+Status WriteContext::RunWithRowSharing(const CachedProgramPointer& cached_program) {
   const access::LoadedProgram& program = **cached_program->code;
-  if (call_.HasFlag(Call::kAllowsIncrements) && branch_->escrow.call_count() < kMaxIncrementCount) {
+  if (AllowsIncrements() && branch_->escrow.call_count() < kMaxIncrementCount) {
     allows_increments_ = cached_program->increment_history.AllowsSharing();
     if (!allows_increments_) locks_.WatchHistory(&cached_program->increment_history);
     branch_->escrow.AddCall(cached_program, call_.call_number);
   }
-  if (call_.HasFlag(Call::kAllowsEarlyLockRelease) && !allows_increments_ &&
-      !branch_->escrow.has_increments()) {
+  if (!allows_increments_ && !branch_->escrow.has_increments()) {
     locks_.AcceptEarlyLockRelease();
   }
   Status status = program.Run(*this);
@@ -388,8 +395,7 @@ StatusOr<std::optional<IncrementResult>> WriteContext::AdmitIncrements(
       !counter.CanAdmitIncrements(increments, shard_.field_codec,
                                   shard_.options.safeguards.counts_undecided_increments)) {
     if (counter.CanMatch(increments, shard_.field_codec)) return std::nullopt;
-    return call_.HasFlag(Call::kKeepsUnchangedRows) ? IncrementResult::kNeedsLock
-                                                    : IncrementResult::kNoMatch;
+    return call_.keeps_unchanged_rows ? IncrementResult::kNeedsLock : IncrementResult::kNoMatch;
   }
   TL_RETURN_IF_ERROR(shard_.branches.ChargeMemory(
       *branch_, increments.size() * (counter.key.size() + counter.value->size() + kEntryOverhead)));
@@ -451,8 +457,8 @@ Status WriteContext::Lock(std::string_view key, access::LockMode mode, access::L
 Status WriteContext::AcquireLock(std::string_view key, access::LockMode mode,
                                  access::LockWait wait) {
   TL_RETURN_IF_ERROR(CountStep());
-  if (key.starts_with(kMoveRecordPrefix) && partition_.locks().FindLock(key) == nullptr)
-      [[unlikely]] {
+  if (access::ClassifyKey(key) == KeyClass::kAuxiliary &&
+      partition_.locks().FindLock(key) == nullptr) [[unlikely]] {
     RaiseSizeLimit(key.size());
   }
   return locks_.AcquireKey(key, mode, wait);
@@ -468,7 +474,7 @@ uint64_t WriteContext::CreateMoveTimestamp() {
 
 void WriteContext::RaiseSizeLimit(size_t size) {
   branch_->extra_size_limit = std::min(branch_->extra_size_limit + size + kEntryOverhead,
-                                       kMoveRecordLimitFactor * shard_.options.max_branch_size);
+                                       kAuxiliaryLimitFactor * shard_.options.max_branch_size);
 }
 
 Status WriteContext::LockConditionally(std::string_view key, access::LockMode mode,
@@ -490,8 +496,9 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
     return MakeError(errors::kInternal, "a row key must start with a nonzero byte");
   }
   const size_t size = key.size() + value.value_or("").size();
-  // The runs of a load would fill the disks of both leaves, and could not be merged anyway.
-  if (key[0] == access::kLoadKeyPrefix && size > key.size() && shard_.store->IsDiskNearlyFull())
+  const KeyClass key_class = access::ClassifyKey(key);
+  // The job would fill the disks of both leaves, and could not finish anyway.
+  if (key_class == KeyClass::kBulk && size > key.size() && shard_.store->IsDiskNearlyFull())
       [[unlikely]] {
     return MakeError(errors::kIo,
                      "No space left on device: the leaf of partition {} has only the space that is "
@@ -499,10 +506,10 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
                      partition_.id());
   }
   if (size > kMaxUnyieldingCopySize) step_count_ = kStepsPerTimeSlice;
-  if (key.starts_with(kMoveRecordPrefix)) [[unlikely]] {
+  if (key_class == KeyClass::kAuxiliary) [[unlikely]] {
     RaiseSizeLimit(size);
     branch_->extra_key_limit = std::min(
-        branch_->extra_key_limit + 1, kMoveRecordLimitFactor * shard_.options.max_branch_key_count);
+        branch_->extra_key_limit + 1, kAuxiliaryLimitFactor * shard_.options.max_branch_key_count);
   }
   TL_RETURN_IF_ERROR(Lock(key, access::LockMode::kExclusive, access::LockWait::kWait));
   if (branch_->writes != nullptr &&
@@ -518,9 +525,7 @@ Status WriteContext::Write(std::string_view key, std::optional<std::string_view>
     for (const access::TableVersion& table : branch_->tables)
       shard_.large_row_tables.insert(table.table_id);
   }
-  branch_->Write(
-      key, value,
-      call_.HasFlag(Call::kAutocommit) || call_.HasFlag(Call::kPrepares) ? 0 : call_.call_number);
+  branch_->Write(key, value, call_.call_number);
   return OkStatus();
 }
 

@@ -20,7 +20,7 @@ namespace twinleaf::transaction {
 class WriteContext final : public access::ProgramContext, public access::PartitionAccess {
  public:
   // The arguments must outlive the run.
-  WriteContext(ShardState* shard, const BranchPointer& branch, const Call& call,
+  WriteContext(ShardState* shard, const BranchPointer& branch, const WriteCall& call,
                size_t target_index, std::string* output)
       : shard_(*shard),
         branch_(branch),
@@ -28,18 +28,15 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
         call_(call),
         target_index_(target_index),
         output_(output),
-        locks_(*shard, *branch, call) {}
+        locks_(*shard, *branch, call.lock_options) {}
 
   // The record that must be committed before the run's result is revealed, or zero.
-  // A plain read that follows must see the commits of the previous holders of its locks.
-  Lsn dependency_lsn() const {
-    if (call_.HasFlag(Call::kPrepares)) return dependency_lsn_;
-    return std::max(dependency_lsn_, partition_.locks().early_release_lsn());
-  }
+  Lsn dependency_lsn() const { return dependency_lsn_; }
   MemoryReservation TakeOutputMemory() { return std::move(output_memory_); }
 
-  // Runs `program`, or does what Call::kUpgradesLocks asks for.
-  Status Run(const CachedProgramPointer& cached_program);
+  // Call one of these two, once. The second executes the message UpgradeLocks.
+  Status RunProgram(const CachedProgramPointer& cached_program);
+  Status EndRowSharing();
 
   size_t GetPartitionCount() const override { return 1; }
   access::PartitionAccess& GetPartition(size_t) override { return *this; }
@@ -66,7 +63,7 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   Status Put(std::string_view key, std::string_view value) override { return Write(key, value); }
   Status Delete(std::string_view key) override { return Write(key, std::nullopt); }
   uint64_t CreateMoveTimestamp() override;
-  bool AllowsIncrements() const override { return call_.HasFlag(Call::kAllowsIncrements); }
+  bool AllowsIncrements() const override { return call_.row_sharing == RowSharing::kIncrements; }
   StatusOr<access::IncrementResult> TryIncrement(
       std::string_view key, std::span<const access::Increment> increments,
       absl::FunctionRef<bool(std::string_view)> accepts_value) override;
@@ -87,6 +84,8 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
 
   Status WaitForOutcome(WriteSet& write_set);
   Status AcquireLock(std::string_view key, access::LockMode mode, access::LockWait wait);
+  // Runs a program that may share its row. That can take several runs.
+  Status RunWithRowSharing(const CachedProgramPointer& cached_program);
   // Returns whether `program`, which has just succeeded without the previous writer's changes, has
   // the same result with them. The branch then has the writes of the second run.
   bool RepeatWithPreviousWrites(const access::LoadedProgram& program);
@@ -107,8 +106,8 @@ class WriteContext final : public access::ProgramContext, public access::Partiti
   ShardState& shard_;
   const BranchPointer& branch_;
   Partition& partition_;
-  const Call& call_;
-  const CachedProgram* program_ = nullptr;  // Set by Run().
+  const WriteCall& call_;
+  const CachedProgram* program_ = nullptr;  // Set by RunProgram().
   const size_t target_index_;
   std::string* output_;
   LockAcquirer locks_;

@@ -1,33 +1,48 @@
 #ifndef TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_EXECUTOR_H_
 #define TWINLEAF_TRANSACTION_PARTICIPANT_WRITE_EXECUTOR_H_
 
-#include "base/errors.h"
 #include "io/fiber.h"
-#include "transaction/participant/admission/write_throttle.h"
-#include "transaction/participant/commit/commit_participant.h"
+#include "transaction/participant/commit/commit_executor.h"
+#include "transaction/participant/commit/outcome_responder.h"
 #include "transaction/participant/shard_state.h"
 
 namespace twinleaf::transaction {
 
-// Runs write programs, one fiber per target, and answers once nothing in the result depends on an
-// uncommitted record.
+// Admits the requests that lock rows, and starts a WriteOperation for each, with one fiber per
+// target. A refused request is answered at once and has changed nothing.
 class WriteExecutor {
  public:
-  WriteExecutor(ShardState* shard, CommitParticipant* participant)
-      : shard_(shard), participant_(participant), fibers_(shard->environment.loop) {}
+  // The arguments must outlive this object.
+  WriteExecutor(ShardState* shard, CommitExecutor* commits, BranchFinalizer* finalizer,
+                const OutcomeResponder* outcomes)
+      : shard_(shard),
+        commits_(commits),
+        finalizer_(finalizer),
+        outcomes_(outcomes),
+        fibers_(shard->environment.loop) {}
 
-  void HandleCall(Peer& peer, const Call& call, const CachedProgramPointer& program);
+  void HandleWrite(Peer& peer, const Write& call, const CachedProgramPointer& program);
+  void HandleWriteAndCommit(Peer& peer, const WriteAndCommit& call,
+                            const CachedProgramPointer& program);
+  void HandleWriteAndPrepare(Peer& peer, const WriteAndPrepare& call,
+                             const CachedProgramPointer& program);
+  void HandleUpgradeLocks(Peer& peer, const UpgradeLocks& request);
 
  private:
-  class Write;
-
-  // Returns errors::kNotServing or another error if `target` cannot run. Changes nothing.
-  Status CheckTarget(TransactionId id, const Call& call, const Call::Target& target,
-                     const CachedProgram& program) const;
+  // Answers `call` and returns false if one of its targets cannot run. `program` is null for
+  // UpgradeLocks.
+  bool AdmitCall(Peer& peer, const WriteCall& call, const CachedProgram* program);
+  // Returns errors::kNotServing or another error if `target` cannot run.
+  Status CheckTarget(TransactionId id, const WriteCall& call, const Call::Target& target,
+                     const CachedProgram* program) const;
+  // Runs the targets of an `OperationType(shard_, peer, call, arguments...)`.
+  template <typename OperationType, typename Message, typename... Arguments>
+  void StartOperation(Peer& peer, const Message& call, const Arguments&... arguments);
 
   ShardState* shard_;
-  CommitParticipant* participant_;
-  WriteThrottle throttle_{shard_->environment.clock};
+  CommitExecutor* commits_;
+  BranchFinalizer* finalizer_;
+  const OutcomeResponder* outcomes_;
   io::FiberGroup fibers_;
 };
 

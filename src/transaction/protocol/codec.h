@@ -3,11 +3,14 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
 #include <utility>
 
+#include "access/program.h"
 #include "base/bytes.h"
 #include "base/status.h"
 
@@ -16,12 +19,20 @@
   auto GetFields() { return std::tie(__VA_ARGS__); } \
   auto GetFields() const { return std::tie(__VA_ARGS__); }
 
-// The encoding of messages and metadata values. Unlike Protobuf, it decodes without allocating:
-// strings are views into the input, and lists of one element are inline.
+// The same for a struct whose fields follow those of `Base`.
+#define TL_ENCODED_FIELDS_AFTER(Base, ...)                                      \
+  auto GetFields() { return std::tie(static_cast<Base&>(*this), __VA_ARGS__); } \
+  auto GetFields() const { return std::tie(static_cast<const Base&>(*this), __VA_ARGS__); }
+
+// The encoding of messages, record headers and metadata values. Unlike Protobuf, it decodes without
+// allocating: strings are views into the input, and lists of one element are inline.
 namespace twinleaf::transaction {
 
 template <typename T>
 using List = absl::InlinedVector<T, 1>;
+
+using PartitionList = absl::InlinedVector<PartitionId, 4>;
+using TableVersionList = absl::InlinedVector<access::TableVersion, 4>;
 
 // Collects small fields on the stack, because each append to a string checks and stores its size.
 class FieldWriter {
@@ -41,12 +52,22 @@ class FieldWriter {
     } else if constexpr (std::is_same_v<T, Status>) {
       Flush();
       WriteStatus(value, output_);
+    } else if constexpr (std::is_same_v<T, access::TableVersion>) {
+      WriteVarint(value.table_id);
+      WriteVarint(value.version);
     } else if constexpr (requires { value.GetFields(); }) {
       std::apply([&](const auto&... fields) { (Write(fields), ...); }, value.GetFields());
     } else {
       WriteVarint(value.size());
       for (const auto& element : value) Write(element);
     }
+  }
+
+  // Writes `kSize` zero bytes, which the caller overwrites later. It must be the first call.
+  template <size_t kSize>
+  void ReservePrefix() {
+    std::fill_n(buffer_, kSize, 0);
+    size_ = kSize;
   }
 
   void Flush() {
@@ -78,6 +99,25 @@ void Encode(const T& value, ByteWriter& writer) {
   fields.Flush();
 }
 
+// Appends the encodings of `values` to `output` as one string: their size, and then their bytes.
+template <typename... Values>
+void EncodeAsString(std::string* output, const Values&... values) {
+  const size_t start = output->size();
+  ByteWriter writer(output);
+  FieldWriter fields(writer);
+  fields.ReservePrefix<1>();
+  (fields.Write(values), ...);
+  fields.Flush();
+  const size_t size = output->size() - start - 1;
+  if (size < 0x80) {
+    (*output)[start] = static_cast<char>(size);
+    return;
+  }
+  std::string prefix;
+  ByteWriter(&prefix).WriteVarint(size);
+  output->replace(start, 1, prefix);
+}
+
 // The caller tests reader.ok(). An enum can receive a value that it does not name.
 template <typename T>
 void Decode(ByteReader& reader, T& value) {
@@ -87,6 +127,8 @@ void Decode(ByteReader& reader, T& value) {
     value = reader.ReadString();
   } else if constexpr (std::is_same_v<T, Status>) {
     value = ReadStatus(reader);
+  } else if constexpr (std::is_same_v<T, access::TableVersion>) {
+    value = {static_cast<TableId>(reader.ReadVarint()), reader.ReadVarint()};
   } else if constexpr (requires { value.GetFields(); }) {
     std::apply([&](auto&... fields) { (Decode(reader, fields), ...); }, value.GetFields());
   } else {
@@ -94,6 +136,17 @@ void Decode(ByteReader& reader, T& value) {
       Decode(reader, value.emplace_back());
     }
   }
+}
+
+// Decodes a struct that takes all of `bytes`, and returns false if they are malformed. Trailing
+// fields are optional: those that `bytes` lacks keep their values, and further bytes are ignored.
+// So such a struct can gain fields at its end. The structs nested in it cannot.
+template <typename T>
+bool DecodeFields(std::string_view bytes, T& value) {
+  ByteReader reader(bytes);
+  std::apply([&](auto&... fields) { ((reader.empty() ? void() : Decode(reader, fields)), ...); },
+             value.GetFields());
+  return reader.ok();
 }
 
 // Calls `visit(view)` for each string of `value`.

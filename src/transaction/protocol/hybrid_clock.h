@@ -6,11 +6,9 @@
 #include <cstdint>
 
 #include "io/clock.h"
+#include "transaction/protocol/timestamp.h"
 
 namespace twinleaf::transaction {
-
-// A hybrid logical time, close to the microseconds since 1970.
-using Timestamp = uint64_t;
 
 // A Lamport clock that also follows the wall clock. Safety depends only on the logical order; the
 // wall clock makes unrelated transactions appear in snapshots in their real-time order.
@@ -37,15 +35,16 @@ class HybridClock {
     return latest_ > GetWallTimestamp() + lead / std::chrono::microseconds(1);
   }
 
-  Timestamp latest() const { return latest_; }
-  MonotonicTime GetMonotonicTime() const { return clock_->GetMonotonicTime(); }
-
- private:
+  // Returns the microseconds since 1970.
   Timestamp GetWallTimestamp() const {
     return std::max<int64_t>(
         clock_->GetWallTime().time_since_epoch() / std::chrono::microseconds(1), 0);
   }
 
+  Timestamp latest() const { return latest_; }
+  MonotonicTime GetMonotonicTime() const { return clock_->GetMonotonicTime(); }
+
+ private:
   // Returns the physical time after raising it to `minimum`. It runs at 7/8 of the monotonic clock,
   // so that a lead over the wall clocks shrinks even if that clock is 10% fast.
   Timestamp AdvancePhysicalTime(Timestamp minimum) {

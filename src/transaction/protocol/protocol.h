@@ -1,11 +1,9 @@
 #ifndef TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
 #define TWINLEAF_TRANSACTION_PROTOCOL_PROTOCOL_H_
 
+#include <algorithm>
 #include <chrono>
-#include <compare>
 #include <cstdint>
-#include <memory>
-#include <string>
 #include <string_view>
 
 #include "access/program.h"
@@ -14,6 +12,8 @@
 #include "base/time.h"
 #include "transaction/protocol/codec.h"
 #include "transaction/protocol/hybrid_clock.h"
+#include "transaction/protocol/message_codec.h"
+#include "transaction/protocol/transaction_id.h"
 
 // The messages between coordinators and leaf shards, and among leaf shards. An rpc payload is a
 // sequence of messages, so those that are not urgent travel with the next one that is.
@@ -29,24 +29,13 @@ inline constexpr uint32_t kProgramSlotCount = 2048;
 
 // Of CallPart and OutputPart.
 inline constexpr size_t kMessagePartSize = 256 << 10;
-// Of Call::chunk_window.
+// Of Read::chunk_window.
 inline constexpr size_t kChunkUnit = 32 << 10;
 // A larger chunk is sent in parts, so that other replies can pass between them.
 inline constexpr size_t kMaxUnsplitChunkSize = 512 << 10;
 
-// See Prepare::participants.
+// See Participants::partitions.
 inline constexpr size_t kMaxSharedParticipantCount = 64;
-
-inline uint64_t MakeCoordinatorId(BootId boot_id, ShardIndex shard) { return boot_id + shard; }
-
-struct TransactionId {
-  auto operator<=>(const TransactionId&) const = default;
-
-  uint64_t coordinator_id = 0;
-  // Unique within the coordinator. Of two transactions, the one with the higher value is younger.
-  Timestamp start_timestamp = 0;
-  TL_ENCODED_FIELDS(coordinator_id, start_timestamp)
-};
 
 // A partition, and its epoch in the sender's map.
 struct PartitionEpoch {
@@ -59,7 +48,11 @@ enum class MessageType : uint8_t {
   kPing,
   kReset,
   kDefineProgram,
-  kCall,
+  kRead,
+  kWrite,
+  kWriteAndCommit,
+  kWriteAndPrepare,
+  kUpgradeLocks,
   kReply,
   kAcknowledgeChunk,
   kCancel,
@@ -67,6 +60,9 @@ enum class MessageType : uint8_t {
   kSealSnapshot,
   kReleaseSnapshot,
   kRollback,
+  kValidateLocks,
+  kStageWrites,
+  kCommitOnePhase,
   kPrepare,
   kResolve,
   kResolveReply,
@@ -103,29 +99,19 @@ struct Reset {
 };
 
 struct DefineProgram {
-  struct Table {
-    TableId id = 0;
-    uint64_t version = 0;
-    TL_ENCODED_FIELDS(id, version)
-  };
-
   static DefineProgram Describe(uint32_t slot, const access::Program& program) {
-    DefineProgram definition{slot, program.kind, {}, program.code};
-    for (const access::TableVersion& table : program.tables) {
-      definition.tables.push_back({table.table_id, table.version});
-    }
-    return definition;
+    return {slot, program.kind, {program.tables.begin(), program.tables.end()}, program.code};
   }
 
   static constexpr MessageType kType = MessageType::kDefineProgram;
   uint32_t slot = 0;
   access::Program::Kind kind{};
-  List<Table> tables;
+  TableVersionList tables;
   std::string_view code;
   TL_ENCODED_FIELDS(slot, kind, tables, code)
 };
 
-// Runs a program on partitions of one shard.
+// The fields of every message that runs a program on partitions of one shard.
 struct Call {
   struct Target {
     PartitionEpoch partition;
@@ -134,69 +120,121 @@ struct Call {
     std::string_view arguments;
     TL_ENCODED_FIELDS(partition, has_branch, arguments)
   };
-  enum Flag : uint16_t {
-    // A write of one target that is a whole transaction and commits at once.
-    kAutocommit = 1,
-    // The transaction may hold locks, here or elsewhere.
-    kHoldsLocks = 2,
-    // This read is the snapshot's last.
-    kReleasesSnapshot = 4,
-    // The catalog has changed since the snapshot was pinned.
-    kHasNewerCatalog = 8,
-    // The program may use PartitionAccess::TryIncrement(), if its history allows that. After
-    // Reply::has_increments, the coordinator sends kUpgradesLocks before any call other than an
-    // insertion or an increment.
-    kAllowsIncrements = 16,
-    // A write that runs no program. It waits for the targets' previous writers, and locks the keys
-    // of their increments exclusively.
-    kUpgradesLocks = 32,
-    // The only call of a transaction with several participants. It never waits for a lock. If all
-    // its targets succeed, it goes on like Prepare, and has the reply of that.
-    kPrepares = 64,
-    // The program changes one row, and may get its lock from a transaction that is still
-    // committing.
-    // After Reply::has_commit_dependency, the coordinator sends kUpgradesLocks before any call that
-    // could read without a lock.
-    kAllowsEarlyLockRelease = 128,
-    // An increment that changes no row keeps its lock too.
-    kKeepsUnchangedRows = 256,
-    // As the victim of a deadlock, the statement would run again without an error.
-    kRestartsAfterDeadlock = 512,
-    // The statement has been such a victim, and this is its last attempt.
-    kIsLastAttempt = 1024,
-    // As the victim of a deadlock, the call fails with errors::kRestartStatement and keeps its
-    // branches. Rollback::releases_locks can then release what it has locked.
-    kHasRevocableLocks = 2048,
-  };
-  bool HasFlag(Flag flag) const { return (flags & flag) != 0; }
+
   size_t GetArgumentSize() const {
     size_t size = shared_arguments.size();
     for (const Target& target : targets) size += target.arguments.size();
     return size;
   }
 
-  static constexpr MessageType kType = MessageType::kCall;
   uint64_t request_id = 0;
   uint32_t program_slot = 0;
-  uint16_t flags = 0;
   Timestamp transaction = 0;  // The start timestamp, or zero.
-  // For writes.
-  Timestamp clock = 0;
-  uint64_t call_number = 0;  // Increases within the transaction.
-  uint64_t lock_wait_milliseconds = 0;
-  // For reads. Without a snapshot they see the shard's present state. With `read_timestamp`, they
-  // fail with errors::kRestartStatement unless they would have seen the same at that time.
-  uint64_t snapshot_id = 0;  // A write reports its conflicts with this snapshot.
-  Timestamp read_timestamp = 0;
-  uint32_t chunk_window = 0;  // The output that may be unacknowledged, in units of 32 KiB.
+  // A read sees this snapshot, and a write reports its conflicts with it. Zero for none.
+  uint64_t snapshot_id = 0;
   std::string_view shared_arguments;
   List<Target> targets;
-  // With kPrepares. See Prepare.
+  TL_ENCODED_FIELDS(request_id, program_slot, transaction, snapshot_id, shared_arguments, targets)
+};
+
+// Runs a read-only program. Without a snapshot it sees the shard's present state.
+struct Read : Call {
+  static constexpr MessageType kType = MessageType::kRead;
+  // If it is nonzero, the read fails with errors::kRestartStatement unless it would have seen the
+  // same rows at that time.
+  Timestamp read_timestamp = 0;
+  uint32_t chunk_window = 0;       // The output that may be unacknowledged, in units of kChunkUnit.
+  bool releases_snapshot = false;  // This read is the snapshot's last.
+  bool has_newer_catalog = false;  // The catalog has changed since the snapshot was pinned.
+  TL_ENCODED_FIELDS_AFTER(Call, read_timestamp, chunk_window, releases_snapshot, has_newer_catalog)
+};
+
+// What follows if a request is chosen as the victim of a deadlock.
+enum class DeadlockPolicy : uint8_t {
+  // The client gets error 1213.
+  kAbortTransaction,
+  // The same for a statement that has been a victim before. Other victims are preferred.
+  kLastAttempt,
+  // The transaction has no earlier locks, so its coordinator runs the statement again.
+  kRestartStatement,
+  // The same after earlier locks. The branches stay, and Rollback::releases_locks releases what the
+  // statement has locked.
+  kRevokeStatementLocks,
+};
+
+struct LockOptions {
+  uint64_t timeout_milliseconds = 0;
+  DeadlockPolicy deadlock_policy = DeadlockPolicy::kAbortTransaction;
+  bool may_hold_locks = false;  // The transaction may have other locks, here or elsewhere.
+  bool may_wait = true;         // If not, any conflict is errors::kLockNotAvailable at once.
+  TL_ENCODED_FIELDS(timeout_milliseconds, deadlock_policy, may_hold_locks, may_wait)
+};
+
+// How far a program that changes one row may overlap with other writers of that row.
+enum class RowSharing : uint8_t {
+  kNone,
+  // It may get its lock from a transaction that is still committing. After
+  // Reply::has_commit_dependency, UpgradeLocks precedes any call that could read without a lock.
+  kEarlyLockRelease,
+  // It may also use PartitionAccess::TryIncrement(), if its history allows that. After
+  // Reply::has_increments, UpgradeLocks precedes any call other than an insertion or an increment.
+  kIncrements,
+};
+
+// The fields of the three messages that run a write program.
+struct WriteCall : Call {
+  Timestamp clock = 0;  // The shard raises its own to this.
+  LockOptions lock_options;
+  // Increases within the transaction. The writes of call zero cannot be undone.
+  uint64_t call_number = 0;
+  RowSharing row_sharing = RowSharing::kNone;
+  bool keeps_unchanged_rows = false;  // An increment that changes no row keeps its lock too.
+  TL_ENCODED_FIELDS_AFTER(Call, clock, lock_options, call_number, row_sharing, keeps_unchanged_rows)
+};
+
+// Adds the program's locks and writes to the transaction's branches, which stay open.
+struct Write : WriteCall {
+  static constexpr MessageType kType = MessageType::kWrite;
+};
+
+// A whole transaction on one target: the shard commits the writes as soon as the program succeeds.
+struct WriteAndCommit : WriteCall {
+  static constexpr MessageType kType = MessageType::kWriteAndCommit;
+};
+
+// The partitions in which a transaction with several branches prepares.
+struct Participants {
+  bool IsValid(uint32_t partition_count) const {
+    return anchor < partition_count && std::ranges::is_sorted(partitions) &&
+           (partitions.empty() ||
+            (partitions.front() == anchor && partitions.back() < partition_count));
+  }
+
+  // The lowest one. It decides the transaction if the coordinator is gone.
   PartitionId anchor = 0;
-  List<PartitionId> participants;
-  TL_ENCODED_FIELDS(request_id, program_slot, flags, transaction, clock, call_number,
-                    lock_wait_milliseconds, snapshot_id, read_timestamp, chunk_window,
-                    shared_arguments, targets, anchor, participants)
+  // Sorted. If there are more than kMaxSharedParticipantCount, only the anchor's shard gets them.
+  PartitionList partitions;
+  TL_ENCODED_FIELDS(anchor, partitions)
+};
+
+// The only call of a transaction with several participants. If the program succeeds on all targets,
+// the shard continues as for Prepare, and sends the reply of that. It must not wait for locks: the
+// transaction's other branches may be prepared, and would block readers and hide deadlocks.
+struct WriteAndPrepare : WriteCall {
+  static constexpr MessageType kType = MessageType::kWriteAndPrepare;
+  Participants participants;
+  TL_ENCODED_FIELDS_AFTER(WriteCall, participants)
+};
+
+// Ends the row sharing of a branch: waits for the outcome of its commit dependency, and locks the
+// keys of its increments exclusively.
+struct UpgradeLocks {
+  static constexpr MessageType kType = MessageType::kUpgradeLocks;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionId partition = 0;
+  LockOptions lock_options;
+  TL_ENCODED_FIELDS(request_id, transaction, partition, lock_options)
 };
 
 // Precedes each request of a session that has a token. See DataSession::SetFencingToken().
@@ -207,8 +245,8 @@ struct FencingToken {
   TL_ENCODED_FIELDS(request_id, map_version)
 };
 
-// A part of a large call, which is an encoded DefineProgram followed by a Call. Other messages pass
-// between the parts, and later ones can overtake the call.
+// A part of a large call, which is an encoded DefineProgram followed by the message. Other messages
+// pass between the parts, and later ones can overtake the call.
 struct CallPart {
   static constexpr MessageType kType = MessageType::kCallPart;
   uint64_t request_id = 0;
@@ -227,7 +265,7 @@ struct AcknowledgeCallPart {
   TL_ENCODED_FIELDS(request_id, credit)
 };
 
-// Answers Call, PinSnapshot, Prepare, SchemaVersionBarrier, FetchWrites and StoreWrites.
+// Answers a coordinator's request.
 struct Reply {
   struct Partition {
     PartitionId id = 0;
@@ -257,7 +295,7 @@ struct Reply {
   bool has_writes = false;
   bool has_increments = false;
   bool has_commit_dependency = false;  // See Branch::commit_dependency.
-  bool needs_staging = false;          // See Prepare::only_stages.
+  bool needs_staging = false;          // See StageWrites.
   // With errors::kNotServing: a planned move holds back new transactions, for a limited time.
   bool is_draining = false;
   bool is_low_on_space = false;  // See ShardState.
@@ -359,33 +397,54 @@ struct Rollback {
   static constexpr MessageType kType = MessageType::kRollback;
   Timestamp transaction = 0;
   uint64_t first_call_number = 0;
-  // Applies to the calls with Call::kHasRevocableLocks. No client may have seen their results.
+  // For DeadlockPolicy::kRevokeStatementLocks. No client may have seen the calls' results.
   bool releases_locks = false;
   TL_ENCODED_FIELDS(transaction, first_call_number, releases_locks)
 };
 
-// Logs the branches on `partitions`; each record is a vote. The transaction is committed once all
-// participants have votes that will not be withdrawn. A sole participant commits at once.
-struct Prepare {
-  static constexpr MessageType kType = MessageType::kPrepare;
+// Logs nothing. The reply confirms, under the lease, that the branches still have their locks.
+struct ValidateLocks {
+  static constexpr MessageType kType = MessageType::kValidateLocks;
   uint64_t request_id = 0;
   Timestamp transaction = 0;
-  Timestamp clock = 0;
-  List<PartitionId> partitions;
-  // The participant that logs the list of all participants and decides without the coordinator.
-  PartitionId anchor = 0;
-  // If there are more than kMaxSharedParticipantCount, only the anchor's shard gets them.
-  List<PartitionId> participants;
+  PartitionList partitions;
+  // The branches then end. That commits a transaction without writes.
+  bool ends_branches = false;
+  TL_ENCODED_FIELDS(request_id, transaction, partitions, ends_branches)
+};
+
+// Logs the writes of the large branches in parts, and leaves the branches open. As a round before
+// Prepare, it keeps readers from waiting for prepared rows while another shard is still logging.
+struct StageWrites {
+  static constexpr MessageType kType = MessageType::kStageWrites;
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionList partitions;
+  TL_ENCODED_FIELDS(request_id, transaction, partitions)
+};
+
+// The fields of the two messages that start the commit of open branches.
+struct CommitRequest {
+  uint64_t request_id = 0;
+  Timestamp transaction = 0;
+  PartitionList partitions;
+  Timestamp clock = 0;  // The shard raises its own to this.
   // The calls up to this one were followed by another than an insertion or an increment.
   uint64_t last_dependent_call_number = 0;
-  // The branches log nothing: the reply confirms, under the lease, that they still had their locks.
-  // They then end, unless `keeps_branches` is set.
-  bool is_read_only = false;
-  bool keeps_branches = false;
-  // Large branches are staged, and none votes. In such a first round no reader waits for the rows.
-  bool only_stages = false;
-  TL_ENCODED_FIELDS(request_id, transaction, clock, partitions, anchor, participants,
-                    last_dependent_call_number, is_read_only, keeps_branches, only_stages)
+  TL_ENCODED_FIELDS(request_id, transaction, partitions, clock, last_dependent_call_number)
+};
+
+// Commits a transaction that has one branch, with one record.
+struct CommitOnePhase : CommitRequest {
+  static constexpr MessageType kType = MessageType::kCommitOnePhase;
+};
+
+// Logs the branches on `partitions`; each record is a vote. The transaction is committed once all
+// participants have votes that will not be withdrawn.
+struct Prepare : CommitRequest {
+  static constexpr MessageType kType = MessageType::kPrepare;
+  Participants participants;
+  TL_ENCODED_FIELDS_AFTER(CommitRequest, participants)
 };
 
 // Idempotent. Each partition answers with a ResolveReply that describes committed log records.
@@ -458,7 +517,7 @@ struct SchemaVersionBarrier {
 
   static constexpr MessageType kType = MessageType::kSchemaVersionBarrier;
   uint64_t request_id = 0;
-  DefineProgram::Table minimum;
+  access::TableVersion minimum;
   List<Range> obsolete_ranges;
   List<PartitionEpoch> partitions;
   ChangeLog change_log;
@@ -488,56 +547,14 @@ struct ReportShedding {
   TL_ENCODED_FIELDS(statement_count)
 };
 
-template <typename Message>
-void EncodeMessage(const Message& message, ByteWriter& writer) {
-  writer.WriteFixed(Message::kType);
-  Encode(message, writer);
-}
-
-// A copy of a message that owns the bytes of its views.
-template <typename Message>
-class OwnedMessage {
- public:
-  explicit OwnedMessage(const Message& message) : message_(message) {
-    size_t size = 0;
-    VisitStrings(message_, [&](std::string_view view) { size += view.size(); });
-    if (size > sizeof(inline_bytes_)) heap_bytes_ = std::make_unique_for_overwrite<char[]>(size);
-    char* bytes = heap_bytes_ != nullptr ? heap_bytes_.get() : inline_bytes_;
-    VisitStrings(message_, [&](std::string_view& view) {
-      view = {bytes, view.copy(bytes, view.size())};
-      bytes += view.size();
-    });
-  }
-  OwnedMessage(const OwnedMessage&) = delete;
-  OwnedMessage& operator=(const OwnedMessage&) = delete;
-
-  const Message& operator*() const { return message_; }
-  const Message* operator->() const { return &message_; }
-
- private:
-  Message message_;
-  char inline_bytes_[128];
-  std::unique_ptr<char[]> heap_bytes_;
-};
-
-// Calls `handle(message)` for each message of `payload`. Returns false if one is malformed or is
-// not among `Messages`.
-template <typename... Messages, typename Handler>
-bool DispatchMessages(std::string_view payload, Handler handle) {
-  for (ByteReader reader(payload); !reader.empty();) {
-    const auto type = reader.ReadFixed<MessageType>();
-    const auto dispatch = [&]<typename Message>() {
-      Message message;
-      Decode(reader, message);
-      if (reader.ok()) handle(message);
-      return reader.ok();
-    };
-    if (!((type == Messages::kType && dispatch.template operator()<Messages>()) || ...)) {
-      return false;
-    }
-  }
-  return true;
-}
+// Instantiates `Template` with every message type.
+template <template <typename...> typename Template>
+using WithAllMessages =
+    Template<Ping, Reset, DefineProgram, Read, Write, WriteAndCommit, WriteAndPrepare, UpgradeLocks,
+             Reply, AcknowledgeChunk, Cancel, PinSnapshot, SealSnapshot, ReleaseSnapshot, Rollback,
+             ValidateLocks, StageWrites, CommitOnePhase, Prepare, Resolve, ResolveReply,
+             OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FencingToken,
+             CallPart, AcknowledgeCallPart, OutputPart, FetchWrites, StoreWrites>;
 
 }  // namespace twinleaf::transaction
 

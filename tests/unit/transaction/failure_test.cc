@@ -53,7 +53,7 @@ class FailureTest : public testing::Test {
     EXPECT_EQ(Describe(first.Run({Add(0, "a", 0), Add(1, "b", 0), Get(2, "c")})), "a=0 b=0");
     if (changes_term) cluster.AnnounceFailOver(1, 2, kFirstAggregator);
     const NodeId late_leaf = kLeaves[changes_term ? 2 : 1];
-    cluster.HoldMessages(kFirstAggregator, late_leaf, MessageType::kCall);
+    cluster.HoldMessages(kFirstAggregator, late_leaf, MessageType::kWriteAndPrepare);
     const auto insertion = first.Start({Add(0, "a", 1), Add(1, "b", 1)}, {.is_insertion = true});
     cluster.simulator().RunFor(20ms);
     cluster.SetPaused(kFirstAggregator, true);

@@ -5,6 +5,7 @@
 #include "tests/support/workloads/list_workload.h"
 #include "tests/support/workloads/order_workload.h"
 #include "tests/support/workloads/transfer_workload.h"
+#include "tests/unit/transaction/log_checker.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
 // The workloads under random faults. Failovers are instant here, so they come far more often than
@@ -52,11 +53,15 @@ void InjectFault(Cluster& cluster, bool shifts_clocks) {
       if (!shifts_clocks) return;
       return cluster.GetHost(node).ShiftWallClock(simulator.DrawDuration(0s, 200s) - 100s);
     default:
-      const MessageType types[] = {MessageType::kPrepare, MessageType::kResolve,
-                                   MessageType::kSealSnapshot, MessageType::kPinSnapshot};
-      return toggle([=, &cluster, type = types[random() % 4]](bool is_on) {
-        is_on ? cluster.HoldMessages(aggregator, leaf, type)
-              : cluster.ReleaseMessages(aggregator, leaf);
+      using enum MessageType;
+      const std::vector<MessageType> type_groups[] = {
+          {kPrepare, kCommitOnePhase, kStageWrites, kValidateLocks},
+          {kResolve},
+          {kSealSnapshot},
+          {kPinSnapshot}};
+      return toggle([=, &cluster, types = type_groups[random() % 4]](bool is_on) {
+        if (!is_on) return cluster.ReleaseMessages(aggregator, leaf);
+        for (const MessageType type : types) cluster.HoldMessages(aggregator, leaf, type);
       });
   }
 }
@@ -102,7 +107,7 @@ Status RunSeed(uint64_t seed, EngineOptions options = {}) {
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kStaged), 0) << "seed " << seed;
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kPartialValue), 0) << "seed " << seed;
   EXPECT_EQ(cluster.CountMetadata(MetadataKind::kOutcome), 0) << "seed " << seed;
-  return OkStatus();
+  return CheckLogs(cluster);
 }
 
 Status RunOrderSeed(uint64_t seed) {

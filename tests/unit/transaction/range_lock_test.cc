@@ -113,7 +113,7 @@ TEST_F(RangeLockTest, StatementThatCanRestartLosesDeadlocksUntilItsLastAttempt) 
   };
   // The scan is older than the writer, but reaches partition 1 later.
   const NodeId aggregator = ScriptedCluster::GetAggregatorId(0);
-  cluster_.HoldMessages(aggregator, ScriptedCluster::GetLeafId(1), MessageType::kCall);
+  cluster_.HoldMessages(aggregator, ScriptedCluster::GetLeafId(1), MessageType::kWrite);
   PendingRows scan = start_scan(/*can_restart=*/true);
   EXPECT_EQ(Describe(second_.Run({Put(1, "k1", "1")})), "");
   cluster_.ReleaseMessages(aggregator, ScriptedCluster::GetLeafId(1));

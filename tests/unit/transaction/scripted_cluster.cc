@@ -18,15 +18,16 @@ using namespace std::chrono_literals;
 std::string GetHostName(NodeId id) { return "node-" + std::to_string(id); }
 std::string GetAddress(NodeId id) { return GetHostName(id) + ":1"; }
 
-bool ContainsMessage(std::string_view payload, MessageType type) {
-  bool is_found = false;
-  DispatchMessages<Ping, Reset, DefineProgram, Call, Reply, AcknowledgeChunk, Cancel, PinSnapshot,
-                   SealSnapshot, ReleaseSnapshot, Rollback, Prepare, Resolve, ResolveReply,
-                   OutcomeRelease, SchemaVersionBarrier, DeadlockProbe, ReportShedding, FetchWrites,
-                   StoreWrites>(
-      payload, [&]<typename Message>(const Message&) { is_found |= Message::kType == type; });
-  return is_found;
-}
+template <typename... Messages>
+struct MessageFinder {
+  static bool ContainsMessage(std::string_view payload, std::span<const MessageType> types) {
+    bool is_found = false;
+    DispatchMessages<Messages...>(payload, [&]<typename Message>(const Message&) {
+      is_found |= std::ranges::count(types, Message::kType) != 0;
+    });
+    return is_found;
+  }
+};
 
 }  // namespace
 
@@ -92,7 +93,7 @@ class ScriptedCluster::Log final : public replication::ReplicatedLog {
 class ScriptedCluster::HoldingTransport final : public rpc::Transport {
  public:
   struct Hold {
-    MessageType first_type{};
+    std::vector<MessageType> first_types;
     std::vector<std::pair<rpc::Service, std::string>> payloads;
   };
 
@@ -116,7 +117,8 @@ class ScriptedCluster::HoldingTransport final : public rpc::Transport {
     encode(writer);
     const auto hold = holds.find(receiver.node_id);
     if (hold != holds.end() &&
-        (!hold->second.payloads.empty() || ContainsMessage(payload, hold->second.first_type))) {
+        (!hold->second.payloads.empty() ||
+         WithAllMessages<MessageFinder>::ContainsMessage(payload, hold->second.first_types))) {
       hold->second.payloads.emplace_back(service, std::move(payload));
     } else {
       inner_->SendBytes(receiver, service, payload);
@@ -364,7 +366,7 @@ uint64_t ScriptedCluster::DeclareDown(NodeId aggregator_id) {
 }
 
 void ScriptedCluster::HoldMessages(NodeId sender, NodeId receiver, MessageType type) {
-  GetNode(sender).transport.holds[receiver].first_type = type;
+  GetNode(sender).transport.holds[receiver].first_types.push_back(type);
 }
 
 void ScriptedCluster::ReleaseMessages(NodeId sender, NodeId receiver) {
@@ -405,10 +407,14 @@ void ScriptedCluster::Kill(NodeId node_id) {
   }
 }
 
+storage::RowStore& ScriptedCluster::GetPrimaryStore(PartitionId partition) {
+  return *GetNode(GetLeafId(GetPrimary(partition))).store;
+}
+
 size_t ScriptedCluster::CountMetadata(MetadataKind kind) {
   size_t count = 0;
   for (PartitionId id = 0; id < kPartitionCount; ++id) {
-    for (const auto& [key, value] : GetNode(GetLeafId(GetPrimary(id))).store->GetMetadata(id)) {
+    for (const auto& [key, value] : GetPrimaryStore(id).GetMetadata(id)) {
       count += key.starts_with(MetadataKey(kind).view());
     }
   }

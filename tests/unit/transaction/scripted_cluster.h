@@ -4,6 +4,7 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -64,7 +65,8 @@ class ScriptedCluster {
   // Returns the version of the map that declares the aggregator down.
   uint64_t DeclareDown(NodeId aggregator_id);
 
-  // Holds back what `sender` sends to `receiver`, from the first message of `type` on.
+  // Holds back what `sender` sends to `receiver`, from the first message of `type` on. Further
+  // calls add other types.
   void HoldMessages(NodeId sender, NodeId receiver, MessageType type);
   void ReleaseMessages(NodeId sender, NodeId receiver);
   bool HasHeldMessages(NodeId sender, NodeId receiver);
@@ -75,6 +77,15 @@ class ScriptedCluster {
   void SetPaused(NodeId node_id, bool is_paused);
   void Kill(NodeId node_id);
   simulated_io::Host& GetHost(NodeId node_id);
+
+  std::span<const std::string> GetCommittedRecords(PartitionId partition) const {
+    return std::span(logs_[partition].records).first(logs_[partition].committed_count);
+  }
+  // Adds `payload` to the log without the primary's knowledge. FailOver() with kKept must follow.
+  void InjectRecord(PartitionId partition, std::string payload) {
+    logs_[partition].records.push_back(std::move(payload));
+  }
+  storage::RowStore& GetPrimaryStore(PartitionId partition);
 
   // Counts the entries of `kind` in the committed metadata of all partitions.
   size_t CountMetadata(MetadataKind kind);

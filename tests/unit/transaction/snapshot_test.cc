@@ -112,7 +112,7 @@ TEST_F(SnapshotTest, WritesAfterAFailoverKeepTheirRealTimeOrder) {
   cluster.simulator().RunFor(10ms);
   cluster.FailOver(0, 2, PendingRecords::kKept);
   ASSERT_EQ(Describe(first_writer.Run({Put(0, "a", "0")})), "");
-  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kCall);
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kRead);
   const auto read = reader.Start({Get(0, "a"), Get(1, "b")});
   cluster.simulator().RunFor(20ms);
   ASSERT_EQ(Describe(first_writer.Run({Put(0, "a", "1")})), "");
@@ -498,7 +498,7 @@ TEST_F(ScanLoopSnapshotTest, ScanPinsBeforeItsFirstChunkIfAWriteIsAboveItsTimest
 }
 
 TEST_F(ScanLoopSnapshotTest, ScanOfOneRoundSeesAllOrNothingOfAConcurrentCommit) {
-  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kCall);
+  cluster.HoldMessages(kReader, kLeaves[1], MessageType::kRead);
   const auto read = reader.Start({Scan(0), Scan(1)}, kSingleRoundScan);
   cluster.simulator().RunFor(20ms);
   ASSERT_EQ(Describe(writer.Run({Put(0, "a", "1"), Put(1, "b", "1")})), "");

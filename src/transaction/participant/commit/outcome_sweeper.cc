@@ -8,7 +8,6 @@ namespace twinleaf::transaction {
 namespace {
 
 using Action = Resolve::Action;
-using Urgency = Partition::Urgency;
 
 constexpr Duration kQueryTimeout = std::chrono::seconds(10);
 
@@ -40,7 +39,7 @@ void OutcomeSweeper::SweepOutcomes(const std::shared_ptr<Partition>& partition) 
       if (!is_logged || resolution.is_outcome_needed || !partition->is_writable()) return;
       std::string deletion;
       DeleteMetadata(key, &deletion);
-      partition->Append({}, deletion, 0, Urgency::kLazy);
+      partition->AppendRecord({.internal_mutations = deletion}, Urgency::kLazy);
     };
     if (!is_anchor) {
       resolver_->Start(Action::kQueryAnchor, id, 0, {&outcome.anchor, 1}, kQueryTimeout,
@@ -58,7 +57,7 @@ void OutcomeSweeper::SweepOutcomes(const std::shared_ptr<Partition>& partition) 
   PutMetadata(key,
               std::max(horizon, FindMetadata<Timestamp>(partition->metadata(), key).value_or(0)),
               &metadata);
-  partition->Append({}, metadata, 0, Urgency::kLazy);
+  partition->AppendRecord({.internal_mutations = metadata}, Urgency::kLazy);
 }
 
 }  // namespace twinleaf::transaction

@@ -6,7 +6,7 @@
 #include "access/sorted_run.h"
 #include "base/errors.h"
 #include "base/node_memory.h"
-#include "transaction/participant/metadata.h"
+#include "transaction/log/metadata.h"
 
 namespace twinleaf::transaction {
 namespace {
@@ -30,7 +30,7 @@ std::string MakePartKey(TransactionId id, uint64_t part_index) {
 
 }  // namespace
 
-bool StagedCommitter::StageWrites(Branch& branch) {
+bool StagedCommitter::StageBranch(Branch& branch) {
   // A fence that starts a change log from now on waits for the branch.
   branch.is_staged = true;
   branch.DiscardUndoLog(shard_.long_work);
@@ -40,7 +40,7 @@ bool StagedCommitter::StageWrites(Branch& branch) {
   io::RunOnWorker(
       *shard_.environment.compute_workers,
       [&, writes = std::move(branch.writes), increments = branch.escrow.EncodeIncrements(),
-       change_logs = branch.partition->change_logs()]() mutable {
+       change_logs = branch.partition->schema_versions().change_logs()]() mutable {
         write_set = EncodeWriteSet(branch.id, writes.get(), std::move(increments), change_logs,
                                    shard_.field_codec);
         writes = nullptr;
@@ -60,7 +60,11 @@ bool StagedCommitter::StageWrites(Branch& branch) {
     AppendMutation(Mutation{Mutation::Kind::kPut, MakePartKey(branch.id, i),
                             batch.substr(i * part_size, part_size)},
                    &record);
-    if (!AppendPart(branch, record) || branch.is_decided() || branch.partition->IsStalled())
+    if (!AppendPart(branch, {.type = RecordType::kStagedPart,
+                             .transaction = branch.id,
+                             .part_index = i,
+                             .internal_mutations = record}) ||
+        branch.is_decided() || branch.partition->pipeline().IsStalled())
       return false;
   }
   return true;
@@ -68,7 +72,7 @@ bool StagedCommitter::StageWrites(Branch& branch) {
 
 bool StagedCommitter::ApplyWrites(Branch& branch) {
   const size_t part_size = shard_.options.staged_part_size;
-  branch.partition->StartApplying(*branch.write_set);
+  branch.partition->versions().StartApplying(*branch.write_set);
   std::string record;
   size_t cost = 0;
   for (const auto& [key, value] : branch.write_set->index()) {
@@ -81,11 +85,11 @@ bool StagedCommitter::ApplyWrites(Branch& branch) {
     AppendMutation(mutation, &record);
     cost += kMutationCost + mutation.value.size();
     if (cost < part_size) continue;
-    if (!AppendPart(branch, record)) return false;
+    if (!ApplyPart(branch, record)) return false;
     record.clear();
     cost = 0;
   }
-  return record.empty() || AppendPart(branch, record);
+  return record.empty() || ApplyPart(branch, record);
 }
 
 bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put) {
@@ -99,12 +103,20 @@ bool StagedCommitter::ApplyLargeValue(Branch& branch, const Mutation& put) {
     if (offset + part_size >= put.value.size()) {
       AppendMutation(Mutation{Mutation::Kind::kMoveToRow, key.view(), put.key}, &record);
     }
-    if (!AppendPart(branch, record)) return false;
+    if (!ApplyPart(branch, record)) return false;
   }
   return true;
 }
 
-bool StagedCommitter::AppendPart(Branch& branch, std::string_view batch) {
+bool StagedCommitter::ApplyPart(Branch& branch, std::string_view rows) {
+  return AppendPart(branch, {.type = RecordType::kAppliedPart,
+                             .transaction = branch.id,
+                             .timestamp = branch.write_set->timestamp(),
+                             .part_index = branch.applied_part_count++,
+                             .rows = rows});
+}
+
+bool StagedCommitter::AppendPart(Branch& branch, const Record& part) {
   Partition& partition = *branch.partition;
   const auto can_append = [&, state = branch.state()] {
     return branch.state() == state && !branch.has_ended() && partition.is_writable();
@@ -116,31 +128,30 @@ bool StagedCommitter::AppendPart(Branch& branch, std::string_view batch) {
   while (shard_.store->IsWriteBacklogged() && can_append()) io::SleepFiber(kBacklogPollPeriod);
   const bool is_appended = can_append();
   if (is_appended) {
-    const Timestamp timestamp = branch.is_prepared() ? branch.write_set->timestamp() : 0;
-    partition.WaitUntilCommittedUnderLease(
-        partition.Append(batch, {}, timestamp, Partition::Urgency::kImmediate));
+    partition.pipeline().WaitUntilCommittedUnderLease(
+        partition.AppendRecord(part, Urgency::kImmediate));
   }
   appenders_.pop_front();
   if (!appenders_.empty()) appenders_.front()->Notify();
-  while (branch.is_decided() && can_append() && partition.IsStalled())
+  while (branch.is_decided() && can_append() && partition.pipeline().IsStalled())
     io::SleepFiber(kBacklogPollPeriod);
   return is_appended;
 }
 
-std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(Partition& partition, TransactionId id,
-                                                         uint64_t part_count) {
+std::shared_ptr<WriteSet> StagedCommitter::RecoverWrites(ShardState& shard, Partition& partition,
+                                                         TransactionId id, uint64_t part_count) {
   std::string batch;
   std::string part;
   for (uint64_t i = 0; i < part_count; ++i) {
     const StatusOr<bool> exists =
-        shard_.store->Get(partition.id(), MakePartKey(id, i), storage::ReadMode::kBlocking, &part);
+        shard.store->Get(partition.id(), MakePartKey(id, i), storage::ReadMode::kBlocking, &part);
     if (!exists.value_or(false)) {
       const Status status = exists.ok() ? MakeError(errors::kCorruption,
                                                     "part {} of a staged transaction is missing", i)
                                         : exists.status();
       partition.ReportReadError(status).IgnoreError();
       if (!HasErrorCode(status, errors::kCorruption)) {
-        shard_.environment.runtime->Terminate(status);
+        shard.environment.runtime->Terminate(status);
       }
       return nullptr;
     }

@@ -22,24 +22,26 @@ class StagedCommitter {
 
   // Moves the writes of `branch` into its `staged_set`, and logs them. Returns false if the branch
   // is decided or its partition is unavailable meanwhile. Must be called on a fiber.
-  bool StageWrites(Branch& branch);
+  bool StageBranch(Branch& branch);
 
   // Logs the rows of the committed `branch`. Returns false if the partition has stopped taking
   // records. Must be called on a fiber.
   bool ApplyWrites(Branch& branch);
 
   // Reads the staged writes of `id`, which blocks the loop. Reports damage, and then returns null.
-  std::shared_ptr<WriteSet> RecoverWrites(Partition& partition, TransactionId id,
-                                          uint64_t part_count);
+  static std::shared_ptr<WriteSet> RecoverWrites(ShardState& shard, Partition& partition,
+                                                 TransactionId id, uint64_t part_count);
 
   // Returns a batch that deletes what has been staged for `id`.
   static std::string EncodeRemoval(TransactionId id, uint64_t part_count);
 
  private:
-  // Appends `batch` and waits for its commit, after the parts that other branches have waiting.
+  // Appends `part` and waits for its commit, after the parts that other branches have waiting.
   // Returns false, without a record, if the state of `branch` has changed or its partition is not
   // writable.
-  bool AppendPart(Branch& branch, std::string_view batch);
+  bool AppendPart(Branch& branch, const Record& part);
+  // The same for the next RecordType::kAppliedPart.
+  bool ApplyPart(Branch& branch, std::string_view rows);
   // Logs a put whose value is larger than a part.
   bool ApplyLargeValue(Branch& branch, const storage::Mutation& put);
 

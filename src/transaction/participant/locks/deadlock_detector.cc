@@ -39,7 +39,7 @@ void SendProbeToHolders(ShardState& shard, const Branch& waiter, DeadlockProbe p
       waiter.awaited_mode == lock.mode &&
       (first_waiter.has_short_lock_wait || first_waiter.victim_rank > waiter.victim_rank)) {
     probe.target = first_waiter.id;
-    return HandleDeadlockProbe(shard, probe);
+    return ForwardDeadlockProbe(shard, probe);
   }
   const size_t holder_count = lock.holders.size();
   const size_t probe_count = std::min(
@@ -77,7 +77,7 @@ void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter) {
   AbortVictim(shard, is_victim ? waiter : other);
 }
 
-void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
+void ForwardDeadlockProbe(ShardState& shard, DeadlockProbe probe) {
   if (probe.hop_count > kMaxHopCount) return;
   const bool has_returned = probe.target == probe.initiator;
   if (has_returned) probe.initiator = probe.youngest;

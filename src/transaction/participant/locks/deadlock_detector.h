@@ -15,7 +15,7 @@ void StartDeadlockProbe(ShardState& shard, const Branch& waiter);
 void BreakUpgradeDeadlock(ShardState& shard, Branch& waiter);
 
 // Forwards `probe`, or ends the waiting branches of its victim.
-void HandleDeadlockProbe(ShardState& shard, DeadlockProbe probe);
+void ForwardDeadlockProbe(ShardState& shard, DeadlockProbe probe);
 
 }  // namespace twinleaf::transaction
 

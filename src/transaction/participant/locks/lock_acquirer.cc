@@ -37,10 +37,9 @@ Status MakeLockNotAvailableError() {
       "Statement aborted because lock(s) could not be acquired immediately and NOWAIT is set.");
 }
 
-uint8_t GetVictimRank(const Call& call) {
-  if (call.HasFlag(Call::kIsLastAttempt)) return 0;
-  return call.HasFlag(Call::kRestartsAfterDeadlock) || call.HasFlag(Call::kHasRevocableLocks) ? 2
-                                                                                              : 1;
+uint8_t GetVictimRank(DeadlockPolicy policy) {
+  if (policy == DeadlockPolicy::kLastAttempt) return 0;
+  return policy == DeadlockPolicy::kAbortTransaction ? 1 : 2;
 }
 
 bool MayHaveEnded(const LockOwner* owner) {
@@ -58,7 +57,7 @@ Status MakeLockWaitTimeoutError() {
 
 Duration LockAcquirer::GetWaitTimeout() const {
   constexpr uint64_t kMaxMilliseconds = Duration::max() / 2ms;
-  return std::chrono::milliseconds(std::min(call_.lock_wait_milliseconds, kMaxMilliseconds));
+  return std::chrono::milliseconds(std::min(options_.timeout_milliseconds, kMaxMilliseconds));
 }
 
 Status LockAcquirer::AcquireKey(std::string_view key, LockMode mode, LockWait wait) {
@@ -131,8 +130,7 @@ Status LockAcquirer::Acquire(LockWait wait, absl::FunctionRef<bool()> try_acquir
   Status status;
   if (!try_acquire()) {
     const MonotonicTime deadline = GetTime() + GetWaitTimeout();
-    // The transaction's other branches may be prepared, and then block readers and hide deadlocks.
-    if (call_.HasFlag(Call::kPrepares)) status = MakeLockNotAvailableError();
+    if (!options_.may_wait) status = MakeLockNotAvailableError();
     while (status.ok()) {
       const bool has_long_queue = branch_.awaited_lock->is_owner_lock() &&
                                   branch_.awaited_lock->waiter_count > kMaxUnpacedWaiterCount;
@@ -204,8 +202,8 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
   count_waiter(1);
   const absl::Cleanup end_wait = [&] { count_waiter(-1); };
   branch_.has_short_lock_wait = GetWaitTimeout() < access::kMinDeadlockCheckedWait;
-  branch_.victim_rank = GetVictimRank(call_);
-  branch_.has_revocable_locks = call_.HasFlag(Call::kHasRevocableLocks);
+  branch_.victim_rank = GetVictimRank(options_.deadlock_policy);
+  branch_.has_revocable_locks = options_.deadlock_policy == DeadlockPolicy::kRevokeStatementLocks;
   const bool can_be_in_cycle = !branch_.has_short_lock_wait && MayHoldLocks();
   if (can_be_in_cycle) BreakUpgradeDeadlock(shard_, branch_);
   const auto is_over = [&] {

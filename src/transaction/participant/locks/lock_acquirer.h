@@ -19,8 +19,8 @@ Status MakeLockWaitTimeoutError();
 class LockAcquirer {
  public:
   // The arguments must outlive this object.
-  LockAcquirer(ShardState& shard, Branch& branch, const Call& call)
-      : shard_(shard), branch_(branch), locks_(branch.partition->locks()), call_(call) {}
+  LockAcquirer(ShardState& shard, Branch& branch, const LockOptions& options)
+      : shard_(shard), branch_(branch), locks_(branch.partition->locks()), options_(options) {}
 
   // These return errors::kLockNotAvailable for a conflict under kNoWait. The branch must not have
   // been interrupted.
@@ -51,13 +51,13 @@ class LockAcquirer {
   bool AcquireEarlyReleasedLock(std::string_view key, access::LockMode mode);
   // Returns whether the queue that the branch has just joined has been too long for a while.
   bool IsQueueOverloaded() const;
-  bool MayHoldLocks() const { return call_.HasFlag(Call::kHoldsLocks) || branch_.HoldsLocks(); }
+  bool MayHoldLocks() const { return options_.may_hold_locks || branch_.HoldsLocks(); }
   MonotonicTime GetTime() const { return shard_.environment.clock->GetMonotonicTime(); }
 
   ShardState& shard_;
   Branch& branch_;
   LockTable& locks_;
-  const Call& call_;
+  const LockOptions& options_;
   const IncrementHistory* watched_history_ = nullptr;
   bool may_accept_early_release_ = false;
   // Shared by all kNoWait requests of the call.

@@ -38,20 +38,20 @@ void Snapshot::Pin(const std::shared_ptr<Partition>& partition, Timestamp histor
   if (!is_new) return;
   PinnedPartition& pinned = entry->second;
   pinned.partition = partition;
-  pinned.minimum_versions = partition->minimum_versions();
-  pinned.max_applied_timestamp = partition->max_applied_timestamp();
-  if (partition->max_applied_timestamp() > history_start) {
+  pinned.minimum_versions = partition->schema_versions().minimum_versions();
+  pinned.max_applied_timestamp = partition->versions().max_applied_timestamp();
+  if (partition->versions().max_applied_timestamp() > history_start) {
     std::ranges::copy_if(
-        partition->history(), std::back_inserter(pinned.write_sets),
+        partition->versions().history(), std::back_inserter(pinned.write_sets),
         [&](const auto& write_set) { return write_set->timestamp() > history_start; });
   }
-  std::ranges::copy(partition->write_sets(), std::back_inserter(pinned.write_sets));
+  std::ranges::copy(partition->versions().write_sets(), std::back_inserter(pinned.write_sets));
   for (const auto& write_set : pinned.write_sets) {
     if (write_set->state() == WriteSet::State::kPrepared) {
       pinned.uncertain_sets.push_back(write_set.get());
     }
   }
-  partition->write_set_subscribers.push_back(&pinned.write_sets);
+  partition->versions().AddSubscriber(&pinned.write_sets);
 }
 
 void Snapshot::RemoveUncertainSets(absl::FunctionRef<bool(const WriteSet&)> is_certain) {
@@ -67,11 +67,11 @@ void Snapshot::Seal(Visibility visibility, bool is_partial) {
   is_sealed_ = true;
   visibility_ = visibility;
   for (auto& [id, pinned] : partitions_) {
-    pinned.sealed_minimum_versions = pinned.partition->minimum_versions();
+    pinned.sealed_minimum_versions = pinned.partition->schema_versions().minimum_versions();
     // The pinned rows cannot be hidden. The inherited ceiling only bounds their timestamps.
     TL_CHECK(visibility.kind != Visibility::Kind::kSnapshot ||
                  pinned.max_applied_timestamp <=
-                     std::max(visibility.timestamp, pinned.partition->inherited_ceiling()),
+                     std::max(visibility.timestamp, pinned.partition->limits().inherited_ceiling()),
              "partition {} has rows of timestamp {}, above the snapshot's {}", id,
              pinned.max_applied_timestamp, visibility.timestamp);
     // Both lists are in the same order.
@@ -100,7 +100,7 @@ RowView Snapshot::CreateView(PartitionId partition, storage::ReadMode mode,
 void Snapshot::Unsubscribe() {
   if (is_sealed_) return;
   for (auto& [id, pinned] : partitions_) {
-    std::erase(pinned.partition->write_set_subscribers, &pinned.write_sets);
+    pinned.partition->versions().RemoveSubscriber(&pinned.write_sets);
   }
 }
 

@@ -9,7 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "base/node_memory.h"
 #include "storage/row_store.h"
-#include "transaction/participant/partition.h"
+#include "transaction/participant/partition/partition.h"
 #include "transaction/participant/versions/row_view.h"
 
 namespace twinleaf::transaction {

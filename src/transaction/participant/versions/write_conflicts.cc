@@ -62,7 +62,9 @@ void RemoveUnchangedKeys(ShardState& shard, const Branch& branch, const Call& ca
   if (keys.size() <= kMaxInlineKeyCount &&
       RemoveEqualKeys(
           snapshot->CreateView(id, ReadMode::kCacheOnly, nullptr, &run),
-          {{id, shard.store, ReadMode::kCacheOnly, &branch.partition->overlay()}, latest, &run},
+          {{id, shard.store, ReadMode::kCacheOnly, &branch.partition->versions().overlay()},
+           latest,
+           &run},
           keys)) {
     return;
   }
@@ -77,7 +79,7 @@ void RemoveUnchangedKeys(ShardState& shard, const Branch& branch, const Call& ca
 
 }  // namespace
 
-std::string FindWriteConflicts(ShardState& shard, const Branch& branch, const Call& call) {
+std::string FindWriteConflicts(ShardState& shard, const Branch& branch, const WriteCall& call) {
   std::vector<std::string> keys = ListNewKeys(branch, call.call_number);
   // The latest value is still open after a handover, and for a counter.
   if (branch.fallback_writes) {

@@ -1,4 +1,4 @@
-#include "transaction/participant/commit/refusal_log.h"
+#include "transaction/participant/admission/refusal_log.h"
 
 #include <spdlog/spdlog.h>
 

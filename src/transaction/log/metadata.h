@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_METADATA_H_
-#define TWINLEAF_TRANSACTION_PARTICIPANT_METADATA_H_
+#ifndef TWINLEAF_TRANSACTION_LOG_METADATA_H_
+#define TWINLEAF_TRANSACTION_LOG_METADATA_H_
 
 #include <cstdint>
 #include <optional>
@@ -13,20 +13,23 @@
 // The transaction state of a partition that survives a failover: metadata keys and their values.
 namespace twinleaf::transaction {
 
-// The second byte of a key. A change of a value's format needs a new kind, so it is the version.
+// The second byte of a key. A struct can gain fields at its end; any other change of a value's
+// format needs a new kind.
 // replication/restart/epoch_continuation.cc uses 'b'.
 enum class MetadataKind : char {
   kCeiling = 'c',  // A Timestamp at or above that of every record and of every snapshot read.
+  kClosed = 't',   // The Timestamp of the last close record.
   kExpiry = 'x',   // A Timestamp at or above that of every outcome that has expired.
   kSchemaVersionBarrier = 'f',  // By table id: the minimum version.
   kChangeLog = 'l',             // By table id: SchemaVersionBarrier::ChangeLog.
   kPrepared = 'p',              // By transaction id: PreparedValue.
-  kIncrements = 'i',    // By the id of a prepared transaction: the result of EncodeIncrements().
-  kVote = 'v',          // By the id of a prepared transaction: a Vote other than kRevocable.
-  kStaged = 's',        // By transaction id: StagedValue.
-  kPartialValue = 'w',  // By transaction id: the start of a row's value that is logged in parts.
-  kOutcome = 'o',       // By transaction id: OutcomeValue. Aborted transactions have none.
-  kRangeLocks = 'r',    // By the id of a prepared transaction: a List of RangeLockValue.
+  kIncrements = 'i',      // By the id of a prepared transaction: the result of EncodeIncrements().
+  kVote = 'v',            // By the id of a prepared transaction: a Vote other than kRevocable.
+  kStaged = 's',          // By transaction id: StagedValue.
+  kPartialValue = 'w',    // By transaction id: the start of a row's value that is logged in parts.
+  kOutcome = 'o',         // By transaction id: OutcomeValue. Aborted transactions have none.
+  kRangeLocks = 'r',      // By the id of a prepared transaction: a List of RangeLockValue.
+  kForcedRecovery = 'z',  // The state of a recovery after FORCE.
 };
 
 // The state of a prepared branch's vote. It changes at most once.
@@ -39,12 +42,13 @@ enum class Vote : uint8_t {
 struct PreparedValue {
   Timestamp timestamp = 0;
   PartitionId anchor = 0;
-  List<PartitionId> participants;  // Empty except at the anchor.
-  // The locks on keys that `batch` does not write.
+  PartitionList participants;  // See Record::participants.
+                               // The locks on keys that `batch` does not write.
   List<std::string_view> shared_locks;
   List<std::string_view> exclusive_locks;
   std::string_view batch;
-  TL_ENCODED_FIELDS(timestamp, anchor, participants, shared_locks, exclusive_locks, batch)
+  TableVersionList tables;  // Log format 1 lacks them.
+  TL_ENCODED_FIELDS(timestamp, anchor, participants, shared_locks, exclusive_locks, batch, tables)
 };
 
 // See StagedCommitter. The parts take the place of PreparedValue::batch.
@@ -66,8 +70,8 @@ struct OutcomeValue {
   Timestamp timestamp = 0;
   // The partition itself if it was the only participant.
   PartitionId anchor = 0;
-  List<PartitionId> participants;  // Empty except at the anchor of several participants.
-  std::string_view output;         // Of an autocommit write.
+  PartitionList participants;  // Empty except at the anchor of several participants.
+  std::string_view output;     // Of an autocommit write.
   TL_ENCODED_FIELDS(timestamp, anchor, participants, output)
 };
 
@@ -94,10 +98,10 @@ class MetadataKey {
 
 template <typename Value>
 void PutMetadata(const MetadataKey& key, const Value& value, std::string* batch) {
-  std::string bytes;
-  ByteWriter writer(&bytes);
-  Encode(value, writer);
-  storage::AppendMutation({storage::Mutation::Kind::kPut, key.view(), bytes}, batch);
+  ByteWriter writer(batch);
+  writer.WriteFixed(storage::Mutation::Kind::kPut);
+  writer.WriteString(key.view());
+  EncodeAsString(batch, value);
 }
 
 inline void DeleteMetadata(const MetadataKey& key, std::string* batch) {
@@ -108,8 +112,12 @@ inline void DeleteMetadata(const MetadataKey& key, std::string* batch) {
 template <typename Value>
 Value DecodeMetadata(std::string_view bytes) {
   Value value{};
-  ByteReader reader(bytes);
-  Decode(reader, value);
+  if constexpr (requires { value.GetFields(); }) {
+    DecodeFields(bytes, value);
+  } else {
+    ByteReader reader(bytes);
+    Decode(reader, value);
+  }
   return value;
 }
 
@@ -138,4 +146,4 @@ void VisitMetadata(const storage::Metadata& metadata, MetadataKind kind, Visitor
 
 }  // namespace twinleaf::transaction
 
-#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_METADATA_H_
+#endif  // TWINLEAF_TRANSACTION_LOG_METADATA_H_

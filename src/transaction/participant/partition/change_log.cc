@@ -1,10 +1,10 @@
-#include "transaction/participant/change_log.h"
+#include "transaction/participant/partition/change_log.h"
 
 #include <algorithm>
 #include <iterator>
 
 #include "storage/write_batch.h"
-#include "transaction/participant/metadata.h"
+#include "transaction/log/metadata.h"
 
 namespace twinleaf::transaction {
 

@@ -1,16 +1,13 @@
-#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_BARRIERS_H_
-#define TWINLEAF_TRANSACTION_PARTICIPANT_BARRIERS_H_
+#ifndef TWINLEAF_TRANSACTION_PARTICIPANT_DRAIN_H_
+#define TWINLEAF_TRANSACTION_PARTICIPANT_DRAIN_H_
 
 #include <memory>
 
 #include "base/task.h"
 #include "transaction/participant/shard_state.h"
 
-// The operations that wait for a partition's transactions to end. They run on a fiber.
+// The waits of a planned move and of a graceful stop. They run on a fiber.
 namespace twinleaf::transaction {
-
-// Executes and answers `request`. `peer` and `request` need to be valid only until the first wait.
-void RaiseSchemaBarriers(ShardState& shard, Peer& peer, const SchemaVersionBarrier& request);
 
 // Waits until no request is running and no snapshot is open: up to 60 s after the leaf began to
 // stop, but only 2 s if the shard still has primaries, or the partner needs this leaf's restart.
@@ -27,4 +24,4 @@ bool CancelPartitionDrain(Partition& partition);
 
 }  // namespace twinleaf::transaction
 
-#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_BARRIERS_H_
+#endif  // TWINLEAF_TRANSACTION_PARTICIPANT_DRAIN_H_

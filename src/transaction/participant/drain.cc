@@ -1,14 +1,11 @@
-#include "transaction/participant/barriers.h"
+#include "transaction/participant/drain.h"
 
 #include <absl/functional/function_ref.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <limits>
-#include <string>
-#include <vector>
 
-#include "base/errors.h"
 #include "io/fiber.h"
 
 namespace twinleaf::transaction {
@@ -17,7 +14,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollPeriod = 2ms;
-constexpr Duration kMaxFencePollPeriod = 50ms;
 constexpr Duration kDrainTimeout = 2000ms;
 constexpr Duration kSealTimeout = 200ms;
 // A drain may hold back new transactions for kMaxAwaitedAge once in this period. A leaf that has
@@ -36,33 +32,6 @@ constexpr Duration kMaxDrainPause = 8s;
 // In a long hold, new transactions wait until the open ones have reached this age. With the rest of
 // the drain that is less than the 10 s that a failover may take.
 constexpr Duration kMaxAwaitedAge = 8s;
-
-// A recovered branch has no list of tables, so it may have used any. The batch of any prepared or
-// staged branch was encoded for the change logs of the older version.
-bool UsesOlderVersion(const Branch& branch, access::TableVersion minimum) {
-  if (branch.peer_id == 0 || branch.is_prepared() || branch.is_staged) return true;
-  return std::ranges::any_of(branch.tables, [&](const access::TableVersion& table) {
-    return table.table_id == minimum.table_id && table.version < minimum.version;
-  });
-}
-
-StatusOr<std::string> EncodeRangeDeletions(const SchemaVersionBarrier& request) {
-  std::string batch;
-  if (request.ingested_load_id != 0) {
-    const KeyRange range = access::GetLoadRange(request.ingested_load_id);
-    storage::AppendMutation({storage::Mutation::Kind::kIngest, range.begin, range.end}, &batch);
-    return batch;
-  }
-  for (const SchemaVersionBarrier::Range& range : request.obsolete_ranges) {
-    if (range.begin.empty() || storage::IsMetadataKey(range.begin) || range.end <= range.begin) {
-      return MakeError(errors::kInvalidArgument,
-                       "an obsolete range needs bounds and must not include metadata keys");
-    }
-    storage::AppendMutation({storage::Mutation::Kind::kDeleteRange, range.begin, range.end},
-                            &batch);
-  }
-  return batch;
-}
 
 MonotonicTime GetTime(const ShardState& shard) {
   return shard.environment.clock->GetMonotonicTime();
@@ -92,25 +61,25 @@ class Drain {
     io::YieldFiber();
     WaitUntilNoBranchIsOpen();
     if (IsCancelled()) return false;
-    partition_.drain_timestamp = 1;  // Below every transaction.
+    partition_.drain().max_start_timestamp = 1;  // Below every transaction.
     for (const BranchPointer& branch : ListBranches()) {
       if (branch->is_prepared()) continue;
       shard_.branches.EndBranch(*branch, MakeLostBranchError(partition_.id()));
     }
     // A snapshot outlives the move if it is sealed, below a ceiling that has been logged here.
-    partition_.accepts_pins = false;
-    PollUntil(kSealTimeout, [&] { return partition_.write_set_subscribers.empty(); });
+    partition_.drain().accepts_pins = false;
+    PollUntil(kSealTimeout, [&] { return !partition_.versions().has_subscribers(); });
     if (IsCancelled()) return false;
     // The final ceiling then covers the timestamps of the reads that have begun.
     shard_.clock.CreateTimestamp();
     partition_.StopWriting();
-    partition_.WaitUntilCommittedUnderLease(partition_.last_lsn());
+    partition_.pipeline().WaitUntilCommittedUnderLease(partition_.pipeline().last_lsn());
     return !partition_.is_stopped();
   }
 
  private:
   bool IsCancelled() const {
-    return partition_.is_stopped() || partition_.cancelled_drain_count != cancelled_drain_count_;
+    return partition_.is_stopped() || partition_.drain().cancellation_count != cancellation_count_;
   }
   bool HasTimedOut() const { return HasBeenStoppingFor(shard_, kStopRollbackDelay); }
   BranchTable::BranchList ListBranches() const { return shard_.branches.ListPartition(partition_); }
@@ -144,7 +113,7 @@ class Drain {
           std::ranges::none_of(ListBranches(), IsOpen)) {
         return;
       }
-      partition_.drain_timestamp = 0;
+      partition_.drain().max_start_timestamp = 0;
       PollUntil(pause, [&] { return HasTimedOut() || ListBranches().empty(); });
       pause = std::min(2 * pause, kMaxDrainPause);
     }
@@ -168,9 +137,9 @@ class Drain {
   void HoldBackNewBranches() {
     const auto is_empty = [&] { return ListBranches().empty(); };
     for (Duration delay = kFirstAdmissionDelay; delay < kDrainTimeout / 2; delay *= 2) {
-      partition_.drain_timestamp = std::numeric_limits<Timestamp>::max();
+      partition_.drain().max_start_timestamp = std::numeric_limits<Timestamp>::max();
       if (PollUntil(kAdmissionDuration, is_empty)) return;
-      partition_.drain_timestamp = shard_.clock.CreateTimestamp();
+      partition_.drain().max_start_timestamp = shard_.clock.CreateTimestamp();
       if (PollUntil(delay, is_empty)) return;
     }
   }
@@ -186,57 +155,11 @@ class Drain {
 
   ShardState& shard_;
   Partition& partition_;
-  const uint64_t cancelled_drain_count_ = partition_.cancelled_drain_count;
+  const uint64_t cancellation_count_ = partition_.drain().cancellation_count;
   MonotonicTime warning_time_ = GetTime(shard_) + kLongHoldPeriod;
 };
 
 }  // namespace
-
-void RaiseSchemaBarriers(ShardState& shard, Peer& peer, const SchemaVersionBarrier& request) {
-  const uint64_t request_id = request.request_id;
-  const Operation operation(&shard, peer, request_id);
-  const access::TableVersion minimum{request.minimum.id, request.minimum.version};
-  const access::TableVersion awaited{minimum.table_id,
-                                     request.waits_for_all_versions ? UINT64_MAX : minimum.version};
-  const access::LoadId load_id = request.ingested_load_id;
-  const StatusOr<std::string> deletions = EncodeRangeDeletions(request);
-  if (!deletions.ok()) return operation.SendStatus(deletions.status());
-  if (storage::IsMetadataKey(request.change_log.key_prefix)) {
-    return operation.SendStatus(
-        MakeError(errors::kInvalidArgument, "a change log must not consist of metadata keys"));
-  }
-  std::vector<std::shared_ptr<Partition>> partitions;
-  for (const PartitionEpoch target : request.partitions) {
-    partitions.push_back(shard.FindServingPartition(target));
-    if (partitions.back() == nullptr) return shard.RefuseRequest(peer, request_id, target.id);
-  }
-  const auto refuse = [&](const Partition& partition) {
-    if (Peer* present_peer = operation.FindPeer()) {
-      shard.RefuseRequest(*present_peer, request_id, partition.id());
-    }
-  };
-  for (const auto& partition : partitions) partition->RaiseSchemaBarrier(minimum, request);
-  for (const auto& partition : partitions) {
-    for (const BranchPointer& branch : shard.branches.ListPartition(*partition)) {
-      for (Duration delay = kPollPeriod; !branch->has_ended() && UsesOlderVersion(*branch, awaited);
-           delay = std::min(2 * delay, kMaxFencePollPeriod)) {
-        io::SleepFiber(delay);
-        if (operation.is_cancelled()) return;
-      }
-    }
-    if (!partition->is_writable()) return refuse(*partition);
-    if (load_id != 0 && std::exchange(partition->last_ingested_load_id, load_id) == load_id) {
-      continue;
-    }
-    if (!deletions->empty()) partition->Append(*deletions, {}, 0, Partition::Urgency::kImmediate);
-  }
-  Reply reply;
-  for (const auto& partition : partitions) {
-    if (!partition->WaitUntilCommittedUnderLease(partition->last_lsn())) return refuse(*partition);
-    reply.partitions.push_back(partition->DescribePosition());
-  }
-  operation.SendReply(reply);
-}
 
 void WaitForReaders(const ShardState& shard) {
   const auto is_idle = [](const auto& entry) {
@@ -257,9 +180,9 @@ void DrainPartition(ShardState& shard, Partition& partition, Task drained) {
 
 bool CancelPartitionDrain(Partition& partition) {
   if (!partition.is_writable()) return false;
-  ++partition.cancelled_drain_count;
-  partition.drain_timestamp = 0;
-  partition.accepts_pins = true;
+  ++partition.drain().cancellation_count;
+  partition.drain().max_start_timestamp = 0;
+  partition.drain().accepts_pins = true;
   return true;
 }
 

@@ -1,0 +1,30 @@
+#ifndef TWINLEAF_ACCESS_KEY_CLASS_H_
+#define TWINLEAF_ACCESS_KEY_CLASS_H_
+
+#include <cstdint>
+#include <string_view>
+
+#include "access/sorted_run.h"
+
+namespace twinleaf::access {
+
+// How the key-value layer accounts for an entry. It knows nothing else about the keys of programs.
+enum class KeyClass : uint8_t {
+  kOrdinary,
+  // An entry that a statement writes only for a later repair. It has an allowance of its own, so
+  // that it lowers no limit of the transaction.
+  kAuxiliary,
+  // Temporary data of a bulk job. It is refused while the disk is nearly full.
+  kBulk,
+};
+
+inline KeyClass ClassifyKey(std::string_view key) {
+  // The keys of kMoveRecordStorageId; see docs/internals/storage-format.md.
+  constexpr std::string_view kMoveRecordPrefix("\1\0\0\0", 4);
+  if (key.starts_with(kMoveRecordPrefix)) return KeyClass::kAuxiliary;
+  return key.starts_with(kLoadKeyPrefix) ? KeyClass::kBulk : KeyClass::kOrdinary;
+}
+
+}  // namespace twinleaf::access
+
+#endif  // TWINLEAF_ACCESS_KEY_CLASS_H_

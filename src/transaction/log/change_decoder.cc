@@ -1,0 +1,76 @@
+#include "transaction/log/change_decoder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.h"
+#include "storage/metadata.h"
+#include "storage/write_batch.h"
+
+namespace twinleaf::transaction {
+
+StatusOr<std::optional<Record>> ChangeDecoder::AddRecord(std::string_view payload) {
+  TL_ASSIGN_OR_RETURN(Record record, DecodeRecord(payload));
+  switch (record.type) {
+    case RecordType::kUntyped:
+      return MakeError(errors::kCorruption, "a record of log format 1 has no timestamp");
+    case RecordType::kClose:
+      closed_timestamp_ = std::max(closed_timestamp_, record.timestamp);
+      return std::nullopt;
+    case RecordType::kAppliedPart:
+      if (record.timestamp > start_timestamp_) TL_RETURN_IF_ERROR(AddAppliedPart(record));
+      return std::nullopt;
+    case RecordType::kCommit:
+    case RecordType::kCommitPrepared:
+    case RecordType::kSchemaBarrier:
+    case RecordType::kDeleteRanges:
+    case RecordType::kIngest:
+      break;
+    default:
+      return std::nullopt;
+  }
+  if (record.timestamp <= closed_timestamp_) {
+    return MakeError(errors::kCorruption, "a change at timestamp {} follows the close record of {}",
+                     record.timestamp, closed_timestamp_);
+  }
+  if (record.timestamp <= start_timestamp_) return std::nullopt;
+  if (record.part_count == 0) return record;
+  auto parts = incomplete_transactions_.extract(record.transaction);
+  const uint64_t part_count = parts.empty() ? 0 : parts.mapped().part_count;
+  if (part_count != record.part_count) {
+    return MakeError(errors::kCorruption,
+                     "the commit at timestamp {} follows {} parts, expected {}", record.timestamp,
+                     part_count, record.part_count);
+  }
+  completed_parts_ = std::move(parts.mapped());
+  record.rows = completed_parts_.rows;
+  record.before_images = completed_parts_.before_images;
+  return record;
+}
+
+Status ChangeDecoder::AddAppliedPart(const Record& record) {
+  using storage::Mutation;
+  AppliedParts& parts = incomplete_transactions_[record.transaction];
+  if (record.part_index == 0) parts = {};
+  if (record.part_index != parts.part_count) {
+    return MakeError(errors::kCorruption,
+                     "the commit at timestamp {} has part_index {}, expected {}", record.timestamp,
+                     record.part_index, parts.part_count);
+  }
+  ++parts.part_count;
+  parts.before_images.append(record.before_images);
+  storage::VisitMutations(record.rows, [&](const Mutation& mutation) {
+    if (!storage::IsMetadataKey(mutation.key)) {
+      storage::AppendMutation(mutation, &parts.rows);
+    } else if (mutation.kind == Mutation::Kind::kMoveToRow) {
+      storage::AppendMutation({Mutation::Kind::kPut, mutation.value, parts.partial_value},
+                              &parts.rows);
+      parts.partial_value.clear();
+    } else {
+      parts.partial_value.append(mutation.value);
+    }
+  });
+  return OkStatus();
+}
+
+}  // namespace twinleaf::transaction
