@@ -1,7 +1,6 @@
 twinleaf_add_library(cli twinleaf_monitoring twinleaf_node nlohmann_json::nlohmann_json)
 
 add_executable(twinleaf main.cc)
-target_compile_definitions(twinleaf PRIVATE TWINLEAF_VERSION="${PROJECT_VERSION}")
 target_link_libraries(twinleaf PRIVATE twinleaf_cli CLI11::CLI11 absl::failure_signal_handler absl::symbolize)
 if(NOT TWINLEAF_SANITIZERS)
   target_link_libraries(twinleaf PRIVATE "$<LINK_LIBRARY:WHOLE_ARCHIVE,${JEMALLOC_LIBRARY}>")

@@ -11,6 +11,7 @@
 #include <functional>
 #include <string>
 
+#include "base/version_range.h"
 #include "cli/local_cluster.h"
 #include "cli/node.h"
 #include "monitoring/json_log.h"
@@ -246,7 +247,7 @@ int main(int argc, char** argv) {
   twinleaf::cli::Invocation invocation;
   CLI::App app("Twinleaf: a sharded SQL database that applications use as one MySQL server");
   app.require_subcommand(1);
-  app.set_version_flag("--version", TWINLEAF_VERSION);
+  app.set_version_flag("--version", twinleaf::GetCurrentRelease().name);
   app.set_config("--config", "", "A TOML file with the section [aggregator] or [leaf]");
   app.allow_config_extras(CLI::config_extras_mode::error);
   AddInitCommand(app, invocation);

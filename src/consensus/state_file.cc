@@ -4,22 +4,19 @@
 
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
+#include "consensus/migrations/unversioned_state_file.h"
 
 namespace twinleaf::consensus {
 namespace {
 
-// Each version adds fields and record kinds, in the whole data directory, that a reader of an
-// earlier one would ignore. A file of an earlier version is valid as the present one.
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kControlFile>();
 
 StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
   StatusOr<std::string> contents = io::ReadCheckedFile(disk, path, kFormatVersion);
   if (!HasErrorCode(contents.status(), errors::kUnsupported)) return contents;
-  for (uint32_t version = 1; version < kFormatVersion; ++version) {
-    StatusOr<std::string> old_contents = io::ReadCheckedFile(disk, path, version);
-    if (old_contents.ok()) return old_contents;
-  }
+  if (auto old_contents = ReadUnversionedStateFile(disk, path)) return *std::move(old_contents);
   return contents;
 }
 
@@ -28,14 +25,6 @@ StatusOr<std::string> ReadContents(io::Disk& disk, const std::string& path) {
 Status WriteStateFile(io::Disk& disk, const std::string& path,
                       const google::protobuf::MessageLite& message) {
   return io::WriteCheckedFile(disk, path, kFormatVersion, message.SerializeAsString());
-}
-
-Status UpgradeStateFile(io::Disk& disk, const std::string& path,
-                        absl::FunctionRef<Status()> check) {
-  if (io::ReadCheckedFile(disk, path, kFormatVersion).ok()) return OkStatus();
-  TL_RETURN_IF_ERROR(check());
-  TL_ASSIGN_OR_RETURN(const std::string contents, ReadContents(disk, path));
-  return io::WriteCheckedFile(disk, path, kFormatVersion, contents);
 }
 
 Status ReadStateFile(io::Disk& disk, const std::string& path,

@@ -2,7 +2,6 @@
 #define TWINLEAF_CONSENSUS_STATE_FILE_H_
 
 #include <absl/functional/any_invocable.h>
-#include <absl/functional/function_ref.h>
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
@@ -18,10 +17,6 @@ namespace twinleaf::consensus {
 // Stores `message` at `path` with a format version and a checksum. Blocks.
 Status WriteStateFile(io::Disk& disk, const std::string& path,
                       const google::protobuf::MessageLite& message);
-
-// Gives the file at `path` the current format version, so that older releases refuse it. If it has
-// an earlier one, `check` must succeed first. Blocks.
-Status UpgradeStateFile(io::Disk& disk, const std::string& path, absl::FunctionRef<Status()> check);
 
 // Reads what WriteStateFile() or a StateFileWriter stored. Blocks.
 Status ReadStateFile(io::Disk& disk, const std::string& path,

@@ -33,6 +33,18 @@ Cell GetMapVersion(const ClusterStatus& status, const Node& node) {
   return found == status.map_versions.end() ? Cell(std::nullopt) : found->second;
 }
 
+Cell GetClusterVersion(const ClusterStatus& status, const Node& node) {
+  const auto found = status.cluster_versions.find(node.id());
+  return found == status.cluster_versions.end() ? Cell(std::nullopt) : found->second;
+}
+
+// These two are NULL for a node that last ran a release before 0.4.0.
+Cell GetRelease(const Node& node) { return NullUnless(!node.release().empty(), node.release()); }
+
+Cell GetMaxClusterVersion(const Node& node) {
+  return NullUnless(node.max_cluster_version() != 0, node.max_cluster_version());
+}
+
 Cell GetClockOffset(const ClusterStatus& status, const Node& node) {
   const std::optional<int64_t> offset = status.FindClockOffsetMicroseconds(node.id());
   return NullUnless(offset.has_value(), Value::Int(offset.value_or(0)));
@@ -70,7 +82,8 @@ void GenerateLeaves(MetadataSource& source, RowWriter& writer) {
                    absl::AsciiStrToLower(Node::Assignment_Name(leaf->assignment())),
                    GetNodeName(*status.map, leaf->partner_id()), leaf->failure_domain(),
                    count.primary, count.replica, count.stale, FormatIsVoter(*status.map, *leaf),
-                   GetMapVersion(status, *leaf), GetClockOffset(status, *leaf)});
+                   GetMapVersion(status, *leaf), GetClockOffset(status, *leaf), GetRelease(*leaf),
+                   GetClusterVersion(status, *leaf), GetMaxClusterVersion(*leaf)});
   }
 }
 
@@ -87,7 +100,8 @@ void GenerateAggregators(MetadataSource& source, RowWriter& writer) {
     writer.AddRow({node->name(), node->address(), node->mysql_address(),
                    GetNodeState(status, *node), node->id() == status.master_id ? "master" : "child",
                    node->failure_domain(), FormatIsVoter(*status.map, *node),
-                   GetMapVersion(status, *node), GetClockOffset(status, *node)});
+                   GetMapVersion(status, *node), GetClockOffset(status, *node), GetRelease(*node),
+                   GetClusterVersion(status, *node), GetMaxClusterVersion(*node)});
   }
 }
 
@@ -180,11 +194,13 @@ void GenerateSchemaJobs(MetadataSource& source, RowWriter& writer) {
 constexpr VirtualTable kTables[] = {
     {"LEAVES",
      "NAME ADDRESS STATE ASSIGNMENT PARTNER FAILURE_DOMAIN PRIMARY_COUNT:int REPLICA_COUNT:int "
-     "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int CLOCK_OFFSET_MICROSECONDS:signed",
+     "STALE_COPY_COUNT:int IS_VOTER MAP_VERSION:int CLOCK_OFFSET_MICROSECONDS:signed "
+     "RELEASE_VERSION CLUSTER_VERSION:int MAX_CLUSTER_VERSION:int",
      GenerateLeaves},
     {"AGGREGATORS",
      "NAME ADDRESS MYSQL_ADDRESS STATE ROLE FAILURE_DOMAIN IS_VOTER MAP_VERSION:int "
-     "CLOCK_OFFSET_MICROSECONDS:signed",
+     "CLOCK_OFFSET_MICROSECONDS:signed "
+     "RELEASE_VERSION CLUSTER_VERSION:int MAX_CLUSTER_VERSION:int",
      GenerateAggregators},
     {"CLUSTER_PARTITIONS",
      "PARTITION_ID:int STATE PRIMARY_LEAF REPLICA_LEAF IS_REPLICA_IN_SYNC EPOCH:int "

@@ -11,7 +11,9 @@
 
 #include "base/errors.h"
 #include "master/data_loss.h"
+#include "master/migrations/unverifiable_disks.h"
 #include "master/pairing.h"
+#include "master/upgrade.h"
 
 namespace twinleaf::master {
 namespace {
@@ -307,6 +309,7 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
       ApplySettingsChange(change.settings(), *state.mutable_settings());
       return OkStatus();
     case topology::MapChange::kPartitions:
+      ReportUnverifiableDisks(editor, change.partitions());
       ApplyLeafRequest(editor, change.partitions());
       return OkStatus();
     case topology::MapChange::kRepair:
@@ -314,6 +317,8 @@ Status ApplyChange(MapEditor& editor, Requester requester, const topology::MapCh
         return MakeError(errors::kVersionConflict, "another master has taken over the repair");
       }
       return RecordRepairProgress(editor, change.repair());
+    case topology::MapChange::kFinalizeUpgrade:
+      return FinalizeUpgrade(editor);
     case topology::MapChange::CHANGE_NOT_SET:
       break;
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 
 namespace twinleaf::master {
@@ -61,6 +62,10 @@ bool IsLeafNeeded(const ClusterState& state, NodeId leaf_id) {
 }  // namespace
 
 Status CheckRegistration(const ClusterState& state, const Node& description) {
+  const Release release{description.release(),
+                        {description.min_cluster_version(), description.max_cluster_version()}};
+  TL_RETURN_IF_ERROR(CheckVersionIsSupported(release, DecodeClusterVersion(state.cluster_version()),
+                                             "the cluster"));
   // A replaced leaf that returns may hold the only copy of a partition.
   const Node* node = FindNode(state, description.id());
   if (node != nullptr && node->assignment() == Node::REMOVING) return OkStatus();
@@ -114,6 +119,9 @@ void RegisterNode(MapEditor& editor, const Node& description) {
   node.set_http_address(description.http_address());
   node.set_failure_domain(description.failure_domain());
   node.set_shard_count(description.shard_count());
+  node.set_release(description.release());
+  node.set_min_cluster_version(description.min_cluster_version());
+  node.set_max_cluster_version(description.max_cluster_version());
   if (node.boot_id() != description.boot_id()) {
     editor.RecordEndOfBoot(node);
     node.clear_is_stopping();

@@ -42,6 +42,9 @@ Node DescribeNode(const ControlAgent::Options& options, const NodeIdentity& iden
   node.set_http_address(options.http_address);
   node.set_failure_domain(choose(options.failure_domain, address.substr(0, address.rfind(':'))));
   node.set_shard_count(options.role == Node::LEAF ? identity.shard_count() : options.shard_count);
+  node.set_release(options.release.name);
+  node.set_min_cluster_version(options.release.versions.min);
+  node.set_max_cluster_version(options.release.versions.max);
   if (options.is_spare) node.set_assignment(Node::SPARE);
   return node;
 }
@@ -68,10 +71,11 @@ class Agent final : public ControlAgent {
                     .boot_id = description_.boot_id(),
                     .cluster_id = identity.cluster_id(),
                     .listen_address = options.listen_address,
-                    .tls_context = options.tls_context}),
+                    .tls_context = options.tls_context,
+                    .versions = {identity.cluster_version(), options.release.versions.max}}),
         transport_(messenger_.AddShard(kControlShard, environment)),
-        distributor_(environment, transport_, NodeFiles(options.data_directory), identity, saved,
-                     [this] { HandleMapChange(); }),
+        distributor_(environment, transport_, NodeFiles(options.data_directory), identity,
+                     options.release, saved, [this] { HandleMapChange(); }),
         prober_(transport_),
         link_(environment, transport_, &distributor_, options.join_addresses),
         health_monitor_(environment, options.read_resource_usage, &link_.link_monitor()),
@@ -167,6 +171,7 @@ class Agent final : public ControlAgent {
     const topology::ClusterMapPointer& map = distributor_.map();
     const topology::ClusterMapPointer previous = GetMap();
     if (map->version() != 0) messenger_.SetClusterId(map->state().cluster_id());
+    messenger_.SetClusterVersion(distributor_.cluster_version());
     for (const Node& node : map->state().nodes()) {
       const Node* known = previous ? previous->FindNode(node.id()) : nullptr;
       if (known == nullptr || known->address() != node.address()) {
@@ -263,6 +268,7 @@ class Agent final : public ControlAgent {
     topology::NodeStatus status;
     status.set_node_id(GetNodeId());
     status.set_map_version(distributor_.map()->version());
+    status.set_cluster_version(distributor_.cluster_version());
     status.set_is_master(host_.IsMaster());
     *status.mutable_health() = health_monitor_.GetHealth();
     if (const std::optional<Duration> offset = link_.clock_monitor().GetOffset()) {
@@ -302,6 +308,9 @@ StatusOr<std::unique_ptr<ControlAgent>> ControlAgent::Open(const io::Environment
   topology::ClusterState saved;
   TL_RETURN_IF_ERROR(consensus::ReadRestorableStateFile(*environment.disk, files.map_path, saved));
   if (saved.cluster_id() != identity.cluster_id()) saved.Clear();
+  TL_RETURN_IF_ERROR(CheckVersionIsSupported(
+      options.release, std::max(identity.cluster_version(), saved.cluster_version()),
+      files.map_path));
   auto agent = std::make_unique<Agent>(environment, options, identity, saved);
   TL_RETURN_IF_ERROR(agent->Start(files));
   return agent;

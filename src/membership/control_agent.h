@@ -11,6 +11,7 @@
 #include "base/identifiers.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "base/version_range.h"
 #include "io/environment.h"
 #include "io/resource_usage.h"
 #include "io/tls_stream.h"
@@ -25,6 +26,7 @@ struct ClusterOptions {
   // in joins. Leaves that join later get their share by a rebalance, so it only saves moves.
   uint32_t initial_leaf_count = 0;
   std::map<std::string, std::string> catalog_entries;
+  ClusterVersion cluster_version = GetCurrentRelease().versions.max;
 };
 
 // Creates a cluster whose first aggregator will run on `data_directory`. Fails if the directory
@@ -60,6 +62,7 @@ class ControlAgent {
     std::vector<std::string> join_addresses;
     io::TlsContext* tls_context = nullptr;
     io::ResourceUsageReader read_resource_usage = [] { return io::ResourceUsage(); };
+    Release release = GetCurrentRelease();
   };
 
   // Loads or creates the node's identity, loads its last map and listens. `environment` is a loop

@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "membership/messages.h"
 #include "topology/map_delta.h"
@@ -24,12 +25,13 @@ constexpr size_t kMaxHistorySize = size_t{256} << 10;
 }  // namespace
 
 MapDistributor::MapDistributor(const io::Environment& environment, rpc::Transport* transport,
-                               const NodeFiles& files, NodeIdentity identity,
+                               const NodeFiles& files, NodeIdentity identity, Release release,
                                const ClusterState& saved, Task map_changed)
     : environment_(environment),
       transport_(transport),
       map_changed_(std::move(map_changed)),
       identity_(std::move(identity)),
+      release_(std::move(release)),
       map_(std::make_shared<topology::ClusterMap>(saved)),
       fetch_timer_(environment.loop),
       save_timer_(environment.loop),
@@ -88,6 +90,8 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
   for (std::string& bytes : *update.mutable_deltas()) {
     topology::MapDelta delta;
     if (!delta.ParseFromString(bytes)) break;
+    // The sender is about to close the link, and its next hello terminates this node.
+    if (delta.changes().cluster_version() > release_.versions.max) break;
     newest_version = delta.changes().version();
     if (delta.base_version() == map->version() && delta.base_term_id() != GetTermId(map->state())) {
       // The sender has another history, so only its whole map is of use.
@@ -110,6 +114,9 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
 void MapDistributor::HandleSnapshot(ClusterState state) {
   if (is_saving_identity_ || state.version() <= map_->version()) return;
   if (identity_.cluster_id() == 0) {
+    const Status status = CheckVersionIsSupported(
+        release_, DecodeClusterVersion(state.cluster_version()), "the cluster");
+    if (!status.ok()) return environment_.runtime->Terminate(status);
     // The node belongs to this cluster for good before it acts on anything in it.
     identity_.set_cluster_id(state.cluster_id());
     is_saving_identity_ = true;
@@ -117,7 +124,8 @@ void MapDistributor::HandleSnapshot(ClusterState state) {
       is_saving_identity_ = false;
       HandleSnapshot(std::move(state));
     });
-  } else if (state.cluster_id() == identity_.cluster_id() && RequireSameHistory(state)) {
+  } else if (state.cluster_id() == identity_.cluster_id() &&
+             state.cluster_version() <= release_.versions.max && RequireSameHistory(state)) {
     history_.clear();
     history_size_ = 0;
     Adopt(std::make_shared<topology::ClusterMap>(state));
@@ -155,7 +163,19 @@ void MapDistributor::Adopt(topology::ClusterMapPointer map) {
     save_timer_.Start(is_urgent ? Duration::zero() : kSaveDelay,
                       [this] { map_writer_.Write(nullptr); });
   }
+  ActivateClusterVersion();
   map_changed_();
+}
+
+// An earlier release must refuse the data directory before any thread writes a newer format to it.
+void MapDistributor::ActivateClusterVersion() {
+  const ClusterVersion version = map_->state().cluster_version();
+  if (version <= identity_.cluster_version()) return;
+  identity_.set_cluster_version(version);
+  identity_writer_.Write([this, version] {
+    cluster_version_ = version;
+    map_changed_();
+  });
 }
 
 }  // namespace twinleaf::membership

@@ -22,10 +22,14 @@ class MapDistributor {
  public:
   // `saved` is what the map file held. `map_changed` runs after map() has changed.
   MapDistributor(const io::Environment& environment, rpc::Transport* transport,
-                 const NodeFiles& files, NodeIdentity identity, const topology::ClusterState& saved,
-                 Task map_changed);
+                 const NodeFiles& files, NodeIdentity identity, Release release,
+                 const topology::ClusterState& saved, Task map_changed);
 
   const topology::ClusterMapPointer& map() const { return map_; }
+
+  // The node's active cluster version. It follows that of map() once the identity file has it, and
+  // then `map_changed` runs again.
+  ClusterVersion cluster_version() const { return cluster_version_; }
 
   // Adopts a version that this node has committed as master, and sends it to all nodes that are up.
   void Publish(const topology::ClusterState& state);
@@ -47,11 +51,14 @@ class MapDistributor {
   bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);
   void Adopt(topology::ClusterMapPointer map);
+  void ActivateClusterVersion();
 
   io::Environment environment_;
   rpc::Transport* transport_;
   Task map_changed_;
   NodeIdentity identity_;
+  const Release release_;
+  ClusterVersion cluster_version_ = identity_.cluster_version();
   bool is_saving_identity_ = false;
   topology::ClusterMapPointer map_;
   // Consecutive deltas that end at map().

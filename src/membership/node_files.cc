@@ -1,9 +1,10 @@
 #include "membership/node_files.h"
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
-#include "catalog/catalog.h"
 #include "consensus/replicated_register.h"
 #include "consensus/state_file.h"
+#include "membership/migrations/unversioned_directory.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -32,18 +33,6 @@ Status CheckHasNoShards(io::Disk& disk, const std::string& data_directory) {
   return OkStatus();
 }
 
-// Only the former release can convert a catalog that this one refuses, so it must still open the
-// directory.
-Status CheckCatalogIsReadable(io::Disk& disk, const NodeFiles& files) {
-  topology::ClusterState state;
-  TL_RETURN_IF_ERROR(consensus::ReadRestorableStateFile(disk, files.map_path, state));
-  const Status status = catalog::Catalog::Decode(state.catalog()).status();
-  if (status.ok()) return OkStatus();
-  return MakeError(GetErrorCode(status),
-                   "{}. If that was done while this node was stopped, delete {}",
-                   GetMessage(status), files.map_path);
-}
-
 }  // namespace
 
 uint64_t CreateRandomId(std::mt19937_64& random) { return random() | 1; }
@@ -64,10 +53,12 @@ Status InitializeCluster(io::Disk& disk, std::mt19937_64& random, const std::str
   identity.set_node_id(CreateRandomId(random));
   identity.set_cluster_id(CreateRandomId(random));
   identity.set_role(Node::AGGREGATOR);
+  identity.set_cluster_version(options.cluster_version);
 
   topology::ClusterState state;
   state.set_cluster_id(identity.cluster_id());
   state.set_version(1);
+  state.set_cluster_version(options.cluster_version);
   state.set_master_id(identity.node_id());
   state.add_voter_ids(identity.node_id());
   state.add_nodes()->set_id(identity.node_id());
@@ -117,9 +108,11 @@ StatusOr<NodeIdentity> LoadOrCreateIdentity(io::Disk& disk, std::mt19937_64& ran
                      "{} holds a leaf with {} threads, which cannot change to {}",
                      options.data_directory, identity.shard_count(), options.shard_count);
   }
-  // Every release reads the identity first, so its version stands for the whole directory.
-  TL_RETURN_IF_ERROR(consensus::UpgradeStateFile(
-      disk, files.identity_path, [&] { return CheckCatalogIsReadable(disk, files); }));
+  // The directory gets its version when the node joins, so a refused release leaves none behind.
+  if (identity.cluster_id() == 0) identity.set_cluster_version(options.release.versions.min);
+  TL_RETURN_IF_ERROR(CheckVersionIsSupported(
+      options.release, DecodeClusterVersion(identity.cluster_version()), options.data_directory));
+  TL_RETURN_IF_ERROR(MigrateUnversionedDirectory(disk, files, identity));
   return identity;
 }
 

@@ -31,8 +31,11 @@ StatusOr<ShardIndex> ParsePreamble(std::string_view preamble) {
     return MakeError(errors::kNetwork, "the peer is not a Twinleaf node");
   }
   if (const auto version = reader.ReadFixed<uint16_t>(); version != kProtocolVersion) {
-    return MakeError(errors::kNetwork, "the peer's protocol version is {}, expected {}", version,
-                     kProtocolVersion);
+    return MakeError(
+        errors::kNetwork,
+        "the peer's protocol version is {}, expected {}; stop all nodes for an upgrade from a "
+        "release before 0.4.0",
+        version, kProtocolVersion);
   }
   return reader.ReadFixed<ShardIndex>();
 }
@@ -82,6 +85,8 @@ void Hello::Write(ByteWriter& writer) const {
   writer.WriteFixed(boot_id);
   writer.WriteFixed(link_id);
   writer.WriteFixed(receiver_node_id);
+  writer.WriteFixed(versions.min);
+  writer.WriteFixed(versions.max);
 }
 
 StatusOr<Hello> Hello::Parse(const Frame& frame) {
@@ -90,8 +95,9 @@ StatusOr<Hello> Hello::Parse(const Frame& frame) {
                     {reader.ReadFixed<NodeId>(), reader.ReadFixed<ShardIndex>()},
                     reader.ReadFixed<BootId>(),
                     reader.ReadFixed<uint64_t>(),
-                    reader.ReadFixed<NodeId>()};
-  if (frame.type != kHelloFrameType || !reader.ok()) {
+                    reader.ReadFixed<NodeId>(),
+                    {reader.ReadFixed<ClusterVersion>(), reader.ReadFixed<ClusterVersion>()}};
+  if (frame.type != kHelloFrameType || !reader.ok() || hello.versions.min > hello.versions.max) {
     return MakeError(errors::kNetwork, "the first frame is not a hello");
   }
   return hello;

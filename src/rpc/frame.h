@@ -14,7 +14,8 @@
 // cluster has a secret, each side sends a hello frame followed by message frames.
 namespace twinleaf::rpc {
 
-// Covers the framing and the payloads of all services.
+// Covers the preamble, the framing and the hello, and must not change again: the cluster version,
+// which the hello negotiates, covers the payloads of all services.
 inline constexpr uint16_t kProtocolVersion = 5;
 
 // Magic number (32 bits), protocol version (16), receiving shard (16).
@@ -46,8 +47,9 @@ bool AppendFrame(uint8_t type, Transport::PayloadEncoder encode, std::string* ou
 // Returns the first frame of `input`, or nothing if it is incomplete.
 StatusOr<std::optional<Frame>> ParseFrame(std::string_view input, size_t max_payload_size);
 
+// A later release can append fields, which Parse() ignores.
 struct Hello {
-  static constexpr size_t kEncodedSize = 42;
+  static constexpr size_t kMaxEncodedSize = 1024;
 
   void Write(ByteWriter& writer) const;
   static StatusOr<Hello> Parse(const Frame& frame);
@@ -59,6 +61,8 @@ struct Hello {
   uint64_t link_id = 0;
   // Zero if the sender dialed an address without knowing the node.
   NodeId receiver_node_id = 0;
+  // From the sender's active version to the newest that it supports.
+  VersionRange versions;
 };
 
 }  // namespace twinleaf::rpc

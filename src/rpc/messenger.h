@@ -31,6 +31,9 @@ class Messenger {
     std::string listen_address;
     // Authenticates and encrypts every link if it is not null.
     io::TlsContext* tls_context = nullptr;
+    // From the node's active cluster version to the newest that it supports. A link is refused
+    // unless the ranges of both nodes overlap.
+    VersionRange versions = GetCurrentRelease().versions;
   };
 
   explicit Messenger(Options options);
@@ -48,6 +51,7 @@ class Messenger {
   // Thread-safe. A message to a node without an address or an open link gives a link failure.
   void SetNodeAddress(NodeId node_id, const std::string& address);
   void SetClusterId(uint64_t cluster_id) { cluster_id_ = cluster_id; }
+  void SetClusterVersion(ClusterVersion version) { cluster_version_ = version; }
 
  private:
   friend class StreamTransport;
@@ -57,6 +61,7 @@ class Messenger {
 
   const Options options_;
   std::atomic<uint64_t> cluster_id_;
+  std::atomic<ClusterVersion> cluster_version_ = options_.versions.min;
   mutable std::mutex address_mutex_;
   absl::flat_hash_map<NodeId, std::string> addresses_;
   std::map<ShardIndex, std::unique_ptr<StreamTransport>> transports_;

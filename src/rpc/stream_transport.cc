@@ -46,10 +46,10 @@ class StreamTransport::Connection final : private io::StreamHandler {
  private:
   size_t HandleInput(std::string_view input) override {
     size_t consumed_size = 0;
-    while (!is_closing) {
+    while (!is_closing && !is_incompatible_) {
       const bool has_hello = peer_boot_id_ != 0;
       const auto frame = ParseFrame(input.substr(consumed_size),
-                                    has_hello ? kMaxPayloadSize : Hello::kEncodedSize);
+                                    has_hello ? kMaxPayloadSize : Hello::kMaxEncodedSize);
       if (!frame.ok()) {
         Refuse(frame.status());
       } else if (!frame->has_value()) {
@@ -80,6 +80,8 @@ class StreamTransport::Connection final : private io::StreamHandler {
     if (const Status status = hello.ok() ? transport_->CheckHello(*hello) : hello.status();
         !status.ok()) {
       Refuse(status);
+    } else if (const Status result = transport_->NegotiateVersion(*this, *hello); !result.ok()) {
+      RefuseVersion(*hello, result);
     } else if (transport_->JoinLink(*this, *hello)) {
       peer_boot_id_ = hello->boot_id;
       handshake_timer_.Cancel();
@@ -102,9 +104,18 @@ class StreamTransport::Connection final : private io::StreamHandler {
     transport_->CloseConnection(*this);
   }
 
+  // The dialer needs this side's hello to report the cause, and closes the connection after it.
+  void RefuseVersion(const Hello& hello, const Status& reason) {
+    if (!dialed_address.empty()) return Refuse(reason);
+    spdlog::warn("refused a connection: {}", GetMessage(reason));
+    is_incompatible_ = true;
+    transport_->SendHello(*this, hello.sender.node_id, ++transport_->last_link_id_);
+  }
+
   StreamTransport* transport_;
   io::Timer handshake_timer_;
   BootId peer_boot_id_ = 0;
+  bool is_incompatible_ = false;
   Duration announced_poll_interval_{};
   Duration peer_poll_interval_{};
 };
@@ -119,6 +130,8 @@ StreamTransport::~StreamTransport() = default;
 
 BootId StreamTransport::GetBootId() const { return messenger_->options_.boot_id; }
 
+ClusterVersion StreamTransport::GetClusterVersion() const { return messenger_->cluster_version_; }
+
 void StreamTransport::SetHandler(Service service, MessageHandler handler) {
   handlers_.at(static_cast<size_t>(service)) = std::move(handler);
 }
@@ -132,6 +145,8 @@ void StreamTransport::Send(Endpoint receiver, Service service, PayloadEncoder en
   if (receiver != local_) {
     const auto entry = links_.find(receiver);
     const Link& link = entry != links_.end() ? entry->second : OpenLink(receiver);
+    if (link.peer_version < GetClusterVersion()) [[unlikely]]
+      CloseLink(receiver);
     if (!link.is_failed) {
       if (service == Service::kRequest) link.connections.front()->AnnouncePollInterval();
       io::Stream& stream = *link.connections.front()->stream;
@@ -191,6 +206,7 @@ void StreamTransport::AdoptSocket(std::unique_ptr<io::Socket> socket) {
 StreamTransport::Link& StreamTransport::OpenLink(Endpoint peer) {
   Link& link = links_[peer];
   link.id = ++last_link_id_;
+  link.peer_version = GetClusterVersion();
   if (const std::string address = messenger_->FindNodeAddress(peer.node_id); !address.empty()) {
     link.connections.push_back(&Dial(address, peer, link.id));
   } else {
@@ -226,10 +242,15 @@ StreamTransport::Connection& StreamTransport::AddConnection(std::unique_ptr<io::
 }
 
 void StreamTransport::SendHello(Connection& connection, NodeId receiver_node_id, uint64_t link_id) {
-  const Hello hello{messenger_->cluster_id_, local_, GetBootId(), link_id, receiver_node_id};
+  const Hello hello{messenger_->cluster_id_, local_, GetBootId(), link_id, receiver_node_id,
+                    GetOfferedVersions()};
   AppendFrame(
       kHelloFrameType, [&](ByteWriter& writer) { hello.Write(writer); },
       &connection.stream->GetOutputBuffer());
+}
+
+VersionRange StreamTransport::GetOfferedVersions() const {
+  return {GetClusterVersion(), messenger_->options_.versions.max};
 }
 
 Status StreamTransport::CheckHello(const Hello& hello) const {
@@ -242,6 +263,25 @@ Status StreamTransport::CheckHello(const Hello& hello) const {
     return MakeError(errors::kNetwork, "the peer's hello has a zero identifier");
   }
   return OkStatus();
+}
+
+Status StreamTransport::NegotiateVersion(const Connection& connection, const Hello& hello) const {
+  const VersionRange versions = GetOfferedVersions();
+  if (versions.Overlaps(hello.versions)) return OkStatus();
+  const bool is_excluded = !connection.dialed_address.empty() && hello.cluster_id != 0 &&
+                           (messenger_->cluster_id_ == 0 || hello.versions.min > versions.max);
+  if (!is_excluded) {
+    return MakeError(errors::kNetwork, "the peer at {} supports {}, but this node needs {}",
+                     connection.stream->GetPeerAddress(), FormatVersionRange(hello.versions),
+                     FormatVersionRange(versions));
+  }
+  Status error =
+      MakeError(errors::kUnsupported,
+                "the node at {} has cluster version {}, but this node supports only {}; "
+                "start it with the release that the cluster runs",
+                connection.dialed_address, hello.versions.min, FormatVersionRange(versions));
+  environment_.runtime->Terminate(error);
+  return error;
 }
 
 bool StreamTransport::JoinLink(Connection& connection, const Hello& hello) {
@@ -279,6 +319,7 @@ bool StreamTransport::JoinLink(Connection& connection, const Hello& hello) {
   }
   link->peer_boot_id = hello.boot_id;
   link->peer_link_id = hello.link_id;
+  link->peer_version = hello.versions.max;
   if (is_member) return true;
   connection.peer = peer;
   link->connections.push_back(&connection);

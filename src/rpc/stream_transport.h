@@ -26,6 +26,7 @@ class StreamTransport final : public Transport {
 
   Endpoint GetLocalEndpoint() const override { return local_; }
   BootId GetBootId() const override;
+  ClusterVersion GetClusterVersion() const override;
   void SetHandler(Service service, MessageHandler handler) override;
   void AddLinkFailureHandler(LinkFailureHandler handler) override;
   void Send(Endpoint receiver, Service service, PayloadEncoder encode) override;
@@ -47,6 +48,9 @@ class StreamTransport final : public Transport {
     // Zero until the peer's hello has arrived.
     uint64_t peer_link_id = 0;
     BootId peer_boot_id = 0;
+    // The newest cluster version that the peer supports. Until its hello has arrived, it is the
+    // lowest one that this side has offered, without which the peer refuses the link.
+    ClusterVersion peer_version = 0;
     // The failure has not been reported yet. Until then messages in both directions are dropped.
     bool is_failed = false;
   };
@@ -61,7 +65,12 @@ class StreamTransport final : public Transport {
   Connection& Dial(const std::string& address, Endpoint peer, uint64_t link_id);
   Connection& AddConnection(std::unique_ptr<io::Stream> stream, bool is_dialer);
   void SendHello(Connection& connection, NodeId receiver_node_id, uint64_t link_id);
+  VersionRange GetOfferedVersions() const;
   Status CheckHello(const Hello& hello) const;
+
+  // Fails unless both nodes support a common cluster version. Terminates this node if a node that
+  // it has dialed shows that it cannot be a member of the cluster.
+  Status NegotiateVersion(const Connection& connection, const Hello& hello) const;
 
   // Adds `connection` to the link that `hello` names. Returns false if the connection is outdated.
   bool JoinLink(Connection& connection, const Hello& hello);

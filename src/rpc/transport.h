@@ -12,6 +12,7 @@
 
 #include "base/bytes.h"
 #include "base/identifiers.h"
+#include "base/version_range.h"
 
 namespace twinleaf::rpc {
 
@@ -44,6 +45,8 @@ enum class Service : uint8_t {
   kLoadStage,
   kWitness,
   kTableLock,
+  kRecovery,
+  kWithdrawal,
   kCount
 };
 
@@ -78,6 +81,11 @@ class Transport {
 
   virtual Endpoint GetLocalEndpoint() const = 0;
   virtual BootId GetBootId() const = 0;
+
+  // Returns the node's active cluster version: the newest whose messages, records and files it may
+  // write. It is durable and never decreases. Every receiver of a later Send() supports it.
+  // Thread-safe.
+  virtual ClusterVersion GetClusterVersion() const = 0;
 
   virtual void SetHandler(Service service, MessageHandler handler) = 0;
   virtual void AddLinkFailureHandler(LinkFailureHandler handler) = 0;

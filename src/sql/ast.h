@@ -196,6 +196,7 @@ struct ClusterStatement {
     kRestoreRedundancy,
     kSetAsMaster,    // AGGREGATOR SET AS MASTER
     kCheckReplicas,  // CHECK REPLICAS
+    kFinalizeUpgrade,
   };
 
   Kind kind = Kind::kRebalancePartitions;

@@ -27,6 +27,7 @@ ClusterStatus ClusterStatus::Create(ClusterMapPointer map, const std::vector<Nod
   status.partitions.resize(map->partition_count());
   for (const NodeStatus& report : reports) {
     status.map_versions[report.node_id()] = report.map_version();
+    status.cluster_versions[report.node_id()] = report.cluster_version();
     status.health_reports[report.node_id()] = report.health();
     if (report.is_master()) status.master_id = report.node_id();
     for (const RequestLoad& shard : report.shard_loads()) {

@@ -37,6 +37,8 @@ struct ClusterStatus {
   NodeId master_id = 0;
   // The map versions of the nodes that answered.
   std::map<NodeId, uint64_t> map_versions;
+  // Their active cluster versions.
+  std::map<NodeId, ClusterVersion> cluster_versions;
   // The sums over the shards of each leaf that answered.
   std::map<NodeId, RequestLoad> loads;
   // The same, with the least free space that a shard has reported.

@@ -22,6 +22,7 @@ bool AreEqual(const google::protobuf::MessageLite& left,
 void CopySmallFields(const ClusterState& source, ClusterState& target) {
   target.set_cluster_id(source.cluster_id());
   target.set_version(source.version());
+  target.set_cluster_version(source.cluster_version());
   target.set_master_id(source.master_id());
   target.set_term(source.term());
   target.set_aggregator_restart_version(source.aggregator_restart_version());

@@ -53,9 +53,10 @@ Status CheckReplicas(const Request& request) {
     std::string detail = comparison.error;
     for (const auto& [node_id, report] : comparison.reports) {
       const topology::Node* node = map->FindNode(node_id);
-      if (node == nullptr || !report.error().empty()) continue;
+      if (node == nullptr) continue;
       detail += fmt::format("{}{}: {} rows at LSN {}, checksum {:016x}", detail.empty() ? "" : "; ",
                             node->name(), report.row_count(), report.lsn(), report.checksum());
+      if (!report.archive_result().empty()) detail += ", " + report.archive_result();
     }
     rows.push_back({Value::Uint(rows.size()), Value::String(GetResultName(comparison.result)),
                     Value::String(detail)});
@@ -138,6 +139,26 @@ void AddRepairWarnings(uint64_t map_version, Session& session) {
   }
 }
 
+// Waits until every node has stored and activated the cluster version of the map.
+Status WaitForClusterVersion(Session& session) {
+  const MonotonicTime deadline = session.thread().GetTime() + kProgressTimeout;
+  while (true) {
+    topology::ClusterStatus status = session.thread().QueryClusterStatus();
+    const topology::ClusterState& state = status.map->state();
+    const auto pending = std::ranges::find_if(state.nodes(), [&](const topology::Node& node) {
+      return !node.is_down() && status.cluster_versions[node.id()] < state.cluster_version();
+    });
+    if (pending == state.nodes().end()) return OkStatus();
+    if (session.thread().GetTime() > deadline) {
+      session.evaluation().warnings.Add(
+          MakeError(errors::kInternal, "Node '{}' has not activated cluster version {} yet",
+                    pending->name(), state.cluster_version()));
+      return OkStatus();
+    }
+    TL_RETURN_IF_ERROR(session.Sleep(kProgressInterval));
+  }
+}
+
 Status ChangeNodes(const sql::ClusterStatement& statement, topology::NodeChange::Action action,
                    SqlThread& thread) {
   topology::MapChange change;
@@ -192,6 +213,9 @@ Status SubmitCommand(const sql::ClusterStatement& statement, SqlThread& thread) 
       return thread.SubmitChange(std::move(change));
     case Kind::kRestoreRedundancy:
       change.mutable_restore_redundancy();
+      return thread.SubmitChange(std::move(change));
+    case Kind::kFinalizeUpgrade:
+      change.mutable_finalize_upgrade();
       return thread.SubmitChange(std::move(change));
     case Kind::kSetAsMaster:
       return statement.is_forced ? ForceElection(thread)
@@ -254,6 +278,7 @@ Status ExecuteStatement(const sql::ClusterStatement& statement, const Request& r
   TL_RETURN_IF_ERROR(RunCommand(statement, session));
   spdlog::info("User {:?} ran the cluster statement {:?}", session.GetUser(),
                session.statement_text());
+  if (statement.kind == Kind::kFinalizeUpgrade) return WaitForClusterVersion(session);
   if (statement.kind == Kind::kSetAsMaster || statement.kind == Kind::kRemoveAggregator) {
     return OkStatus();
   }

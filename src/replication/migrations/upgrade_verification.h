@@ -5,6 +5,7 @@
 #include <map>
 
 #include "topology/cluster_map.h"
+#include "topology/migrations/unwitnessed_partition.h"
 
 // Release 0.2.0 had no witnesses, so no other node knows the position of a copy that has served
 // alone under it. The map's history can still show that its disk is old. See
@@ -18,11 +19,6 @@ struct DiskContents {
   bool has_upgraded_map = false;
   std::map<PartitionId, Epoch> last_epochs;
 };
-
-// A primary of a later release has witnesses or a dropped replica before it serves alone.
-inline bool PredatesWitnesses(const topology::Partition& partition) {
-  return partition.witness_version() == 0 && partition.drop_epoch() == 0;
-}
 
 // Returns why the only copies of `shard` that predate witnesses must not serve, or NO_REFUSAL.
 // `state` has the shard's present boot.

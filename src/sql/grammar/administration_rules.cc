@@ -93,6 +93,7 @@ constexpr ClusterCommand kClusterCommands[] = {
     {"RESTORE REDUNDANCY", ClusterStatement::Kind::kRestoreRedundancy},
     {"AGGREGATOR SET AS MASTER", ClusterStatement::Kind::kSetAsMaster},
     {"CHECK REPLICAS", ClusterStatement::Kind::kCheckReplicas},
+    {"FINALIZE UPGRADE", ClusterStatement::Kind::kFinalizeUpgrade},
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "storage/checkpointing_row_store.h"
 #include "storage/rocksdb/rocksdb_options.h"
@@ -14,7 +15,8 @@ namespace twinleaf::storage {
 namespace {
 
 constexpr size_t kLoadFileSize = size_t{64} << 20;
-constexpr uint32_t kManifestFormatVersion = 1;
+constexpr uint32_t kManifestFormatVersion =
+    GetConstantFormatVersion<StoredFormat::kRebuildManifest>();
 constexpr std::string_view kManifestSuffix = "manifest";
 constexpr auto kReclaimTimeout = std::chrono::seconds(1);
 

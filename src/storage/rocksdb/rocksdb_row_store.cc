@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "io/fiber.h"
@@ -30,7 +31,7 @@
 namespace twinleaf::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = GetConstantFormatVersion<StoredFormat::kRowStore>();
 constexpr size_t kMebibyte = size_t{1} << 20;
 // The program, its threads and its buffers, which do not shrink with the memory limit.
 constexpr size_t kFixedMemorySize = 64 * kMebibyte;

@@ -39,6 +39,7 @@ Status RunWorkloads(SimulatedCluster& cluster, const RunOptions& options) {
   };
   for (SimulatedNode& node : cluster.nodes()) start_clients(node);
   cluster.AddStartListener(start_clients);
+  if (options.run_scenario) TL_RETURN_IF_ERROR(options.run_scenario(cluster));
   for (int i = 0; i < options.episode_count && cluster.violations().empty(); ++i) {
     TL_RETURN_IF_ERROR(injector.RunEpisode());
   }

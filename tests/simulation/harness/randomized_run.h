@@ -19,6 +19,8 @@ struct RunOptions {
   std::vector<std::string> fault_names;
   std::function<std::vector<std::unique_ptr<Workload>>(SimulatedCluster*)> create_workloads =
       CreateWorkloads;
+  // Runs under the workloads, before the episodes.
+  std::function<Status(SimulatedCluster&)> run_scenario;
 };
 
 struct RunResult {

@@ -25,9 +25,10 @@ std::string GetAddress(NodeId id) { return GetHost(id) + ":1"; }
 
 // A node with one shard that records its messages and link failures in order.
 struct TestNode {
-  TestNode(Simulator& simulator, NodeId id, uint64_t cluster_id = 1, io::TlsContext* tls = nullptr)
+  TestNode(Simulator& simulator, NodeId id, uint64_t cluster_id = 1, io::TlsContext* tls = nullptr,
+           VersionRange versions = {5, 5})
       : process(&simulator.GetHost(GetHost(id))),
-        messenger({id, simulator.random()() | 1, cluster_id, GetAddress(id), tls}) {
+        messenger({id, simulator.random()() | 1, cluster_id, GetAddress(id), tls, versions}) {
     const io::Environment environment = process.CreateLoop("main", io::Runtime::Priority::kNormal);
     transport = messenger.AddShard(kControlShard, environment);
     transport->SetHandler(Service::kRequest,
@@ -94,6 +95,45 @@ TEST(TransportTest, AnotherClusterIsRefused) {
   simulator.RunFor(seconds(1));
   EXPECT_THAT(first.events, ElementsAre(kFailure));
   EXPECT_THAT(second.events, IsEmpty());
+}
+
+TEST(TransportTest, NoMessageOfALaterVersionReachesAPeerWithoutIt) {
+  for (const Duration handshake_time : {milliseconds(0), milliseconds(10)}) {
+    Simulator simulator(1);
+    TestNode upgraded(simulator, 1, 1, nullptr, {5, 6});
+    TestNode old(simulator, 2);
+    upgraded.Send(2, "version 5");
+    simulator.RunFor(handshake_time);
+    upgraded.messenger.SetClusterVersion(6);
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      upgraded.Send(2, "version 6");
+      simulator.RunFor(milliseconds(10));
+    }
+    EXPECT_THAT(upgraded.events, ElementsAre(kFailure, kFailure));
+    EXPECT_THAT(old.events, testing::Not(testing::Contains("version 6")));
+    EXPECT_EQ(upgraded.process.termination_reason(), OkStatus());
+    // Only a node that it has dialed itself can terminate a node.
+    EXPECT_EQ(old.process.termination_reason(), OkStatus());
+    old.Send(1, "version 5");
+    simulator.RunFor(milliseconds(10));
+    EXPECT_EQ(GetMessage(old.process.termination_reason()),
+              "the node at node-1:1 has cluster version 6, but this node supports only cluster "
+              "version 5; start it with the release that the cluster runs");
+  }
+}
+
+TEST(TransportTest, LinkOfTwoUpgradedNodesSurvivesTheActivation) {
+  Simulator simulator(1);
+  TestNode first(simulator, 1, 1, nullptr, {5, 6});
+  TestNode second(simulator, 2, 1, nullptr, {5, 6});
+  first.Send(2, "version 5");
+  simulator.RunFor(milliseconds(10));
+  first.messenger.SetClusterVersion(6);
+  first.Send(2, "version 6");
+  second.Send(1, "version 5");
+  simulator.RunFor(milliseconds(10));
+  EXPECT_THAT(first.events, ElementsAre("version 5"));
+  EXPECT_THAT(second.events, ElementsAre("version 5", "version 6"));
 }
 
 TEST(TransportTest, OnlyTheSameSecretConnects) {

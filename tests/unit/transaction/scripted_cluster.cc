@@ -103,6 +103,7 @@ class ScriptedCluster::HoldingTransport final : public rpc::Transport {
   }
 
   rpc::Endpoint GetLocalEndpoint() const override { return inner_->GetLocalEndpoint(); }
+  ClusterVersion GetClusterVersion() const override { return inner_->GetClusterVersion(); }
   BootId GetBootId() const override { return inner_->GetBootId(); }
   void SetHandler(rpc::Service service, MessageHandler handler) override {
     inner_->SetHandler(service, std::move(handler));

@@ -1,0 +1,77 @@
+#ifndef TWINLEAF_BASE_CLUSTER_VERSION_H_
+#define TWINLEAF_BASE_CLUSTER_VERSION_H_
+
+#include <algorithm>
+#include <cstdint>
+#include <span>
+
+#include "base/version_range.h"
+
+// The table of cluster versions, which gates every change of a message, record or file. A node
+// reads the formats of all versions that it supports, and writes only those of its active version,
+// which rpc::Transport::GetClusterVersion() returns. docs/internals/versions.md has the steps for a
+// change.
+namespace twinleaf {
+
+namespace cluster_version {
+
+// The formats of release 0.4.0. Earlier releases had no cluster version.
+inline constexpr ClusterVersion kBaseline = 5;
+
+// What this build supports. `min` must not exceed the previous release's `max`.
+inline constexpr VersionRange kSupported = {.min = kBaseline, .max = kBaseline};
+
+}  // namespace cluster_version
+
+// The stored formats that begin with a version number of their own.
+enum class StoredFormat : uint8_t {
+  kControlFile,
+  kRowStore,
+  kRebuildManifest,
+  kCopyArchive,
+};
+
+struct FormatChange {
+  StoredFormat format;
+  uint32_t format_version;
+  // The first cluster version in which nodes write `format_version`.
+  ClusterVersion cluster_version;
+};
+
+inline constexpr FormatChange kFormatChanges[] = {
+    {StoredFormat::kControlFile, 5, cluster_version::kBaseline},
+    {StoredFormat::kRowStore, 1, cluster_version::kBaseline},
+    {StoredFormat::kRebuildManifest, 1, cluster_version::kBaseline},
+    {StoredFormat::kCopyArchive, 1, cluster_version::kBaseline},
+};
+
+// Returns the version of `format` that a node writes while `active_version` is active.
+constexpr uint32_t GetFormatVersion(StoredFormat format, ClusterVersion active_version,
+                                    std::span<const FormatChange> changes = kFormatChanges) {
+  uint32_t format_version = 0;
+  for (const FormatChange& change : changes) {
+    if (change.format == format && change.cluster_version <= active_version) {
+      format_version = std::max(format_version, change.format_version);
+    }
+  }
+  return format_version;
+}
+
+// Returns the version of a format that is the same in all supported cluster versions. A new row of
+// kFormatChanges fails to compile here until the format's writer uses GetFormatVersion().
+template <StoredFormat kFormat>
+constexpr uint32_t GetConstantFormatVersion() {
+  constexpr uint32_t kVersion = GetFormatVersion(kFormat, cluster_version::kSupported.min);
+  static_assert(kVersion != 0 &&
+                kVersion == GetFormatVersion(kFormat, cluster_version::kSupported.max));
+  return kVersion;
+}
+
+// Returns the cluster version that a stored field stands for. Earlier releases left it zero.
+constexpr ClusterVersion DecodeClusterVersion(uint32_t stored_version) {
+  return std::max(stored_version, cluster_version::kBaseline);
+}
+
+}  // namespace twinleaf
+
+#endif  // TWINLEAF_BASE_CLUSTER_VERSION_H_

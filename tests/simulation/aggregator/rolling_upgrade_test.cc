@@ -1,0 +1,201 @@
+// Clusters whose nodes run two releases. The later release is this build with one more version.
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/harness/randomized_run.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedCluster;
+using simulation::SimulatedNode;
+using testing::HasSubstr;
+
+ClusterVersion GetOldVersion() { return GetCurrentRelease().versions.max; }
+ClusterVersion GetNewVersion() { return GetOldVersion() + 1; }
+Release GetNextRelease() { return {"next", {GetOldVersion(), GetNewVersion()}}; }
+
+Status RestartWithRelease(SimulatedCluster& cluster, SimulatedNode& node, const Release& release) {
+  node.RequestStop();
+  cluster.WaitUntil([&] { return !node.is_running(); });
+  node.options().agent.release = release;
+  TL_RETURN_IF_ERROR(node.Start());
+  return cluster.WaitUntilHealthy();
+}
+
+Status RollOutRelease(SimulatedCluster& cluster, const Release& release) {
+  for (SimulatedNode& node : cluster.nodes()) {
+    TL_RETURN_IF_ERROR(RestartWithRelease(cluster, node, release));
+  }
+  return OkStatus();
+}
+
+Status FinalizeUpgrade(SimulatedCluster& cluster) {
+  topology::MapChange change;
+  change.mutable_finalize_upgrade();
+  return cluster.SubmitChange(cluster.GetMaster(), change);
+}
+
+class RollingUpgradeTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    StartSqlCluster({.leaf_count = 2});
+    Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+    Execute("INSERT INTO t VALUES (1), (2), (3)");
+  }
+
+  void InstallRelease(const Release& release) {
+    ASSERT_EQ(RollOutRelease(*cluster_, release), OkStatus());
+    client_ = Connect(2);
+  }
+
+  void ExpectVersions(const Release& release, ClusterVersion active_version) {
+    for (const char* table : {"leaves", "aggregators"}) {
+      EXPECT_EQ(Query(fmt::format("SELECT DISTINCT release_version, cluster_version, "
+                                  "max_cluster_version FROM information_schema.{}",
+                                  table)),
+                fmt::format("{},{},{}", release.name, active_version, release.versions.max));
+    }
+    EXPECT_EQ(Query("SELECT SUM(id) FROM t"), "6");
+  }
+
+  // Returns the error with which `node` fails to start, or terminates.
+  std::string StartIncompatibleNode(SimulatedNode& node, const Release& release) {
+    cluster_->SetTerminationAllowed(true);
+    node.options().agent.release = release;
+    Status status = node.Start();
+    if (status.ok()) {
+      cluster_->simulator().RunUntil([&] { return node.has_exited(); }, 10s);
+      status = node.GetExitReason();
+      node.Kill();
+    }
+    cluster_->SetTerminationAllowed(false);
+    return std::string(GetMessage(status));
+  }
+};
+
+TEST_F(RollingUpgradeTest, OnlyFinalizationRaisesTheVersion) {
+  ExpectVersions(GetCurrentRelease(), GetOldVersion());
+  Execute("FINALIZE UPGRADE");
+  InstallRelease(GetNextRelease());
+  ExpectVersions(GetNextRelease(), GetOldVersion());
+  Execute("FINALIZE UPGRADE");
+  ExpectVersions(GetNextRelease(), GetNewVersion());
+  Execute("FINALIZE UPGRADE");
+  EXPECT_EQ(CountEvents("upgrade_finalized"), 1);
+}
+
+TEST_F(RollingUpgradeTest, FinalizationNamesEachNodeThatPreventsIt) {
+  InstallRelease(GetNextRelease());
+  ASSERT_EQ(RestartWithRelease(*cluster_, cluster_->GetLeaf(1), GetCurrentRelease()), OkStatus());
+  cluster_->GetAggregator(1).Kill();
+  ExpectHealthy();
+  EXPECT_THAT(Query("FINALIZE UPGRADE"),
+              HasSubstr("but 'aggregator-1' is not online, 'leaf-1' runs release " +
+                        GetCurrentRelease().name));
+  EXPECT_EQ(GetState().cluster_version(), GetOldVersion());
+}
+
+TEST_F(RollingUpgradeTest, FinalizedDirectoryRefusesTheOldReleaseAfterAPowerLoss) {
+  InstallRelease(GetNextRelease());
+  Execute("FINALIZE UPGRADE");
+  for (SimulatedNode& node : cluster_->nodes()) node.LosePower();
+  for (SimulatedNode& node : cluster_->nodes()) {
+    EXPECT_THAT(StartIncompatibleNode(node, GetCurrentRelease()),
+                HasSubstr("cannot be rolled back"));
+  }
+  const Release later_release{"later", {GetNewVersion(), GetNewVersion() + 1}};
+  for (SimulatedNode& node : cluster_->nodes()) {
+    node.options().agent.release = later_release;
+    cluster_->StartNode(node);
+  }
+  ExpectHealthy();
+  client_ = Connect(2);
+  ExpectVersions(later_release, GetNewVersion());
+}
+
+TEST_F(RollingUpgradeTest, VersionIsActiveOnlyOnceItIsDurable) {
+  InstallRelease(GetNextRelease());
+  SimulatedNode& node =
+      cluster_->GetAggregator(&cluster_->GetMaster() == &cluster_->GetAggregator(0) ? 1 : 0);
+  const auto get_active_version = [&] {
+    cluster_->RunFor(100ms);
+    return cluster_->QueryStatus(node).value().cluster_versions.at(node.id());
+  };
+  node.disk().SetStalled(true);
+  ASSERT_EQ(FinalizeUpgrade(*cluster_), OkStatus());
+  EXPECT_EQ(get_active_version(), GetOldVersion());
+  EXPECT_EQ(node.GetMap()->state().cluster_version(), GetNewVersion());
+  node.disk().SetStalled(false);
+  EXPECT_EQ(get_active_version(), GetNewVersion());
+}
+
+TEST_F(RollingUpgradeTest, OldReleaseWithAStaleOrEmptyDiskTerminatesAfterFinalization) {
+  InstallRelease(GetNextRelease());
+  SimulatedNode& leaf = cluster_->GetLeaf(1);
+  const auto stale_image = leaf.disk().CaptureImage();
+  Execute("FINALIZE UPGRADE");
+  leaf.Kill();
+  for (const auto& image : {stale_image, {}}) {
+    leaf.disk().RestoreImage(image);
+    EXPECT_THAT(StartIncompatibleNode(leaf, GetCurrentRelease()),
+                HasSubstr(fmt::format("has cluster version {}, but this node supports only",
+                                      GetNewVersion())));
+  }
+  cluster_->RunFor(3s);
+  EXPECT_EQ(Query("SELECT SUM(id) FROM t"), "6");
+}
+
+TEST_F(RollingUpgradeTest, ReleaseThatSkipsAVersionIsRefused) {
+  const Release later_release{"later", {GetNewVersion(), GetNewVersion() + 1}};
+  EXPECT_THAT(StartIncompatibleNode(cluster_->AddLeaf(true), later_release),
+              HasSubstr("start it with the release that the cluster runs"));
+  InstallRelease(GetNextRelease());
+  EXPECT_THAT(StartIncompatibleNode(cluster_->AddLeaf(true), later_release),
+              HasSubstr("run FINALIZE UPGRADE after each"));
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  leaf.Kill();
+  EXPECT_THAT(StartIncompatibleNode(leaf, later_release),
+              HasSubstr("run FINALIZE UPGRADE after each"));
+  ASSERT_EQ(RestartWithRelease(*cluster_, leaf, GetNextRelease()), OkStatus());
+  ExpectVersions(GetNextRelease(), GetOldVersion());
+}
+
+TEST(MixedReleaseTest, WorkloadsSurviveAnUpgradeARollbackAndAFinalizedUpgrade) {
+  const auto run_upgrades = [](SimulatedCluster& cluster) {
+    for (const Release& release : {GetNextRelease(), GetCurrentRelease(), GetNextRelease()}) {
+      TL_RETURN_IF_ERROR(RollOutRelease(cluster, release));
+      EXPECT_EQ(cluster.GetMap().state().cluster_version(), GetOldVersion());
+    }
+    TL_RETURN_IF_ERROR(FinalizeUpgrade(cluster));
+    EXPECT_EQ(cluster.GetMap().state().cluster_version(), GetNewVersion());
+    return OkStatus();
+  };
+  EXPECT_THAT(simulation::RunRandomizedFaults(
+                  {.cluster = {.leaf_count = 2}, .episode_count = 1, .run_scenario = run_upgrades})
+                  .violations,
+              testing::IsEmpty());
+}
+
+TEST(MixedReleaseTest, WorkloadsSurviveFaultsHalfwayThroughAnUpgrade) {
+  const auto upgrade_half = [](SimulatedCluster& cluster) {
+    for (size_t index = 0; index < cluster.nodes().size(); index += 2) {
+      TL_RETURN_IF_ERROR(RestartWithRelease(cluster, cluster.nodes()[index], GetNextRelease()));
+    }
+    return OkStatus();
+  };
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    EXPECT_THAT(
+        simulation::RunRandomizedFaults({.cluster = {.seed = seed}, .run_scenario = upgrade_half})
+            .violations,
+        testing::IsEmpty())
+        << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
