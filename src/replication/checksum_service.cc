@@ -1,9 +1,11 @@
 #include "replication/checksum_service.h"
 
+#include <spdlog/spdlog.h>
 #include <xxhash.h>
 
 #include "access/sorted_run.h"
 #include "base/errors.h"
+#include "replication/archive_file.h"
 #include "replication/partition_scan.h"
 #include "storage/write_batch.h"
 
@@ -27,10 +29,42 @@ struct ChecksumService::Job {
     checksum = XXH3_64bits_withSeed(bytes.data(), bytes.size(), checksum);
   }
 
+  // Appends the scan's present chunk to the archive, if there is one. Blocks.
+  void ArchiveChunk() {
+    if (archive == nullptr || !archive_status.ok()) return;
+    archive_status = WriteChunk();
+    if (!archive_status.ok()) archive->Discard();
+  }
+
+  Status WriteChunk() const {
+    if (archive->size() + scan.rows().size() + scan.metadata().size() > max_archive_size) {
+      return MakeError(errors::kIo, "the free disk space allows only {} bytes",
+                       max_archive_size);
+    }
+    TL_RETURN_IF_ERROR(archive->AppendBatch(scan.rows()));
+    if (!scan.is_finished()) return OkStatus();
+    TL_RETURN_IF_ERROR(archive->AppendBatch(scan.metadata()));
+    return archive->Finish();
+  }
+
+  // Blocks.
+  Status ReadChunk() {
+    TL_RETURN_IF_ERROR(scan.ReadChunk());
+    if (HasIngestionMarker(scan.rows())) {
+      return MakeError(errors::kRetryable, "LOAD DATA is adding rows");
+    }
+    AddToChecksum(scan.rows());
+    ArchiveChunk();
+    return OkStatus();
+  }
+
   topology::ChecksumRequest request;
   Lsn lsn = 0;
   PartitionScan scan;
   uint64_t checksum = 0;
+  std::unique_ptr<ArchiveFile> archive;
+  uint64_t max_archive_size = 0;
+  Status archive_status;
 };
 
 void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Lsn lsn) {
@@ -39,26 +73,54 @@ void ChecksumService::StartChecksum(const topology::ChecksumRequest& request, Ls
           lsn,
           {*context_->store, request.partition_id(), context_->store->CreateUncachedSnapshot()}});
   job->AddToChecksum(job->scan.metadata());
+  if (request.archives_copy() &&
+      archive_results_.emplace(request.partition_id(), "being saved").second) {
+    job->archive = std::make_unique<ArchiveFile>(
+        context_->environment.disk, context_->archive_directory,
+        fmt::format("partition-{}-check-lsn-{}", request.partition_id(), lsn));
+    // The other shards of the leaf share the disk, and can each save a copy at the same time.
+    const topology::Node* leaf = context_->control->GetMap()->FindNode(context_->local.node_id);
+    const uint32_t shard_count = leaf == nullptr ? 1 : std::max(leaf->shard_count(), 1U);
+    job->max_archive_size = context_->store->GetFreeDiskSize() / 2 / shard_count;
+  }
   ContinueChecksum(job);
+}
+
+void ChecksumService::RecordArchiveResult(const Job& job, const Status& status,
+                                          topology::ChecksumReport& report) {
+  const PartitionId id = job.request.partition_id();
+  if (job.archive == nullptr) {
+    const auto result = archive_results_.find(id);
+    if (result != archive_results_.end()) report.set_archive_result(result->second);
+  } else if (status.ok()) {
+    report.set_archive_result(archive_results_[id] = "saved to " + job.archive->path());
+    spdlog::error("partition {}: the copies differ; this one is {}", id, report.archive_result());
+  } else {
+    archive_results_.erase(id);
+    report.set_archive_result(fmt::format("not saved: {}", GetMessage(status)));
+  }
 }
 
 void ChecksumService::ContinueChecksum(const std::shared_ptr<Job>& job) {
   context_->blocking_tasks->Run(
       [job] {
-        TL_RETURN_IF_ERROR(job->scan.ReadChunk());
-        if (HasIngestionMarker(job->scan.rows())) {
-          return MakeError(errors::kRetryable, "LOAD DATA is adding rows");
-        }
-        job->AddToChecksum(job->scan.rows());
-        return OkStatus();
+        Status status = job->ReadChunk();
+        if (!status.ok() && job->archive != nullptr) job->archive->Discard();
+        return status;
       },
       [this, job](const Status& status) {
         if (HasErrorCode(status, errors::kCorruption)) {
           report_corruption_(job->request.partition_id());
         }
-        if (!status.ok()) return RefuseRequest(job->request, GetMessage(status));
-        if (!job->scan.is_finished()) return ContinueChecksum(job);
+        if (status.ok() && !job->scan.is_finished()) return ContinueChecksum(job);
         topology::ChecksumReport report;
+        if (job->request.archives_copy()) {
+          RecordArchiveResult(*job, status.ok() ? job->archive_status : status, report);
+        }
+        if (!status.ok()) {
+          report.set_error(std::string(GetMessage(status)));
+          report.set_is_read_error(!HasErrorCode(status, errors::kRetryable));
+        }
         report.set_lsn(job->lsn);
         report.set_row_count(job->scan.row_count());
         report.set_checksum(job->checksum);

@@ -1,7 +1,9 @@
 #ifndef TWINLEAF_REPLICATION_CHECKSUM_SERVICE_H_
 #define TWINLEAF_REPLICATION_CHECKSUM_SERVICE_H_
 
+#include <map>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "replication/shard_context.h"
@@ -20,7 +22,8 @@ class ChecksumService {
         report_corruption_(std::move(report_corruption)) {}
 
   // Reports the checksum of the partition's present state, which is that after `lsn`. Workers
-  // compute it from a snapshot.
+  // compute it from a snapshot. If `request` says so, they also save that state to a file, once for
+  // each partition and boot.
   void StartChecksum(const topology::ChecksumRequest& request, Lsn lsn);
 
   void RefuseRequest(const topology::ChecksumRequest& request, std::string_view reason);
@@ -29,11 +32,13 @@ class ChecksumService {
   struct Job;
 
   void ContinueChecksum(const std::shared_ptr<Job>& job);
+  void RecordArchiveResult(const Job& job, const Status& status, topology::ChecksumReport& report);
   void SendReport(const topology::ChecksumRequest& request, topology::ChecksumReport report);
 
   ShardContext* context_;
   rpc::Transport* transport_;
   absl::AnyInvocable<void(PartitionId)> report_corruption_;
+  std::map<PartitionId, std::string> archive_results_;
 };
 
 }  // namespace twinleaf::replication

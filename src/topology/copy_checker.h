@@ -19,8 +19,9 @@ struct CopyComparison {
   enum class Result { kEqual, kDifferent, kSingleCopy, kFailed };
 
   Result result = Result::kFailed;
-  // The cause of kFailed.
+  // The cause of kFailed or kSingleCopy.
   std::string error;
+  // All have the same LSN. For kDifferent, they also say where each leaf has saved its copy.
   std::map<NodeId, ChecksumReport> reports;
 };
 
@@ -34,27 +35,39 @@ class CopyChecker {
   CopyChecker(const CopyChecker&) = delete;
   CopyChecker& operator=(const CopyChecker&) = delete;
 
-  // Returns one entry per partition id. Each primary shard works on one partition at a time. `wait`
-  // lets the loop run for a moment, and its error ends the call.
+  // Returns one entry per partition id. Each primary shard works on one partition at a time. A
+  // partition is compared again if its copies change meanwhile, or if a leaf that is up is about to
+  // have a second copy, until no partition has got a result for 30 s. `wait` lets the loop run for
+  // a moment, and its error ends the call.
   StatusOr<std::vector<CopyComparison>> CompareCopies(absl::FunctionRef<Status()> wait);
 
  private:
-  struct PendingRequest {
+  // One request for the checksums of a partition.
+  struct Attempt {
     PartitionId partition_id = 0;
     Partition partition;
     MonotonicTime deadline;
     CopyComparison comparison;
+    // A later attempt is expected to get two checksums.
+    bool is_retryable = false;
   };
 
-  uint64_t SendRequest(PartitionId id, rpc::Endpoint primary);
-  bool FinishRequest(PendingRequest& request) const;
+  // Makes one attempt for each of `partition_ids` that has a primary.
+  StatusOr<std::vector<Attempt>> RunAttempts(const std::vector<PartitionId>& partition_ids,
+                                             bool archives_copies,
+                                             absl::FunctionRef<Status()> wait);
+  Status ArchiveDifferentCopies(std::vector<CopyComparison>& comparisons,
+                                absl::FunctionRef<Status()> wait);
+  uint64_t SendRequest(PartitionId id, bool archives_copies);
+  bool FinishAttempt(Attempt& attempt) const;
+  void FailAttempt(Attempt& attempt, std::string_view error, bool is_transient) const;
   void HandleReport(const rpc::Message& message);
   void HandleLinkFailure(rpc::Endpoint endpoint);
 
   const io::Environment environment_;
   rpc::Transport* transport_;
   ControlClient* control_;
-  std::map<uint64_t, PendingRequest> requests_;
+  std::map<uint64_t, Attempt> attempts_;
 };
 
 }  // namespace twinleaf::topology
