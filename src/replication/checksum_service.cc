@@ -38,8 +38,7 @@ struct ChecksumService::Job {
 
   Status WriteChunk() const {
     if (archive->size() + scan.rows().size() + scan.metadata().size() > max_archive_size) {
-      return MakeError(errors::kIo, "the free disk space allows only {} bytes",
-                       max_archive_size);
+      return MakeError(errors::kIo, "the free disk space allows only {} bytes", max_archive_size);
     }
     TL_RETURN_IF_ERROR(archive->AppendBatch(scan.rows()));
     if (!scan.is_finished()) return OkStatus();

@@ -14,6 +14,7 @@
 #include <random>
 
 #include "tests/simulation/harness/fault_injector.h"
+#include "tests/simulation/harness/message_corruption.h"
 #include "tests/simulation/harness/randomized_run.h"
 #include "tests/support/sql_workloads/sql_workload.h"
 
@@ -29,6 +30,7 @@ struct Arguments {
   std::optional<int> leaf_count;
   std::optional<uint32_t> partition_count;
   bool runs_sql = false;
+  bool corrupts_messages = false;
   std::vector<std::string> application_names = sql_workloads::GetApplicationNames();
   std::optional<bool> changes_schema;
   std::optional<bool> makes_backups;
@@ -86,7 +88,8 @@ bool RunSeed(const Arguments& arguments, uint64_t seed) {
   cluster.partition_count = arguments.partition_count.value_or(cluster.partition_count);
   const std::string workload =
       arguments.runs_sql ? ChooseSqlWorkload(arguments, options) : "key-value";
-  const RunResult result = RunRandomizedFaults(options);
+  const RunResult result =
+      arguments.corrupts_messages ? RunWithCorruptMessages(options) : RunRandomizedFaults(options);
   if (!result.violations.empty()) {
     fmt::print("seed {} ({}): {}\n", seed, workload, result.violations.front());
   }
@@ -134,6 +137,8 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--faults", arguments.run.fault_names, "The faults to draw from; default: all")
       ->delimiter(',')
       ->check(CLI::IsMember(FaultInjector::GetFaultNames()));
+  app.add_flag("--corrupt-messages", arguments.corrupts_messages,
+               "Change the payloads of messages, and check only that no node terminates");
   CLI::Option* sql = app.add_flag("--sql", arguments.runs_sql,
                                   "Run an SQL application instead of key-value programs");
   app.add_option("--applications", arguments.application_names,

@@ -111,6 +111,7 @@ class Fabric::PipeStream final : public io::BufferedStream {
     is_send_scheduled_ = false;
     if (output_.empty()) return;
     if (output_.size() > kDrainReportSize) is_drain_awaited_ = true;
+    if (SendFilter& filter = socket_->fabric->send_filter_) filter(output_);
     Pipe& pipe = *socket_->output;
     if (!pipe.is_closed_by_writer) pipe.in_flight.append(output_);
     output_.clear();

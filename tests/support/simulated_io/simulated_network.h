@@ -1,6 +1,8 @@
 #ifndef TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_NETWORK_H_
 #define TWINLEAF_TESTS_SUPPORT_SIMULATED_IO_SIMULATED_NETWORK_H_
 
+#include <absl/functional/any_invocable.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -39,6 +41,10 @@ class Fabric {
   // cut.
   void StallConnections(const std::string& source_host, const std::string& target_host);
 
+  // `filter`, unless it is null, can change the bytes of each send call.
+  using SendFilter = absl::AnyInvocable<void(std::string& bytes)>;
+  void SetSendFilter(SendFilter filter) { send_filter_ = std::move(filter); }
+
   // Each transmission takes a random time in this range.
   void SetLatency(Duration minimum, Duration maximum);
 
@@ -62,6 +68,7 @@ class Fabric {
   void RetryHeldPipes();
 
   Scheduler* scheduler_;
+  SendFilter send_filter_;
   std::map<std::string, PipeListener*> listeners_;
   std::set<std::pair<std::string, std::string>> blocked_directions_;
   std::set<std::string> isolated_hosts_;

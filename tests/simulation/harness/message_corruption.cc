@@ -1,0 +1,127 @@
+#include "tests/simulation/harness/message_corruption.h"
+
+#include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
+
+#include <map>
+#include <random>
+#include <string>
+
+#include "base/errors.h"
+#include "rpc/frame.h"
+
+namespace twinleaf::simulation {
+namespace {
+
+constexpr std::string_view kEndOfRun = "the run has ended";
+
+// Changes a few messages of each kind, so that rare kinds are changed as often as frequent ones.
+class MessageCorrupter {
+ public:
+  explicit MessageCorrupter(uint64_t seed) : random_(seed), service_mask_(random_() & random_()) {}
+
+  // Leaves `bytes` unchanged unless they consist of message frames.
+  void CorruptFrames(std::string& bytes) {
+    std::string output;
+    for (std::string_view input = bytes; !input.empty();) {
+      const auto parsed = rpc::ParseFrame(input, rpc::kMaxPayloadSize);
+      if (!parsed.ok() || !parsed->has_value()) return;
+      const rpc::Frame& frame = **parsed;
+      bool keeps_original = true;
+      if (ShouldCorrupt(frame)) {
+        const std::string payload = MutatePayload(std::string(frame.payload));
+        spdlog::info("service {}: {:.200} becomes {:.200}", frame.type,
+                     absl::BytesToHexString(std::string(frame.payload)),
+                     absl::BytesToHexString(payload));
+        rpc::AppendFrame(
+            frame.type, [&](ByteWriter& writer) { writer.WriteRaw(payload); }, &output);
+        keeps_original = random_() % 2 == 0;
+      }
+      if (keeps_original) output.append(input.substr(0, frame.GetEncodedSize()));
+      input.remove_prefix(frame.GetEncodedSize());
+    }
+    bytes = std::move(output);
+  }
+
+  void StartEpisode() { message_counts_.clear(); }
+
+ private:
+  // The first byte of most payloads is their kind.
+  bool ShouldCorrupt(const rpc::Frame& frame) {
+    if (frame.type >= static_cast<uint8_t>(rpc::Service::kCount) || frame.payload.empty() ||
+        (service_mask_ >> frame.type & 1) == 0) {
+      return false;
+    }
+    const uint64_t count = ++message_counts_[{frame.type, frame.payload[0]}];
+    return random_() % (4 + count / 8) == 0;
+  }
+
+  std::string MutatePayload(std::string payload) {
+    // The identifiers are near the start, and rows or programs follow them.
+    const size_t offset =
+        random_() % (random_() % 2 == 0 ? payload.size() : std::min<size_t>(payload.size(), 64));
+    switch (random_() % 7) {
+      case 0:
+        payload.resize(offset);
+        break;
+      case 1:
+        payload[offset] = 0;
+        break;
+      case 2:
+        ++payload[offset];
+        break;
+      case 3:
+        --payload[offset];
+        break;
+      case 4:
+        payload.replace(offset, 1, "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01");
+        break;
+      case 5:
+        payload.replace(offset, 8, 8, random_() % 2 == 0 ? '\0' : '\xff');
+        break;
+      default:
+        payload[offset] = static_cast<char>(random_());
+    }
+    return payload;
+  }
+
+  std::mt19937_64 random_;
+  // Damage of one service soon hides the others, so each run selects a quarter of them.
+  const uint64_t service_mask_;
+  std::map<std::pair<uint8_t, char>, uint64_t> message_counts_;
+};
+
+void RunEpisodes(SimulatedCluster& cluster, int episode_count) {
+  MessageCorrupter corrupter(cluster.options().seed);
+  cluster.fabric().SetSendFilter([&](std::string& bytes) { corrupter.CorruptFrames(bytes); });
+  for (int episode = 0; episode < episode_count; ++episode) {
+    corrupter.StartEpisode();
+    cluster.RunFor(std::chrono::seconds(1));
+    SimulatedNode& node = cluster.nodes()[cluster.simulator().random()() % cluster.nodes().size()];
+    node.Kill();
+    cluster.RunFor(cluster.simulator().DrawDuration({}, std::chrono::seconds(2)));
+    corrupter.StartEpisode();
+    cluster.StartNode(node);
+    cluster.RunFor(std::chrono::seconds(1));
+    if (node.is_running()) cluster.QueryStatus(node).IgnoreError();
+  }
+  cluster.fabric().SetSendFilter(nullptr);
+}
+
+}  // namespace
+
+RunResult RunWithCorruptMessages(RunOptions options) {
+  options.run_scenario = [episode_count = options.episode_count](SimulatedCluster& cluster) {
+    RunEpisodes(cluster, episode_count);
+    // The error skips the verification of the workloads.
+    return MakeErrorFromText(errors::kInterrupted, kEndOfRun);
+  };
+  RunResult result = RunRandomizedFaults(options);
+  std::erase_if(result.violations, [](const std::string& violation) {
+    return violation.find(" terminated: ") == std::string::npos &&
+           violation.find(" does not start: ") == std::string::npos;
+  });
+  return result;
+}
+
+}  // namespace twinleaf::simulation
