@@ -3,8 +3,11 @@
 
 #include <algorithm>
 #include <bit>
+#include <chrono>
 #include <cstdint>
 #include <functional>
+
+#include "base/time.h"
 
 namespace twinleaf::replication {
 
@@ -31,6 +34,7 @@ struct Options {
     checkpoint_log_size =
         std::clamp(std::bit_floor(memory_size / 8), uint64_t{8} << 20, checkpoint_log_size);
     max_segment_size = std::min(max_segment_size, checkpoint_log_size / 8);
+    log_retention_size = std::min(log_retention_size, memory_size);
   }
 
   // The size of the log that causes a checkpoint of the row store. It bounds the restart time.
@@ -41,6 +45,10 @@ struct Options {
   // The same while a copy is catching up, so that the writes during a long snapshot do not make
   // another snapshot necessary.
   uint64_t max_catch_up_log_size = uint64_t{16} << 30;
+  // Segments that no restart or catch-up needs stay readable for this period and up to this size,
+  // as long as the disk has room to spare. See ReplicatedLog::CreateReader().
+  Duration log_retention_period = std::chrono::hours(24);
+  uint64_t log_retention_size = uint64_t{1} << 30;
   // Log segments start small and double up to this size.
   uint64_t max_segment_size = uint64_t{16} << 20;
   // Committed records stay in memory up to this size while a copy catches up.

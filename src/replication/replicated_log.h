@@ -1,11 +1,18 @@
 #ifndef TWINLEAF_REPLICATION_REPLICATED_LOG_H_
 #define TWINLEAF_REPLICATION_REPLICATED_LOG_H_
 
+#include <memory>
+#include <span>
 #include <string_view>
 
 #include "base/identifiers.h"
 #include "base/task.h"
+#include "base/time.h"
 #include "topology/cluster_status.pb.h"
+
+namespace twinleaf::storage {
+class CommittedLogReader;
+}  // namespace twinleaf::storage
 
 // The boundary between the pair protocol and the transaction layer of one leaf shard. Records are
 // storage write batches. All transaction state that must survive a failover is in metadata keys,
@@ -84,6 +91,13 @@ class ReplicatedLog {
   // that position, so a restarted copy could not ask for it. Drops `task` if the partition stops or
   // its witnesses do not answer.
   virtual void RunWhenWitnessed(PartitionId partition, Task task) = 0;
+
+  // Returns a reader of the retained records that this shard's copies of `partitions`, in any role,
+  // have committed so far. Returns null if one of them has no copy here.
+  virtual std::shared_ptr<storage::CommittedLogReader> CreateReader(
+      std::span<const PartitionId> /*partitions*/, WallTime /*start_time*/) {
+    return nullptr;
+  }
 
   // Returns whether a copy may never catch up unless large writes slow down.
   virtual bool IsCatchUpTooSlow() const { return false; }

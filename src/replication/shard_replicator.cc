@@ -10,6 +10,7 @@
 #include "replication/open_replicated_log.h"
 #include "replication/restart/copy_archive.h"
 #include "replication/timing.h"
+#include "storage/log/committed_log_reader.h"
 #include "topology/partition_rules.h"
 
 namespace twinleaf::replication {
@@ -117,6 +118,16 @@ LogPosition ShardReplicator::GetCommittedPosition(PartitionId partition) const {
 
 void ShardReplicator::RunWhenWitnessed(PartitionId partition, Task task) {
   GetStartedPrimary(partition).RunWhenWitnessed(std::move(task));
+}
+
+std::shared_ptr<storage::CommittedLogReader> ShardReplicator::CreateReader(
+    std::span<const PartitionId> partitions, WallTime start_time) {
+  std::map<PartitionId, Lsn> end_lsns;
+  for (const PartitionId id : partitions) {
+    if (FindCopy(id) == nullptr) return nullptr;
+    end_lsns[id] = GetCommittedPosition(id).lsn;
+  }
+  return std::make_shared<storage::CommittedLogReader>(log_writer_.get(), end_lsns, start_time);
 }
 
 void ShardReplicator::ReportCorruption(PartitionId partition) {
@@ -280,6 +291,7 @@ void ShardReplicator::HandleTick() {
   last_request_.clear();
   Advance();
   ForgetRepairedLoss();
+  ApplyRetentionPolicy();
   if (!checkpoint_ && IsCheckpointDue()) StartCheckpoint();
 }
 
@@ -438,15 +450,15 @@ void ShardReplicator::FinishCheckpoint() {
       std::exchange(checkpoint_->is_truncating, true)) {
     return;
   }
-  log_writer_->Truncate(checkpoint_->first_frame, GetRetainedLogSize(), [this] {
+  log_writer_->Truncate(checkpoint_->first_frame, GetCatchUpLogSize(), [this] {
     checkpoint_.reset();
     for (auto& [id, copy] : copies_) {
-      copy.state.log.ForgetFramesBefore(log_writer_->GetFirstRetainedFrame());
+      copy.state.log.ForgetFramesBefore(log_writer_->GetFirstCatchUpFrame());
     }
   });
 }
 
-uint64_t ShardReplicator::GetRetainedLogSize() const {
+uint64_t ShardReplicator::GetCatchUpLogSize() const {
   const Options& options = context_.options;
   // The last segment has the tails, which a copy lacks if it fails just now.
   uint64_t size = options.max_segment_size;
@@ -460,6 +472,17 @@ uint64_t ShardReplicator::GetRetainedLogSize() const {
   // A full disk would stop the only copy, while the other one can also catch up from a snapshot.
   return std::clamp<uint64_t>(context_.store->GetFreeDiskSize() / 2, options.max_segment_size,
                               size);
+}
+
+// Retained segments must never be the reason for a full disk, which all shards share.
+void ShardReplicator::ApplyRetentionPolicy() {
+  constexpr uint64_t kMinFreeSize = uint64_t{1} << 30;
+  constexpr uint64_t kSpareSizeDivisor = 8;
+  const uint64_t free_size = context_.store->GetFreeDiskSize();
+  const uint64_t spare_size = free_size - std::min(free_size, kMinFreeSize);
+  log_writer_->ApplyRetentionPolicy(
+      {context_.options.log_retention_period,
+       std::min(context_.options.log_retention_size, spare_size / kSpareSizeDivisor)});
 }
 
 std::vector<ReplicaStream*> ShardReplicator::ListReadingStreams() const {

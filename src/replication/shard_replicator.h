@@ -33,6 +33,8 @@ class ShardReplicator final : public ReplicatedLog {
   bool HasLease(PartitionId partition) override;
   LogPosition GetCommittedPosition(PartitionId partition) const override;
   void RunWhenWitnessed(PartitionId partition, Task task) override;
+  std::shared_ptr<storage::CommittedLogReader> CreateReader(std::span<const PartitionId> partitions,
+                                                            WallTime start_time) override;
   bool IsCatchUpTooSlow() const override { return context_.catch_up_monitor.IsTooSlow(); }
   void ReportCorruption(PartitionId partition) override;
 
@@ -86,7 +88,8 @@ class ShardReplicator final : public ReplicatedLog {
   bool IsCheckpointDue() const;
   void StartCheckpoint();
   void FinishCheckpoint();
-  uint64_t GetRetainedLogSize() const;
+  uint64_t GetCatchUpLogSize() const;
+  void ApplyRetentionPolicy();
   std::vector<ReplicaStream*> ListReadingStreams() const;
   void FillStatus(topology::NodeStatus& status) const;
 

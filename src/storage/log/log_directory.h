@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "base/time.h"
 #include "io/disk.h"
 #include "storage/log/log_format.h"
 
@@ -28,6 +29,16 @@ struct Tombstone {
   Epoch epoch = 0;
 };
 
+struct SegmentInfo {
+  SegmentNumber number = 0;
+  FrameNumber first_frame = 0;
+  // The end of the segment's last durable frame.
+  uint64_t end_offset = 0;
+  uint64_t file_size = 0;
+  // No frame of the segment was written later.
+  WallTime end_time = WallTime::max();
+};
+
 // The file that tells recovery which records count.
 struct LogManifest {
   uint64_t salt = 0;
@@ -37,6 +48,8 @@ struct LogManifest {
   // If recovery has cut the log at a damaged frame: the boot that did, and all boots since.
   std::vector<BootId> boots_since_loss;
   std::map<PartitionId, Tombstone> tombstones;
+  // The segments before `first_segment`, in order. The oldest may have been released since.
+  std::vector<SegmentInfo> retained_segments;
 };
 
 // The frames of a segment from one offset up to `end`.
@@ -44,6 +57,8 @@ struct LogChunk {
   // A concatenation of LogRecord encodings.
   std::string records;
   LogOffset end;
+  // The number of each frame, and the size of its part of `records`.
+  std::vector<std::pair<FrameNumber, size_t>> frame_sizes;
 };
 
 // The files of one log. Every call blocks and is thread-safe.

@@ -40,6 +40,7 @@ class Recovery {
       tombstone.start = std::min(tombstone.start, RecordAddress{log_.next_frame, 0});
     }
     TL_RETURN_IF_ERROR(directory_.WriteManifest(log_.manifest));
+    AddRetainedSegments(numbers);
     for (const SegmentNumber number : numbers) {
       if (std::ranges::find(log_.segments, number, &SegmentInfo::number) == log_.segments.end()) {
         TL_RETURN_IF_ERROR(directory_.RemoveSegment(number));
@@ -67,6 +68,15 @@ class Recovery {
     log_.manifest.salt = boot_id;
     if (!is_missing || must_exist) ReportDamage(GetMessage(manifest.status()));
     return OkStatus();
+  }
+
+  // Readers verify the frames, so damage in these segments is a gap and no loss.
+  void AddRetainedSegments(const std::vector<SegmentNumber>& existing_numbers) {
+    const std::vector<SegmentInfo>& retained = log_.manifest.retained_segments;
+    for (auto segment = retained.rbegin(); segment != retained.rend(); ++segment) {
+      if (!std::ranges::binary_search(existing_numbers, segment->number)) return;
+      log_.segments.push_front(*segment);
+    }
   }
 
   // Returns nothing if the segment does not start with a valid frame.

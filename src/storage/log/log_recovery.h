@@ -10,17 +10,9 @@
 
 namespace twinleaf::storage {
 
-struct SegmentInfo {
-  SegmentNumber number = 0;
-  FrameNumber first_frame = 0;
-  // The end of the segment's last durable frame.
-  uint64_t end_offset = 0;
-  uint64_t file_size = 0;
-};
-
 struct RecoveredLog {
   LogManifest manifest;
-  // The segments that hold frames, in order. No other segment file remains.
+  // The retained segments and then the replayed ones, in order. No other segment file remains.
   std::deque<SegmentInfo> segments;
   SegmentNumber next_segment = 1;
   FrameNumber next_frame = 1;

@@ -46,6 +46,7 @@ StatusOr<std::unique_ptr<LogWriter>> LogWriter::Open(const io::Environment& envi
   TL_ASSIGN_OR_RETURN(segment.file,
                       log->directory_.CreateSegment(segment.number, segment.file_size));
   log->SwitchSegment(std::move(segment));
+  log->first_catch_up_segment_ = *log->FindSegment(log->manifest_.first_frame);
   return log;
 }
 
@@ -109,6 +110,10 @@ void LogWriter::HandleWritten(const Status& status, uint64_t end_offset) {
 }
 
 void LogWriter::SwitchSegment(PreparedSegment segment) {
+  for (auto earlier = segments_.rbegin();
+       earlier != segments_.rend() && earlier->end_time == WallTime::max(); ++earlier) {
+    earlier->end_time = environment_.clock->GetWallTime();
+  }
   segments_.push_back({segment.number, open_frame_, 0, segment.file_size});
   file_ = std::move(segment.file);
 }
@@ -151,25 +156,49 @@ Epoch LogWriter::GetDiscardEpoch(PartitionId partition) const {
   return tombstone == manifest_.tombstones.end() ? 0 : tombstone->second.epoch;
 }
 
-void LogWriter::Truncate(FrameNumber frame, uint64_t retained_size, Task callback) {
+RecordAddress LogWriter::GetFirstValidAddress(PartitionId partition) const {
+  const auto tombstone = manifest_.tombstones.find(partition);
+  return tombstone == manifest_.tombstones.end() ? RecordAddress{} : tombstone->second.start;
+}
+
+void LogWriter::Truncate(FrameNumber frame, uint64_t catch_up_size, Task callback) {
   const SegmentInfo* first = FindSegment(frame);
   TL_CHECK(first != nullptr && frame <= durable_frame_ + 1, "frame is {}", frame);
   manifest_.first_segment = first->number;
   manifest_.first_frame = first->first_frame;
-  SaveManifest([this, retained_size, callback = std::move(callback)]() mutable {
-    ReleaseSegments(retained_size);
+  manifest_.retained_segments.assign(
+      segments_.begin(), std::ranges::find(segments_, first->number, &SegmentInfo::number));
+  SaveManifest([this, catch_up_size, callback = std::move(callback)]() mutable {
+    uint64_t size = SumSizesBefore(manifest_.first_segment);
+    auto segment = segments_.begin();
+    for (; size > catch_up_size || segment->number < first_catch_up_segment_.number; ++segment) {
+      size -= segment->file_size;
+    }
+    first_catch_up_segment_ = *segment;
+    ReleaseSegments();
     callback();
   });
 }
 
-void LogWriter::ReleaseSegments(uint64_t retained_size) {
-  uint64_t obsolete_size = 0;
+void LogWriter::ApplyRetentionPolicy(RetentionPolicy policy) {
+  retention_policy_ = policy;
+  ReleaseSegments();
+}
+
+uint64_t LogWriter::SumSizesBefore(SegmentNumber number) const {
+  uint64_t size = 0;
   for (const SegmentInfo& segment : segments_) {
-    if (segment.number < manifest_.first_segment) obsolete_size += segment.file_size;
+    if (segment.number < number) size += segment.file_size;
   }
-  for (; obsolete_size > retained_size; segments_.pop_front()) {
+  return size;
+}
+
+void LogWriter::ReleaseSegments() {
+  const WallTime expiry_time = environment_.clock->GetWallTime() - retention_policy_.period;
+  for (uint64_t size = GetRetainedSize(); size > 0; segments_.pop_front()) {
     const SegmentInfo& segment = segments_.front();
-    obsolete_size -= segment.file_size;
+    if (size <= retention_policy_.max_size && segment.end_time > expiry_time) return;
+    size -= segment.file_size;
     const uint64_t full_size = options_.max_segment_size;
     if (segment.file_size >= full_size && segment.file_size < 2 * full_size &&
         recyclable_segments_.size() * full_size < options_.max_recycled_size) {
@@ -199,7 +228,7 @@ const SegmentInfo* LogWriter::FindSegment(FrameNumber frame) const {
 }
 
 LogOffset LogWriter::GetSegmentStart(FrameNumber frame) const {
-  return {FindSegment(std::max(frame, GetFirstRetainedFrame()))->number, 0};
+  return {FindSegment(std::max(frame, GetFirstCatchUpFrame()))->number, 0};
 }
 
 void LogWriter::ReadChunk(LogOffset start, ChunkCallback callback) {

@@ -24,6 +24,12 @@ struct LogOptions {
   bool must_exist = false;
 };
 
+// How long segments that neither recovery nor a catch-up needs are kept for CommittedLogReader.
+struct RetentionPolicy {
+  Duration period{};
+  uint64_t max_size = 0;
+};
+
 // The write-ahead log that the partitions of one shard share. Records are collected into a frame
 // while the previous frame is written. A failed write or sync terminates the node, because the
 // state of the file is unknown afterwards. Used only on the loop, and lives until that stops.
@@ -59,17 +65,28 @@ class LogWriter {
   // Returns the highest epoch that was passed to DiscardPartition(), or zero.
   Epoch GetDiscardEpoch(PartitionId partition) const;
 
-  // Makes recovery start at the segment of `frame`, whose predecessors are durable. Then releases
-  // the segments before that one, except for the last `retained_size` bytes of them, and runs
-  // `callback`.
-  void Truncate(FrameNumber frame, uint64_t retained_size, Task callback);
+  // Makes recovery start at the segment of `frame`, whose predecessors are durable. Of the
+  // segments before that one, the last `catch_up_size` bytes are kept for catch-ups, and the others
+  // as far as the retention policy allows. Then runs `callback`.
+  void Truncate(FrameNumber frame, uint64_t catch_up_size, Task callback);
+
+  // Replaces the policy, which at first retains nothing, and releases the segments that exceed it.
+  // Call it periodically.
+  void ApplyRetentionPolicy(RetentionPolicy policy);
+  // Returns the bytes of the segments that only the retention policy keeps.
+  uint64_t GetRetainedSize() const { return SumSizesBefore(first_catch_up_segment_.number); }
 
   // Returns the bytes of the segments that a recovery would replay, without the current one.
   uint64_t GetReplaySize() const;
 
-  // Returns the start of the segment of `frame`, or of the oldest one if that has been released.
+  // Returns the start of the segment of `frame`, or of GetFirstCatchUpFrame() if that is later.
   LogOffset GetSegmentStart(FrameNumber frame) const;
-  FrameNumber GetFirstRetainedFrame() const { return segments_.front().first_frame; }
+  FrameNumber GetFirstCatchUpFrame() const { return first_catch_up_segment_.first_frame; }
+
+  // All segments that can be read, in order.
+  const std::deque<SegmentInfo>& segments() const { return segments_; }
+  // Returns the address before which DiscardPartition() has made the records of `partition` void.
+  RecordAddress GetFirstValidAddress(PartitionId partition) const;
 
   // Reads durable frames from `start`, which is a segment's start or a chunk's end. Fails if they
   // are released or damaged, or there are none. `callback` runs in a later task.
@@ -96,7 +113,8 @@ class LogWriter {
   void HandleWritten(const Status& status, uint64_t end_offset);
   void SwitchSegment(PreparedSegment segment);
   void PrepareNextSegment();
-  void ReleaseSegments(uint64_t retained_size);
+  uint64_t SumSizesBefore(SegmentNumber number) const;
+  void ReleaseSegments();
   void SaveManifest(Task callback);
   void StartManifestWrite();
 
@@ -111,6 +129,8 @@ class LogWriter {
   bool is_writing_manifest_ = false;
 
   std::deque<SegmentInfo> segments_;  // The last one is the current segment.
+  SegmentInfo first_catch_up_segment_;
+  RetentionPolicy retention_policy_;
   std::unique_ptr<io::File> file_;
   std::optional<PreparedSegment> next_segment_;
   bool is_preparing_segment_ = false;

@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "base/errors.h"
-#include "tests/support/simulated_io/simulator.h"
+#include "tests/unit/write_ahead_log/log_fixture.h"
 
 namespace twinleaf::storage {
 namespace {
@@ -15,9 +15,6 @@ using simulated_io::SimulatedDisk;
 using std::chrono::milliseconds;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using Urgency = LogWriter::Urgency;
-
-constexpr BootId kFirstBootId = 1;
 
 std::vector<Lsn> MakeRange(Lsn first, Lsn last) {
   std::vector<Lsn> lsns(last + 1 - first);
@@ -25,29 +22,8 @@ std::vector<Lsn> MakeRange(Lsn first, Lsn last) {
   return lsns;
 }
 
-class LogWriterTest : public testing::Test {
+class LogWriterTest : public LogFixture {
  protected:
-  void SetUp() override { ASSERT_TRUE(Restart().ok()); }
-  void TearDown() override { process->Kill(); }
-
-  // Cuts the power and recovers into `replayed_lsns`.
-  Status Restart() {
-    if (process != nullptr) process->LosePower();
-    log = nullptr;
-    process = nullptr;
-    process = std::make_unique<simulated_io::Process>(&simulator.GetHost("leaf"));
-    replayed_lsns.clear();
-    TL_ASSIGN_OR_RETURN(
-        log, LogWriter::Open(process->CreateLoop("shard", io::Runtime::Priority::kNormal), "/log",
-                             ++boot_id, {.max_segment_size = 8 * io::kBlockSize},
-                             [this](const LogRecord& record, FrameNumber) {
-                               replayed_lsns.push_back(record.position.lsn);
-                               return OkStatus();
-                             }));
-    log->SetHandlers([] {}, [] {});
-    return OkStatus();
-  }
-
   FrameNumber Append(Lsn lsn, size_t size = 10, PartitionId partition = 0,
                      Urgency urgency = Urgency::kImmediate) {
     return log->Append({partition, {1, lsn}, 0, std::string(size, 'x')}, urgency);
@@ -62,13 +38,6 @@ class LogWriterTest : public testing::Test {
     }
   }
 
-  void Truncate(FrameNumber frame, uint64_t retained_size) {
-    bool is_done = false;
-    log->Truncate(frame, retained_size, [&] { is_done = true; });
-    simulator.RunFor(milliseconds(100));
-    ASSERT_TRUE(is_done);
-  }
-
   // Returns the LSNs of all chunks from the segment of `frame` on.
   std::vector<Lsn> ReadFrom(FrameNumber frame) {
     std::vector<Lsn> lsns;
@@ -81,13 +50,6 @@ class LogWriterTest : public testing::Test {
     }
     return lsns;
   }
-
-  simulated_io::Simulator simulator{1};
-  SimulatedDisk& disk = simulator.GetHost("leaf").disk();
-  std::unique_ptr<simulated_io::Process> process;
-  std::unique_ptr<LogWriter> log;
-  BootId boot_id = kFirstBootId - 1;
-  std::vector<Lsn> replayed_lsns;
 };
 
 TEST_F(LogWriterTest, RecordsThatArriveDuringAWriteShareTheNextFrame) {
