@@ -44,4 +44,4 @@ took 3.1 ms instead of 2.3, and 100,000 rows 1.9 s instead of 0.4. One statement
 
 **Test.** `MovedRowModelTest`, `ForcedRecoveryModelTest`, `ForcedRecoveryTest` and tests/cluster/recovery/test_forced_recovery.py,
 which has the expected failures of the last three cases. That of the first is in
-`MovedRowsOutlastAnOldDiskOnlyWithinTheRetention`.
+`MovedRowsSurviveAnOldDiskOnlyWithinTheRetention`.

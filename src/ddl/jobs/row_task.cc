@@ -12,7 +12,7 @@
 #include "ddl/jobs/job.h"
 #include "ddl/load/bulk_load.h"
 #include "execution/maintenance/schema_change.h"
-#include "execution/recovery/row_lineage.h"
+#include "execution/recovery/key_change_record.h"
 #include "execution/statement.h"
 #include "execution/write/transitional_columns.h"
 #include "expression/evaluation_context.h"
@@ -256,7 +256,7 @@ Status RaiseTableBarrier(const TableChange& change, access::DataClient& client) 
   std::vector<KeyRange> ranges;
   for (const catalog::StorageId id : change.obsolete_storage_ids()) {
     ranges.push_back(execution::GetStorageRange(id));
-    ranges.push_back(MakePrefixRange(execution::MakeLineagePrefix(id)));
+    ranges.push_back(MakePrefixRange(execution::MakeKeyChangePrefix(id)));
   }
   for (const access::LoadId id : change.obsolete_load_ids())
     ranges.push_back(access::GetLoadRange(id));

@@ -10,11 +10,11 @@
 #include "base/errors.h"
 #include "ddl/jobs/constraint_validation.h"
 #include "ddl/parallel.h"
-#include "ddl/recovery/lineage_replay.h"
+#include "ddl/recovery/key_change_replay.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "ddl/recovery/table_repair.h"
 #include "execution/maintenance/schema_change.h"
-#include "execution/recovery/row_lineage.h"
+#include "execution/recovery/key_change_record.h"
 #include "execution/table_codec.h"
 #include "execution/table_lock.h"
 #include "io/await_callback.h"
@@ -27,10 +27,10 @@ namespace {
 constexpr size_t kMaxWarningCount = 200;
 constexpr size_t kConcurrentTableCount = 8;
 constexpr Duration kProgressPeriod = std::chrono::milliseconds(500);
-constexpr Duration kLineageTimerPeriod = std::chrono::seconds(10);
+constexpr Duration kKeyChangeTimerPeriod = std::chrono::seconds(10);
 
-int64_t GetLineagePeriodIndex(const io::Clock& clock) {
-  return clock.GetWallTime().time_since_epoch() / (kLineageRetention / 4);
+int64_t GetKeyChangePeriodIndex(const io::Clock& clock) {
+  return clock.GetWallTime().time_since_epoch() / (kKeyChangeRetention / 4);
 }
 
 catalog::Table CopyWithDisabledIndexes(catalog::Table table,
@@ -71,10 +71,10 @@ bool IsPublishingLoad(const Job& job, TableId id) {
 ForcedRecoveryJob::ForcedRecoveryJob(const Resources& resources, CatalogStore& store)
     : resources_(resources),
       store_(store),
-      lineage_period_index_(GetLineagePeriodIndex(*resources.environment.clock)),
-      lineage_timer_(resources.environment.loop),
+      key_change_period_index_(GetKeyChangePeriodIndex(*resources.environment.clock)),
+      key_change_timer_(resources.environment.loop),
       fibers_(resources.environment.loop) {
-  lineage_timer_.StartPeriodic(kLineageTimerPeriod, [this] { ScheduleLineageDeletion(); });
+  key_change_timer_.StartPeriodic(kKeyChangeTimerPeriod, [this] { ScheduleKeyChangeDeletion(); });
   const auto handle_map_change = [repairer = weak_factory_.GetPointer()] {
     if (repairer) repairer->HandleMapChange();
   };
@@ -111,7 +111,7 @@ std::optional<Job> ForcedRecoveryJob::FindJobWithUnneededRows() {
 bool ForcedRecoveryJob::HasWork() {
   return IsMaster() &&
          (NeedsRepair() || GetState().needs_validation() || FindJobWithUnneededRows() ||
-          CanDeleteUnusedStorage() || CanDeleteMoveRecords() || CanDeleteLineage());
+          CanDeleteUnusedStorage() || CanDeleteMoveRecords() || CanDeleteKeyChangeRecords());
 }
 
 void ForcedRecoveryJob::HandleMapChange() {
@@ -141,7 +141,7 @@ Status ForcedRecoveryJob::RunNextTask() {
   if (CanDeleteMoveRecords()) return DeleteMoveRecords();
   const std::optional<Job> job = FindJobWithUnneededRows();
   if (job) return DeleteFormerRows(*job);
-  return CanDeleteUnusedStorage() ? DeleteUnusedStorage() : DeleteLineage();
+  return CanDeleteUnusedStorage() ? DeleteUnusedStorage() : DeleteKeyChangeRecords();
 }
 
 Status ForcedRecoveryJob::RepairTables() {
@@ -389,7 +389,7 @@ bool ForcedRecoveryJob::CanDeleteMoveRecords() const {
 }
 
 Status ForcedRecoveryJob::DeleteMoveRecords() {
-  const KeyRange range{MakePrefixRange(execution::MakeLineagePrefix()).end,
+  const KeyRange range{MakePrefixRange(execution::MakeKeyChangePrefix()).end,
                        execution::GetStorageRange(access::kMoveRecordStorageId).end};
   // A deposed master's map could lack a later failure.
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
@@ -401,28 +401,28 @@ Status ForcedRecoveryJob::DeleteMoveRecords() {
   return store_.Submit(editor);
 }
 
-void ForcedRecoveryJob::ScheduleLineageDeletion() {
-  const int64_t index = GetLineagePeriodIndex(*resources_.environment.clock);
-  if (std::exchange(lineage_period_index_, index) == index || !IsMaster()) return;
-  next_lineage_partition_ = next_lineage_partition_.value_or(0);
+void ForcedRecoveryJob::ScheduleKeyChangeDeletion() {
+  const int64_t index = GetKeyChangePeriodIndex(*resources_.environment.clock);
+  if (std::exchange(key_change_period_index_, index) == index || !IsMaster()) return;
+  next_key_change_partition_ = next_key_change_partition_.value_or(0);
   HandleMapChange();
 }
 
-bool ForcedRecoveryJob::CanDeleteLineage() const {
-  return next_lineage_partition_ && IsMaster() && AreAllCopiesCurrent();
+bool ForcedRecoveryJob::CanDeleteKeyChangeRecords() const {
+  return next_key_change_partition_ && IsMaster() && AreAllCopiesCurrent();
 }
 
-Status ForcedRecoveryJob::DeleteLineage() {
-  const PartitionId id = next_lineage_partition_.value_or(0);
+Status ForcedRecoveryJob::DeleteKeyChangeRecords() {
+  const PartitionId id = next_key_change_partition_.value_or(0);
   TL_RETURN_IF_ERROR(store_.Synchronize().status());
-  TL_RETURN_IF_ERROR(DeleteExpiredLineage(
+  TL_RETURN_IF_ERROR(DeleteExpiredKeyChangeRecords(
       *resources_.data_client, id, resources_.environment.clock->GetWallTime(), [this] {
-        return CanDeleteLineage()
+        return CanDeleteKeyChangeRecords()
                    ? OkStatus()
                    : MakeError(errors::kInterrupted, "The master or a leaf has failed");
       }));
-  next_lineage_partition_ = id + 1;
-  if (id + 1 == resources_.data_client->GetPartitionCount()) next_lineage_partition_.reset();
+  next_key_change_partition_ = id + 1;
+  if (id + 1 == resources_.data_client->GetPartitionCount()) next_key_change_partition_.reset();
   return OkStatus();
 }
 

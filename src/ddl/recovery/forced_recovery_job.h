@@ -17,7 +17,7 @@ namespace twinleaf::ddl {
 // FORCE takes single partitions back, and closes them to clients. While this node is the master,
 // this class repairs each table (table_repair.h) and then opens them for it. It then reports
 // violated constraints. It also deletes the former rows (rewrite_history.h), move records and
-// lineage entries that no repair can need any more.
+// key change records that no repair can need any more.
 class ForcedRecoveryJob {
  public:
   // Both arguments must outlive this object.
@@ -53,9 +53,9 @@ class ForcedRecoveryJob {
   bool AreAllCopiesCurrent() const;
   bool CanDeleteMoveRecords() const;
   Status DeleteMoveRecords();
-  void ScheduleLineageDeletion();
-  bool CanDeleteLineage() const;
-  Status DeleteLineage();
+  void ScheduleKeyChangeDeletion();
+  bool CanDeleteKeyChangeRecords() const;
+  Status DeleteKeyChangeRecords();
 
   const Resources& resources_;
   CatalogStore& store_;
@@ -65,10 +65,10 @@ class ForcedRecoveryJob {
   size_t large_scan_count_ = 0;  // See RepairTable().
   bool is_running_ = false;
   bool has_unused_storage_ = false;
-  // Each period of the wall clock begins one pass over the lineage entries.
-  int64_t lineage_period_index_;
-  std::optional<PartitionId> next_lineage_partition_;
-  io::Timer lineage_timer_;
+  // Each period of the wall clock begins one pass over the key change records.
+  int64_t key_change_period_index_;
+  std::optional<PartitionId> next_key_change_partition_;
+  io::Timer key_change_timer_;
   WeakPointerFactory<ForcedRecoveryJob> weak_factory_{this};
   io::FiberGroup fibers_;
 };

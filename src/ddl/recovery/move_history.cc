@@ -16,12 +16,6 @@ void MoveHistory::AddHolders(std::span<const StoredEntry> stored_records) {
   }
 }
 
-std::vector<PartitionId> MoveHistory::ListHolders() const {
-  std::set<PartitionId> ids;
-  for (const auto& [id, holders] : holders_) ids.insert(holders.begin(), holders.end());
-  return {ids.begin(), ids.end()};
-}
-
 StatusOr<MoveHistory::Records> MoveHistory::ReadRecords(const std::string& prefix,
                                                         std::span<const StoredEntry> entries,
                                                         RepairTransaction& transaction) const {
@@ -51,35 +45,6 @@ StatusOr<MoveHistory::Records> MoveHistory::ReadRecords(const std::string& prefi
     }
   }
   return records;
-}
-
-Status MoveHistory::ReplayRecords(const std::string& prefix,
-                                  std::span<const StoredEntry> stored_records,
-                                  RepairTransaction& transaction) const {
-  std::vector<StoredEntry> rows;
-  for (const StoredEntry& stored : stored_records) {
-    auto [partition, key] = execution::ParseMoveRecordKey(stored.key);
-    rows.push_back({partition, std::move(key)});
-  }
-  TL_ASSIGN_OR_RETURN(Records records, ReadRecords(prefix, rows, transaction));
-  for (size_t i = 0; i < rows.size(); ++i) {
-    std::optional<MoveRecord>& record = records[i];
-    // A record from after the FORCE concerns a table that was open until another FORCE closed it.
-    if (!record || record->kind == MoveRecord::Kind::kReplayed ||
-        record->epoch >= GetPartition(rows[i].partition).loss_epoch() ||
-        record->Encode() != stored_records[i].value) {
-      continue;
-    }
-    rows[i].value = std::exchange(record->payload, {});
-    if (std::exchange(record->kind, MoveRecord::Kind::kReplayed) == MoveRecord::Kind::kArrival) {
-      transaction.PutEntry(rows[i]);
-    } else {
-      transaction.DeleteEntry(rows[i]);
-    }
-    // Another FORCE takes this note back together with the row.
-    transaction.PutEntry({rows[i].partition, stored_records[i].key, record->Encode()});
-  }
-  return OkStatus();
 }
 
 }  // namespace twinleaf::ddl

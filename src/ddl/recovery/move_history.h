@@ -23,19 +23,13 @@ class MoveHistory {
   // `state` must outlive this object.
   explicit MoveHistory(const topology::ClusterState& state) : state_(state) {}
 
-  // Call it for all stored records of the table, before any other function.
+  // Call it for all stored records of the table, before ReadRecords().
   void AddHolders(std::span<const execution::StoredEntry> stored_records);
-  std::vector<PartitionId> ListHolders() const;
 
   // Returns the latest record under `prefix` for the partition and the key of each of `entries`.
   StatusOr<Records> ReadRecords(const std::string& prefix,
                                 std::span<const execution::StoredEntry> entries,
                                 execution::RepairTransaction& transaction) const;
-
-  // Puts and deletes the rows of `stored_records`, which have `prefix`. Each takes effect once.
-  Status ReplayRecords(const std::string& prefix,
-                       std::span<const execution::StoredEntry> stored_records,
-                       execution::RepairTransaction& transaction) const;
 
  private:
   const topology::Partition& GetPartition(PartitionId id) const {

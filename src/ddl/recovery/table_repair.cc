@@ -13,7 +13,7 @@
 #include "base/errors.h"
 #include "ddl/parallel.h"
 #include "ddl/recovery/conflicting_rows.h"
-#include "ddl/recovery/lineage_replay.h"
+#include "ddl/recovery/key_change_replay.h"
 #include "ddl/recovery/move_history.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "ddl/recovery/row_upgrader.h"
@@ -31,7 +31,6 @@ using catalog::Index;
 using catalog::StorageId;
 using execution::IndexCodec;
 using execution::MakeMoveRecordPrefix;
-using execution::MoveSubject;
 using execution::RepairTransaction;
 using execution::StoredEntry;
 using Entries = std::vector<StoredEntry>;
@@ -84,10 +83,11 @@ class TableRepair {
     for (auto& [id, numbering] : numberings_) {
       if (!FindSequenceColumn(numbering)) TL_RETURN_IF_ERROR(FindUnusedNumbers(numbering));
     }
-    for (size_t i = 0; i < key_changes_.size(); ++i) {
-      TL_RETURN_IF_ERROR(FindMissingPartitions(key_changes_[i]));
-      TL_RETURN_IF_ERROR(RepeatKeyChange(
-          key_changes_[i], i + 1 < key_changes_.size() ? *key_changes_[i + 1].definition : table_));
+    for (size_t i = 0; i < key_rewrites_.size(); ++i) {
+      TL_RETURN_IF_ERROR(FindMissingPartitions(key_rewrites_[i]));
+      TL_RETURN_IF_ERROR(RepeatKeyRewrite(key_rewrites_[i], i + 1 < key_rewrites_.size()
+                                                                ? *key_rewrites_[i + 1].definition
+                                                                : table_));
     }
     TL_RETURN_IF_ERROR(UpgradeRows());
     if (table_.is_reference) TL_RETURN_IF_ERROR(CopyReferenceRows());
@@ -100,7 +100,7 @@ class TableRepair {
         TL_RETURN_IF_ERROR(AddMissingEntries(codec));
       }
     }
-    const uint64_t version = key_changes_.empty() ? 0 : GetBuildVersion(key_changes_.back()) + 1;
+    const uint64_t version = key_rewrites_.empty() ? 0 : GetBuildVersion(key_rewrites_.back()) + 1;
     if (version != 0 || !obsolete_ranges_.empty()) {
       TL_RETURN_IF_ERROR(client_.RaiseTableBarrier({table_.id, version}, obsolete_ranges_));
     }
@@ -109,7 +109,7 @@ class TableRepair {
   }
 
  private:
-  struct KeyChange {
+  struct KeyRewrite {
     const Rewrite* rewrite = nullptr;
     catalog::TablePointer definition;
     // No copy was stale when writers ceased to maintain the former rows.
@@ -254,11 +254,11 @@ class TableRepair {
   }
 
   Status LoadRewrites(const JobMap& jobs) {
-    // A key change is of no use once the table's rows have been replaced, as by TRUNCATE.
-    const auto continue_key_changes = [this](const catalog::Table& next) {
-      if (!key_changes_.empty() &&
-          FindNewPrimaryIndex(*key_changes_.back().definition)->id != next.GetPrimaryIndex().id) {
-        key_changes_.clear();
+    // A rewrite of keys is of no use once the table's rows have been replaced, as by TRUNCATE.
+    const auto continue_key_rewrites = [this](const catalog::Table& next) {
+      if (!key_rewrites_.empty() &&
+          FindNewPrimaryIndex(*key_rewrites_.back().definition)->id != next.GetPrimaryIndex().id) {
+        key_rewrites_.clear();
       }
     };
     for (const auto& [id, job] : jobs) {
@@ -267,14 +267,14 @@ class TableRepair {
                           catalog::DecodeTable(job.rewrite().definition()));
       TL_RETURN_IF_ERROR(AddRewrite(job.rewrite(), definition));
       if (FindNewPrimaryIndex(*definition) == nullptr) continue;
-      continue_key_changes(*definition);
-      key_changes_.push_back({&job.rewrite(), definition,
-                              job.steps_size() <= 1 && job.rewrite().stale_partitions().empty()});
+      continue_key_rewrites(*definition);
+      key_rewrites_.push_back({&job.rewrite(), definition,
+                               job.steps_size() <= 1 && job.rewrite().stale_partitions().empty()});
       if (HasEnded(job) && !job.rewrite().retains_former_rows()) {
         obsolete_ranges_.push_back(execution::GetStorageRange(definition->GetPrimaryIndex().id));
       }
     }
-    continue_key_changes(table_);
+    continue_key_rewrites(table_);
     return OkStatus();
   }
 
@@ -291,7 +291,7 @@ class TableRepair {
 
   Status ReplayMoves() {
     std::vector<StorageId> index_ids = {primary_.index().id};
-    for (const KeyChange& change : key_changes_) {
+    for (const KeyRewrite& change : key_rewrites_) {
       index_ids.push_back(change.definition->GetPrimaryIndex().id);
     }
     const auto add_holders = [this](const Entries& records, RepairTransaction&) {
@@ -300,20 +300,14 @@ class TableRepair {
     };
     for (const StorageId id : index_ids) {
       TL_ASSIGN_OR_RETURN(const std::vector<PartitionId> partitions, ListPossibleHolders(id));
-      for (const MoveSubject subject : {MoveSubject::kEntry, MoveSubject::kFormerRow}) {
-        if (subject == MoveSubject::kFormerRow && key_changes_.empty()) continue;
-        TL_RETURN_IF_ERROR(VisitRange(
-            partitions, MakePrefixRange(MakeMoveRecordPrefix(id, subject)), add_holders));
+      if (!key_rewrites_.empty()) {
+        TL_RETURN_IF_ERROR(
+            VisitRange(partitions, MakePrefixRange(MakeMoveRecordPrefix(id)), add_holders));
       }
-      const std::string prefix = MakeMoveRecordPrefix(id, MoveSubject::kEntry);
-      const auto replay = [&](const Entries& records, RepairTransaction& transaction) {
-        return moves_.ReplayRecords(prefix, records, transaction);
-      };
-      TL_RETURN_IF_ERROR(VisitRange(moves_.ListHolders(), MakePrefixRange(prefix), replay));
-      TL_RETURN_IF_ERROR(ReplayLineage(
+      TL_RETURN_IF_ERROR(ReplayKeyChangeRecords(
           state_, id, partitions, std::bind_front(&TableRepair::VisitRange, this),
           [&](const StoredEntry& row, RepairTransaction& transaction) {
-            // A former row has either been deleted, or been recorded by the key change.
+            // A former row has either been deleted, or been recorded by the rewrite.
             return id == primary_.index().id ? DisplaceRow(row, transaction) : OkStatus();
           }));
     }
@@ -321,7 +315,7 @@ class TableRepair {
   }
 
   Status VisitPresentAndFormerRows(BatchVisitor visit) const {
-    for (const KeyChange& change : key_changes_) {
+    for (const KeyRewrite& change : key_rewrites_) {
       TL_RETURN_IF_ERROR(
           VisitEntries(all_partitions_, change.definition->GetPrimaryIndex().id, visit));
     }
@@ -331,7 +325,7 @@ class TableRepair {
   // Without its sequence, a nullable column can have a NULL that a client has stored.
   bool MayLackNumber(const StoredEntry& row, const Numbering& numbering) const {
     const std::optional<uint32_t> position = table_.FindColumnById(numbering.columns.back().second);
-    if (!position) return !key_changes_.empty();
+    if (!position) return !key_rewrites_.empty();
     const catalog::Column& column = table_.columns[*position];
     return column.sequence_id != 0 || !column.type.nullable ||
            execution::CountStoredColumns(row.value) <= numbering.columns.front().second;
@@ -340,7 +334,7 @@ class TableRepair {
   // Replaces the sequence that a later schema change has dropped.
   Status FindUnusedNumbers(Numbering& numbering) {
     // Only a table that needs numbers may wait for a lost pair.
-    bool needs_numbers = !key_changes_.empty();
+    bool needs_numbers = !key_rewrites_.empty();
     const auto test_rows = [&](const Entries& rows, RepairTransaction&) -> Status {
       for (const StoredEntry& row : rows) {
         const auto note_request = [&](const catalog::Column& column) -> StatusOr<Value> {
@@ -408,12 +402,12 @@ class TableRepair {
 
   // Returns the version of the table under which `change` has built its index. Its definition has
   // the version from before the job; see transition.cc.
-  static uint64_t GetBuildVersion(const KeyChange& change) {
+  static uint64_t GetBuildVersion(const KeyRewrite& change) {
     return change.definition->version + 2;
   }
 
   // The map does not show what an old disk lacks, but that disk's fence of the table does.
-  Status FindMissingPartitions(KeyChange& change) const {
+  Status FindMissingPartitions(KeyRewrite& change) const {
     const catalog::Table building_table{.id = table_.id, .version = GetBuildVersion(change)};
     for (const PartitionId id : unrepaired_partitions_) {
       const bool was_stale =
@@ -452,31 +446,28 @@ class TableRepair {
 
   // Returns the indexes of the `former_rows` whose new entries are lost. `rows` has the entries
   // that their values imply, which differ from the job's if a partition has lost an update.
-  StatusOr<std::vector<size_t>> FindLostRows(const KeyChange& change, const Entries& former_rows,
+  StatusOr<std::vector<size_t>> FindLostRows(const KeyRewrite& change, const Entries& former_rows,
                                              const Entries& rows,
                                              RepairTransaction& transaction) const {
     const StorageId index_id = FindNewPrimaryIndex(*change.definition)->id;
-    TL_ASSIGN_OR_RETURN(const MoveHistory::Records copies,
-                        moves_.ReadRecords(MakeMoveRecordPrefix(index_id, MoveSubject::kFormerRow),
-                                           former_rows, transaction));
+    TL_ASSIGN_OR_RETURN(
+        const MoveHistory::Records copies,
+        moves_.ReadRecords(MakeMoveRecordPrefix(index_id), former_rows, transaction));
     Entries targets(rows.size());
     for (size_t i = 0; i < rows.size(); ++i) {
-      targets[i] = copies[i] ? StoredEntry{copies[i]->target_partition, copies[i]->payload}
+      targets[i] = copies[i] ? StoredEntry{copies[i]->target_partition, copies[i]->target_key}
                              : StoredEntry{rows[i].partition, rows[i].key};
     }
-    TL_ASSIGN_OR_RETURN(const MoveHistory::Records replayed,
-                        moves_.ReadRecords(MakeMoveRecordPrefix(index_id, MoveSubject::kEntry),
-                                           targets, transaction));
     Entries repaired_keys;
     for (const StoredEntry& target : targets) {
       repaired_keys.push_back(
-          {target.partition, execution::LineageKey{target.partition, target.key}.Encode(
-                                 index_id, execution::LineageKind::kRepairedKey)});
+          {target.partition, execution::KeyChangeRecordKey{target.partition, target.key}.Encode(
+                                 index_id, execution::KeyChangeRecordKind::kRepairedKey)});
     }
     TL_ASSIGN_OR_RETURN(const Values repairs, transaction.ReadValues(repaired_keys));
     std::vector<size_t> indexes;
     for (size_t i = 0; i < rows.size(); ++i) {
-      if (!replayed[i] && !repairs[i] && change.missing_partitions.contains(targets[i].partition)) {
+      if (!repairs[i] && change.missing_partitions.contains(targets[i].partition)) {
         indexes.push_back(i);
       }
     }
@@ -484,7 +475,7 @@ class TableRepair {
   }
 
   // Copies the former rows that the change has moved to a partition which has lost them.
-  Status RepeatKeyChange(const KeyChange& change, const catalog::Table& next_definition) {
+  Status RepeatKeyRewrite(const KeyRewrite& change, const catalog::Table& next_definition) {
     const IndexCodec former_codec(*change.definition, change.definition->GetPrimaryIndex());
     const catalog::Table target = AddFormerKeyColumns(next_definition, *change.definition);
     const IndexCodec codec(target, target.GetPrimaryIndex());
@@ -703,13 +694,13 @@ class TableRepair {
           "Older rows of table '{0}.{1}' repeat its primary key, and are now in '{0}.{2}'",
           table_.database, table_.name, exception_table->name));
     }
-    const auto lacks_former_rows = [this](const KeyChange& change) {
+    const auto lacks_former_rows = [this](const KeyRewrite& change) {
       return change.has_reached_all_copies && !change.missing_partitions.empty() &&
              change.missing_partitions.size() < all_partitions_.size() && !table_.is_reference &&
              FindNewPrimaryIndex(*change.definition)->shadow->shard_key !=
                  change.definition->shard_key;
     };
-    if (std::ranges::any_of(key_changes_, lacks_former_rows)) {
+    if (std::ranges::any_of(key_rewrites_, lacks_former_rows)) {
       warnings.push_back(
           fmt::format("Table '{}.{}' lacks the rows that ALTER TABLE has moved to an old disk's "
                       "partitions; copy them from a backup",
@@ -738,7 +729,7 @@ class TableRepair {
   MoveHistory moves_{state_};
   RowUpgrader upgrader_;
   // Oldest first. Each builds the primary index of the next, and the last that of the table.
-  std::vector<KeyChange> key_changes_;
+  std::vector<KeyRewrite> key_rewrites_;
   // Former primary indexes that an unrepaired partition may still have. No later repair may read
   // them.
   std::vector<KeyRange> obsolete_ranges_;

@@ -10,6 +10,9 @@ namespace twinleaf::execution {
 namespace {
 
 constexpr uint8_t kFormatVersion = 1;
+// Constant bytes of the stored key and value.
+constexpr char kKeyTag = 1;
+constexpr uint8_t kValueTag = 3;
 
 RowMove::Address LocateRow(const IndexCodec& codec, RowView row, const EntryWriter& entries) {
   RowMove::Address address{entries.Locate(codec, row)};
@@ -70,27 +73,28 @@ std::string MoveRecord::Encode() const {
   std::string bytes;
   ByteWriter writer(&bytes);
   writer.WriteFixed(kFormatVersion);
-  writer.WriteFixed(kind);
+  writer.WriteFixed(kValueTag);
   writer.WriteVarint(epoch);
   writer.WriteVarint(timestamp);
   writer.WriteVarint(target_partition);
-  writer.WriteString(payload);
+  writer.WriteString(target_key);
   return bytes;
 }
 
 StatusOr<MoveRecord> MoveRecord::Decode(std::string_view bytes) {
   ByteReader reader(bytes);
   const auto version = reader.ReadFixed<uint8_t>();
-  MoveRecord record{reader.ReadFixed<Kind>(), reader.ReadVarint(), reader.ReadVarint(),
+  const auto tag = reader.ReadFixed<uint8_t>();
+  MoveRecord record{reader.ReadVarint(), reader.ReadVarint(),
                     static_cast<PartitionId>(reader.ReadVarint()),
                     std::string(reader.ReadString())};
-  if (version != kFormatVersion || !reader.ok()) return MakeMalformedError("move record");
+  if (version != kFormatVersion || tag != kValueTag || !reader.ok())
+    return MakeMalformedError("move record");
   return record;
 }
 
-std::string MakeMoveRecordPrefix(catalog::StorageId index_id, MoveSubject subject) {
-  return MakeKeyPrefix(access::kMoveRecordStorageId) + MakeKeyPrefix(index_id) +
-         static_cast<char>(subject);
+std::string MakeMoveRecordPrefix(catalog::StorageId index_id) {
+  return MakeKeyPrefix(access::kMoveRecordStorageId) + MakeKeyPrefix(index_id) + kKeyTag;
 }
 
 std::string MakeMoveRecordKey(std::string prefix, PartitionId partition, std::string_view key) {
@@ -102,7 +106,7 @@ std::string MakeMoveRecordKey(std::string prefix, PartitionId partition, std::st
 
 std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_key) {
   ByteReader reader(record_key);
-  reader.ReadRaw(MakeMoveRecordPrefix(0, MoveSubject::kEntry).size());
+  reader.ReadRaw(MakeMoveRecordPrefix(0).size());
   const auto partition = static_cast<PartitionId>(reader.ReadVarint());
   return {partition, std::string(reader.remaining())};
 }
@@ -163,10 +167,9 @@ Status RecordCopy(const IndexCodec& former_codec, const IndexCodec& codec, RowVi
   TL_RETURN_IF_ERROR(record_row(former_codec, *placement));
   const RowMove::Address former = LocateRow(former_codec, row, entries);
   const RowMove::Address target = LocateRow(codec, row, entries);
-  const MoveRecord record{MoveRecord::Kind::kCopy, placement->epoch, placement->timestamp,
-                          target.partition, target.key};
-  const std::string key = MakeMoveRecordKey(MakeMoveRecordPrefix(index_id, MoveSubject::kFormerRow),
-                                            former.partition, former.key);
+  const MoveRecord record{placement->epoch, placement->timestamp, target.partition, target.key};
+  const std::string key =
+      MakeMoveRecordKey(MakeMoveRecordPrefix(index_id), former.partition, former.key);
   return entries.Apply(placement->holder, {Mutation::Kind::kPut, key, record.Encode()}, {});
 }
 

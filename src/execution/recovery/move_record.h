@@ -13,39 +13,25 @@
 #include "execution/write/entry_writer.h"
 
 // What a transaction stores about the rows that it moves, for the repair after FORCE
-// (ddl/recovery/table_repair.h): lineage entries (row_lineage.h), and move records for the rows
-// that a schema change copies from a partition with a stale copy. docs/internals/storage-format.md
-// specifies the format.
+// (ddl/recovery/table_repair.h): key change records (key_change_record.h), and move records for the
+// rows that a schema change copies from a partition with a stale copy.
+// docs/internals/storage-format.md specifies the format.
 namespace twinleaf::execution {
 
-// The records of an index that stores rows have one key range for each of these.
-enum class MoveSubject : uint8_t {
-  kEntry,      // A key of that index.
-  kFormerRow,  // A key of the primary index from which a schema change has filled it.
-};
-
-// What has last happened to one key of one partition.
+// Where a rewrite of keys has copied one former row. The record's key names that row.
 struct MoveRecord {
-  enum class Kind : uint8_t {
-    // Lineage entries have replaced the first three, which an earlier build can have stored.
-    kArrival,    // The row `payload` has taken the key.
-    kDeparture,  // The row has left the key.
-    kReplayed,   // A repair has applied one of the above.
-    kCopy,       // The former row has the key `payload` in `target_partition`.
-  };
-
   std::string Encode() const;
   static StatusOr<MoveRecord> Decode(std::string_view bytes);
 
-  Kind kind = Kind::kArrival;
-  Epoch epoch = 0;  // Of the key's partition.
-  // Orders the records that different partitions hold for one key.
+  Epoch epoch = 0;  // Of the former row's partition.
+  // Orders the records that different partitions hold for one row.
   uint64_t timestamp = 0;
   PartitionId target_partition = 0;
-  std::string payload;
+  std::string target_key;
 };
 
-std::string MakeMoveRecordPrefix(catalog::StorageId index_id, MoveSubject subject);
+// `index_id` is the primary index that the rewrite builds.
+std::string MakeMoveRecordPrefix(catalog::StorageId index_id);
 std::string MakeMoveRecordKey(std::string prefix, PartitionId partition, std::string_view key);
 // Returns the `partition` and the `key` of MakeMoveRecordKey().
 std::pair<PartitionId, std::string> ParseMoveRecordKey(std::string_view record_key);

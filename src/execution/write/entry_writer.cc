@@ -21,7 +21,7 @@ using access::LockRetention;
 using Kind = Mutation::Kind;
 
 constexpr size_t kMaxBatchSize = size_t{4} << 20;
-// Their lineage entries are encoded without a yield.
+// Their key change records are encoded without a yield.
 constexpr size_t kMaxPendingMoveSize = 256 << 10;
 constexpr size_t kMutationsPerYield = 256;
 // A write of one row has fewer mutations than this, and announces nothing.
@@ -164,7 +164,7 @@ std::optional<access::MoveRecordPlacement> LocalEntryWriter::PlaceMoveRecord(
 
 Status LocalEntryWriter::RecordMove(RowMove move) {
   move.source.partition = move.target.partition = partition_.GetPartitionId();
-  return WriteLineage(std::move(move), *this);
+  return WriteKeyChangeRecords(std::move(move), *this);
 }
 
 LoadedProgramPointer LoadMutationProgram() { return std::make_shared<MutationProgram>(); }
@@ -342,7 +342,7 @@ Status RemoteEntryWriter::RecordMove(RowMove move) {
 }
 
 Status RemoteEntryWriter::WritePendingMoves() {
-  // No statement reads lineage entries, so they need not be held.
+  // No statement reads key change records, so they need not be held.
   const absl::Cleanup resume_holding = [this, charge = std::exchange(held_charge_, nullptr)] {
     held_charge_ = charge;
   };
@@ -358,7 +358,7 @@ Status RemoteEntryWriter::WritePendingMoves() {
     TL_RETURN_IF_ERROR(AddToBatch(partition, MakeRead(key, LockMode::kExclusive), {}));
   }
   TL_RETURN_IF_ERROR(SendBatch(/*is_last=*/false));
-  for (RowMove& move : moves) TL_RETURN_IF_ERROR(WriteLineage(std::move(move), *this));
+  for (RowMove& move : moves) TL_RETURN_IF_ERROR(WriteKeyChangeRecords(std::move(move), *this));
   for (const EntryAddress& address : states) known_entries_.erase(address);
   return OkStatus();
 }

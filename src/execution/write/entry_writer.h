@@ -17,7 +17,7 @@
 #include "base/status.h"
 #include "execution/call_channel.h"
 #include "execution/memory_budget.h"
-#include "execution/recovery/row_lineage.h"
+#include "execution/recovery/key_change_record.h"
 #include "execution/table_codec.h"
 
 // Every write ends as mutations of key-value entries. The code that turns rows into mutations runs
@@ -88,7 +88,7 @@ class EntryWriter {
     return std::nullopt;
   }
 
-  // Stores the lineage entries of `move`. Call it after the mutations of the row.
+  // Stores the key change records of `move`. Call it after the mutations of the row.
   virtual Status RecordMove(RowMove move) = 0;
 
   // Makes all mutations visible to later calls of the statement.

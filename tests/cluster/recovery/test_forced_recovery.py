@@ -1,4 +1,4 @@
-"""What the tables hold after FORCE."""
+"""What the tables hold after FORCE, and what the jobs that span it report."""
 
 import contextlib
 import os
@@ -6,11 +6,22 @@ import re
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pymysql
 import pytest
 
 from tests.cluster.harness import query, wait_until
+from tests.cluster.operations.test_backup import get_backup_path
+from tests.cluster.operations.test_bulk_load import (
+    CREATE_TABLE,
+    format_lines,
+    load_file,
+)
+from tests.cluster.operations.test_bulk_load import (
+    ROW_COUNT as LOADED_ROW_COUNT,
+)
 from tests.known_bugs import assert_known_bug_fixed, known_bug
 
 ROW_COUNT = 100
@@ -68,7 +79,7 @@ def lose_writes(cluster):
         query(connection, f"REMOVE LEAF '{lost_leaf}' FORCE")
 
 
-def test_older_rows_outlast_an_update_of_a_column_that_joins_the_shard_key(pairs, shop):
+def test_older_rows_survive_an_update_of_a_column_that_joins_the_shard_key(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     with lose_writes(pairs):
         query(shop, "UPDATE t SET amount = amount + 1")
@@ -77,7 +88,7 @@ def test_older_rows_outlast_an_update_of_a_column_that_joins_the_shard_key(pairs
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
-def test_older_rows_outlast_a_move_that_is_uncommitted_when_the_first_leaf_fails(pairs, shop):
+def test_older_rows_survive_a_move_that_is_uncommitted_when_the_first_leaf_fails(pairs, shop):
     create_table(shop, "PRIMARY KEY (id)")
     stale_leaf, lost_leaf = query(shop, "SHOW PARTITIONS")[0][2:4]
     primaries = [row[2] for row in query(shop, "SHOW PARTITIONS")]
@@ -90,7 +101,7 @@ def test_older_rows_outlast_a_move_that_is_uncommitted_when_the_first_leaf_fails
     assert read_tags(shop) == list(range(ROW_COUNT))
 
 
-def test_older_rows_outlast_updates_of_the_primary_key_and_then_the_shard_key(pairs, shop):
+def test_older_rows_survive_updates_of_the_primary_key_and_then_the_shard_key(pairs, shop):
     create_table(shop, "PRIMARY KEY (amount, id), SHARD KEY (amount)")
     with lose_writes(pairs):
         query(shop, "UPDATE t SET id = id + 1000")
@@ -143,13 +154,13 @@ def read_tags_after_two_forced_pairs(start_cluster, statements):
         return read_tags(connection)
 
 
-def test_moved_rows_outlast_the_loss_of_two_pairs(start_cluster):
+def test_moved_rows_survive_the_loss_of_two_pairs(start_cluster):
     tags = read_tags_after_two_forced_pairs(start_cluster, ["UPDATE t SET id = id + 1000"] * 3)
     assert tags == list(range(ROW_COUNT))
 
 
 @known_bug("one forced pair can hold the other's records of a key change", is_deterministic=False)
-def test_rows_of_a_key_change_outlast_the_loss_of_two_pairs(start_cluster):
+def test_rows_of_a_key_change_survive_the_loss_of_two_pairs(start_cluster):
     statements = [
         "UPDATE t SET amount = amount + 1",
         "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)",
@@ -185,13 +196,13 @@ def read_tags_after_forced_old_disk(cluster, connection, statement, keys="PRIMAR
     return read_tags(connection)
 
 
-def test_moved_rows_outlast_a_forced_old_disk(pairs, shop):
+def test_moved_rows_survive_a_forced_old_disk(pairs, shop):
     tags = read_tags_after_forced_old_disk(pairs, shop, "UPDATE t SET id = id + 1000")
     assert tags == list(range(ROW_COUNT))
 
 
 @known_bug("REPLACE stores no row in a healthy cluster")
-def test_replaced_rows_outlast_a_forced_old_disk(pairs, shop):
+def test_replaced_rows_survive_a_forced_old_disk(pairs, shop):
     statement = "REPLACE INTO t SELECT tag, id + 1000, amount FROM t"
     tags = read_tags_after_forced_old_disk(pairs, shop, statement, "PRIMARY KEY (id), UNIQUE (tag)")
     assert_known_bug_fixed(
@@ -200,7 +211,7 @@ def test_replaced_rows_outlast_a_forced_old_disk(pairs, shop):
 
 
 @known_bug("a key change of a healthy cluster keeps no former rows")
-def test_rows_outlast_a_forced_disk_from_before_a_change_of_the_shard_key(pairs, shop):
+def test_rows_survive_a_forced_disk_from_before_a_change_of_the_shard_key(pairs, shop):
     change = "ALTER TABLE t DROP PRIMARY KEY, ADD PRIMARY KEY (id, amount)"
     tags = read_tags_after_forced_old_disk(pairs, shop, change)
     events = query(shop, "SELECT detail FROM information_schema.cluster_events")
@@ -229,3 +240,83 @@ def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
     tags = read_tags(shop)
     assert len(tags) == ROW_COUNT
     assert_known_bug_fixed(tags[0] >= 1000, f"the row with tag {tags[0]} lacks the earlier commit")
+
+
+@pytest.fixture
+def solo_cluster(start_cluster):
+    """A cluster with the table d.t, in which leaf-0 is stopped and leaf-1 has the only copies."""
+    cluster = start_cluster(aggregators=5, leaves=2, threads=1, partitions=2)
+    with cluster.connect() as connection:
+        query(connection, "CREATE DATABASE d")
+        connection.select_db("d")
+        query(connection, CREATE_TABLE)
+
+    def count_voting_aggregators():
+        nodes = cluster.get_status()["nodes"]
+        return sum(node["role"] == "aggregator" and node["is_voter"] for node in nodes)
+
+    wait_until(lambda: count_voting_aggregators() == 5, "voters without a leaf")
+    cluster.kill_node("leaf-0", signal.SIGTERM)
+    cluster.wait_until_available()
+    return cluster
+
+
+def leave_only_stale_leaf(cluster):
+    cluster.kill_node("leaf-1")
+    cluster.start_node("leaf-0")
+    with cluster.connect() as connection:
+
+        def get_states():
+            return query(connection, "SELECT state FROM information_schema.leaves ORDER BY name")
+
+        wait_until(
+            lambda: [state == "offline" for (state,) in get_states()] == [False, True], "leaf-0"
+        )
+
+
+def test_load_whose_rows_were_discarded_has_an_unknown_outcome(solo_cluster, tmp_path):
+    cluster, path = solo_cluster, tmp_path / "rows.tsv"
+    path.write_text(format_lines(0, LOADED_ROW_COUNT))
+    with (
+        cluster.connect(1, database="d", local_infile=True) as loader,
+        cluster.connect(database="d") as fence_blocker,
+        cluster.connect(database="d") as lock_blocker,
+        cluster.connect() as observer,
+        ThreadPoolExecutor(1) as pool,
+    ):
+
+        def wait_for_remaining_steps(count):
+            def has_reached_step():
+                jobs = query(observer, "SHOW SCHEMA JOBS")
+                return any(job[1] == "LOAD DATA" and job[6] == count for job in jobs)
+
+            wait_until(has_reached_step, f"{count} remaining steps")
+
+        query(fence_blocker, "BEGIN")
+        query(fence_blocker, "INSERT INTO t (line) VALUES (-1)")
+        load = pool.submit(load_file, loader, path)
+        wait_for_remaining_steps(4)
+        query(lock_blocker, "BEGIN")
+        query(lock_blocker, "INSERT INTO t (line) VALUES (-2)")
+        query(fence_blocker, "ROLLBACK")
+        wait_for_remaining_steps(3)  # The job can no longer be cancelled.
+        leave_only_stale_leaf(cluster)
+        query(observer, "REMOVE LEAF 'leaf-1' FORCE")
+        with pytest.raises(pymysql.MySQLError, match="FORCE"):
+            load.result()
+
+
+def test_backup_that_spans_force_fails(solo_cluster):
+    cluster, directory = solo_cluster, get_backup_path(solo_cluster, 1, "b")
+    with cluster.connect(1, database="d") as connection, ThreadPoolExecutor(1) as pool:
+        query(connection, "CREATE TABLE u (id INT PRIMARY KEY, body MEDIUMBLOB)")
+        for index in range(300):
+            query(connection, f"INSERT INTO u VALUES ({index}, REPEAT('x', 400000))")
+        backup = pool.submit(query, connection, "BACKUP DATABASE d TO 'b'")
+        wait_until(lambda: list(directory.glob("rows-*")), "the first rows")
+        leave_only_stale_leaf(cluster)
+        was_complete = (directory / "manifest").exists()
+        with cluster.connect() as operator:
+            query(operator, "REMOVE LEAF 'leaf-1' FORCE")
+        assert backup.exception() or was_complete
+        assert (directory / "manifest").exists() == (not backup.exception())

@@ -9,7 +9,7 @@
 #include <string_view>
 
 #include "catalog/catalog.h"
-#include "execution/recovery/row_lineage.h"
+#include "execution/recovery/key_change_record.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
 #include "tests/simulation/harness/stored_entries.h"
 
@@ -79,7 +79,7 @@ class ForcedRecoveryTest : public ClusterFixture {
     const auto count_entries = [&](access::DataClient& client) -> Status {
       for (PartitionId id = 0; id < client.GetPartitionCount(); ++id) {
         TL_ASSIGN_OR_RETURN(const auto entries, simulation::ReadStoredEntries(client, id));
-        entry_count += entries.size() - entries.count(execution::MakeLineagePrefix());
+        entry_count += entries.size() - entries.count(execution::MakeKeyChangePrefix());
       }
       return OkStatus();
     };

@@ -81,7 +81,7 @@ TEST_F(ForcedRecoveryTest, RowThatMovedToAnotherPartitionExistsOnce) {
   ExpectConsistentEntries();
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastUpdatesOfTheirShardKey) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveUpdatesOfTheirShardKey) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
   StopFirstLeaf();
@@ -93,7 +93,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastUpdatesOfTheirShardKey) {
   EXPECT_EQ(CountStoredEntries(), 100);
 }
 
-TEST_F(ForcedRecoveryTest, LineageOutlastsALongOutage) {
+TEST_F(ForcedRecoveryTest, KeyChangeRecordsSurviveALongOutage) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
   Execute("UPDATE t SET id = id + 1000");
@@ -105,7 +105,7 @@ TEST_F(ForcedRecoveryTest, LineageOutlastsALongOutage) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "100,100");
 }
 
-TEST_F(ForcedRecoveryTest, MovedRowsOutlastAnOldDiskOnlyWithinTheRetention) {
+TEST_F(ForcedRecoveryTest, MovedRowsSurviveAnOldDiskOnlyWithinTheRetention) {
   for (const Duration age : {23h, 31h}) {
     StartWithLeaves(4);
     Execute("CREATE TABLE t (id INT PRIMARY KEY, tag INT)");
@@ -145,7 +145,7 @@ TEST_F(ForcedRecoveryTest, MovesThatTheForcedCopyHasAreNotRepeated) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(id = tag) FROM t"), "150,150");
 }
 
-TEST_F(ForcedRecoveryTest, KeyChangeOfAHealthyClusterStoresNoLineage) {
+TEST_F(ForcedRecoveryTest, KeyChangeOfAHealthyClusterStoresNoKeyChangeRecords) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
   Execute("INSERT INTO t SELECT n FROM numbers");
   Execute("ALTER TABLE t MODIFY id DECIMAL(9)");
@@ -183,7 +183,7 @@ TEST_F(ForcedRecoveryTest, ReplaceKeepsNoRowVersionsInAHealthyCluster) {
   EXPECT_EQ(row_count, 1);
 }
 
-TEST_F(ForcedRecoveryTest, NearlyFullDisksGetLineageOnlyInAnOutage) {
+TEST_F(ForcedRecoveryTest, NearlyFullDisksGetKeyChangeRecordsOnlyInAnOutage) {
   for (SimulatedNode* leaf : cluster_->leaves()) leaf->disk().SetNearlyFull(true);
   cluster_->RunFor(2s);
   Execute("CREATE TABLE t (a INT, b INT, PRIMARY KEY (a, b), SHARD KEY (a))");
@@ -199,7 +199,7 @@ TEST_F(ForcedRecoveryTest, NearlyFullDisksGetLineageOnlyInAnOutage) {
   EXPECT_EQ(Query("SELECT COUNT(*), SUM(a = b) FROM t"), "100,100");
 }
 
-TEST_F(ForcedRecoveryTest, DroppedTableLeavesNoLineage) {
+TEST_F(ForcedRecoveryTest, DroppedTableLeavesNoKeyChangeRecords) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
   Execute("INSERT INTO t SELECT n FROM numbers");
   Execute("UPDATE t SET id = id + 1000");
@@ -232,34 +232,7 @@ TEST_F(ForcedRecoveryTest, ForcedCopyKeepsNoChangeLogAndNoRuns) {
   ExpectConsistentEntries();
 }
 
-TEST_F(ForcedRecoveryTest, MoveRecordsOfAnEarlierBuildAreReplayed) {
-  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
-  StopFirstLeaf();
-  const auto table = catalog::Catalog::Decode(GetState().catalog()).value()->FindTable("shop", "t");
-  const execution::IndexCodec codec(*table, table->GetPrimaryIndex());
-  int id = 0;
-  while (codec.GetPartition(Row{Value::Int(id)}, cluster_->GetMap().partition_count()) != 0) ++id;
-  const auto store_record = [&](access::DataClient& client) {
-    const auto placement = client.CreateSession()
-                               ->PlaceMoveRecord(0, codec.index().id)
-                               .value_or(access::MoveRecordPlacement());
-    execution::MoveRecord record{execution::MoveRecord::Kind::kArrival, placement.epoch};
-    codec.EncodeValue(Row{Value::Int(id)}, &record.payload);
-    std::string key;
-    codec.EncodeKey(Row{Value::Int(id)}, &key);
-    const std::string prefix =
-        MakeMoveRecordPrefix(codec.index().id, execution::MoveSubject::kEntry);
-    execution::RepairTransaction transaction(client, *table);
-    transaction.PutEntry(
-        {placement.holder, execution::MakeMoveRecordKey(prefix, 0, key), record.Encode()});
-    return transaction.Finish(OkStatus());
-  };
-  ASSERT_EQ(cluster_->RunClient(cluster_->GetAggregator(4), store_record), OkStatus());
-  ForceStaleLeaf();
-  EXPECT_EQ(Query("SELECT id FROM t"), std::to_string(id));
-}
-
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastInsertsWithTheirFormerKey) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveInsertsWithTheirFormerKey) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
   StopFirstLeaf();
@@ -281,7 +254,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastInsertsWithTheirFormerKey) {
   EXPECT_EQ(Query("SELECT COUNT(*) > 100, SUM(id = code) FROM t"), "1,100");
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastAReplaceWithAnotherShardKey) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveAReplaceWithAnotherShardKey) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, tenant INT, SHARD KEY (tenant))");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
   StopFirstLeaf();
@@ -307,7 +280,7 @@ TEST_F(ForcedRecoveryTest, MoveRecordsDoNotLowerTheLimitsOfATransaction) {
   Execute("UPDATE t SET id = id + 1000");
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastMoreRewritesThanTheCatalogUsuallyKeeps) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveMoreRewritesThanTheCatalogUsuallyKeeps) {
   Execute("CREATE TABLE t (id INT PRIMARY KEY, amount INT NOT NULL)");
   Execute("CREATE TABLE other LIKE t");
   Execute("INSERT INTO t SELECT n, n FROM numbers");
@@ -323,7 +296,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastMoreRewritesThanTheCatalogUsuallyKeep
   EXPECT_EQ(Query("SELECT COUNT(*) < 105 FROM information_schema.SCHEMA_JOBS"), "1");
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastAWrittenColumnThatBecomesTheKey) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveAWrittenColumnThatBecomesTheKey) {
   const std::vector<std::vector<std::string>> sequences = {
       {"ALTER TABLE t ADD code INT", "UPDATE t SET code = id + 500"},
       {"ALTER TABLE t ADD code INT AUTO_INCREMENT UNIQUE"},
@@ -425,7 +398,7 @@ TEST_F(ForcedRecoveryTest, OnlyTheMasterOpensATable) {
   EXPECT_EQ(CountEvents("tables_repaired"), 0);
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveLaterSchemaChanges) {
   const std::vector<std::vector<std::string>> sequences = {
       {"MODIFY amount DECIMAL(12, 2) NOT NULL"},
       {"ADD KEY (amount)", "ADD UNIQUE KEY (amount)"},
@@ -462,7 +435,7 @@ TEST_F(ForcedRecoveryTest, OlderRowsOutlastLaterSchemaChanges) {
   }
 }
 
-TEST_F(ForcedRecoveryTest, OlderRowsOutlastAKeyThatIsConvertedAndThenReplaced) {
+TEST_F(ForcedRecoveryTest, OlderRowsSurviveAKeyThatIsConvertedAndThenReplaced) {
   StartWithLeaves(2);
   Execute("CREATE TABLE t (id INT PRIMARY KEY, code INT NOT NULL)");
   Execute("INSERT INTO t SELECT n, n FROM numbers");

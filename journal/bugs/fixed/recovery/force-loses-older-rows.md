@@ -30,5 +30,5 @@ the repair. Those are fixed, and so are these:
 
 The fourth was found by the model test of the repair, and the others by independent model-run tests.
 
-**Test.** `ForcedRecoveryModelTest`, `ForcedRecoveryTest.OlderRowsOutlastLaterSchemaChanges` and its neighbours, and
+**Test.** `ForcedRecoveryModelTest`, `ForcedRecoveryTest.OlderRowsSurviveLaterSchemaChanges` and its neighbours, and
 tests/cluster/recovery/test_forced_recovery.py.

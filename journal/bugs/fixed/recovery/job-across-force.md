@@ -10,4 +10,4 @@ the `FORCE`.
 **Fix.** The owner of a job notes the partitions' loss epochs at its start. If they change, it cancels the job, at the
 latest before a backup's manifest. If the job has already finished, the statement gets error 1180.
 
-**Test.** tests/cluster/recovery/test_jobs_across_force.py.
+**Test.** tests/cluster/recovery/test_forced_recovery.py.

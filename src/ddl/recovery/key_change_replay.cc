@@ -1,4 +1,4 @@
-#include "ddl/recovery/lineage_replay.h"
+#include "ddl/recovery/key_change_replay.h"
 
 #include <absl/container/btree_map.h>
 #include <xxhash.h>
@@ -10,15 +10,15 @@
 #include <string>
 #include <utility>
 
-#include "execution/recovery/row_lineage.h"
+#include "execution/recovery/key_change_record.h"
 
 namespace twinleaf::ddl {
 namespace {
 
-using execution::LineageEntry;
-using execution::LineageKey;
-using execution::LineageKind;
-using execution::MakeLineagePrefix;
+using execution::KeyChangeRecord;
+using execution::KeyChangeRecordKey;
+using execution::KeyChangeRecordKind;
+using execution::MakeKeyChangePrefix;
 using execution::RepairTransaction;
 using execution::RowOrigin;
 using execution::StoredEntry;
@@ -36,8 +36,8 @@ RowId HashOrigin(const RowOrigin& origin) {
   return {hash.high64, hash.low64};
 }
 
-StatusOr<LineageEntry> DecodeOptionalEntry(const std::optional<std::string>& value) {
-  return value ? LineageEntry::Decode(*value) : LineageEntry();
+StatusOr<KeyChangeRecord> DecodeOptionalEntry(const std::optional<std::string>& value) {
+  return value ? KeyChangeRecord::Decode(*value) : KeyChangeRecord();
 }
 
 // A stored entry that has an origin.
@@ -49,10 +49,10 @@ struct Arrival {
 };
 using Arrivals = std::vector<Arrival>;
 
-class LineageReplay {
+class KeyChangeReplay {
  public:
-  LineageReplay(const topology::ClusterState& state, catalog::StorageId index_id,
-                RangeVisitor visit_range, RowDisplacer displace_row)
+  KeyChangeReplay(const topology::ClusterState& state, catalog::StorageId index_id,
+                  RangeVisitor visit_range, RowDisplacer displace_row)
       : state_(state),
         index_id_(index_id),
         visit_range_(visit_range),
@@ -63,28 +63,30 @@ class LineageReplay {
     for (int id = 0; id < state_.partitions_size(); ++id) {
       if (IsUnrepaired(id)) unrepaired_ids.push_back(id);
     }
-    TL_RETURN_IF_ERROR(VisitArrivals(partitions, LineageKind::kMove, &LineageReplay::SelectRows));
+    TL_RETURN_IF_ERROR(
+        VisitArrivals(partitions, KeyChangeRecordKind::kMove, &KeyChangeReplay::SelectRows));
     if (holders_.empty()) return OkStatus();
     const std::vector<PartitionId> holders(holders_.begin(), holders_.end());
-    TL_RETURN_IF_ERROR(
-        VisitArrivals(unrepaired_ids, LineageKind::kKeyState, &LineageReplay::SelectRows));
+    TL_RETURN_IF_ERROR(VisitArrivals(unrepaired_ids, KeyChangeRecordKind::kKeyState,
+                                     &KeyChangeReplay::SelectRows));
     holders_.clear();
-    TL_RETURN_IF_ERROR(VisitArrivals(holders, LineageKind::kMove, &LineageReplay::FindLastMoves));
+    TL_RETURN_IF_ERROR(
+        VisitArrivals(holders, KeyChangeRecordKind::kMove, &KeyChangeReplay::FindLastMoves));
     TL_RETURN_IF_ERROR(ReadDeletionTimestamps(unrepaired_ids));
 
-    TL_RETURN_IF_ERROR(
-        VisitArrivals(unrepaired_ids, LineageKind::kKeyState, &LineageReplay::DeleteOutdatedRows));
+    TL_RETURN_IF_ERROR(VisitArrivals(unrepaired_ids, KeyChangeRecordKind::kKeyState,
+                                     &KeyChangeReplay::DeleteOutdatedRows));
     // Batches of different holders can concern one key, so they take turns.
-    for (const Step step : {&LineageReplay::DeleteOriginalRows, &LineageReplay::RepeatMoves}) {
+    for (const Step step : {&KeyChangeReplay::DeleteOriginalRows, &KeyChangeReplay::RepeatMoves}) {
       for (const PartitionId id : holders_) {
-        TL_RETURN_IF_ERROR(VisitArrivals({&id, 1}, LineageKind::kMove, step));
+        TL_RETURN_IF_ERROR(VisitArrivals({&id, 1}, KeyChangeRecordKind::kMove, step));
       }
     }
     return OkStatus();
   }
 
  private:
-  using Step = Status (LineageReplay::*)(Arrivals&, RepairTransaction&);
+  using Step = Status (KeyChangeReplay::*)(Arrivals&, RepairTransaction&);
 
   bool IsUnrepaired(PartitionId id) const {
     return state_.partitions(static_cast<int>(id)).unrepaired_epoch() != 0;
@@ -95,19 +97,21 @@ class LineageReplay {
     return last == last_timestamps_.end() || last->second <= arrival.timestamp;
   }
 
-  StoredEntry MakeEntry(LineageKind kind, const StoredEntry& row,
-                        const LineageEntry& entry = {}) const {
-    const LineageKey key{row.partition, row.key, kind == LineageKind::kMove ? entry.timestamp : 0};
+  StoredEntry MakeEntry(KeyChangeRecordKind kind, const StoredEntry& row,
+                        const KeyChangeRecord& entry = {}) const {
+    const KeyChangeRecordKey key{row.partition, row.key,
+                                 kind == KeyChangeRecordKind::kMove ? entry.timestamp : 0};
     return {row.partition, key.Encode(index_id_, kind), entry.Encode()};
   }
 
-  Status VisitArrivals(std::span<const PartitionId> partitions, LineageKind kind, Step step) {
+  Status VisitArrivals(std::span<const PartitionId> partitions, KeyChangeRecordKind kind,
+                       Step step) {
     const auto visit = [&](const Entries& entries, RepairTransaction& transaction) -> Status {
       Arrivals arrivals;
       for (const StoredEntry& stored : entries) {
-        TL_ASSIGN_OR_RETURN(LineageEntry entry, LineageEntry::Decode(stored.value));
+        TL_ASSIGN_OR_RETURN(KeyChangeRecord entry, KeyChangeRecord::Decode(stored.value));
         if (!entry.origin) continue;
-        const LineageKey key = LineageKey::Decode(stored.key);
+        const KeyChangeRecordKey key = KeyChangeRecordKey::Decode(stored.key);
         arrivals.push_back({stored.partition,
                             {key.partition, std::string(key.row_key), std::move(entry.row)},
                             entry.timestamp,
@@ -115,7 +119,7 @@ class LineageReplay {
       }
       return (this->*step)(arrivals, transaction);
     };
-    return visit_range_(partitions, MakePrefixRange(MakeLineagePrefix(index_id_, kind)), visit);
+    return visit_range_(partitions, MakePrefixRange(MakeKeyChangePrefix(index_id_, kind)), visit);
   }
 
   Status SelectRows(Arrivals& arrivals, RepairTransaction& /*transaction*/) {
@@ -142,17 +146,18 @@ class LineageReplay {
   Status ReadDeletionTimestamps(std::span<const PartitionId> partitions) {
     const auto read = [this](const Entries& entries, RepairTransaction&) -> Status {
       for (const StoredEntry& stored : entries) {
-        TL_ASSIGN_OR_RETURN(const LineageEntry entry, LineageEntry::Decode(stored.value));
+        TL_ASSIGN_OR_RETURN(const KeyChangeRecord entry, KeyChangeRecord::Decode(stored.value));
         deletion_timestamps_[stored.partition] = entry.timestamp;
       }
       return OkStatus();
     };
-    return visit_range_(partitions, {MakeLineagePrefix(), MakeLineagePrefix() + '\0'}, read);
+    return visit_range_(partitions, {MakeKeyChangePrefix(), MakeKeyChangePrefix() + '\0'}, read);
   }
 
   void DeleteRow(const StoredEntry& row, RepairTransaction& transaction) const {
     transaction.DeleteEntry(row);
-    for (const LineageKind kind : {LineageKind::kKeyState, LineageKind::kRepairedKey}) {
+    for (const KeyChangeRecordKind kind :
+         {KeyChangeRecordKind::kKeyState, KeyChangeRecordKind::kRepairedKey}) {
       transaction.PutEntry(MakeEntry(kind, row, {replay_timestamp_}));
     }
   }
@@ -174,11 +179,11 @@ class LineageReplay {
     Entries states;
     for (const Arrival& move : moves) {
       rows.push_back({move.origin.partition, move.origin.key});
-      states.push_back(MakeEntry(LineageKind::kKeyState, rows.back()));
+      states.push_back(MakeEntry(KeyChangeRecordKind::kKeyState, rows.back()));
     }
     TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(states));
     for (size_t i = 0; i < moves.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(const LineageEntry state, DecodeOptionalEntry(values[i]));
+      TL_ASSIGN_OR_RETURN(const KeyChangeRecord state, DecodeOptionalEntry(values[i]));
       const RowOrigin& origin = moves[i].origin;
       // An old disk can have a state that had expired before the move.
       const bool is_same_row = origin.previous_timestamp == 0
@@ -197,14 +202,15 @@ class LineageReplay {
     Entries target_entries;
     for (const Arrival& move : moves) {
       target_entries.push_back(
-          MakeEntry(LineageKind::kMove, move.row, {move.timestamp, move.origin}));
+          MakeEntry(KeyChangeRecordKind::kMove, move.row, {move.timestamp, move.origin}));
     }
     TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(target_entries));
     Arrivals insertions;
     for (size_t i = 0; i < moves.size(); ++i) {
       if (values[i]) continue;
       transaction.PutEntry(target_entries[i]);
-      transaction.PutEntry(MakeEntry(LineageKind::kRepairedKey, moves[i].row, {replay_timestamp_}));
+      transaction.PutEntry(
+          MakeEntry(KeyChangeRecordKind::kRepairedKey, moves[i].row, {replay_timestamp_}));
       if (IsLastMove(moves[i]) && !moves[i].row.value.empty()) {
         insertions.push_back(std::move(moves[i]));
       }
@@ -217,7 +223,7 @@ class LineageReplay {
     Entries addresses;
     for (const Arrival& move : moves) {
       addresses.push_back({move.row.partition, move.row.key});
-      addresses.push_back(MakeEntry(LineageKind::kKeyState, move.row));
+      addresses.push_back(MakeEntry(KeyChangeRecordKind::kKeyState, move.row));
     }
     TL_ASSIGN_OR_RETURN(Values values, transaction.ReadValues(addresses));
     std::map<std::string_view, size_t> first_indexes;
@@ -225,7 +231,7 @@ class LineageReplay {
       const Arrival& move = moves[i];
       const size_t index = first_indexes.try_emplace(addresses[2 * i + 1].key, 2 * i).first->second;
       if (const std::optional<std::string>& other_row = values[index]) {
-        TL_ASSIGN_OR_RETURN(const LineageEntry state, DecodeOptionalEntry(values[index + 1]));
+        TL_ASSIGN_OR_RETURN(const KeyChangeRecord state, DecodeOptionalEntry(values[index + 1]));
         if (state.timestamp > move.timestamp) {
           TL_RETURN_IF_ERROR(displace_row_(move.row, transaction));
           continue;
@@ -234,7 +240,7 @@ class LineageReplay {
             displace_row_({move.row.partition, move.row.key, *other_row}, transaction));
       }
       const StoredEntry state =
-          MakeEntry(LineageKind::kKeyState, move.row, {move.timestamp, move.origin});
+          MakeEntry(KeyChangeRecordKind::kKeyState, move.row, {move.timestamp, move.origin});
       transaction.PutEntry(move.row);
       transaction.PutEntry(state);
       values[index] = move.row.value;
@@ -258,29 +264,30 @@ class LineageReplay {
 
 Status DeleteUnchangedEntries(Entries entries, uint64_t max_timestamp,
                               RepairTransaction& transaction) {
-  entries.push_back({entries.front().partition, MakeLineagePrefix()});
+  entries.push_back({entries.front().partition, MakeKeyChangePrefix()});
   TL_ASSIGN_OR_RETURN(const Values values, transaction.ReadValues(entries));
   for (size_t i = 0; i + 1 < entries.size(); ++i) {
     if (values[i] == entries[i].value) transaction.DeleteEntry(entries[i]);
   }
-  TL_ASSIGN_OR_RETURN(const LineageEntry earlier, DecodeOptionalEntry(values.back()));
-  entries.back().value = LineageEntry{std::max(earlier.timestamp, max_timestamp)}.Encode();
+  TL_ASSIGN_OR_RETURN(const KeyChangeRecord earlier, DecodeOptionalEntry(values.back()));
+  entries.back().value = KeyChangeRecord{std::max(earlier.timestamp, max_timestamp)}.Encode();
   transaction.PutEntry(entries.back());
   return OkStatus();
 }
 
 }  // namespace
 
-Status ReplayLineage(const topology::ClusterState& state, catalog::StorageId index_id,
-                     std::span<const PartitionId> partitions, RangeVisitor visit_range,
-                     RowDisplacer displace_row) {
-  return LineageReplay(state, index_id, visit_range, displace_row).Run(partitions);
+Status ReplayKeyChangeRecords(const topology::ClusterState& state, catalog::StorageId index_id,
+                              std::span<const PartitionId> partitions, RangeVisitor visit_range,
+                              RowDisplacer displace_row) {
+  return KeyChangeReplay(state, index_id, visit_range, displace_row).Run(partitions);
 }
 
-Status DeleteExpiredLineage(access::DataClient& client, PartitionId partition, WallTime now,
-                            absl::FunctionRef<Status()> check_cancellation) {
-  const int64_t limit = (now - kLineageRetention).time_since_epoch() / std::chrono::microseconds(1);
-  for (KeyRange range = MakePrefixRange(MakeLineagePrefix());;) {
+Status DeleteExpiredKeyChangeRecords(access::DataClient& client, PartitionId partition,
+                                     WallTime now, absl::FunctionRef<Status()> check_cancellation) {
+  const int64_t limit =
+      (now - kKeyChangeRetention).time_since_epoch() / std::chrono::microseconds(1);
+  for (KeyRange range = MakePrefixRange(MakeKeyChangePrefix());;) {
     TL_RETURN_IF_ERROR(check_cancellation());
     range.begin += '\0';
     RepairTransaction scan(client, {});
@@ -292,7 +299,7 @@ Status DeleteExpiredLineage(access::DataClient& client, PartitionId partition, W
     Entries expired_entries;
     uint64_t max_timestamp = 0;
     for (StoredEntry& stored : *entries) {
-      TL_ASSIGN_OR_RETURN(const LineageEntry entry, LineageEntry::Decode(stored.value));
+      TL_ASSIGN_OR_RETURN(const KeyChangeRecord entry, KeyChangeRecord::Decode(stored.value));
       if (std::cmp_greater(entry.timestamp, limit)) continue;
       max_timestamp = std::max(max_timestamp, entry.timestamp);
       expired_entries.push_back(std::move(stored));

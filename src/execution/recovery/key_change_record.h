@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_
-#define TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_
+#ifndef TWINLEAF_EXECUTION_RECOVERY_KEY_CHANGE_RECORD_H_
+#define TWINLEAF_EXECUTION_RECOVERY_KEY_CHANGE_RECORD_H_
 
 #include <cstdint>
 #include <optional>
@@ -11,9 +11,9 @@
 #include "catalog/table.h"
 
 // An update of a row's key is a deletion and an insertion, of which FORCE can take back only one.
-// So the transaction also stores lineage entries, in the same partitions: they identify the row
+// So the transaction also stores key change records, in the same partitions: they identify the row
 // across any number of moves, and keep it in the partition that it has left.
-// ddl/recovery/lineage_replay.h reads them, and docs/internals/storage-format.md specifies the
+// ddl/recovery/key_change_replay.h reads them, and docs/internals/storage-format.md specifies the
 // format.
 namespace twinleaf::execution {
 
@@ -29,8 +29,8 @@ struct RowOrigin {
   uint64_t timestamp = 0;           // Of the first move.
 };
 
-// The lineage entries of an index that stores rows have one key range for each of these.
-enum class LineageKind : uint8_t {
+// The key change records of an index that stores rows have one key range for each of these.
+enum class KeyChangeRecordKind : uint8_t {
   // The last move from or to a key, in that key's partition. Only an arrival has an origin.
   kKeyState,
   // One move. Its target partition has the entry without the row, and other partitions with it.
@@ -39,9 +39,9 @@ enum class LineageKind : uint8_t {
   kRepairedKey,
 };
 
-struct LineageEntry {
+struct KeyChangeRecord {
   std::string Encode() const;
-  static StatusOr<LineageEntry> Decode(std::string_view bytes);
+  static StatusOr<KeyChangeRecord> Decode(std::string_view bytes);
 
   // Increases with each move of a row, and with each move from or to a key.
   uint64_t timestamp = 0;
@@ -50,20 +50,20 @@ struct LineageEntry {
 };
 
 // The parts of an entry's key that follow its prefix.
-struct LineageKey {
-  std::string Encode(catalog::StorageId index_id, LineageKind kind) const;
-  static LineageKey Decode(std::string_view bytes);
+struct KeyChangeRecordKey {
+  std::string Encode(catalog::StorageId index_id, KeyChangeRecordKind kind) const;
+  static KeyChangeRecordKey Decode(std::string_view bytes);
 
   PartitionId partition = 0;
   std::string_view row_key;
   uint64_t timestamp = 0;  // Only for kMove.
 };
 
-// The prefix of all lineage entries. The entry with just this key has the highest timestamp of
+// The prefix of all key change records. The entry with just this key has the highest timestamp of
 // those that were deleted from its partition.
-std::string MakeLineagePrefix();
-std::string MakeLineagePrefix(catalog::StorageId index_id);
-std::string MakeLineagePrefix(catalog::StorageId index_id, LineageKind kind);
+std::string MakeKeyChangePrefix();
+std::string MakeKeyChangePrefix(catalog::StorageId index_id);
+std::string MakeKeyChangePrefix(catalog::StorageId index_id, KeyChangeRecordKind kind);
 
 // The source and the target are equal for a row that only enters, leaves or stays in the index.
 struct RowMove {
@@ -75,7 +75,8 @@ struct RowMove {
   };
 
   std::string MakeStateKey(const Address& address) const {
-    return LineageKey{address.partition, address.key}.Encode(index_id, LineageKind::kKeyState);
+    return KeyChangeRecordKey{address.partition, address.key}.Encode(
+        index_id, KeyChangeRecordKind::kKeyState);
   }
 
   catalog::StorageId index_id = 0;
@@ -88,8 +89,8 @@ struct RowMove {
 };
 
 // Stores `move`. It reads the two entries of RowMove::MakeStateKey().
-Status WriteLineage(RowMove move, EntryWriter& entries);
+Status WriteKeyChangeRecords(RowMove move, EntryWriter& entries);
 
 }  // namespace twinleaf::execution
 
-#endif  // TWINLEAF_EXECUTION_RECOVERY_ROW_LINEAGE_H_
+#endif  // TWINLEAF_EXECUTION_RECOVERY_KEY_CHANGE_RECORD_H_
