@@ -9,7 +9,9 @@ namespace twinleaf::storage {
 namespace {
 
 // Covers the manifest, the frames and the records.
-constexpr uint32_t kLogFormatVersion = 1;
+constexpr uint32_t kLogFormatVersion = 2;
+// It differs only in that no batch has a header, and no segment is retained.
+constexpr uint32_t kUntypedLogFormatVersion = 1;
 constexpr std::string_view kSegmentSuffix = ".log";
 constexpr uint64_t kReadChunkSize = uint64_t{4} << 20;
 // Each piece is synced by itself, so that a commit never queues behind much more than this.
@@ -18,9 +20,13 @@ constexpr uint64_t kZeroPieceSize = uint64_t{1} << 20;
 }  // namespace
 
 StatusOr<LogManifest> LogDirectory::ReadManifest() const {
-  TL_ASSIGN_OR_RETURN(const std::string bytes,
-                      io::ReadCheckedFile(*disk_, path_ + "/manifest", kLogFormatVersion));
-  ByteReader reader(bytes);
+  const std::string path = path_ + "/manifest";
+  StatusOr<std::string> bytes = io::ReadCheckedFile(*disk_, path, kUntypedLogFormatVersion);
+  if (HasErrorCode(bytes.status(), errors::kUnsupported)) {
+    bytes = io::ReadCheckedFile(*disk_, path, kLogFormatVersion);
+  }
+  TL_RETURN_IF_ERROR(bytes.status());
+  ByteReader reader(*bytes);
   LogManifest manifest{reader.ReadFixed<uint64_t>(), reader.ReadVarint(), reader.ReadVarint()};
   manifest.boots_since_loss.resize(reader.ReadCount());
   for (BootId& boot_id : manifest.boots_since_loss) boot_id = reader.ReadFixed<BootId>();
@@ -28,6 +34,12 @@ StatusOr<LogManifest> LogDirectory::ReadManifest() const {
     const auto partition = static_cast<PartitionId>(reader.ReadVarint());
     manifest.tombstones[partition] = {{reader.ReadVarint(), reader.ReadVarint()},
                                       reader.ReadVarint()};
+  }
+  // A manifest of format 1 ends here.
+  while (reader.ok() && !reader.empty()) {
+    manifest.retained_segments.push_back({reader.ReadVarint(), reader.ReadVarint(),
+                                          reader.ReadVarint(), reader.ReadVarint(),
+                                          WallTime(Duration(reader.ReadFixed<int64_t>()))});
   }
   if (!reader.ok()) return MakeError(errors::kCorruption, "{}/manifest is malformed", path_);
   return manifest;
@@ -47,6 +59,13 @@ Status LogDirectory::WriteManifest(const LogManifest& manifest) const {
     writer.WriteVarint(tombstone.start.frame);
     writer.WriteVarint(tombstone.start.offset);
     writer.WriteVarint(tombstone.epoch);
+  }
+  for (const SegmentInfo& segment : manifest.retained_segments) {
+    writer.WriteVarint(segment.number);
+    writer.WriteVarint(segment.first_frame);
+    writer.WriteVarint(segment.end_offset);
+    writer.WriteVarint(segment.file_size);
+    writer.WriteFixed<int64_t>(segment.end_time.time_since_epoch().count());
   }
   return io::WriteCheckedFile(*disk_, path_ + "/manifest", kLogFormatVersion, bytes);
 }
@@ -101,6 +120,7 @@ StatusOr<LogChunk> LogDirectory::ReadChunk(uint64_t salt, LogOffset start,
   std::string_view input = bytes;
   while (const std::optional<Frame> frame = ParseFrame(ComputeFrameTag(salt, chunk.end), input)) {
     chunk.records.append(frame->records);
+    chunk.frame_sizes.emplace_back(frame->number, frame->records.size());
     chunk.end.offset += frame->padded_size;
     input.remove_prefix(frame->padded_size);
   }
