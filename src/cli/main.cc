@@ -23,6 +23,7 @@ constexpr uint32_t kMaxPartitionCount = 16384;
 constexpr uint32_t kMaxThreadCount = 256;
 constexpr uint32_t kMaxNodeCount = 1000;
 constexpr uint32_t kMaxConnectionCount = 1'000'000;
+constexpr uint32_t kMaxLogRetentionHours = 365 * 24;
 constexpr uint32_t kMaxDrainSeconds = 86400;
 constexpr uint32_t kMinPacketLimit = 1 << 16;
 constexpr uint32_t kMaxPacketLimit = 1 << 30;
@@ -156,6 +157,12 @@ void AddNodeCommands(CLI::App& app, Invocation& invocation) {
   CLI::App* leaf = AddNodeCommand(app, invocation, topology::Node::LEAF);
   leaf->add_flag("--spare", invocation.leaf.control.is_spare,
                  "Join as a spare instead of as a member");
+  leaf->add_option("--log-retention-hours", invocation.leaf.log_retention_hours,
+                   "How long old log records stay readable for FORCE (default: 24)")
+      ->check(CLI::Range(0U, kMaxLogRetentionHours));
+  leaf->add_option("--log-retention-size", invocation.leaf.log_retention_size,
+                   "Their disk space (default: the memory limit, and at most 1GiB per thread)")
+      ->transform(CLI::AsSizeValue(false));
 }
 
 Status StartCluster(const Invocation& invocation) {

@@ -272,6 +272,12 @@ class Process {
     FitTimeSlicesToAllocator(options_.memory_limit, shard_options.engine);
     shard_options.engine.scan_parallelism =
         ChooseScanParallelism(shard_count, options_.memory_limit);
+    if (const std::optional<uint32_t> hours = options_.log_retention_hours) {
+      shard_options.replication.log_retention_period = std::chrono::hours(*hours);
+    }
+    if (const std::optional<uint64_t> size = options_.log_retention_size) {
+      shard_options.replication.log_retention_size = *size / shard_count;
+    }
     return node_->OpenLeaf(std::move(shard_options));
   }
 

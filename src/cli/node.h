@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "aggregator/aggregator_server.h"
@@ -30,6 +31,9 @@ struct NodeOptions {
   // Zero selects half of the memory of the machine or cgroup.
   size_t memory_limit = 0;
   uint64_t witness_log_limit = replication::kDefaultWitnessLogLimit;
+  // Of a leaf. See replication::Options, which has the defaults.
+  std::optional<uint32_t> log_retention_hours;
+  std::optional<uint64_t> log_retention_size;
   std::string secret_file;
   // How long an aggregator serves as usual after SIGTERM has failed its readiness check.
   uint32_t drain_delay_seconds = 10;

@@ -34,7 +34,7 @@ struct Options {
     checkpoint_log_size =
         std::clamp(std::bit_floor(memory_size / 8), uint64_t{8} << 20, checkpoint_log_size);
     max_segment_size = std::min(max_segment_size, checkpoint_log_size / 8);
-    log_retention_size = std::min(log_retention_size, memory_size);
+    log_retention_size = std::min(uint64_t{1} << 30, memory_size);
   }
 
   // The size of the log that causes a checkpoint of the row store. It bounds the restart time.
@@ -48,7 +48,7 @@ struct Options {
   // Segments that no restart or catch-up needs stay readable for this period and up to this size,
   // as long as the disk has room to spare. See ReplicatedLog::CreateReader().
   Duration log_retention_period = std::chrono::hours(24);
-  uint64_t log_retention_size = uint64_t{1} << 30;
+  uint64_t log_retention_size = 0;  // FitToMemory() chooses that of a server.
   // Log segments start small and double up to this size.
   uint64_t max_segment_size = uint64_t{16} << 20;
   // Committed records stay in memory up to this size while a copy catches up.

@@ -1,6 +1,5 @@
 #include "ddl/recovery/move_history.h"
 
-#include <tuple>
 #include <utility>
 
 namespace twinleaf::ddl {
@@ -39,8 +38,7 @@ StatusOr<MoveHistory::Records> MoveHistory::ReadRecords(const std::string& prefi
     if (record.epoch < GetPartition(entries[entry_indexes[i]].partition).unrepaired_epoch())
       continue;
     std::optional<MoveRecord>& latest = records[entry_indexes[i]];
-    if (!latest ||
-        std::tie(latest->timestamp, latest->kind) < std::tie(record.timestamp, record.kind)) {
+    if (!latest || latest->timestamp < record.timestamp) {
       latest = std::move(record);
     }
   }

@@ -29,7 +29,7 @@ ROW_COUNT = 100
 
 @pytest.fixture
 def pairs(start_cluster):
-    return start_cluster(leaves=4, partitions=8)
+    return start_cluster(leaves=4, partitions=8, witness_log_limit=0)
 
 
 @pytest.fixture
@@ -133,7 +133,7 @@ def wait_for_events(connection, kind, count):
 
 def read_tags_after_two_forced_pairs(start_cluster, statements):
     """`statements` run while each of three pairs has a leaf down."""
-    cluster = start_cluster(aggregators=5, leaves=6, partitions=12)
+    cluster = start_cluster(aggregators=5, leaves=6, partitions=12, witness_log_limit=0)
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE shop")
         query(connection, "USE shop")
@@ -245,7 +245,7 @@ def test_forced_old_disk_keeps_a_commit_from_before_its_copy(pairs, shop):
 @pytest.fixture
 def solo_cluster(start_cluster):
     """A cluster with the table d.t, in which leaf-0 is stopped and leaf-1 has the only copies."""
-    cluster = start_cluster(aggregators=5, leaves=2, threads=1, partitions=2)
+    cluster = start_cluster(aggregators=5, leaves=2, threads=1, partitions=2, witness_log_limit=0)
     with cluster.connect() as connection:
         query(connection, "CREATE DATABASE d")
         connection.select_db("d")

@@ -23,7 +23,8 @@ class ForcedRecoveryTest : public ClusterFixture {
   void SetUp() override { StartWithLeaves(4); }
 
   void StartWithLeaves(int leaf_count, uint64_t seed = 1) {
-    StartSqlCluster({.seed = seed, .aggregator_count = 5, .leaf_count = leaf_count});
+    StartSqlCluster(
+        {.seed = seed, .aggregator_count = 5, .leaf_count = leaf_count, .witness_log_limit = 0});
     lost_leaf_ = &cluster_->GetPrimary(0);
     stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
     Execute(

@@ -269,6 +269,7 @@ TEST_F(ForcedRecoveryTest, MoveRecordsDoNotLowerTheLimitsOfATransaction) {
   simulation::ClusterOptions options{.aggregator_count = 5};
   options.engine.max_branch_key_count = 320;
   options.engine.max_branch_size = 80'000;
+  options.witness_log_limit = 0;
   StartSqlCluster(options);
   Execute("CREATE TABLE t (id INT PRIMARY KEY)");
   Execute(
@@ -668,7 +669,7 @@ TEST_F(ForcedRecoveryTest, NumbersWithoutASequenceExceedUnconvertedValues) {
 }
 
 TEST_F(ForcedRecoveryTest, SmallTablesOfManyPartitionsOpenQuickly) {
-  StartSqlCluster({.aggregator_count = 5, .partition_count = 512});
+  StartSqlCluster({.aggregator_count = 5, .partition_count = 512, .witness_log_limit = 0});
   lost_leaf_ = &cluster_->GetPrimary(0);
   stale_leaf_ = cluster_->FindPartner(*lost_leaf_);
   for (int i = 0; i < 20; ++i) {

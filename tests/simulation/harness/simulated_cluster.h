@@ -40,6 +40,7 @@ struct ClusterOptions {
   int leaves_per_domain = 1;
   replication::Options replication = {.checkpoint_log_size = 64 << 10,
                                       .max_retained_log_size = 512 << 10,
+                                      .log_retention_size = 4 << 20,
                                       .max_segment_size = 64 << 10};
   transaction::EngineOptions engine = {.stalled_write_reserve = 1024};
   // As in NodeOptions.
