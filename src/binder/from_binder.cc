@@ -239,7 +239,8 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
   TL_ASSIGN_OR_RETURN(const sql::QueryPointer definition, sql::ParseQuery(view.query));
   const CommonTableBinder::WithScope empty_scope(common_tables_);
   const std::string_view database = std::exchange(state_.database, view.default_database);
-  const Collation collation = std::exchange(state_.collation, view.collation);
+  const Collation collation =
+      std::exchange(state_.collation, view.collation.value_or(state_.collation));
   ++state_.view_depth;
   ++state_.expansion_depth;
   StatusOr<LogicalQueryPointer> query = BindDerivedQuery(*definition, nullptr);

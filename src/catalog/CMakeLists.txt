@@ -1,1 +1,1 @@
-twinleaf_add_library(catalog twinleaf_topology twinleaf_types)
+twinleaf_add_library(catalog twinleaf_topology twinleaf_types PkgConfig::re2)

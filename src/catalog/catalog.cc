@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "catalog/catalog.pb.h"
 #include "catalog/entry_format.h"
+#include "catalog/migrations/entry_upgrade.h"
 
 namespace twinleaf::catalog {
 namespace {
@@ -36,6 +37,26 @@ StatusOr<TablePointer> DecodeOrReuseTable(std::string_view bytes, const Catalog*
   return DecodeTable(bytes);
 }
 
+StatusOr<View> DecodeView(std::string_view bytes) {
+  TL_ASSIGN_OR_RETURN(auto input, ParseEntry<stored::View>(bytes));
+  UpgradeEntry(input);
+  View view{.database = input.database(),
+            .name = input.name(),
+            .column_names = {input.column_names().begin(), input.column_names().end()},
+            .query = input.query(),
+            .default_database = input.default_database(),
+            .creator_name = input.creator_name(),
+            .creator_host = input.creator_host(),
+            .has_unqualified_names = input.has_unqualified_names()};
+  if (!input.collation().empty()) {
+    TL_ASSIGN_OR_RETURN(view.collation, FindCollation(input.collation()));
+  }
+  for (const stored::View::Source& source : input.sources()) {
+    view.sources.emplace_back(source.database(), source.name());
+  }
+  return view;
+}
+
 Status MakeMissingDatabaseError(std::string_view database, std::string_view name) {
   return MakeError(errors::kCorruption, "The catalog has '{}' but not its database '{}'", name,
                    database);
@@ -57,25 +78,13 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
       TL_ASSIGN_OR_RETURN(TablePointer table, DecodeOrReuseTable(bytes, previous));
       TL_RETURN_IF_ERROR(catalog->AddTable(std::move(table)));
     } else if (key.starts_with(kViewPrefix)) {
-      TL_ASSIGN_OR_RETURN(const auto view, ParseEntry<stored::View>(bytes));
-      const auto database = catalog->databases_.find(view.database());
+      TL_ASSIGN_OR_RETURN(View view, DecodeView(bytes));
+      const auto database = catalog->databases_.find(view.database);
       if (database == catalog->databases_.end()) {
-        return MakeMissingDatabaseError(view.database(), view.name());
+        return MakeMissingDatabaseError(view.database, view.name);
       }
-      View& decoded = database->second.views[view.name()];
-      decoded = {view.database(),
-                 view.name(),
-                 {view.column_names().begin(), view.column_names().end()},
-                 view.query(),
-                 view.default_database(),
-                 view.creator_name(),
-                 view.creator_host()};
-      if (!view.collation().empty()) {
-        TL_ASSIGN_OR_RETURN(decoded.collation, FindCollation(view.collation()));
-      }
-      for (const stored::View::Source& source : view.sources()) {
-        decoded.sources.emplace_back(source.database(), source.name());
-      }
+      View& entry = database->second.views[view.name];
+      entry = std::move(view);
     } else if (key == kNextIdKey) {
       TL_ASSIGN_OR_RETURN(const auto allocator, ParseEntry<stored::IdAllocator>(bytes));
       catalog->next_id_ = allocator.next_id();
@@ -84,7 +93,7 @@ StatusOr<CatalogPointer> Catalog::Decode(const topology::CatalogState& state,
   for (const auto& [id, child] : catalog->tables_) {
     if (child->lock.has_value()) catalog->table_locks_.push_back(*child->lock);
     for (const ForeignKey& key : child->foreign_keys) {
-      const TablePointer parent = catalog->FindTable(key.parent_database, key.parent_table);
+      const TablePointer parent = catalog->FindParent(*child, key);
       if (parent != nullptr) catalog->referencing_keys_[parent->id].push_back({child, &key});
     }
   }
@@ -140,6 +149,13 @@ const View* Catalog::FindView(std::string_view database, std::string_view name) 
   return found == parent->views.end() ? nullptr : &found->second;
 }
 
+TablePointer Catalog::FindParent(const Table& child, const ForeignKey& key) const {
+  TablePointer parent = FindTable(key.parent_database, key.parent_table);
+  // A key that a job is adding has been validated against the job's final definitions.
+  if (parent == nullptr || key.state != SchemaState::kPublic) return parent;
+  return ValidateReference(child, key, *parent).ok() ? parent : nullptr;
+}
+
 std::span<const ForeignKeyReference> Catalog::GetReferencingKeys(const Table& parent) const {
   const auto found = referencing_keys_.find(parent.id);
   if (found == referencing_keys_.end()) return {};
@@ -188,7 +204,8 @@ void CatalogEditor::PutView(const View& view) {
   output.mutable_column_names()->Assign(view.column_names.begin(), view.column_names.end());
   output.set_query(view.query);
   output.set_default_database(view.default_database);
-  output.set_collation(std::string(GetCollationInfo(view.collation).name));
+  if (view.collation) output.set_collation(std::string(GetCollationInfo(*view.collation).name));
+  output.set_has_unqualified_names(view.has_unqualified_names);
   output.set_creator_name(view.creator_name);
   output.set_creator_host(view.creator_host);
   for (const auto& [database, name] : view.sources) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,8 +33,11 @@ struct View {
   std::string creator_host;
   // The databases and names of the tables and views on which that account needs SELECT.
   std::vector<std::pair<std::string, std::string>> sources;
-  // Of the literals and casts in `query`.
-  Collation collation = kDefaultCollation;
+  // Of the literals and casts in `query`. A view of format version 1 or 2 has none, and uses the
+  // connection collation of its reader.
+  std::optional<Collation> collation;
+  // Set in such a view until ddl/migrations/view_migration.h has rewritten `query`.
+  bool has_unqualified_names = false;
 };
 
 // Names of databases, tables and views are case-sensitive.
@@ -71,7 +75,10 @@ class Catalog {
   TablePointer FindTable(TableId id) const;
   const View* FindView(std::string_view database, std::string_view name) const;
 
-  // Returns the foreign keys that name `parent`, ordered by the id of the child.
+  // Returns the table that `key` of `child` names, or null if that is missing or fails
+  // ValidateReference(), as it can after a RESTORE. No row has a parent then.
+  TablePointer FindParent(const Table& child, const ForeignKey& key) const;
+  // Returns the foreign keys whose FindParent() is `parent`, ordered by the id of the child.
   std::span<const ForeignKeyReference> GetReferencingKeys(const Table& parent) const;
 
   // The lowest value that no TableId or StorageId has had.

@@ -11,9 +11,9 @@
 // A catalog entry is a Protobuf message with a `format_version` field.
 namespace twinleaf::catalog {
 
-// Each version only adds to the previous one. Version 2 has further collations, and version 3
-// further fields of running schema changes.
-inline constexpr uint32_t kFormatVersion = 3;
+// Version 2 adds collations, and version 3 fields of running schema changes. The differences of
+// version 4 are in migrations/entry_upgrade.cc.
+inline constexpr uint32_t kFormatVersion = 4;
 
 template <typename Message>
 std::string SerializeEntry(Message& message) {

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "catalog/catalog.pb.h"
 #include "catalog/entry_format.h"
+#include "catalog/migrations/entry_upgrade.h"
 #include "types/data_type.pb.h"
 
 namespace twinleaf::catalog {
@@ -158,6 +159,18 @@ bool HasValidPositions(const Table& table) {
          std::ranges::all_of(table.foreign_keys, is_valid_key);
 }
 
+bool AreCompatible(DataType child, DataType parent) {
+  // See execution::ParentLink::compares_both_weights.
+  child.collation = GetCurrentVersion(child.collation);
+  parent.collation = GetCurrentVersion(parent.collation);
+  if (child.id == TypeId::kChar || child.id == TypeId::kVarchar) {
+    return (parent.id == TypeId::kChar || parent.id == TypeId::kVarchar) &&
+           child.collation == parent.collation;
+  }
+  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
+         child.scale == parent.scale && HaveSameKeyEncoding(child, parent);
+}
+
 }  // namespace
 
 bool AreNamesEqual(std::string_view left, std::string_view right) {
@@ -242,12 +255,35 @@ Status Table::CheckUniqueKeys() const {
   return OkStatus();
 }
 
-Status Table::CheckLoadState(bool is_write) const {
-  if (load_state == LoadState::kOpen || (load_state == LoadState::kReadOnly && !is_write)) {
-    return OkStatus();
+Status ValidateReference(const Table& child, const ForeignKey& key, const Table& parent) {
+  std::vector<uint32_t> positions;
+  for (size_t i = 0; i < key.columns.size(); ++i) {
+    const std::optional<uint32_t> position = parent.FindColumn(key.parent_columns[i]);
+    if (!position.has_value()) {
+      return MakeError(errors::kMissingParentColumn,
+                       "Failed to add the foreign key constraint. Missing column '{}' for "
+                       "constraint '{}' in the referenced table '{}'",
+                       key.parent_columns[i], key.name, parent.name);
+    }
+    const Column& column = child.columns[key.columns[i]];
+    if (!AreCompatible(column.type, parent.columns[*position].type)) {
+      return MakeError(errors::kIncompatibleReference,
+                       "Referencing column '{}' and referenced column '{}' in foreign key "
+                       "constraint '{}' are incompatible.",
+                       column.name, key.parent_columns[i], key.name);
+    }
+    positions.push_back(*position);
   }
-  return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to table '{}.{}'", database,
-                   name);
+  const bool has_unique_key = std::ranges::any_of(parent.indexes, [&](const Index& index) {
+    return index.is_unique &&
+           std::ranges::equal(positions, index.columns, {}, {}, &IndexColumn::position) &&
+           std::ranges::none_of(index.columns, &IndexColumn::prefix_length);
+  });
+  if (has_unique_key) return OkStatus();
+  return MakeError(errors::kMissingParentKey,
+                   "Failed to add the foreign key constraint. Missing unique key for constraint "
+                   "'{}' in the referenced table '{}'",
+                   key.name, parent.name);
 }
 
 std::string EncodeTable(const Table& table) {
@@ -279,7 +315,6 @@ std::string EncodeTable(const Table& table) {
     output.set_is_lock_of_load(table.lock->is_load);
   }
   output.set_pending_cutover(static_cast<uint32_t>(table.pending_cutover));
-  output.set_load_state(static_cast<uint32_t>(table.load_state));
   if (const std::optional<ChangeSettings>& settings = table.change_settings) {
     stored::ChangeSettings& stored_settings = *output.mutable_change_settings();
     stored_settings.set_time_zone(std::string(settings->time_zone.GetName()));
@@ -292,7 +327,8 @@ std::string EncodeTable(const Table& table) {
 }
 
 StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
-  TL_ASSIGN_OR_RETURN(const stored::Table input, ParseEntry<stored::Table>(bytes));
+  TL_ASSIGN_OR_RETURN(stored::Table input, ParseEntry<stored::Table>(bytes));
+  UpgradeEntry(input);
   auto table = std::make_shared<Table>();
   table->id = input.id();
   table->version = input.version();
@@ -320,7 +356,6 @@ StatusOr<TablePointer> DecodeTable(std::string_view bytes) {
     table->lock = {input.id(), input.lock_storage_id(), input.is_lock_of_load()};
   }
   table->pending_cutover = static_cast<PendingCutover>(input.pending_cutover());
-  table->load_state = static_cast<LoadState>(input.load_state());
   if (input.has_change_settings()) {
     const stored::ChangeSettings& settings = input.change_settings();
     TL_ASSIGN_OR_RETURN(const TimeZone time_zone, TimeZone::Find(settings.time_zone()));

@@ -55,6 +55,10 @@ enum class GenerationMode : uint8_t {
 };
 
 struct Column {
+  bool HasExpressionDefault() const {
+    return default_expression && default_expression->starts_with('(');
+  }
+
   ColumnId id = 0;
   std::string name;
   DataType type;  // `type.nullable` is false for NOT NULL.
@@ -62,6 +66,8 @@ struct Column {
   bool is_hidden = false;
   // Nonzero for an AUTO_INCREMENT column and for a hidden key: the sequence of generated values.
   StorageId sequence_id = 0;
+  // A literal of the column's type, a call of now() for CURRENT_TIMESTAMP, or any expression in
+  // parentheses.
   std::optional<std::string> default_expression;
   std::optional<std::string> on_update_expression;
   std::optional<std::string> generation_expression;
@@ -110,7 +116,7 @@ struct Index {
   // A shadow is never kPublic. In a sharded table it is global, because its entries are not stored
   // with this definition's rows.
   std::optional<ShadowLayout> shadow;
-  // Rows that FORCE has brought back repeat its unique key. Such an index is not kPublic.
+  // Rows that FORCE or RESTORE has recovered repeat its unique key. Such an index is not kPublic.
   bool has_duplicates = false;
 };
 
@@ -143,9 +149,6 @@ struct CheckConstraint {
   SchemaState state = SchemaState::kPublic;
 };
 
-// Statements wait that the state does not permit. Only jobs of earlier releases set it.
-enum class LoadState : uint8_t { kOpen, kReadOnly, kClosed };
-
 // The settings of the session that started a schema change. Whoever computes a value or tests a
 // condition for the change uses these, so the result does not depend on who writes a row.
 struct ChangeSettings {
@@ -165,9 +168,6 @@ enum class PendingCutover : uint8_t {
 };
 
 struct Table {
-  // Fails with errors::kTableIsLoading unless `load_state` permits the access.
-  Status CheckLoadState(bool is_write) const;
-
   // Fails if an index has duplicates. The table can then only be read.
   Status CheckUniqueKeys() const;
 
@@ -215,12 +215,15 @@ struct Table {
   std::string comment;
   std::optional<TableLock> lock;
   PendingCutover pending_cutover = PendingCutover::kNone;
-  LoadState load_state = LoadState::kOpen;
   // Set in the intermediate versions of a schema change.
   std::optional<ChangeSettings> change_settings;
 };
 
 using TablePointer = std::shared_ptr<const Table>;
+
+// Fails with MySQL's error unless `parent` has the columns that `key` of `child` names, with
+// compatible types and with a unique key on them.
+Status ValidateReference(const Table& child, const ForeignKey& key, const Table& parent);
 
 // The versioned format of a table in the catalog and in plan fragments.
 std::string EncodeTable(const Table& table);

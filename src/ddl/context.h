@@ -69,6 +69,7 @@ struct StatementResult {
   uint64_t affected_rows = 0;
   // For SHOW WARNINGS, such as error 1050 of CREATE TABLE IF NOT EXISTS.
   std::vector<Status> notes;
+  std::vector<Status> warnings;
 };
 
 }  // namespace twinleaf::ddl

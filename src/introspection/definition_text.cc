@@ -1,5 +1,6 @@
 #include "introspection/definition_text.h"
 
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -43,22 +44,23 @@ bool IsCollationPrinted(const CollationInfo& collation) {
 
 std::string FormatDefaultClause(const Column& column, TimeZone time_zone) {
   const DefaultDescription description = DescribeDefault(column, time_zone);
-  const TypeId type = column.type.id;
-  switch (description.kind) {
-    case DefaultDescription::Kind::kNone:
-      return column.type.nullable && type != TypeId::kText ? " DEFAULT NULL" : "";
-    case DefaultDescription::Kind::kCurrentTime:
-      return " DEFAULT " + description.text;
-    case DefaultDescription::Kind::kLiteral:
-      if (type == TypeId::kBit) return " DEFAULT " + description.text;
-      if (type != TypeId::kText && type != TypeId::kJson) {
-        return " DEFAULT " + QuoteString(description.text);
-      }
-      break;
-    case DefaultDescription::Kind::kExpression:
-      break;
+  if (description.kind != DefaultDescription::Kind::kNone) return " DEFAULT " + description.clause;
+  return column.type.nullable && column.type.id != TypeId::kText ? " DEFAULT NULL" : "";
+}
+
+DefaultDescription DescribeLiteralDefault(const DataType& type, std::string text) {
+  if (type.id == TypeId::kBit) {
+    text = fmt::format("b'{:b}'", std::strtoull(text.c_str(), nullptr, 10));
+    return {DefaultDescription::Kind::kLiteral, text, text};
   }
-  return fmt::format(" DEFAULT ({})", *column.default_expression);
+  std::string clause = FormatStringLiteral(text);
+  // MySQL accepts only expressions for these types.
+  if (type.id == TypeId::kText || type.id == TypeId::kJson) clause = "(" + clause + ")";
+  if (type.IsBinaryString() && !text.empty()) {
+    if (type.id == TypeId::kChar) text.erase(text.find_last_not_of('\0') + 1);
+    text = "0x" + FormatHex(text);
+  }
+  return {DefaultDescription::Kind::kLiteral, std::move(text), std::move(clause)};
 }
 
 std::string FormatIndex(const Table& table, const Index& index) {
@@ -115,26 +117,23 @@ DefaultDescription DescribeDefault(const Column& column, TimeZone time_zone) {
   using Kind = DefaultDescription::Kind;
   if (!column.default_expression.has_value()) return {};
   if (const std::optional<Value> timestamp = catalog::GetTimestampDefault(column)) {
-    return {Kind::kLiteral, FormatValue(*timestamp, column.type, time_zone)};
+    return DescribeLiteralDefault(column.type, FormatValue(*timestamp, column.type, time_zone));
   }
-  const std::string& text = *column.default_expression;
+  std::string text = *column.default_expression;
   const StatusOr<sql::ExpressionPointer> parsed = sql::ParseExpression(text);
-  if (!parsed.ok()) return {Kind::kExpression, text};
+  if (!parsed.ok()) return {Kind::kExpression, text, text};
   const sql::Expression& value = **parsed;
-  if (value.kind == sql::Expression::Kind::kLiteral) {
-    if (column.type.id != TypeId::kBit) return {Kind::kLiteral, value.text};
-    return {Kind::kLiteral, fmt::format("b'{:b}'", std::strtoull(text.c_str(), nullptr, 10))};
+  if (column.HasExpressionDefault()) {
+    text = sql::FormatExpression(value, {.default_introducer = "utf8mb4"});
+    return {Kind::kExpression, absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"'", "\\'"}}),
+            "(" + text + ")"};
   }
-  // The text of a negated expression starts with "-(" instead.
-  if (text.starts_with('-') && !text.starts_with("-(")) return {Kind::kLiteral, text};
-  const bool is_timestamp =
-      column.type.id == TypeId::kDateTime || column.type.id == TypeId::kTimestamp;
-  if (is_timestamp && value.kind == sql::Expression::Kind::kFunction && value.name == "now") {
-    return {Kind::kCurrentTime, value.arguments.empty() ? "CURRENT_TIMESTAMP"
-                                                        : fmt::format("CURRENT_TIMESTAMP({})",
-                                                                      value.arguments[0]->text)};
+  if (value.kind == sql::Expression::Kind::kFunction) {
+    text = value.arguments.empty() ? "CURRENT_TIMESTAMP"
+                                   : fmt::format("CURRENT_TIMESTAMP({})", value.arguments[0]->text);
+    return {Kind::kCurrentTime, text, text};
   }
-  return {Kind::kExpression, text};
+  return DescribeLiteralDefault(column.type, column.type.IsNumeric() ? text : value.text);
 }
 
 std::string FormatCurrentTime(const DataType& type) {

@@ -16,7 +16,8 @@ struct DefaultDescription {
   enum class Kind { kNone, kLiteral, kCurrentTime, kExpression };
 
   Kind kind = Kind::kNone;
-  std::string text;  // COLUMN_DEFAULT of information_schema.
+  std::string text;    // COLUMN_DEFAULT of information_schema.
+  std::string clause;  // What follows DEFAULT in a column definition.
 };
 
 // The default of a TIMESTAMP column is shown in `time_zone`.

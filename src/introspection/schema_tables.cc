@@ -270,7 +270,7 @@ void GenerateViews(MetadataSource& source, RowWriter& writer) {
     writer.AddRow({kCatalog, view->database, view->name, is_readable ? view->query : "", "NONE",
                    "NO", fmt::format("{}@{}", user, host), "DEFINER",
                    GetCollationInfo(kDefaultCollation).character_set_name,
-                   GetCollationInfo(view->collation).name});
+                   GetCollationInfo(view->collation.value_or(kDefaultCollation)).name});
   }
 }
 

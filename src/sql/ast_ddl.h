@@ -23,6 +23,7 @@ struct ColumnDefinition {
   ExpressionPointer on_update;  // A call of now().
   bool is_auto_increment = false;
   std::string comment;
+  bool is_default_parenthesized = false;
 };
 
 struct KeyPart {

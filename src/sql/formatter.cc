@@ -106,8 +106,12 @@ class Formatter {
         return Write("NULL");
       case LiteralKind::kBoolean:
         return Write(node.text == "1" ? "true" : "false");
-      case LiteralKind::kString:
-        return Write(node.name.empty() ? "" : "_", node.name, QuoteString(node.text));
+      case LiteralKind::kString: {
+        const std::string_view name = node.name.empty() ? options_.default_introducer : node.name;
+        if (name.empty()) return Write(QuoteString(node.text));
+        const std::string literal = FormatStringLiteral(node.text);
+        return Write("_", name, literal.starts_with('\'') ? "" : " ", literal);
+      }
       case LiteralKind::kBinaryString:
         return Write("_binary X'", absl::BytesToHexString(node.text), "'");
       case LiteralKind::kHexadecimal:

@@ -19,6 +19,8 @@ struct FormatOptions {
   std::function<std::string(const std::string& name)> rename_column;
   // If set, gives the name to write for each database that qualifies a table or a column.
   std::function<std::string(const std::string& name)> rename_database;
+  // If set, a string without an introducer gets that of this character set.
+  std::string_view default_introducer;
 };
 
 std::string FormatExpression(const Expression& expression, const FormatOptions& options = {});

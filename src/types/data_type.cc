@@ -255,7 +255,7 @@ std::string FormatType(const DataType& type) {
   if (type.HasMembers()) {
     char separator = '(';
     for (const std::string& member : *type.members)
-      text += std::exchange(separator, ',') + QuoteString(member);
+      text += std::exchange(separator, ',') + FormatStringLiteral(member);
     text += ')';
   } else if (type.id == TypeId::kDecimal || (type.IsFloatingPoint() && type.length != 0)) {
     text += fmt::format("({},{})", type.length, type.scale);

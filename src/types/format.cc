@@ -155,9 +155,12 @@ std::string FormatBase64(std::string_view bytes) {
 std::string FormatLiteral(const Value& value) {
   const DataType type = GetLiteralType(value);
   std::string text = FormatValue(value, type);
-  if (value.is_null() || type.IsNumeric()) return text;
-  const bool is_utf8 = GetRepresentablePrefixSize(text, kDefaultCollation) == text.size();
-  return is_utf8 ? QuoteString(text) : fmt::format("x'{}'", FormatHex(text));
+  return value.is_null() || type.IsNumeric() ? text : FormatStringLiteral(text);
+}
+
+std::string FormatStringLiteral(std::string_view bytes) {
+  const bool is_utf8 = GetRepresentablePrefixSize(bytes, kDefaultCollation) == bytes.size();
+  return is_utf8 ? QuoteString(bytes) : "0x" + FormatHex(bytes);
 }
 
 std::string QuoteString(std::string_view text) {

@@ -30,8 +30,9 @@ std::string FormatHex(std::string_view bytes);
 // Returns `bytes` in Base64, with a line break after every 76 characters.
 std::string FormatBase64(std::string_view bytes);
 
-// Returns `value` as an SQL literal, for EXPLAIN and SHOW CREATE TABLE.
+// These return an SQL literal that is valid UTF-8: other bytes are written in hexadecimal.
 std::string FormatLiteral(const Value& value);
+std::string FormatStringLiteral(std::string_view bytes);
 
 // Returns `text` in single quotes, escaped so that it parses back to `text`.
 std::string QuoteString(std::string_view text);

@@ -220,7 +220,6 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
         plan->view_uses.push_back(use);
         continue;
       }
-      TL_RETURN_IF_ERROR(table->CheckLoadState(/*is_write=*/false));
       if (std::ranges::count(plan->tables, table) == 0) plan->tables.push_back(table);
       if (use.operation != planner::TableOperation::kSelect &&
           std::ranges::count(planned.source_table_ids, table->id) == 1) {

@@ -204,6 +204,7 @@ Status RunSchemaChange(const Statement& statement, const Request& request) {
   TL_ASSIGN_OR_RETURN(const ddl::StatementResult outcome,
                       session.thread().schema_service().Execute(statement, context));
   request.result.affected_row_count = outcome.affected_rows;
+  for (const Status& warning : outcome.warnings) session.evaluation().warnings.Add(warning);
   for (const Status& note : outcome.notes) {
     session.evaluation().warnings.Add(note, Warning::Level::kNote);
   }

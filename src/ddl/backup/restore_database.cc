@@ -115,7 +115,6 @@ class Restorer {
       entry.set_target_table_id(table.id);
       table.version = 1;
       table.database = name_;
-      RemoveDefaultQualifiers(table);
       ReplaceStorage(table, builder);
       for (catalog::ForeignKey& key : table.foreign_keys) {
         key.parent_database = rename_database(key.parent_database);

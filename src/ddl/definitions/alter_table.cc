@@ -351,7 +351,13 @@ class Alteration {
     Column& column = table_.columns[*position];
     if (action.kind == Kind::kChangeColumn) return ChangeColumn(*position, action);
     if (action.kind == Kind::kSetDefault) {
-      return SetDefault(action.column.default_value.get(), column, builder_.evaluation());
+      // In this clause, MySQL ignores the parentheses of a literal.
+      sql::ColumnDefinition definition = action.column;
+      if (definition.default_value != nullptr &&
+          definition.default_value->kind == sql::Expression::Kind::kLiteral) {
+        definition.is_default_parenthesized = false;
+      }
+      return SetDefault(definition, column, builder_.evaluation());
     }
     column.name = action.new_name;
     return ValidateName(column.name, NameKind::kColumn);
@@ -403,13 +409,14 @@ class Alteration {
     TL_RETURN_IF_ERROR(UpdateChecks());
     for (const Column& old_column : old_.columns) {
       const std::optional<uint32_t> position = table_.FindColumnById(old_column.id);
-      if (!position.has_value() || !old_column.default_expression.has_value()) continue;
+      if (!position.has_value() || !old_column.HasExpressionDefault()) continue;
       std::optional<std::string>& text = table_.columns[*position].default_expression;
-      if (text != old_column.default_expression || text->find('`') == std::string::npos) continue;
+      if (text != old_column.default_expression) continue;
       TL_ASSIGN_OR_RETURN(text, RenameColumns(*text, [this](const std::string& name) {
                             const std::optional<uint32_t> renamed = FindOldColumn(name);
                             return renamed.has_value() ? table_.columns[*renamed].name : name;
                           }));
+      text = "(" + *text + ")";
     }
     TL_RETURN_IF_ERROR(UpdateReferences(table_).status());
     for (const auto& [child, key] : builder_.catalog().GetReferencingKeys(old_)) {

@@ -1,6 +1,7 @@
 #include "ddl/definitions/column_definition.h"
 
 #include <cstdlib>
+#include <functional>
 
 #include "base/errors.h"
 #include "binder/type_name.h"
@@ -28,11 +29,14 @@ bool IsSignedLiteral(const sql::Expression& value) {
   return (is_negation ? *value.arguments[0] : value).kind == Kind::kLiteral;
 }
 
+bool IsTimestamp(const DataType& type) {
+  return type.id == TypeId::kDateTime || type.id == TypeId::kTimestamp;
+}
+
 // Returns whether `call`, a call of now(), has the fractional digits of a timestamp column.
 bool MatchesTimestampColumn(const sql::Expression& call, const DataType& type) {
   const std::string digits = call.arguments.empty() ? "0" : call.arguments[0]->text;
-  return (type.id == TypeId::kDateTime || type.id == TypeId::kTimestamp) &&
-         digits == std::to_string(type.scale);
+  return IsTimestamp(type) && digits == std::to_string(type.scale);
 }
 
 StatusOr<Value> EvaluateForColumn(const expression::Expression& bound,
@@ -75,7 +79,7 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
                                               value->literal_kind == sql::LiteralKind::kNull);
     if (!is_null) return MakeInvalidDefaultError(column);
   } else {
-    TL_RETURN_IF_ERROR(SetDefault(definition.default_value.get(), column, evaluation));
+    TL_RETURN_IF_ERROR(SetDefault(definition, column, evaluation));
   }
   if (definition.on_update != nullptr) {
     if (!MatchesTimestampColumn(*definition.on_update, column.type)) {
@@ -87,19 +91,26 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
   return column;
 }
 
-Status SetDefault(const sql::Expression* value, catalog::Column& column,
+Status SetDefault(const sql::ColumnDefinition& definition, catalog::Column& column,
                   expression::EvaluationContext& evaluation) {
   column.default_expression.reset();
-  if (value == nullptr) return OkStatus();
-  if (!IsSignedLiteral(*value)) {
-    // Without qualifiers, the expression stays valid when the table is renamed.
-    column.default_expression =
-        sql::FormatExpression(*value, {[](const std::string& name) { return name; }});
+  if (definition.default_value == nullptr) return OkStatus();
+  const sql::Expression& value = *definition.default_value;
+  // Without qualifiers, the expression stays valid when the table is renamed.
+  const std::string expression = sql::FormatExpression(value, {.rename_column = std::identity()});
+  if (!IsSignedLiteral(value)) {
+    const bool is_current_timestamp = !definition.is_default_parenthesized &&
+                                      value.kind == Kind::kFunction && IsTimestamp(column.type);
+    column.default_expression = is_current_timestamp ? expression : "(" + expression + ")";
     return OkStatus();
   }
-  TL_ASSIGN_OR_RETURN(const auto bound, planner::BindTableExpression(*value, {}));
+  TL_ASSIGN_OR_RETURN(const auto bound, planner::BindTableExpression(value, {}));
   const StatusOr<Value> converted = EvaluateForColumn(*bound, column, evaluation);
   if (!converted.ok()) return MakeInvalidDefaultError(column);
+  if (definition.is_default_parenthesized) {
+    column.default_expression = "(" + expression + ")";
+    return OkStatus();
+  }
   if (converted->is_null()) return OkStatus();
   if (column.type.id == TypeId::kBit) {
     column.default_expression = std::to_string(converted->GetUint());

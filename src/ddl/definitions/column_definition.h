@@ -24,9 +24,9 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
                                       const catalog::Table& table,
                                       expression::EvaluationContext& evaluation);
 
-// Sets the default of `column`, or removes it if `value` is null. A literal is converted to the
-// column's type and stored in its canonical text.
-Status SetDefault(const sql::Expression* value, catalog::Column& column,
+// Gives `column` the default of `definition`, which may have none. A literal without parentheses is
+// converted to the column's type and stored in its canonical text.
+Status SetDefault(const sql::ColumnDefinition& definition, catalog::Column& column,
                   expression::EvaluationContext& evaluation);
 
 // Returns the Column::initial_value of `column`, which is being added to `table`, or nothing if

@@ -150,7 +150,8 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
       *query,
       {.catalog = &catalog,
        .database = view.default_database,
-       .settings = {.connection_collation = view.collation, .only_full_group_by = false},
+       .settings = {.connection_collation = view.collation.value_or(kDefaultCollation),
+                    .only_full_group_by = false},
        .find_virtual_table = find_virtual_table},
       /*is_stored=*/true);
 }

@@ -290,18 +290,6 @@ Status ValidateConstraints(const Table& table) {
   return OkStatus();
 }
 
-bool AreCompatible(DataType child, DataType parent) {
-  // See execution::ParentLink::compares_both_weights.
-  child.collation = GetCurrentVersion(child.collation);
-  parent.collation = GetCurrentVersion(parent.collation);
-  if (child.id == TypeId::kChar || child.id == TypeId::kVarchar) {
-    return (parent.id == TypeId::kChar || parent.id == TypeId::kVarchar) &&
-           child.collation == parent.collation;
-  }
-  return child.id == parent.id && child.is_unsigned == parent.is_unsigned &&
-         child.scale == parent.scale && HaveSameKeyEncoding(child, parent);
-}
-
 }  // namespace
 
 Status InsertColumn(const sql::ColumnDefinition& definition, uint32_t position, Table& table,
@@ -394,14 +382,6 @@ void RemoveHiddenParts(Table& table) {
   ReplaceColumns(std::move(columns), table);
 }
 
-void RemoveDefaultQualifiers(Table& table) {
-  for (Column& column : table.columns) {
-    std::optional<std::string>& text = column.default_expression;
-    if (!text || text->find("`.`") == std::string::npos) continue;
-    text = RenameColumns(*text, std::identity()).value_or(*text);
-  }
-}
-
 void ReplaceStorage(Table& table, ChangeBuilder& builder) {
   for (Index& index : table.indexes) {
     index.id = builder.AllocateId();
@@ -468,37 +448,6 @@ bool DependsOnWeights(const Table& table, uint32_t position) {
 bool HasLegacyEquality(const DataType& type) {
   return !type.HasMembers() &&
          AreDifferentVersions(type.collation, GetCurrentVersion(type.collation));
-}
-
-Status ValidateReference(const Table& child, const ForeignKey& key, const Table& parent) {
-  std::vector<uint32_t> positions;
-  for (size_t i = 0; i < key.columns.size(); ++i) {
-    const std::optional<uint32_t> position = parent.FindColumn(key.parent_columns[i]);
-    if (!position.has_value()) {
-      return MakeError(errors::kMissingParentColumn,
-                       "Failed to add the foreign key constraint. Missing column '{}' for "
-                       "constraint '{}' in the referenced table '{}'",
-                       key.parent_columns[i], key.name, parent.name);
-    }
-    const Column& column = child.columns[key.columns[i]];
-    if (!AreCompatible(column.type, parent.columns[*position].type)) {
-      return MakeError(errors::kIncompatibleReference,
-                       "Referencing column '{}' and referenced column '{}' in foreign key "
-                       "constraint '{}' are incompatible.",
-                       column.name, key.parent_columns[i], key.name);
-    }
-    positions.push_back(*position);
-  }
-  const bool has_unique_key = std::ranges::any_of(parent.indexes, [&](const Index& index) {
-    return index.is_unique &&
-           std::ranges::equal(positions, index.columns, {}, {}, &IndexColumn::position) &&
-           std::ranges::none_of(index.columns, &IndexColumn::prefix_length);
-  });
-  if (has_unique_key) return OkStatus();
-  return MakeError(errors::kMissingParentKey,
-                   "Failed to add the foreign key constraint. Missing unique key for constraint "
-                   "'{}' in the referenced table '{}'",
-                   key.name, parent.name);
 }
 
 StatusOr<std::string> RenameColumns(std::string_view text,

@@ -50,17 +50,9 @@ Status FinishTable(catalog::Table& table);
 // Returns whether the first columns of an index of `table` are `columns`, in full.
 bool HasIndexOn(const catalog::Table& table, std::span<const uint32_t> columns);
 
-// Checks that `parent` has the columns that `key` of `child` names, with compatible types and
-// with a unique key on them.
-Status ValidateReference(const catalog::Table& child, const catalog::ForeignKey& key,
-                         const catalog::Table& parent);
-
 // Returns the stored expression `text` with each column name passed through `rename`.
 StatusOr<std::string> RenameColumns(std::string_view text,
                                     const std::function<std::string(const std::string&)>& rename);
-
-// Earlier releases stored the names of the database and of the table in defaults.
-void RemoveDefaultQualifiers(catalog::Table& table);
 
 // Returns whether the column at `position` is in the primary key or in the shard key.
 bool IsKeyColumn(const catalog::Table& table, uint32_t position);

@@ -28,7 +28,6 @@ void SetTableName(const sql::TableName& name, Table& table) {
   };
   for (catalog::ForeignKey& key : table.foreign_keys) rename(key.name, "ibfk");
   for (catalog::CheckConstraint& check : table.checks) rename(check.name, "chk");
-  RemoveDefaultQualifiers(table);
   table.database = name.database;
   table.name = name.name;
 }

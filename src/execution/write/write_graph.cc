@@ -110,8 +110,6 @@ StatusOr<const WritableTable*> WriteGraph::AddTarget(const plan::WriteTarget& wr
   }
   for (const auto& [id, vertex] : vertices_) {
     TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckUniqueKeys());
-    TL_RETURN_IF_ERROR(vertex.table.writer.table().CheckLoadState(
-        /*is_write=*/&vertex == &target || vertex.table.is_cascade_target));
   }
   return &target.table;
 }
@@ -136,7 +134,7 @@ void WriteGraph::LinkParents(Vertex& vertex, const catalog::Catalog& catalog) {
     if (key.state == catalog::SchemaState::kDeleteOnly) continue;
     ParentLink link{.key = &key,
                     .violation_message = FormatViolation("add or update a child", child, key)};
-    if (const auto parent = catalog.FindTable(key.parent_database, key.parent_table)) {
+    if (const auto parent = catalog.FindParent(child, key)) {
       link.parent_columns = FindParentColumns(*parent, key);
       link.parent_index = FindParentIndex(GetVertex(parent).table.writer, link.parent_columns);
       link.compares_both_weights = UsesBothWeights(child, *parent, link);

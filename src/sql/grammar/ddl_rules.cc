@@ -115,13 +115,18 @@ void ReadConstraint(TokenStream& tokens, TableElements& elements) {
 }
 
 // Without parentheses, a default is a signed literal or the current time.
-ExpressionPointer ReadDefault(TokenStream& tokens) {
+ExpressionPointer ReadDefaultValue(TokenStream& tokens) {
   if (tokens.Is("(")) return ReadParenthesized(tokens, ReadExpression);
   if (tokens.IsAny({"+", "-"})) return ReadOperand(tokens, Precedence::kUnary);
   ExpressionPointer value = ReadPrimary(tokens);
   const bool is_now = value->kind == Expression::Kind::kFunction && value->name == "now";
   if (value->kind != Expression::Kind::kLiteral && !is_now) tokens.FailSyntax();
   return value;
+}
+
+void ReadDefault(TokenStream& tokens, ColumnDefinition& column) {
+  column.is_default_parenthesized = tokens.Is("(");
+  column.default_value = ReadDefaultValue(tokens);
 }
 
 // Returns false if no attribute is next.
@@ -132,7 +137,7 @@ bool AcceptColumnAttribute(TokenStream& tokens, ColumnDefinition& column, TableE
   } else if (tokens.Accept("NULL")) {
     column.is_nullable = true;
   } else if (tokens.Accept("DEFAULT")) {
-    column.default_value = ReadDefault(tokens);
+    ReadDefault(tokens, column);
   } else if (tokens.Accept("ON UPDATE")) {
     column.on_update = ReadPrimary(tokens);
     if (column.on_update->kind != Expression::Kind::kFunction || column.on_update->name != "now") {
@@ -378,7 +383,7 @@ void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
     AlterAction action{AlterAction::Kind::kSetDefault, tokens.ReadIdentifier()};
     if (!tokens.Accept("DROP DEFAULT")) {
       tokens.Expect("SET DEFAULT");
-      action.column.default_value = ReadDefault(tokens);
+      ReadDefault(tokens, action.column);
     }
     alter.actions.push_back(std::move(action));
   } else if (tokens.Accept("RENAME")) {

@@ -38,15 +38,3 @@ def test_added_default_reads_another_added_column(connection):
     query(connection, f"ALTER TABLE t {columns}")
     rows = query(connection, "SELECT z FROM t")
     assert_known_bug_fixed(rows == [(4,)], f"z is {rows}, expected 4")
-
-
-@known_bug("a binary default is printed as raw bytes")
-def test_binary_default_is_described_as_text(connection):
-    query(connection, "CREATE TABLE t (id INT PRIMARY KEY)")
-    query(connection, "ALTER TABLE t ADD mask BINARY(1) DEFAULT 0xFF")
-    [(default,)] = query(
-        connection,
-        "SELECT CAST(column_default AS BINARY) FROM information_schema.columns"
-        " WHERE table_schema = DATABASE() AND column_name = 'mask'",
-    )
-    assert_known_bug_fixed(default == b"0xFF", f"the default is {default}, expected 0xFF")

@@ -1,6 +1,7 @@
 // Table definitions in the forms that earlier releases stored.
 
 #include "catalog/catalog.h"
+#include "catalog/catalog.pb.h"
 #include "tests/simulation/aggregator/cluster_fixture.h"
 
 namespace twinleaf::aggregator {
@@ -14,31 +15,121 @@ class StoredDefinitionTest : public ClusterFixture {
     StartSqlCluster({.leaf_count = 2, .partition_count = 2, .replication = {}});
   }
 
-  // Changes the last column of each table in the catalog.
-  void EditColumn(absl::FunctionRef<void(catalog::Column&)> edit) {
-    const catalog::CatalogPointer catalog =
-        *catalog::Catalog::Decode(cluster_->GetMap().state().catalog());
-    catalog::CatalogEditor editor(*catalog);
-    for (const auto& [id, stored] : catalog->tables()) {
-      catalog::Table table = *stored;
-      edit(table.columns.back());
-      ++table.version;
-      editor.PutTable(table);
-    }
+  catalog::CatalogPointer GetCatalog() {
+    return *catalog::Catalog::Decode(cluster_->GetMap().state().catalog());
+  }
+
+  void Submit(const catalog::CatalogEditor& editor) {
     topology::MapChange change;
     *change.mutable_catalog() = editor.change();
     ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
     cluster_->RunFor(1s);
   }
+
+  void EditTables(absl::FunctionRef<void(catalog::Table&)> edit) {
+    const catalog::CatalogPointer catalog = GetCatalog();
+    catalog::CatalogEditor editor(*catalog);
+    for (const auto& [id, stored] : catalog->tables()) {
+      catalog::Table table = *stored;
+      edit(table);
+      ++table.version;
+      editor.PutTable(table);
+    }
+    Submit(editor);
+  }
+
+  // Changes the last column of each table in the catalog.
+  void EditColumn(absl::FunctionRef<void(catalog::Column&)> edit) {
+    EditTables([&](catalog::Table& table) { edit(table.columns.back()); });
+  }
+
+  // Stores each entry whose key starts with `prefix` again, changed and with `format_version`.
+  template <typename Message>
+  void EditEntries(std::string_view prefix, uint32_t format_version,
+                   absl::FunctionRef<void(Message&)> edit) {
+    catalog::CatalogEditor editor(*GetCatalog());
+    for (const auto& [key, bytes] : cluster_->GetMap().state().catalog().entries()) {
+      if (!key.starts_with(prefix)) continue;
+      Message message;
+      ASSERT_TRUE(message.ParseFromString(bytes));
+      edit(message);
+      message.set_format_version(format_version);
+      editor.PutEntry(key, message.SerializeAsString());
+    }
+    Submit(editor);
+  }
+
+  void EditTableOfVersion1(absl::FunctionRef<void(catalog::stored::Table&)> edit) {
+    EditEntries<catalog::stored::Table>("table/", 1, [&](catalog::stored::Table& table) {
+      table.set_version(table.version() + 1);
+      edit(table);
+    });
+  }
 };
 
 TEST_F(StoredDefinitionTest, AQualifiedDefaultIsRestoredUnderAnotherName) {
   Execute("CREATE TABLE t (a INT PRIMARY KEY, b INT)");
-  EditColumn([](catalog::Column& column) { column.default_expression = "(`shop`.`t`.`a` + 1)"; });
+  EditTableOfVersion1([](catalog::stored::Table& table) {
+    table.mutable_columns(1)->set_default_expression("(`shop`.`t`.`a` + 1)");
+  });
   Execute("BACKUP DATABASE shop TO 'copy'");
   Execute("RESTORE DATABASE copied FROM 'copy'");
   Execute("INSERT INTO copied.t (a) VALUES (1)");
   EXPECT_EQ(Query("SELECT b FROM copied.t"), "2");
+}
+
+TEST_F(StoredDefinitionTest, DefaultsKeepTheirKindsAndValues) {
+  Execute("CREATE TABLE t (`a.b` INT PRIMARY KEY, b INT, c CHAR(9), d DATETIME, e CHAR(20))");
+  EditTableOfVersion1([](catalog::stored::Table& table) {
+    int position = 0;
+    for (const char* text : {"-5", "'`x`.`y`'", "now()", "concat('''`x`.`y`',`t`.`a.b`)"}) {
+      table.mutable_columns(++position)->set_default_expression(text);
+    }
+  });
+  Execute("RENAME TABLE t TO u");
+  Execute("INSERT INTO u (`a.b`) VALUES (1)");
+  EXPECT_EQ(Query("SELECT b, c, e FROM u"), "-5,`x`.`y`,'`x`.`y`1");
+  EXPECT_EQ(Query("SELECT LEFT(column_default, 7), extra FROM information_schema.columns "
+                  "WHERE table_name = 'u' AND ordinal_position > 1 ORDER BY ordinal_position"),
+            "-5,;`x`.`y`,;CURRENT,DEFAULT_GENERATED;concat(,DEFAULT_GENERATED");
+}
+
+TEST_F(StoredDefinitionTest, AViewWithoutCreatorUsesTheCollationOfItsReader) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t VALUES (1), (2)");
+  // Version 3 has rewritten some of these views, with the default collation.
+  for (const uint32_t format_version : {2, 3}) {
+    Execute("SET NAMES utf8mb4");
+    Execute("CREATE VIEW v AS SELECT id, IF(id = 1, 'admin', 'user') AS kind FROM t");
+    EditEntries<catalog::stored::View>("view/", format_version, [&](catalog::stored::View& view) {
+      view.clear_creator_name();
+      if (format_version == 2) view.clear_collation();
+    });
+    Execute("SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci");
+    EXPECT_EQ(Query("SELECT id FROM v WHERE kind = 'ADMIN'"), "1");
+    Execute("SET NAMES utf8mb4 COLLATE utf8mb4_bin");
+    EXPECT_EQ(Query("SELECT id FROM v WHERE kind = 'ADMIN'"), "");
+    Execute("RENAME TABLE v TO w");
+    Execute("SET NAMES utf8mb4 COLLATE utf8mb4_general_ci");
+    EXPECT_EQ(Query("SELECT id FROM w WHERE kind = 'ADMIN'"), "1");
+    Execute("DROP VIEW w");
+  }
+}
+
+TEST_F(StoredDefinitionTest, TheLoadStateOfAnInterruptedJobStillProtectsItsTable) {
+  Execute("CREATE TABLE t (id INT PRIMARY KEY)");
+  Execute("INSERT INTO t VALUES (1)");
+  Execute("SET innodb_lock_wait_timeout = 1");
+  EditTableOfVersion1([](catalog::stored::Table& table) { table.set_load_state(1); });
+  EXPECT_EQ(Query("SELECT id FROM t"), "1");
+  EXPECT_THAT(Query("INSERT INTO t VALUES (2)"), testing::StartsWith("ERROR 1213"));
+  EditTableOfVersion1([](catalog::stored::Table& table) { table.set_load_state(2); });
+  for (const char* text : {"SELECT id FROM t", "SELECT id FROM t WHERE id = 1",
+                           "INSERT INTO t VALUES (2)", "DELETE FROM t WHERE id = 1"}) {
+    EXPECT_THAT(Query(text), testing::StartsWith("ERROR 1205")) << text;
+  }
+  EditTableOfVersion1([](catalog::stored::Table& table) { table.clear_load_state(); });
+  Execute("INSERT INTO t VALUES (2)");
 }
 
 TEST_F(StoredDefinitionTest, ALegacyCollationIsUpgradedOnceAllCopiesAreAvailable) {
