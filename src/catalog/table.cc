@@ -247,7 +247,7 @@ Status Table::CheckUniqueKeys() const {
     if (!index.has_duplicates || index.is_hidden) continue;
     return MakeError(
         errors::kCorruption,
-        "Table '{0}.{1}' cannot be written or backed up, because FORCE has brought back rows that "
+        "Table '{0}.{1}' cannot be written, because FORCE or RESTORE has recovered rows that "
         "repeat values of its unique key '{2}'. Drop that key with ALTER TABLE, after any foreign "
         "key that needs it, correct the rows, and add the keys again",
         database, name, index.name);

@@ -99,7 +99,7 @@ struct BackupRun {
 
   SessionContext session;
   OwnedJob job;
-  std::optional<StatusOr<uint64_t>> row_count;
+  std::optional<StatusOr<StatementResult>> result;
   io::FiberEvent event;
   int session_call_count = 0;  // The calls of the client's session that have not returned.
   bool is_detached = false;    // The client's session may be gone.
@@ -229,17 +229,17 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
   const absl::Cleanup detach = [&] { run->is_detached = true; };
   backup_fibers_.Start([this, run, statement, files] {
     const auto run_job = statement.is_restore ? RestoreDatabase : BackUpDatabase;
-    run->row_count = run_job(statement.database, files, run->job, *task_service_);
+    run->result = run_job(statement.database, files, run->job, *task_service_);
     if (!run->is_detached) run->event.Notify();
   });
   io::Timer timer(resources_.environment.loop);
   timer.StartPeriodic(kRetryDelay, [run] { run->event.Notify(); });
   JobClient client(resources_, *store_, session);
-  for (Duration interrupted_time{}; !run->row_count;) {
+  for (Duration interrupted_time{}; !run->result;) {
     run->event.Wait();
     const Status interrupt = client.CheckInterrupt();
     if (!interrupt.ok()) interrupted_time += kRetryDelay;
-    if (run->row_count || interrupted_time < kBackupStopTimeout || run->session_call_count != 0)
+    if (run->result || interrupted_time < kBackupStopTimeout || run->session_call_count != 0)
       continue;
     run->is_detached = true;
     if (run->job.id() != 0) client.CancelJob(run->job.id(), interrupt).IgnoreError();
@@ -247,8 +247,7 @@ StatusOr<StatementResult> SchemaService::Execute(const sql::BackupStatement& sta
                      "{}, but its work ends only when the backup directory and the nodes answer",
                      GetMessage(interrupt));
   }
-  TL_ASSIGN_OR_RETURN(const uint64_t row_count, *run->row_count);
-  return StatementResult{row_count};
+  return *run->result;
 }
 
 std::optional<uint32_t> SchemaService::FindConnectionWithJob(std::string_view lock_name) {

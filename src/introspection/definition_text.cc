@@ -54,6 +54,7 @@ DefaultDescription DescribeLiteralDefault(const DataType& type, std::string text
     return {DefaultDescription::Kind::kLiteral, text, text};
   }
   std::string clause = FormatStringLiteral(text);
+  if (clause.starts_with('x')) clause = "0x" + FormatHex(text);  // MySQL's spelling in a default.
   // MySQL accepts only expressions for these types.
   if (type.id == TypeId::kText || type.id == TypeId::kJson) clause = "(" + clause + ")";
   if (type.IsBinaryString() && !text.empty()) {

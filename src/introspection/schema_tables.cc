@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ddl/definitions/statements.h"
+#include "ddl/definitions/table_validator.h"
 #include "introspection/definition_text.h"
 #include "introspection/virtual_table.h"
 
@@ -263,6 +264,19 @@ void GenerateCheckConstraints(MetadataSource& source, RowWriter& writer) {
   }
 }
 
+void GenerateInvalidConstraints(MetadataSource& source, RowWriter& writer) {
+  // By ddl::TableElement::Kind.
+  constexpr std::array kTypeNames = {"COLUMN", "KEY", "SHARD KEY", "CHECK", "FOREIGN KEY"};
+  for (const Table* table : source.ListTables()) {
+    for (const ddl::Defect& defect : ddl::ListDefects(*table, source.catalog())) {
+      writer.AddRow({table->database, table->name, defect.name,
+                     kTypeNames.at(static_cast<size_t>(defect.element.kind)),
+                     uint32_t{GetErrorCode(defect.error).number},
+                     std::string(GetMessage(defect.error))});
+    }
+  }
+}
+
 void GenerateViews(MetadataSource& source, RowWriter& writer) {
   for (const catalog::View* view : source.ListViews()) {
     const auto [user, host] = GetDefiner(*view);
@@ -320,6 +334,9 @@ constexpr VirtualTable kTables[] = {
     {"CHECK_CONSTRAINTS",
      "CONSTRAINT_CATALOG:name CONSTRAINT_SCHEMA:name CONSTRAINT_NAME CHECK_CLAUSE",
      GenerateCheckConstraints},
+    {"INVALID_CONSTRAINTS",
+     "TABLE_SCHEMA:name TABLE_NAME:name CONSTRAINT_NAME CONSTRAINT_TYPE ERROR_NUMBER:int ERROR",
+     GenerateInvalidConstraints},
     {"VIEWS",
      "TABLE_CATALOG:name TABLE_SCHEMA:name TABLE_NAME:name VIEW_DEFINITION CHECK_OPTION "
      "IS_UPDATABLE "

@@ -208,10 +208,12 @@ StatusOr<sql::QueryPointer> BuildCreateQuery(const sql::ShowStatement& show,
     if (current_database == shown.database) {
       TL_ASSIGN_OR_RETURN(shown.query, OmitOwnDatabase(shown));
     }
-    return BuildConstantQuery({{"View", name},
-                               {"Create View", apply_dialect(FormatCreateView(shown))},
-                               {"character_set_client", collation.character_set_name},
-                               {"collation_connection", GetCollationInfo(shown.collation).name}});
+    return BuildConstantQuery(
+        {{"View", name},
+         {"Create View", apply_dialect(FormatCreateView(shown))},
+         {"character_set_client", collation.character_set_name},
+         {"collation_connection",
+          GetCollationInfo(shown.collation.value_or(kDefaultCollation)).name}});
   }
   if (show.kind == Kind::kCreateView) return ddl::MakeWrongKindError({database.name, name}, "VIEW");
   // A table that is restored from a dump must not generate the values of deleted rows again.

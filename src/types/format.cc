@@ -160,7 +160,7 @@ std::string FormatLiteral(const Value& value) {
 
 std::string FormatStringLiteral(std::string_view bytes) {
   const bool is_utf8 = GetRepresentablePrefixSize(bytes, kDefaultCollation) == bytes.size();
-  return is_utf8 ? QuoteString(bytes) : "0x" + FormatHex(bytes);
+  return is_utf8 ? QuoteString(bytes) : fmt::format("x'{}'", FormatHex(bytes));
 }
 
 std::string QuoteString(std::string_view text) {

@@ -64,7 +64,7 @@ class BackupWriter {
         client_(*job.resources().data_client),
         clock_(*job.resources().environment.clock) {}
 
-  StatusOr<uint64_t> Run(const std::string& database) {
+  StatusOr<StatementResult> Run(const std::string& database) {
     TL_RETURN_IF_ERROR(job_.Start([&](ChangeBuilder& builder) { return Plan(database, builder); }));
     context_.set_job_id(job_.id());
     context_.set_checksum_seed((*job_.resources().environment.random)());
@@ -81,7 +81,7 @@ class BackupWriter {
       job_.Finish(status, row_count_).IgnoreError();
     }
     TL_RETURN_IF_ERROR(status);
-    return row_count_;
+    return StatementResult{row_count_};
   }
 
  private:
@@ -94,7 +94,6 @@ class BackupWriter {
       if (IsUnfinishedTableName(table_name)) {
         database_.tables.erase(table_name);
       } else {
-        TL_RETURN_IF_ERROR(table->CheckUniqueKeys());
         lock_status.Update(builder.LockTable(*table));
       }
     }
@@ -261,8 +260,8 @@ Status CopyPartition(const TaskAttempt& attempt) {
   return OkStatus();
 }
 
-StatusOr<uint64_t> BackUpDatabase(const std::string& database, const BackupFiles& files,
-                                  OwnedJob& job, TaskService& task_service) {
+StatusOr<StatementResult> BackUpDatabase(const std::string& database, const BackupFiles& files,
+                                         OwnedJob& job, TaskService& task_service) {
   return BackupWriter(files, job, task_service).Run(database);
 }
 

@@ -16,13 +16,14 @@ namespace twinleaf::ddl {
 // Copies each partition of `database` while the leaves log which rows change, and then reads those
 // rows in one snapshot. So the backup holds the state of that snapshot, and a failure repeats only
 // a small part of the work. The tables cannot be altered meanwhile.
-StatusOr<uint64_t> BackUpDatabase(const std::string& database, const BackupFiles& files,
-                                  OwnedJob& job, TaskService& task_service);
+StatusOr<StatementResult> BackUpDatabase(const std::string& database, const BackupFiles& files,
+                                         OwnedJob& job, TaskService& task_service);
 
 // Verifies every file, loads the rows into a hidden database, and then publishes that as
-// `database`, which must not exist.
-StatusOr<uint64_t> RestoreDatabase(const std::string& database, const BackupFiles& files,
-                                   OwnedJob& job, TaskService& task_service);
+// `database`, which must not exist. No constraint keeps a row from being restored: those that do
+// not hold are warnings of the result.
+StatusOr<StatementResult> RestoreDatabase(const std::string& database, const BackupFiles& files,
+                                          OwnedJob& job, TaskService& task_service);
 
 // Returns the context of the tasks that back up or restore `database`, without the fields of a job.
 TaskContext MakeTaskContext(const BackupFiles& files, const catalog::Database& database);

@@ -18,9 +18,11 @@ class OwnedJob {
       : resources_(resources), store_(store), client_(resources, store, session) {}
 
   const Resources& resources() const { return resources_; }
+  CatalogStore& store() const { return store_; }
   uint64_t id() const { return id_; }
 
-  // `plan` adds a reversible first step. After success the caller must end that step.
+  // `plan` adds a reversible first step. After success the caller must end that step. Another job
+  // can start once Finish() has seen the end of this one.
   Status Start(JobClient::Planner plan);
 
   Status CheckInterrupt() const { return client_.CheckInterrupt(); }

@@ -1,9 +1,12 @@
 #include <algorithm>
-#include <optional>
+#include <set>
+#include <string>
 #include <utility>
 #include <vector>
 
+#include "base/errors.h"
 #include "ddl/backup/backup.h"
+#include "ddl/backup/restore_report.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/load/bulk_load.h"
@@ -18,6 +21,28 @@ namespace {
 using catalog::Table;
 
 constexpr size_t kTasksPerLeaf = 4;
+// Stands for the key of the primary index, which may be hidden. No index has an empty name.
+constexpr const char* kRowKeyName = "";
+
+void DisableUniqueKey(catalog::Index& index) {
+  index.has_duplicates = true;
+  index.state = catalog::SchemaState::kWriteOnly;
+}
+
+// Stores the rows under a new hidden key, whose values the tasks generate.
+void ReplaceRowKey(Table& table, ChangeBuilder& builder) {
+  if (table.HasHiddenKey()) {
+    table.columns[table.GetPrimaryIndex().columns[0].position].id = table.next_column_id++;
+    return;
+  }
+  std::string name = "former_primary";
+  while (table.FindIndex(name) != nullptr) name += '_';
+  table.indexes[0].name = name;
+  DisableUniqueKey(table.indexes[0]);
+  RemoveHiddenParts(table);
+  ChoosePrimaryIndex(table, builder);
+  NormalizeIndexes(table);
+}
 
 class Restorer {
  public:
@@ -25,24 +50,72 @@ class Restorer {
            TaskService& task_service)
       : name_(name), files_(files), job_(job), task_service_(task_service) {}
 
-  StatusOr<uint64_t> Run() {
+  StatusOr<StatementResult> Run() {
     TL_RETURN_IF_ERROR(ReadManifest());
     TL_RETURN_IF_ERROR(RunTasks(BackupTask::VERIFY,
                                 [this](uint64_t /*row_count*/) { return job_.CheckInterrupt(); }));
-    TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
-    context_.set_job_id(job_.id());
-    uint64_t loaded_row_count = 0;
-    Status status = RunTasks(BackupTask::LOAD, [&](uint64_t row_count) {
-      loaded_row_count = row_count;
-      job_.ReportProgress(row_count);
-      return job_.CheckRunning();
-    });
-    if (status.ok() && first_table_.has_value()) status = MergeRuns();
-    TL_RETURN_IF_ERROR(job_.Finish(status, loaded_row_count));
-    return loaded_row_count;
+    // Only the merge finds a repeated key, and it stops at the first. The next job omits that
+    // index.
+    Status status;
+    size_t violation_count = 0;
+    do {
+      violation_count = violated_keys_.size();
+      status = RunJob();
+    } while (HasErrorCode(status, errors::kDuplicateEntry) &&
+             violated_keys_.size() > violation_count);
+    TL_RETURN_IF_ERROR(status);
+    return StatementResult{.affected_rows = row_count_,
+                           .warnings = ReportRestoredConstraints(name_, job_)};
   }
 
  private:
+  Status RunJob() {
+    row_count_ = entry_count_ = 0;
+    TL_RETURN_IF_ERROR(job_.Start([this](ChangeBuilder& builder) { return Plan(builder); }));
+    context_.set_job_id(job_.id());
+    Status status = RunTasks(BackupTask::LOAD, [this](uint64_t row_count) {
+      row_count_ = row_count;
+      job_.ReportProgress(row_count);
+      return job_.CheckRunning();
+    });
+    if (status.ok() && !hidden_tables_.empty()) status = RecordKeyViolation(MergeRuns());
+    return job_.Finish(status, row_count_);
+  }
+
+  // Turns an access::DuplicateEntry into error 1062. Returns any other status unchanged.
+  Status RecordKeyViolation(const Status& status) {
+    const auto duplicate = access::DuplicateEntry::FromStatus(status);
+    if (!duplicate) return status;
+    for (size_t i = 0; i < hidden_tables_.size(); ++i) {
+      const auto violation = execution::FindKeyViolation(*duplicate, hidden_tables_[i]);
+      if (!violation) continue;
+      const catalog::Index& index = *violation->index;
+      const bool is_row_key = index.is_hidden || &index == &hidden_tables_[i].GetPrimaryIndex();
+      violated_keys_.emplace(i, is_row_key ? kRowKeyName : index.name);
+      return MakeError(errors::kDuplicateEntry,
+                       "{}; the next job restores all rows without that key", violation->message);
+    }
+    return files_.MakeDamageError("it repeats a key of an unknown table");
+  }
+
+  // Returns the table at `table_index` of the context, with new storage and no violated key in use.
+  Table MakeTable(size_t table_index, ChangeBuilder& builder) const {
+    const Table& source =
+        *source_->FindTable(context_.tables(static_cast<int>(table_index)).table_id());
+    Table table = source;
+    table.id = builder.AllocateId();
+    table.version = 1;
+    ReplaceStorage(table, builder);
+    for (size_t i = 1; i < table.indexes.size(); ++i) {
+      catalog::Index& index = table.indexes[i];
+      const bool is_violated =
+          source.indexes[i].has_duplicates || violated_keys_.contains({table_index, index.name});
+      if (is_violated && !index.is_hidden) DisableUniqueKey(index);
+    }
+    if (violated_keys_.contains({table_index, kRowKeyName})) ReplaceRowKey(table, builder);
+    return table;
+  }
+
   Status ReadManifest() {
     TL_ASSIGN_OR_RETURN(const Manifest manifest, files_.ReadManifest());
     topology::CatalogState state;
@@ -64,18 +137,18 @@ class Restorer {
   Status MergeRuns() {
     return RetryUntilCancelled(
         [this] { return job_.CheckRunning(); },
-        [this] { return BuildRuns(*first_table_, context_.load_id(), entry_count_, job_); });
+        [this] { return BuildRuns(hidden_tables_[0], context_.load_id(), entry_count_, job_); });
   }
 
   // Adds the steps that turn the runs into rows.
   void PlanIngestion(Step& ingestion, Step& completion, Step& rollback, ChangeBuilder& builder) {
     context_.set_load_id(builder.AllocateId());
-    builder.job().set_table_id(first_table_->id);
-    AddVersionChange(first_table_->id, ingestion);
+    builder.job().set_table_id(hidden_tables_[0].id);
+    AddVersionChange(hidden_tables_[0].id, ingestion);
     RowTask& task = *ingestion.add_tasks();
     task.set_kind(RowTask::INGEST_RUNS);
     task.set_storage_id(context_.load_id());
-    AddVersionChange(first_table_->id, completion);
+    AddVersionChange(hidden_tables_[0].id, completion);
     completion.mutable_tables(0)->add_ingested_load_ids(context_.load_id());
     rollback.mutable_tables(0)->add_obsolete_load_ids(context_.load_id());
   }
@@ -109,13 +182,12 @@ class Restorer {
     Step& rollback = *builder.job().add_rollback_steps();
     load.set_is_reversible(true);
 
+    builder.AcceptDefects();
+    hidden_tables_.clear();
     for (TaskContext::Table& entry : *context_.mutable_tables()) {
-      Table table = *source_->FindTable(entry.table_id());
-      table.id = builder.AllocateId();
+      Table table = MakeTable(hidden_tables_.size(), builder);
       entry.set_target_table_id(table.id);
-      table.version = 1;
       table.database = name_;
-      ReplaceStorage(table, builder);
       for (catalog::ForeignKey& key : table.foreign_keys) {
         key.parent_database = rename_database(key.parent_database);
       }
@@ -132,9 +204,9 @@ class Restorer {
       AddDefinition(table, load);
       AddDrop(table, rollback);
       TL_RETURN_IF_ERROR(builder.LockTable(table));
-      if (&entry == &context_.tables(0)) first_table_ = std::move(table);
+      hidden_tables_.push_back(std::move(table));
     }
-    if (first_table_.has_value()) PlanIngestion(ingestion, ingestion_completion, rollback, builder);
+    if (!hidden_tables_.empty()) PlanIngestion(ingestion, ingestion_completion, rollback, builder);
 
     catalog::CatalogEditor hidden_entries(builder.catalog());
     hidden_entries.PutDatabase({hidden_name, source.collation});
@@ -162,15 +234,18 @@ class Restorer {
   TaskService& task_service_;
   catalog::CatalogPointer source_;
   TaskContext context_;
-  std::optional<Table> first_table_;  // The hidden one.
+  std::vector<Table> hidden_tables_;  // In the order of the context's tables.
+  // The index of a table in that order, and the name of a unique key that its rows violate.
+  std::set<std::pair<size_t, std::string>> violated_keys_;
   std::vector<BackupTask> tasks_;
+  uint64_t row_count_ = 0;
   uint64_t entry_count_ = 0;  // Of the stored runs.
 };
 
 }  // namespace
 
-StatusOr<uint64_t> RestoreDatabase(const std::string& database, const BackupFiles& files,
-                                   OwnedJob& job, TaskService& task_service) {
+StatusOr<StatementResult> RestoreDatabase(const std::string& database, const BackupFiles& files,
+                                          OwnedJob& job, TaskService& task_service) {
   return Restorer(database, files, job, task_service).Run();
 }
 

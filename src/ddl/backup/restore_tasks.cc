@@ -105,6 +105,7 @@ class RunStorer {
   // On a worker. Returns the number of rows.
   StatusOr<uint64_t> FillRuns(execution::RunBuilder& local_runs,
                               execution::RunBuilder& scattered_runs) {
+    const uint64_t task_index = attempt_.request.task().partition();
     uint64_t row_count = 0;
     Row row;
     for (ByteReader reader(rows_); !reader.empty(); ++row_count) {
@@ -113,6 +114,10 @@ class RunStorer {
       }
       for (uint32_t position = 0; position < row.size(); ++position) {
         if (table_->columns[position].sequence_id == 0) continue;
+        // The restore has added this hidden key, because the backup repeats the primary key.
+        if (table_->columns[position].is_hidden && row[position].is_null()) {
+          row[position] = Value::Uint(1 + task_index + row_key_count_++ * context_.task_count());
+        }
         Int128& maximum = sequence_maxima_[position];
         maximum = std::max(maximum, row[position].GetInt128());
       }
@@ -121,11 +126,11 @@ class RunStorer {
     }
     // The blocks of a run shrink with the number of runs that overlap it in a partition. Rows
     // overlap only those of other tasks, and local entries only those of the same task.
-    const uint64_t task_index = attempt_.request.task().partition();
-    // The runs need no distinct ids, because no two of them have a key in common.
-    local_runs.Finish(context_.load_id(), /*lines=*/{}, task_index + batch_count_);
-    scattered_runs.Finish(context_.load_id(), /*lines=*/{},
-                          task_index + batch_count_ * context_.task_count());
+    // Each run has its own id, or two blocks that start with a repeated key would replace each
+    // other.
+    const uint64_t run_index = task_index + batch_count_ * context_.task_count();
+    local_runs.Finish(context_.load_id(), {run_index, run_index}, task_index + batch_count_);
+    scattered_runs.Finish(context_.load_id(), {run_index, run_index}, run_index);
     return row_count;
   }
 
@@ -144,6 +149,7 @@ class RunStorer {
   std::string rows_;
   size_t batch_entry_count_ = 0;
   uint64_t batch_count_ = 0;
+  uint64_t row_key_count_ = 0;
   std::map<uint32_t, Int128> sequence_maxima_;  // By column position.
 };
 

@@ -7,6 +7,8 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/dependency_graph.h"
+#include "ddl/definitions/publication.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/definitions/transition.h"
@@ -23,6 +25,7 @@ using catalog::ForeignKey;
 using catalog::Index;
 using catalog::IndexColumn;
 using catalog::Table;
+using ElementKind = TableElement::Kind;
 using Kind = sql::AlterAction::Kind;
 
 constexpr size_t kMaxClauseCount = 2048;
@@ -55,6 +58,13 @@ uint32_t GetConvertedTextLength(const DataType& type, Collation collation) {
   return kLongTextLength;
 }
 
+// Returns whether an expression can give another result for the same stored value. Text shows the
+// fractional digits of a time, and JSON the type of a binary string.
+bool IsVisibleToExpressions(const DataType& old_type, const DataType& new_type) {
+  return (new_type.IsTemporal() && old_type.scale != new_type.scale) ||
+         (new_type.IsBinaryString() && old_type.id != new_type.id);
+}
+
 bool HaveSameKey(const Table& left, const Index& left_index, const Table& right,
                  const Index& right_index) {
   return std::ranges::equal(left_index.columns, right_index.columns,
@@ -76,6 +86,7 @@ class Alteration {
         builder_(builder),
         transition_{old_table, *old_table},
         old_(*old_table),
+        old_graph_(old_, builder.catalog().GetReferencingKeys(old_)),
         table_(transition_.new_table) {}
 
   void UseCurrentWeights(uint32_t position) {
@@ -105,9 +116,9 @@ class Alteration {
     TL_RETURN_IF_ERROR(PlanColumnData());
     if (statement_.options.auto_increment) TL_RETURN_IF_ERROR(PlanSequenceRestart());
     if (moves_rows_) ReplaceIndexes();
-    TL_RETURN_IF_ERROR(FinishTable(table_));
+    NormalizeIndexes(table_);
     KeepUniqueKeyOrder();
-    TL_RETURN_IF_ERROR(ValidateForeignKeys());
+    TL_RETURN_IF_ERROR(ValidateDefinitions());
     TL_RETURN_IF_ERROR(CheckConversionOrder(table_));
     for (const auto& [id, child] : children_) TL_RETURN_IF_ERROR(CheckConversionOrder(child));
     if (drops_key_column_) {
@@ -190,23 +201,12 @@ class Alteration {
         GetTypeName(column.type), FormatValue(GetZeroValue(column.type), column.type), column.name);
   }
 
-  bool IsInForeignKey(uint32_t old_position) const {
-    const auto is_child_column = [&](const ForeignKey& key) {
-      return std::ranges::count(key.columns, old_position) != 0;
-    };
-    const auto is_parent_column = [&](const catalog::ForeignKeyReference& reference) {
-      return std::ranges::any_of(
-          reference.foreign_key->parent_columns,
-          [&](const std::string& name) { return old_.FindColumn(name) == old_position; });
-    };
-    return std::ranges::any_of(old_.foreign_keys, is_child_column) ||
-           std::ranges::any_of(builder_.catalog().GetReferencingKeys(old_), is_parent_column);
-  }
-
   // Returns whether NULL and 0 must be replaced in `column`. That would break a foreign key.
   bool NeedsNumbering(const Column& column, uint32_t old_position) const {
     return column.sequence_id != 0 && old_.columns[old_position].sequence_id == 0 &&
-           builder_.session().generates_id_for_zero && !IsInForeignKey(old_position);
+           builder_.session().generates_id_for_zero &&
+           !old_graph_.HasDependent(old_position, ElementKind::kForeignKey) &&
+           !old_graph_.HasDependent(old_position, ElementKind::kReferencingKey);
   }
 
   Status ApplyOptions() {
@@ -349,6 +349,7 @@ class Alteration {
     if (!position.has_value()) position = table_.FindColumn(action.name);
     if (!position.has_value()) return MakeUnknownColumnError(action.name);
     Column& column = table_.columns[*position];
+    if (action.kind != Kind::kRenameColumn) new_default_ids_.insert(column.id);
     if (action.kind == Kind::kChangeColumn) return ChangeColumn(*position, action);
     if (action.kind == Kind::kSetDefault) {
       // In this clause, MySQL ignores the parentheses of a literal.
@@ -391,6 +392,7 @@ class Alteration {
     for (ForeignKey& key : child.foreign_keys) {
       if (!key.References(old_)) continue;
       for (std::string& name : key.parent_columns) {
+        if (!old_.FindColumn(name)) continue;  // See Catalog::FindParent().
         const std::optional<uint32_t> position = FindOldColumn(name);
         if (!position.has_value()) {
           return MakeError(errors::kColumnNeededByChild,
@@ -405,18 +407,35 @@ class Alteration {
     return is_changed;
   }
 
+  // Renames the inputs of the default of an old column, unless the statement replaces that default.
+  Status UpdateDefault(uint32_t old_position) {
+    const Column& old_column = old_.columns[old_position];
+    const std::optional<uint32_t> position = table_.FindColumnById(old_column.id);
+    if (!position || !old_column.HasExpressionDefault() ||
+        new_default_ids_.contains(old_column.id)) {
+      return OkStatus();
+    }
+    for (const uint32_t input : old_graph_.GetColumns({ElementKind::kColumn, old_position})) {
+      if (table_.FindColumnById(old_.columns[input].id)) continue;
+      return MakeError(errors::kColumnNeededByDefault,
+                       "Column '{}' of table '{}' has a default value expression dependency and "
+                       "cannot be dropped.",
+                       old_.columns[input].name, old_.name);
+    }
+    TL_ASSIGN_OR_RETURN(
+        const std::string text,
+        RenameColumns(*old_column.default_expression, [this](const std::string& name) {
+          const std::optional<uint32_t> renamed = FindOldColumn(name);
+          return renamed.has_value() ? table_.columns[*renamed].name : name;
+        }));
+    table_.columns[*position].default_expression = "(" + text + ")";
+    return OkStatus();
+  }
+
   Status UpdateColumnNames() {
     TL_RETURN_IF_ERROR(UpdateChecks());
-    for (const Column& old_column : old_.columns) {
-      const std::optional<uint32_t> position = table_.FindColumnById(old_column.id);
-      if (!position.has_value() || !old_column.HasExpressionDefault()) continue;
-      std::optional<std::string>& text = table_.columns[*position].default_expression;
-      if (text != old_column.default_expression) continue;
-      TL_ASSIGN_OR_RETURN(text, RenameColumns(*text, [this](const std::string& name) {
-                            const std::optional<uint32_t> renamed = FindOldColumn(name);
-                            return renamed.has_value() ? table_.columns[*renamed].name : name;
-                          }));
-      text = "(" + *text + ")";
+    for (uint32_t position = 0; position < old_.columns.size(); ++position) {
+      TL_RETURN_IF_ERROR(UpdateDefault(position));
     }
     TL_RETURN_IF_ERROR(UpdateReferences(table_).status());
     for (const auto& [child, key] : builder_.catalog().GetReferencingKeys(old_)) {
@@ -443,8 +462,21 @@ class Alteration {
     return OkStatus();
   }
 
+  // Returns whether the job or its concurrent writers would evaluate an expression with the column
+  // at `position`, if its type changed.
+  bool IsEvaluated(const DependencyGraph& graph, uint32_t position) const {
+    return std::ranges::any_of(graph.ListDependents(position, ElementKind::kCheck),
+                               [this](size_t index) { return table_.checks[index].is_enforced; }) ||
+           std::ranges::any_of(
+               graph.ListDependents(position, ElementKind::kColumn), [this](size_t index) {
+                 const catalog::ColumnId id = table_.columns[index].id;
+                 return !old_.FindColumnById(id) && !transition_.converted_columns.contains(id);
+               });
+  }
+
   // Decides where the values of each column come from. A converted column gets a new id.
   Status PlanColumnData() {
+    const DependencyGraph graph(table_);
     for (uint32_t position = 0; position < table_.columns.size(); ++position) {
       Column& column = table_.columns[position];
       const std::optional<uint32_t> old_position = old_.FindColumnById(column.id);
@@ -477,9 +509,12 @@ class Alteration {
       }
       // A writer with the old definition could not compute the key of a new member.
       const bool has_new_key_members =
-          column.type.HasMembers() && IsIndexed(table_, position) &&
+          column.type.HasMembers() && graph.IsInKey(position) &&
           column.type.WithNullable(true) != old_type.WithNullable(true);
-      if (has_new_key_members || is_numbered ||
+      // Only a second column has the new type while the old definition is public.
+      const bool changes_results =
+          IsVisibleToExpressions(old_type, column.type) && IsEvaluated(graph, position);
+      if (has_new_key_members || is_numbered || changes_results ||
           !CanChangeInPlace(old_column.name, old_type, column.type, transition_.conditions)) {
         column.id = table_.next_column_id++;
         column.initial_value.clear();
@@ -509,36 +544,27 @@ class Alteration {
     return OkStatus();
   }
 
-  Status ValidateKeptReference(const Table& child, const ForeignKey& key,
-                               const Table& parent) const {
-    Status status = ValidateReference(child, key, parent);
-    if (dropped_index_name_.empty() || (status.ok() && HasIndexOn(child, key.columns)))
-      return status;
+  // The steps can be planned only for valid definitions.
+  Status ValidateDefinitions() const {
+    std::map<TableId, catalog::TablePointer> tables = {
+        {table_.id, std::make_shared<Table>(table_)}};
+    for (const Table& child : transition_.dependent_tables) {
+      tables[child.id] = std::make_shared<Table>(child);
+    }
+    Status status = Publication(builder_.catalog(), std::move(tables)).Validate();
+    const bool lacks_index = HasErrorCode(status, errors::kMissingParentKey) ||
+                             HasErrorCode(status, errors::kIndexNeededByForeignKey);
+    if (!lacks_index || dropped_index_name_.empty()) return status;
     return MakeError(errors::kIndexNeededByForeignKey,
                      "Cannot drop index '{}': needed in a foreign key constraint",
                      dropped_index_name_);
   }
 
-  Status ValidateForeignKeys() const {
-    for (const ForeignKey& key : table_.foreign_keys) {
-      const Table* parent =
-          key.References(table_)
-              ? &table_
-              : builder_.catalog().FindTable(key.parent_database, key.parent_table).get();
-      if (parent != nullptr) TL_RETURN_IF_ERROR(ValidateKeptReference(table_, key, *parent));
-    }
-    for (const auto& [id, child] : children_) {
-      for (const ForeignKey& key : child.foreign_keys) {
-        if (key.References(table_)) TL_RETURN_IF_ERROR(ValidateKeptReference(child, key, table_));
-      }
-    }
-    return OkStatus();
-  }
-
   // Only the job of `child` verifies that its rows keep their parents under the current weights.
   Status CheckConversionOrder(const Table& child) const {
     for (const ForeignKey& key : child.foreign_keys) {
-      for (size_t i = 0; key.References(table_) && i < key.columns.size(); ++i) {
+      if (!key.References(table_) || !ValidateReference(child, key, table_).ok()) continue;
+      for (size_t i = 0; i < key.columns.size(); ++i) {
         const Column& column = child.columns[key.columns[i]];
         const auto source = transition_.converted_columns.find(
             table_.columns[*table_.FindColumn(key.parent_columns[i])].id);
@@ -560,9 +586,12 @@ class Alteration {
   ChangeBuilder& builder_;
   TableTransition transition_;
   const Table& old_;
+  const DependencyGraph old_graph_;
   Table& table_;
   // The other tables with a foreign key to this one, with the new names of its columns.
   std::map<TableId, Table> children_;
+  // The columns whose defaults the statement has written, with the new names.
+  std::set<catalog::ColumnId> new_default_ids_;
   std::string dropped_index_name_;
   // The rows get other keys or partitions, so all indexes are built again.
   bool moves_rows_ = false;
@@ -588,8 +617,6 @@ Status PlanAlteration(const sql::AlterTable& statement, std::optional<uint64_t> 
   if (steps.size() == 1 && steps[0].tables_size() == 1 &&
       steps[0].tables(0).definition() == catalog::EncodeTable(*table)) {
     builder.job().clear_steps();
-  } else {
-    QualifyViewsOf({table->name}, builder, *builder.job().mutable_steps(0));
   }
   return OkStatus();
 }

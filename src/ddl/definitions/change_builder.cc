@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "ddl/definitions/publication.h"
 #include "ddl/names.h"
 
 namespace twinleaf::ddl {
@@ -76,7 +77,10 @@ StatusOr<catalog::TablePointer> ChangeBuilder::LockExistingTable(const sql::Tabl
                    qualified.name);
 }
 
-Status ChangeBuilder::LockChangedTables() {
+Status ChangeBuilder::FinishJob() {
+  TL_ASSIGN_OR_RETURN(const Publication publication, Publication::FromJob(catalog(), job_));
+  if (!accepts_defects_) TL_RETURN_IF_ERROR(publication.Validate());
+  publication.AddChildVersions(job_);
   for (const Step& step : job_.steps()) {
     for (const TableChange& change : step.tables()) {
       const catalog::TablePointer table = catalog().FindTable(change.table_id());

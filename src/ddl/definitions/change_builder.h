@@ -50,9 +50,13 @@ class ChangeBuilder {
   StatusOr<catalog::TablePointer> LockTableIfExists(const sql::TableName& name);
   // Fails unless `name`, which need not be qualified, is a base table.
   StatusOr<catalog::TablePointer> LockExistingTable(const sql::TableName& name);
-  // Call it after planning. A table's owner relies on its version, which a change of a view or of a
-  // child table raises too.
-  Status LockChangedTables();
+
+  // Lets the job publish definitions with defects, because a refusal would lose their rows.
+  void AcceptDefects() { accepts_defects_ = true; }
+  // Every job passes through this after planning. It validates the job's Publication, and locks all
+  // tables that get new versions. A table's owner relies on its version, which a change of a view
+  // or of a related table raises too.
+  Status FinishJob();
 
   // Gives the parents of the foreign keys of `child` new versions in `step`, so that no statement
   // on a parent runs without knowing the child's definition.
@@ -69,6 +73,7 @@ class ChangeBuilder {
   catalog::CatalogEditor editor_;
   Job job_;
   StatementResult result_;
+  bool accepts_defects_ = false;
 };
 
 Status MakeTableExistsError(const sql::TableName& name);

@@ -128,6 +128,16 @@ Status SetDefault(const sql::ColumnDefinition& definition, catalog::Column& colu
   return OkStatus();
 }
 
+Status ValidateDefault(const catalog::Column& column, const catalog::Table& table) {
+  if (!column.default_expression) return OkStatus();
+  TL_ASSIGN_OR_RETURN(const auto bound, BindStoredExpression(*column.default_expression, table));
+  if (column.HasExpressionDefault() || !column.type.IsString()) return OkStatus();
+  expression::EvaluationContext evaluation;
+  evaluation.strict = true;
+  return EvaluateForColumn(*bound, column, evaluation).ok() ? OkStatus()
+                                                            : MakeInvalidDefaultError(column);
+}
+
 StatusOr<std::optional<std::string>> ComputeInitialValue(
     const catalog::Column& column, const catalog::Table& table,
     expression::EvaluationContext& evaluation) {

@@ -29,6 +29,10 @@ StatusOr<catalog::Column> BuildColumn(const sql::ColumnDefinition& definition,
 Status SetDefault(const sql::ColumnDefinition& definition, catalog::Column& column,
                   expression::EvaluationContext& evaluation);
 
+// Fails unless the default of `column`, if any, can be bound in `table`. A literal must also fit
+// the column's character set.
+Status ValidateDefault(const catalog::Column& column, const catalog::Table& table);
+
 // Returns the Column::initial_value of `column`, which is being added to `table`, or nothing if
 // its default has to be computed for each row.
 StatusOr<std::optional<std::string>> ComputeInitialValue(const catalog::Column& column,

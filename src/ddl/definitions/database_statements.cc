@@ -137,7 +137,6 @@ Status PlanChange(const sql::DropDatabase& statement, ChangeBuilder& builder) {
   }
   entries.DeleteDatabase(statement.name);
   AddEntries(entries, step);
-  QualifyViewsOf({statement.name}, builder, step);
   builder.result().affected_rows = database->tables.size() + database->views.size();
   return CheckDroppedParents(step, builder);
 }
@@ -154,39 +153,6 @@ StatusOr<planner::StatementPlan> PlanView(const catalog::View& view,
                     .only_full_group_by = false},
        .find_virtual_table = find_virtual_table},
       /*is_stored=*/true);
-}
-
-void QualifyViewsOf(const std::vector<std::string>& names, const ChangeBuilder& builder,
-                    Step& step) {
-  const catalog::Catalog& catalog = builder.catalog();
-  const planner::VirtualTableFinder find_virtual_table = builder.session().find_virtual_table;
-  catalog::CatalogEditor entries(catalog);
-  const auto qualify = [&](catalog::View view) -> Status {
-    TL_RETURN_IF_ERROR(PlanView(view, catalog, find_virtual_table).status());
-    TL_ASSIGN_OR_RETURN(sql::QueryPointer query, sql::ParseQuery(view.query));
-    TL_ASSIGN_OR_RETURN(query, QualifyView(*query, {.catalog = &catalog,
-                                                    .database = view.default_database,
-                                                    .find_virtual_table = find_virtual_table}));
-    const std::string stored_text = std::exchange(view.query, sql::FormatQuery(*query));
-    if (view.query == stored_text) return OkStatus();
-    TL_RETURN_IF_ERROR(ValidateDefinitionSize(view.name, view.query.size()));
-    TL_RETURN_IF_ERROR(PlanView(view, catalog, find_virtual_table).status());
-    entries.PutView(view);
-    return OkStatus();
-  };
-  const auto needs_qualification = [&](const catalog::View& view) {
-    return view.creator_name.empty() && std::ranges::any_of(names, [&](const std::string& name) {
-             return view.default_database == name ||
-                    view.query.find(sql::QuoteIdentifier(name)) != std::string::npos;
-           });
-  };
-  for (const auto& [database_name, database] : catalog.databases()) {
-    for (const auto& [name, view] : database.views) {
-      // An invalid view does not prevent the change of a table.
-      if (needs_qualification(view)) qualify(view).IgnoreError();
-    }
-  }
-  AddEntries(entries, step);
 }
 
 void RaiseViewBarrier(const sql::TableName& name, const ChangeBuilder& builder, Step& step) {
@@ -259,7 +225,6 @@ Status PlanChange(const sql::CreateView& statement, ChangeBuilder& builder) {
   Step& step = *builder.job().add_steps();
   AddEntries(entries, step);
   RaiseViewBarrier(name, builder, step);
-  if (builder.IsNameTaken(name)) QualifyViewsOf({name.name}, builder, step);
   return OkStatus();
 }
 

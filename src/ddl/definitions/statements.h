@@ -48,11 +48,6 @@ Status PlanChangeWithNumbering(const sql::AlterTable& statement, uint64_t highes
 Status PlanCurrentWeights(const catalog::TablePointer& table,
                           const std::vector<uint32_t>& positions, ChangeBuilder& builder);
 
-// Earlier releases stored views without QualifyView(). Applies it in `step` to those that can read
-// a database, table or view with one of `names`, unless `step` already replaces or deletes them.
-void QualifyViewsOf(const std::vector<std::string>& names, const ChangeBuilder& builder,
-                    Step& step);
-
 }  // namespace twinleaf::ddl
 
 #endif  // TWINLEAF_DDL_DEFINITIONS_STATEMENTS_H_

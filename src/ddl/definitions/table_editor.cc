@@ -6,6 +6,7 @@
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/dependency_graph.h"
 #include "ddl/names.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"
@@ -23,7 +24,6 @@ using catalog::Table;
 constexpr size_t kMaxIndexCount = 64;
 constexpr size_t kMaxKeyPartCount = 16;
 constexpr size_t kMaxConstraintCount = 1024;
-constexpr uint64_t kMaxKeySize = 3072;
 
 StatusOr<uint32_t> FindKeyColumn(const Table& table, std::string_view name) {
   if (const std::optional<uint32_t> position = table.FindColumn(name)) return *position;
@@ -91,8 +91,7 @@ Status AddIndex(const sql::IndexDefinition& definition, Table& table, ChangeBuil
       return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", part.column);
     }
     DataType& type = table.columns[position].type;
-    const bool is_text = type.IsString() && !type.HasMembers();
-    if (part.prefix_length != 0 && (!is_text || part.prefix_length > type.length)) {
+    if (part.prefix_length != 0 && (!IsText(type) || part.prefix_length > type.length)) {
       return MakeError(errors::kInvalidPrefix,
                        "Incorrect prefix key; '{}' isn't a string of {} characters or more",
                        part.column, part.prefix_length);
@@ -184,109 +183,6 @@ Status AddCheck(const sql::CheckDefinition& definition, Table& table) {
     return position.has_value() ? table.columns[*position].name : name;
   }});
   table.checks.push_back(std::move(check));
-  return OkStatus();
-}
-
-Status FinishIndex(const Table& table, Index& index, bool stores_rows) {
-  uint64_t key_size = 0;
-  for (IndexColumn& part : index.columns) {
-    const Column& column = table.columns[part.position];
-    const DataType& type = column.type;
-    const bool is_text = type.IsString() && !type.HasMembers();
-    if (!is_text || (type.id != TypeId::kText && part.prefix_length >= type.length)) {
-      part.prefix_length = 0;
-    }
-    if (type.id == TypeId::kJson) {
-      return MakeError(errors::kJsonKey, "JSON column '{}' cannot be indexed", column.name);
-    }
-    if (type.id == TypeId::kText && part.prefix_length == 0) {
-      return MakeError(errors::kTextKeyWithoutLength,
-                       "BLOB/TEXT column '{}' used in key specification without a key length",
-                       column.name);
-    }
-    if (part.prefix_length != 0 && stores_rows) {
-      return MakeUnsupportedError("a prefix length in a primary key");
-    }
-    if (is_text) {
-      key_size += uint64_t{part.prefix_length != 0 ? part.prefix_length : type.length} *
-                  GetCollationInfo(type.collation).max_bytes_per_character;
-    }
-  }
-  if (key_size > kMaxKeySize) {
-    return MakeError(errors::kKeyTooLong, "Specified key was too long; max key length is {} bytes",
-                     kMaxKeySize);
-  }
-  index.is_global = !stores_rows && (index.is_global || table.RequiresGlobalIndex(index));
-  return OkStatus();
-}
-
-Status ValidateColumns(const Table& table) {
-  if (std::ranges::all_of(table.columns, &Column::is_hidden)) {
-    return MakeError(errors::kNoColumns, "A table must have at least 1 column");
-  }
-  for (uint32_t position = 0; position < table.columns.size(); ++position) {
-    const Column& column = table.columns[position];
-    if (column.is_hidden) continue;
-    if (table.FindColumn(column.name) != position) {
-      return MakeError(errors::kDuplicateColumnName, "Duplicate column name '{}'", column.name);
-    }
-    if (column.sequence_id != 0 && (table.FindAutoIncrementColumn() != position ||
-                                    !std::ranges::any_of(table.indexes, [&](const Index& index) {
-                                      return std::ranges::count(index.columns, position,
-                                                                &IndexColumn::position) != 0;
-                                    }))) {
-      return MakeError(errors::kInvalidAutoIncrement,
-                       "Incorrect table definition; there can be only one auto column and it must "
-                       "be defined as a key");
-    }
-    if (column.default_expression.has_value()) {
-      TL_RETURN_IF_ERROR(BindStoredExpression(*column.default_expression, table).status());
-    }
-  }
-  return OkStatus();
-}
-
-bool ChangesCheckedColumn(const ForeignKey& key, const expression::Expression& condition) {
-  using enum catalog::ReferentialAction;
-  if (key.on_delete != kSetNull && key.on_update != kSetNull && key.on_update != kCascade)
-    return false;
-  bool uses_key_column = false;
-  expression::VisitNodes(condition, [&](const expression::Expression& node) {
-    uses_key_column |= node.kind() == expression::ExpressionKind::kColumn &&
-                       std::ranges::count(key.columns, node.index()) != 0;
-  });
-  return uses_key_column;
-}
-
-Status ValidateConstraints(const Table& table) {
-  for (const ForeignKey& key : table.foreign_keys) {
-    constexpr auto kSetNull = catalog::ReferentialAction::kSetNull;
-    for (const uint32_t position : key.columns) {
-      if ((key.on_delete == kSetNull || key.on_update == kSetNull) &&
-          !table.columns[position].type.nullable) {
-        return MakeError(errors::kSetNullOnRequiredColumn,
-                         "Column '{}' cannot be NOT NULL: needed in a foreign key constraint '{}' "
-                         "SET NULL",
-                         table.columns[position].name, key.name);
-      }
-    }
-  }
-  for (const catalog::CheckConstraint& check : table.checks) {
-    TL_ASSIGN_OR_RETURN(const auto condition, BindStoredExpression(check.expression, table));
-    if (condition->HasAny(~unsigned{expression::kUsesColumns})) {
-      return MakeError(errors::kDisallowedCheckFunction,
-                       "An expression of a check constraint '{}' contains a disallowed function.",
-                       check.name);
-    }
-    for (const ForeignKey& key : table.foreign_keys) {
-      if (ChangesCheckedColumn(key, *condition)) {
-        return MakeError(errors::kCheckOnReferencingColumn,
-                         "Check constraint '{}' cannot use a column that the referential action of "
-                         "foreign key constraint '{}' changes.",
-                         check.name, key.name);
-      }
-    }
-  }
   return OkStatus();
 }
 
@@ -392,23 +288,17 @@ void ReplaceStorage(Table& table, ChangeBuilder& builder) {
   }
 }
 
-Status FinishTable(Table& table) {
-  if (table.next_column_id > catalog::kMaxColumnId) {
-    return MakeError(errors::kTooManyColumns, "Table '{}' has had more than {} columns", table.name,
-                     catalog::kMaxColumnId);
-  }
-  TL_RETURN_IF_ERROR(ValidateDefinitionSize(table.name, catalog::EncodeTable(table).size()));
-  TL_RETURN_IF_ERROR(ValidateColumns(table));
+void NormalizeIndexes(Table& table) {
   for (Index& index : table.indexes) {
-    TL_RETURN_IF_ERROR(FinishIndex(table, index, &index == &table.indexes.front()));
-  }
-  for (const uint32_t position : table.shard_key) {
-    if (table.columns[position].type.id == TypeId::kJson) {
-      return MakeError(errors::kJsonKey, "JSON column '{}' cannot be in a shard key",
-                       table.columns[position].name);
+    for (IndexColumn& part : index.columns) {
+      const DataType& type = table.columns[part.position].type;
+      if (!IsText(type) || (type.id != TypeId::kText && part.prefix_length >= type.length)) {
+        part.prefix_length = 0;
+      }
     }
+    const bool stores_rows = &index == &table.indexes.front();
+    index.is_global = !stores_rows && (index.is_global || table.RequiresGlobalIndex(index));
   }
-  return ValidateConstraints(table);
 }
 
 bool HasIndexOn(const Table& table, std::span<const uint32_t> columns) {
@@ -426,23 +316,10 @@ bool IsKeyColumn(const Table& table, uint32_t position) {
          std::ranges::count(table.GetPrimaryIndex().columns, position, &IndexColumn::position) != 0;
 }
 
-bool IsIndexed(const Table& table, uint32_t position) {
-  return std::ranges::count(table.shard_key, position) != 0 ||
-         std::ranges::any_of(table.indexes, [&](const Index& index) {
-           return std::ranges::count(index.columns, position, &IndexColumn::position) != 0;
-         });
-}
-
 bool DependsOnWeights(const Table& table, uint32_t position) {
-  bool is_checked = false;
-  for (const catalog::CheckConstraint& check : table.checks) {
-    const StatusOr<std::string> text = RenameColumns(check.expression, [&](const auto& name) {
-      is_checked |= table.FindColumn(name) == position;
-      return name;
-    });
-    is_checked |= !text.ok();
-  }
-  return is_checked || (!table.columns[position].type.HasMembers() && IsIndexed(table, position));
+  const DependencyGraph graph(table);
+  return graph.HasDependent(position, TableElement::Kind::kCheck) ||
+         (!table.columns[position].type.HasMembers() && graph.IsInKey(position));
 }
 
 bool HasLegacyEquality(const DataType& type) {

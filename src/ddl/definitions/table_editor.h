@@ -43,9 +43,12 @@ void RemoveHiddenParts(catalog::Table& table);
 // Gives all indexes and sequences new ids, which name empty key ranges.
 void ReplaceStorage(catalog::Table& table, ChangeBuilder& builder);
 
-// Makes the unique indexes global that need it, then checks everything that spans several parts of
-// the definition.
-Status FinishTable(catalog::Table& table);
+// Removes the prefix lengths that cover whole columns, and makes the unique indexes global that
+// need it.
+void NormalizeIndexes(catalog::Table& table);
+
+// Returns whether `type` is a string type other than ENUM and SET.
+inline bool IsText(const DataType& type) { return type.IsString() && !type.HasMembers(); }
 
 // Returns whether the first columns of an index of `table` are `columns`, in full.
 bool HasIndexOn(const catalog::Table& table, std::span<const uint32_t> columns);
@@ -56,8 +59,6 @@ StatusOr<std::string> RenameColumns(std::string_view text,
 
 // Returns whether the column at `position` is in the primary key or in the shard key.
 bool IsKeyColumn(const catalog::Table& table, uint32_t position);
-// The same for any index or the shard key.
-bool IsIndexed(const catalog::Table& table, uint32_t position);
 // Returns whether stored keys or checks depend on the weights of that column's collation.
 bool DependsOnWeights(const catalog::Table& table, uint32_t position);
 // Returns whether the keys of `type` are equal for other texts than in MySQL.

@@ -77,7 +77,7 @@ StatusOr<Table> BuildTable(const sql::CreateTable& statement, const sql::TableNa
     }
   }
   ChoosePrimaryIndex(table, builder);
-  TL_RETURN_IF_ERROR(FinishTable(table));
+  NormalizeIndexes(table);
   return table;
 }
 
@@ -93,18 +93,6 @@ StatusOr<Table> CopyTable(const sql::TableName& source_name, const sql::TableNam
   SetTableName(name, table);
   ReplaceStorage(table, builder);
   return table;
-}
-
-// Foreign keys can name a table before it exists. They start to act on it in `step`.
-Status AdoptChildren(const Table& parent, Step& step, ChangeBuilder& builder) {
-  for (const auto& [id, child] : builder.catalog().tables()) {
-    for (const catalog::ForeignKey& key : child->foreign_keys) {
-      if (id == parent.id || !key.References(parent)) continue;
-      TL_RETURN_IF_ERROR(ValidateReference(*child, key, parent));
-      AddVersionChange(id, step);
-    }
-  }
-  return OkStatus();
 }
 
 // Applies renames in order to copies of the affected tables and views.
@@ -173,15 +161,6 @@ class Renamer {
       table = std::move(changed);
       changed_ids_.insert(id);
     }
-    const Table& renamed = *tables_[old_table.id];
-    for (const auto& [id, child] : tables_) {
-      for (const catalog::ForeignKey& key : child->foreign_keys) {
-        if (!key.References(renamed) || changed_ids_.contains(id)) continue;
-        TL_RETURN_IF_ERROR(ValidateReference(*child, key, renamed));
-        TL_RETURN_IF_ERROR(builder_.LockTable(*child));
-        changed_ids_.insert(id);
-      }
-    }
     return OkStatus();
   }
 
@@ -228,17 +207,15 @@ Status PlanChange(const sql::CreateTable& statement, ChangeBuilder& builder) {
   Step& step = *builder.job().add_steps();
   AddDefinition(table, step);
   builder.AddParentVersions(table, step);
-  return AdoptChildren(table, step, builder);
+  return OkStatus();
 }
 
 Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
   Step step;
   catalog::CatalogEditor entries(builder.catalog());
   std::vector<std::string> missing_names;
-  std::vector<std::string> names;
   for (const sql::TableName& written_name : statement.tables) {
     TL_ASSIGN_OR_RETURN(const sql::TableName name, builder.Qualify(written_name));
-    names.push_back(name.name);
     builder.DescribeJob(statement.is_view ? "DROP VIEW" : "DROP TABLE", name);
     TL_ASSIGN_OR_RETURN(const TablePointer table, builder.LockTableIfExists(name));
     if (table != nullptr) {
@@ -259,7 +236,6 @@ Status PlanChange(const sql::DropTables& statement, ChangeBuilder& builder) {
   }
   if (missing_names.size() == statement.tables.size()) return OkStatus();
   AddEntries(entries, step);
-  QualifyViewsOf(names, builder, step);
   *builder.job().add_steps() = step;
   return CheckDroppedParents(step, builder);
 }
@@ -285,16 +261,13 @@ Status PlanChange(const sql::TruncateTable& statement, ChangeBuilder& builder) {
 
 Status PlanChange(const sql::RenameTables& statement, ChangeBuilder& builder) {
   Renamer renamer(builder);
-  std::vector<std::string> names;
   for (const auto& [old_name, new_name] : statement.renames) {
     TL_ASSIGN_OR_RETURN(const sql::TableName from, builder.Qualify(old_name));
     TL_ASSIGN_OR_RETURN(const sql::TableName to, builder.Qualify(new_name));
     builder.DescribeJob("RENAME TABLE", from);
     TL_RETURN_IF_ERROR(renamer.Rename(from, to));
-    names.push_back(from.name);
   }
   renamer.FinishStep();
-  QualifyViewsOf(names, builder, *builder.job().mutable_steps(0));
   return OkStatus();
 }
 

@@ -1,10 +1,12 @@
 #include "ddl/definitions/transition.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/errors.h"
 #include "ddl/definitions/column_definition.h"
+#include "ddl/definitions/revalidation.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/names.h"
 #include "execution/write/transitional_columns.h"
@@ -175,7 +177,9 @@ class TransitionPlanner {
         new_(transition.new_table),
         builder_(builder),
         job_(builder.job()),
-        settings_(MakeChangeSettings(builder)) {}
+        settings_(MakeChangeSettings(builder)),
+        revalidation_(PlanRevalidation(transition, builder.catalog(),
+                                       builder.session().foreign_key_checks)) {}
 
   Status Plan() {
     if (!transition_.failure_unless_empty.ok())
@@ -215,8 +219,20 @@ class TransitionPlanner {
     }
   }
 
+  // Returns the new definition with its columns in the order in which writers and the job compute
+  // them. A conversion reads an old column, and a default any but the later computed ones.
+  Table SortForEvaluation() const {
+    std::vector<Column> columns = new_.columns;
+    std::ranges::stable_partition(columns, [this](const Column& column) {
+      return !transition_.computed_columns.contains(column.id);
+    });
+    Table table = new_;
+    ReplaceColumns(std::move(columns), table);
+    return table;
+  }
+
   StatusOr<Table> MergeNewParts(SchemaState index_state) const {
-    Table merged = MergeHiddenParts(old_, new_, index_state);
+    Table merged = MergeHiddenParts(old_, SortForEvaluation(), index_state);
     merged.change_settings = settings_;
     MarkReplacedDefaults(merged);
     for (const auto& [new_id, old_id] : transition_.converted_columns) {
@@ -292,8 +308,12 @@ class TransitionPlanner {
       return OkStatus();
     }
     RowTask& task = AddTask(RowTask::REWRITE_ROWS, "", step);
-    for (const auto& [new_id, old_id] : transition_.converted_columns) task.add_column_ids(new_id);
-    for (const catalog::ColumnId id : transition_.computed_columns) task.add_column_ids(id);
+    for (const Column& column : merged.columns) {
+      if (transition_.converted_columns.contains(column.id) ||
+          transition_.computed_columns.contains(column.id)) {
+        task.add_column_ids(column.id);
+      }
+    }
     task.set_computes_shard_key(std::ranges::any_of(new_.shard_key, [this](uint32_t position) {
       const catalog::ColumnId id = new_.columns[position].id;
       return transition_.computed_columns.contains(id) || IsNumbered(id);
@@ -303,10 +323,9 @@ class TransitionPlanner {
 
   Status AddChecks(Table& merged, Step& step) const {
     std::vector<RowCondition> conditions = transition_.conditions;
-    for (const catalog::CheckConstraint& check : new_.checks) {
-      // A conversion can change what an existing check says about a row.
-      const bool is_new = transition_.added_checks.contains(check.name);
-      if (!check.is_enforced || (!is_new && transition_.converted_columns.empty())) continue;
+    std::ranges::copy(revalidation_.key_conditions, std::back_inserter(conditions));
+    for (const size_t index : revalidation_.check_indexes) {
+      const catalog::CheckConstraint& check = new_.checks[index];
       TL_ASSIGN_OR_RETURN(std::string expression, TranslateExpression(check.expression, merged));
       conditions.push_back(
           {check.name, std::move(expression),
@@ -330,25 +349,26 @@ class TransitionPlanner {
     return OkStatus();
   }
 
-  // Returns whether a column of `key`, which belongs to the new definition, loses a legacy
-  // collation.
-  bool ChangesWeights(const catalog::ForeignKey& key) const {
-    return std::ranges::any_of(key.columns, [this](uint32_t position) {
-      const auto source = transition_.converted_columns.find(new_.columns[position].id);
-      return source != transition_.converted_columns.end() &&
-             !new_.columns[position].type.HasMembers() &&
-             AreDifferentVersions(old_.columns[*old_.FindColumnById(source->second)].type.collation,
-                                  new_.columns[position].type.collation);
+  // Returns whether an added foreign key references a unique index that the job has to build first.
+  bool ReferencesNewIndex() const {
+    Table table = new_;
+    std::erase_if(table.indexes, [this](const Index& index) { return !HasIndex(old_, index.id); });
+    return std::ranges::any_of(new_.foreign_keys, [&](const catalog::ForeignKey& key) {
+      return transition_.added_foreign_keys.contains(key.name) && key.References(new_) &&
+             !ValidateReference(new_, key, table).ok();
     });
   }
 
   void AddForeignKeys(Table& merged, Step& step) const {
     if (!builder_.session().foreign_key_checks) return;
+    for (const std::string& name : revalidation_.foreign_key_names) {
+      AddTask(RowTask::VALIDATE_FOREIGN_KEY, name, step);
+    }
+    for (const auto& [child_id, name] : revalidation_.referencing_keys) {
+      AddTask(RowTask::VALIDATE_FOREIGN_KEY, name, step).set_child_table_id(child_id);
+    }
     for (catalog::ForeignKey key : new_.foreign_keys) {
-      if (!transition_.added_foreign_keys.contains(key.name)) {
-        if (ChangesWeights(key)) AddTask(RowTask::VALIDATE_FOREIGN_KEY, key.name, step);
-        continue;
-      }
+      if (!transition_.added_foreign_keys.contains(key.name)) continue;
       for (uint32_t& position : key.columns) {
         position = *merged.FindColumnById(new_.columns[position].id);
       }
@@ -389,12 +409,18 @@ class TransitionPlanner {
     for (const Index& index : SubtractIndexes(new_, old_)) {
       AddTask(RowTask::BUILD_INDEX, index.name, step).set_storage_id(index.id);
     }
+    if (ReferencesNewIndex()) {
+      AddDefinition(merged, *job_.add_steps() = step);
+      step.clear_tasks();
+    }
     AddForeignKeys(merged, step);
     AddSequenceTask(step);
     // The first version would replace a NULL that a writer with the new definition has assigned.
     if (!step.tasks().empty() || !transition_.computed_columns.empty()) {
       AddDefinition(merged, step);
       AddParentVersions(step);
+      for (const auto& [child_id, name] : revalidation_.referencing_keys)
+        AddVersionChange(child_id, step);
       *job_.add_steps() = std::move(step);
     }
     return OkStatus();
@@ -530,6 +556,7 @@ class TransitionPlanner {
   ChangeBuilder& builder_;
   Job& job_;
   const catalog::ChangeSettings settings_;
+  const Revalidation revalidation_;
 };
 
 bool CanChangeValuesInPlace(const std::string& name, const DataType& old_type,

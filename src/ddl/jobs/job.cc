@@ -30,13 +30,6 @@ bool IsRewriteRetained(const Job& job, const JobMap& jobs) {
          std::cmp_less(later_count, kRetainedJobCount);
 }
 
-void MoveToDatabase(const std::string& database, catalog::Table& table) {
-  table.database = database;
-  for (catalog::ForeignKey& key : table.foreign_keys) {
-    if (IsInternalName(key.parent_database)) key.parent_database.pop_back();
-  }
-}
-
 TableChange& FindOrAddChange(TableId table_id, Step& step) {
   for (TableChange& change : *step.mutable_tables()) {
     if (change.table_id() == table_id) return change;
@@ -104,6 +97,21 @@ void AddEntries(const catalog::CatalogEditor& editor, Step& step) {
   step.mutable_deletes()->MergeFrom(editor.change().deletes());
 }
 
+StatusOr<catalog::TablePointer> ApplyTableChange(const TableChange& change,
+                                                 catalog::TablePointer table) {
+  if (change.is_dropped()) return nullptr;
+  if (!change.definition().empty()) {
+    TL_ASSIGN_OR_RETURN(table, catalog::DecodeTable(change.definition()));
+  }
+  if (table == nullptr || change.new_database().empty()) return table;
+  auto moved_table = std::make_shared<catalog::Table>(*table);
+  moved_table->database = change.new_database();
+  for (catalog::ForeignKey& key : moved_table->foreign_keys) {
+    if (IsInternalName(key.parent_database)) key.parent_database.pop_back();
+  }
+  return moved_table;
+}
+
 StatusOr<uint64_t> JobEditor::StartJob(Job job) {
   const uint64_t id = snapshot_.catalog->version() + 1;
   job.set_id(id);
@@ -129,10 +137,6 @@ StatusOr<uint64_t> JobEditor::StartJob(Job job) {
 }
 
 Status JobEditor::AdvanceJob(Job job) {
-  if (const catalog::TablePointer table = snapshot_.catalog->FindTable(job.table_id());
-      table != nullptr && table->change_settings && IsReversible(job) && !job.has_rewrite()) {
-    ReconstructRewrite(*table, job);
-  }
   for (const Cursor& cursor : job.cursors())
     job.set_row_count(job.row_count() + cursor.row_count());
   job.clear_cursors();
@@ -184,14 +188,11 @@ Status JobEditor::PublishFirstStep(Job job) {
         editor_.DeleteTable(change.table_id());
         continue;
       }
-      if (!change.definition().empty()) {
-        TL_ASSIGN_OR_RETURN(table, catalog::DecodeTable(change.definition()));
-        change.clear_definition();
-      }
+      TL_ASSIGN_OR_RETURN(table, ApplyTableChange(change, table));
+      change.clear_definition();
       if (table == nullptr) continue;
       catalog::Table next_table = *table;
       next_table.version = change.version();
-      if (!change.new_database().empty()) MoveToDatabase(change.new_database(), next_table);
       editor_.PutTable(next_table);
     }
   }

@@ -35,6 +35,11 @@ inline bool HasEnded(const Job& job) {
 inline bool IsReversible(const Job& job) {
   return job.state() == Job::RUNNING && job.steps(0).is_reversible();
 }
+// Requires that the current step of `job` has a task.
+inline TableId GetTaskTableId(const Job& job) {
+  const TableId child_id = job.steps(0).tasks(0).child_table_id();
+  return child_id != 0 ? child_id : job.table_id();
+}
 
 std::string EncodeStatus(const Status& status);
 Status DecodeStatus(std::string_view bytes);
@@ -47,6 +52,11 @@ void AddDrop(const catalog::Table& table, Step& step);
 void AddVersionChange(TableId table_id, Step& step);
 // Adds the entries that `editor` changes to `step`.
 void AddEntries(const catalog::CatalogEditor& editor, Step& step);
+
+// Returns the definition after `change`, but with any version. That is `table` itself if only the
+// version changes, and null after a drop. `table` is null if it does not exist yet.
+StatusOr<catalog::TablePointer> ApplyTableChange(const TableChange& change,
+                                                 catalog::TablePointer table);
 
 // Builds one atomic change of a snapshot's jobs.
 class JobEditor {

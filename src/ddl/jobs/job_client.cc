@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "ddl/migrations/view_migration.h"
 
 namespace twinleaf::ddl {
 namespace {
@@ -14,6 +15,12 @@ constexpr Duration kPollInterval = 100ms;
 // How long a waiting statement sees no change before it asks whether there is a master.
 constexpr Duration kMasterCheckInterval = 3s;
 constexpr Duration kElectionTimeout = 20s;
+
+// Returns whether `status`, of a submitted change, means that the catalog may have a later version.
+bool NeedsNewSnapshot(const Status& status) {
+  return status.ok() || HasErrorCode(status, errors::kOutcomeUnknown) ||
+         HasErrorCode(status, errors::kVersionConflict);
+}
 
 }  // namespace
 
@@ -93,12 +100,16 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     if (own_job != nullptr && !own_job->error().empty()) return DecodeStatus(own_job->error());
     // The new map may have ended the session, together with a user-level lock that guards the job.
     TL_RETURN_IF_ERROR(CheckInterrupt());
+    if (const auto migration = MigrateViews(*snapshot->catalog, session_.find_virtual_table)) {
+      // If the catalog has no room for the migration, DROP must still work.
+      if (NeedsNewSnapshot(store_.Submit(*migration))) continue;
+    }
     const WallTime now = resources_.environment.clock->GetWallTime();
     ChangeBuilder builder(*snapshot, session_, now, own_job);
     JobEditor editor(*snapshot, builder.editor(), now);
     Job& job = builder.job();
     Status status = plan(builder);
-    if (status.ok()) status = builder.LockChangedTables();
+    if (status.ok()) status = builder.FinishJob();
     if (HasErrorCode(status, errors::kLockWaitTimeout)) {
       TL_ASSIGN_OR_RETURN(job, MakeQueuedJob(job, own_job));
       if (job.steps().empty()) {
@@ -126,9 +137,8 @@ StatusOr<uint64_t> JobClient::SubmitJob(Planner plan, uint64_t token, StatementR
     const bool is_unknown = HasErrorCode(status, errors::kOutcomeUnknown);
     has_submitted |= status.ok() || is_unknown;
     may_have_started |= is_unknown && !job.is_queued();
-    const bool can_repeat = status.ok() || is_unknown ||
-                            HasErrorCode(status, errors::kVersionConflict) ||
-                            (may_have_started && HasErrorCode(status, errors::kNoMaster));
+    const bool can_repeat =
+        NeedsNewSnapshot(status) || (may_have_started && HasErrorCode(status, errors::kNoMaster));
     if (!can_repeat) return status;
   }
 }
@@ -142,6 +152,7 @@ Status JobClient::WaitForJob(uint64_t job_id) {
     if (job == nullptr) {
       return MakeError(errors::kOutcomeUnknown, "The outcome of schema job {} has expired", job_id);
     }
+    if (HasEnded(*job) && job_id == owned_job_id_) owned_job_id_ = 0;
     if (job->state() == Job::SUCCEEDED) return OkStatus();
     if (job->state() == Job::FAILED) return DecodeStatus(job->error());
     if (Status interrupt = CheckInterrupt(); !interrupt.ok()) {

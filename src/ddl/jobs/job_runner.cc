@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/row_task.h"
+#include "ddl/migrations/job_migration.h"
 #include "ddl/parallel.h"
 #include "ddl/recovery/rewrite_history.h"
 #include "execution/maintenance/backup_scan.h"
@@ -34,6 +35,10 @@ bool IsSameTask(const Job& left, const Job& right) {
          left.steps(0).tasks_size() == right.steps(0).tasks_size() &&
          (left.steps(0).tasks().empty() ||
           left.steps(0).tasks(0).cancellation() == right.steps(0).tasks(0).cancellation());
+}
+
+Status MakeChangedJobError(uint64_t job_id) {
+  return MakeError(errors::kStaleSchema, "Schema job {} has changed", job_id);
 }
 
 bool IsFinished(const Cursor& cursor) { return cursor.partition() >= cursor.end_partition(); }
@@ -110,7 +115,7 @@ void JobRunner::RunJob(uint64_t job_id, bool is_takeover) {
 Status JobRunner::RecordPersistentError(const Job& job, const Status& error) {
   return store_.UpdateJob(job.id(), [&](Job stored_job, JobEditor& editor) -> Status {
     if (!IsSameTask(stored_job, job)) {
-      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+      return MakeChangedJobError(job.id());
     }
     if (IsReversible(stored_job)) return editor.RollBackJob(std::move(stored_job), error);
     stored_job.set_step_error(EncodeStatus(error));
@@ -122,7 +127,7 @@ Status JobRunner::RecordPersistentError(const Job& job, const Status& error) {
 Status JobRunner::RecordTakeover(uint64_t job_id, uint32_t takeover_count) {
   return store_.UpdateJob(job_id, [&](const Job& job, JobEditor& editor) -> Status {
     if (!IsReversible(job)) {
-      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job_id);
+      return MakeChangedJobError(job_id);
     }
     if (takeover_count >= kMaxTakeoverCount) {
       return editor.RollBackJob(
@@ -141,6 +146,12 @@ Status JobRunner::RecordTakeover(uint64_t job_id, uint32_t takeover_count) {
 
 Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
                                uint32_t takeover_count) {
+  if (NeedsMigration(job)) {
+    return store_.UpdateJob(job.id(), [&](const Job& stored_job, JobEditor& editor) {
+      return NeedsMigration(stored_job) ? MigrateJob(stored_job, *snapshot.catalog, editor)
+                                        : MakeChangedJobError(job.id());
+    });
+  }
   Job next_job = job;
   next_job.clear_takeover_count();
   next_job.clear_step_error();
@@ -185,7 +196,7 @@ Status JobRunner::ContinueStep(const Job& job, const CatalogSnapshot& snapshot,
   if (!failure.ok() && !IsReversible(job) && !commits_load) return failure;
   const auto store_progress = [&](const Job& stored_job, JobEditor& editor) -> Status {
     if (!IsSameTask(stored_job, job)) {
-      return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+      return MakeChangedJobError(job.id());
     }
     if (!failure.ok()) return editor.RollBackJob(next_job, failure);
     if (std::ranges::all_of(next_job.cursors(), IsFinished)) return editor.AdvanceJob(next_job);
@@ -206,7 +217,7 @@ Status JobRunner::CheckTask(const Job& job) {
   TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
   const Job* stored_job = snapshot->FindJob(job.id());
   if (IsMaster() && stored_job != nullptr && IsSameTask(*stored_job, job)) return OkStatus();
-  return MakeError(errors::kStaleSchema, "Schema job {} has changed", job.id());
+  return MakeChangedJobError(job.id());
 }
 
 // New transactions queue behind a request for the lock. So it first waits out the open ones without
@@ -267,7 +278,7 @@ Status JobRunner::RunCursor(const Job& job, Cursor& cursor, MonotonicTime deadli
     TL_ASSIGN_OR_RETURN(const SnapshotPointer snapshot, store_.GetSnapshot());
     const Job* stored_job = snapshot->FindJob(job.id());
     if (stored_job == nullptr || !IsSameTask(*stored_job, job)) break;
-    const catalog::TablePointer table = snapshot->catalog->FindTable(job.table_id());
+    const catalog::TablePointer table = snapshot->catalog->FindTable(GetTaskTableId(job));
     if (table == nullptr) {
       return MakeError(errors::kCorruption, "The table of schema job {} is missing", job.id());
     }

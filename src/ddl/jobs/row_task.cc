@@ -273,8 +273,8 @@ Status RunTaskBatch(const Resources& resources, access::DataSession& session,
                     const catalog::Catalog& catalog, const catalog::TablePointer& table,
                     const RowTask& task, Cursor& cursor,
                     absl::FunctionRef<Status()> check_interrupt) {
-  if (task.kind() == RowTask::CHECK_LOADED_KEYS || task.kind() == RowTask::INGEST_RUNS) {
-    TL_RETURN_IF_ERROR(RunLoadTask(resources, *table, task, cursor));
+  if (task.kind() == RowTask::INGEST_RUNS) {
+    TL_RETURN_IF_ERROR(IngestRuns(resources, *table, task.storage_id(), cursor));
     cursor.set_partition(cursor.end_partition());
     return OkStatus();
   }

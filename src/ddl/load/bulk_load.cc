@@ -79,10 +79,7 @@ StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table&
                                absl::FunctionRef<Status()> check_interrupt) {
   TL_RETURN_IF_ERROR(
       execution::StoreLoadMarker(*resources.data_client, table, partition, load_id, stage));
-  StatusOr<uint64_t> entry_count =
-      resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt);
-  TL_RETURN_IF_ERROR(execution::ExplainDuplicateEntry(entry_count.status(), table));
-  return entry_count;
+  return resources.load_stages->AdvanceLoad(partition, load_id, stage, check_interrupt);
 }
 
 StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load, OwnedJob& job) {
@@ -113,12 +110,13 @@ StatusOr<bool> LoadSortedRuns(const catalog::TablePointer& table, RunLoader load
     status = BuildRuns(*current, load_id,
                        *row_count * CountEntriesPerRow(job.resources(), *current), job);
   }
-  TL_RETURN_IF_ERROR(job.Finish(status, row_count.value_or(0)));
+  TL_RETURN_IF_ERROR(
+      job.Finish(execution::ExplainDuplicateEntry(status, *current), row_count.value_or(0)));
   return true;
 }
 
 uint64_t CountEntriesPerRow(const Resources& resources, const catalog::Table& table) {
-  return table.indexes.size() *
+  return std::ranges::count(table.indexes, false, &catalog::Index::has_duplicates) *
          (table.is_reference ? resources.data_client->GetPartitionCount() : 1);
 }
 
@@ -179,17 +177,13 @@ Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t e
       entry_count, expected_entry_count);
 }
 
-Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
-                   const Cursor& cursor) {
+Status IngestRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
+                  const Cursor& cursor) {
   const size_t partition_count = cursor.end_partition() - cursor.partition();
   return RunInParallel(resources.environment.loop, partition_count, partition_count,
                        [&](size_t index) {
                          const PartitionId partition = cursor.partition() + index;
-                         if (task.kind() == RowTask::CHECK_LOADED_KEYS) {
-                           return execution::CheckLoadedKeys(*resources.data_client, table,
-                                                             partition, task.storage_id());
-                         }
-                         return AdvanceLoad(resources, table, partition, task.storage_id(),
+                         return AdvanceLoad(resources, table, partition, load_id,
                                             access::LoadStage::kIngest, OkStatus)
                              .status();
                        });

@@ -46,7 +46,8 @@ StatusOr<uint64_t> CopyIndexToRuns(const catalog::Table& table, const execution:
 
 // Makes the in-sync copies of all partitions merge the complete runs of a load that `job` owns.
 // The version of `table` is the one that fences the load. Fails unless each copy has all entries,
-// which are `expected_entry_count` in all partitions together.
+// which are `expected_entry_count` in all partitions together. A repeated key gives the status of
+// an access::DuplicateEntry.
 Status BuildRuns(const catalog::Table& table, access::LoadId load_id, uint64_t expected_entry_count,
                  OwnedJob& job);
 
@@ -57,9 +58,9 @@ StatusOr<uint64_t> AdvanceLoad(const Resources& resources, const catalog::Table&
                                access::LoadStage stage,
                                absl::FunctionRef<Status()> check_interrupt);
 
-// Carries out a task of a load's job in all partitions of `cursor`.
-Status RunLoadTask(const Resources& resources, const catalog::Table& table, const RowTask& task,
-                   const Cursor& cursor);
+// Makes the in-sync copies of all partitions of `cursor` ingest the runs of a load.
+Status IngestRuns(const Resources& resources, const catalog::Table& table, access::LoadId load_id,
+                  const Cursor& cursor);
 
 }  // namespace twinleaf::ddl
 

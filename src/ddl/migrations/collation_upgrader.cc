@@ -96,7 +96,7 @@ Status PlanChange(const CollationUpgrade& upgrade, ChangeBuilder& builder) {
       (*step.mutable_puts())[MakeFailureKey(table, position)] = "1";
     }
   }
-  return builder.LockChangedTables();
+  return builder.FinishJob();
 }
 
 bool HasSpaceForRewrite(const topology::ClusterStatus& status) {

@@ -47,22 +47,6 @@ void RecordRewrite(Job& job) {
   }
 }
 
-void ReconstructRewrite(catalog::Table table, Job& job) {
-  constexpr uint64_t kMaxReversibleVersionCount = 3;
-  RowTask task;
-  for (const catalog::Column& column : table.columns) {
-    const bool is_key = &column == &table.columns[table.GetPrimaryIndex().columns[0].position];
-    if (column.is_hidden && !is_key && (column.generation_expression || column.sequence_id != 0)) {
-      task.add_column_ids(column.id);
-    }
-  }
-  if (task.column_ids().empty() && FindNewPrimaryIndex(table) == nullptr) return;
-  // At most the version from before the job.
-  table.version -= std::min(table.version - 1, kMaxReversibleVersionCount);
-  job.mutable_rewrite()->set_definition(catalog::EncodeTable(table));
-  *job.mutable_rewrite()->mutable_task() = task;
-}
-
 const catalog::Index* FindNewPrimaryIndex(const catalog::Table& definition) {
   const auto index = std::ranges::find_if(definition.indexes, [](const catalog::Index& candidate) {
     return candidate.shadow && candidate.shadow->stores_rows;

@@ -14,10 +14,6 @@ namespace twinleaf::ddl {
 // Stores the REWRITE_ROWS task of the new `job`, if it has one, as its `rewrite`.
 void RecordRewrite(Job& job);
 
-// Gives `job` the `rewrite` that it lacks if an earlier release has started it. `table` is the
-// definition of its present step, which is reversible.
-void ReconstructRewrite(catalog::Table table, Job& job);
-
 // Returns the primary index that the rewrite with `definition` builds, or null if it keeps the
 // keys.
 const catalog::Index* FindNewPrimaryIndex(const catalog::Table& definition);

@@ -149,6 +149,7 @@ RunBuilder::RunBuilder(const catalog::Table& table, uint32_t partition_count,
       writers_(table.is_reference ? 1 : partition_count),
       runs_(writers_.size()) {
   for (size_t i = 0; i < table.indexes.size(); ++i) {
+    if (table.indexes[i].has_duplicates) continue;
     if (is_included.empty() || is_included[i]) codecs_.emplace_back(table, table.indexes[i]);
   }
 }
@@ -255,23 +256,29 @@ Status CheckLoadedKeys(access::DataClient& client, const catalog::Table& table,
   return ExplainDuplicateEntry(status, table);
 }
 
+std::optional<KeyViolation> FindKeyViolation(const access::DuplicateEntry& duplicate,
+                                             const catalog::Table& table) {
+  for (const catalog::Index& index : table.indexes) {
+    if (!duplicate.key.starts_with(MakeKeyPrefix(index.id))) continue;
+    const IndexCodec codec(table, index);
+    Row row;
+    if (!codec.DecodeValue(duplicate.value, &row).ok()) break;
+    // A key that need not be unique ends with the primary key, so that one is repeated.
+    const catalog::Index& violated = codec.HasUniqueKey(row) ? index : table.GetPrimaryIndex();
+    return KeyViolation{&violated, IndexCodec(table, violated).FormatDuplicateMessage(row)};
+  }
+  return std::nullopt;
+}
+
 Status ExplainDuplicateEntry(const Status& status, const catalog::Table& table) {
   const std::optional<access::DuplicateEntry> duplicate =
       access::DuplicateEntry::FromStatus(status);
   if (!duplicate) return status;
-  for (const catalog::Index& index : table.indexes) {
-    const IndexCodec codec(table, index);
-    if (!duplicate->key.starts_with(codec.key_prefix())) continue;
-    Row row;
-    TL_RETURN_IF_ERROR(codec.DecodeValue(duplicate->value, &row));
-    // A key that need not be unique ends with the primary key, so that one is repeated.
-    const IndexCodec violated(table, codec.HasUniqueKey(row) ? index : table.GetPrimaryIndex());
-    const uint64_t first_line = duplicate->run_id >> kLineCountBitCount;
-    return MakeError(errors::kDuplicateEntry, "{} (while loading lines {} to {})",
-                     violated.FormatDuplicateMessage(row), first_line,
-                     first_line + (duplicate->run_id & kMaxLineCount));
-  }
-  return MakeMalformedError("report of a duplicate entry");
+  const std::optional<KeyViolation> violation = FindKeyViolation(*duplicate, table);
+  if (!violation) return MakeMalformedError("report of a duplicate entry");
+  const uint64_t first_line = duplicate->run_id >> kLineCountBitCount;
+  return MakeError(errors::kDuplicateEntry, "{} (while loading lines {} to {})", violation->message,
+                   first_line, first_line + (duplicate->run_id & kMaxLineCount));
 }
 
 }  // namespace twinleaf::execution

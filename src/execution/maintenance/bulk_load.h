@@ -2,6 +2,7 @@
 #define TWINLEAF_EXECUTION_MAINTENANCE_BULK_LOAD_H_
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,8 +25,9 @@ struct LineRange {
 // Turns rows into one run for each partition. It may be used on any thread.
 class RunBuilder {
  public:
-  // `table` must outlive the builder, and all its indexes must be public.
-  // If `is_included` is not empty, it has an element for each index, and selects the entries.
+  // `table` must outlive the builder, and its indexes must be public or have duplicates. The latter
+  // get no entries. If `is_included` is not empty, it has an element for each index, and selects
+  // the entries.
   RunBuilder(const catalog::Table& table, uint32_t partition_count,
              const std::vector<bool>& is_included = {});
 
@@ -76,6 +78,14 @@ Status StoreLoadMarker(access::DataClient& client, const catalog::Table& table,
 // Fails with error 1062 if a unique key of the load's runs exists in `partition`.
 Status CheckLoadedKeys(access::DataClient& client, const catalog::Table& table,
                        PartitionId partition, access::LoadId load_id);
+
+struct KeyViolation {
+  const catalog::Index* index = nullptr;  // The unique index whose key is repeated.
+  std::string message;
+};
+// Returns nothing unless `duplicate` is a well-formed entry of an index of `table`.
+std::optional<KeyViolation> FindKeyViolation(const access::DuplicateEntry& duplicate,
+                                             const catalog::Table& table);
 
 // Turns an access::DuplicateEntry into error 1062. Returns any other status unchanged.
 Status ExplainDuplicateEntry(const Status& status, const catalog::Table& table);

@@ -87,6 +87,33 @@ bool MatchesByBothWeights(const ParentLink& link, RowView child_row, RowView par
   return std::ranges::equal(link.key->columns, link.parent_columns, is_equal);
 }
 
+// The same for ParentLink::conversions. A value that cannot be converted is refused elsewhere.
+bool MatchesAfterConversion(const ParentLink& link, RowView child_row, RowView parent_row) {
+  if (link.conversions.empty() || link.parent_index == nullptr) return true;
+  const catalog::Table& table = link.parent_index->table();
+  expression::EvaluationContext context = MakeChangeContext(table, {}, /*random_state=*/0);
+  const auto encode = [&](RowView row, uint32_t position, const catalog::Column& hidden_column) {
+    Value value = row[position];
+    std::string key;
+    const Status status = ConvertStoredValue(table.columns[position].type, hidden_column.type,
+                                             {hidden_column.name}, context, &value);
+    if (status.ok()) AppendIndexKeyPart(value, hidden_column, /*prefix_length=*/0, &key);
+    return key;
+  };
+  return std::ranges::all_of(link.conversions, [&](const ParentLink::Conversion& conversion) {
+    const std::string child_key =
+        encode(child_row, link.key->columns[conversion.part], *conversion.hidden_child_column);
+    const std::string parent_key =
+        encode(parent_row, link.parent_columns[conversion.part], *conversion.hidden_parent_column);
+    return child_key.empty() || parent_key.empty() || child_key == parent_key;
+  });
+}
+
+bool MatchesInBothDefinitions(const ParentLink& link, RowView child_row, RowView parent_row) {
+  return MatchesByBothWeights(link, child_row, parent_row) &&
+         MatchesAfterConversion(link, child_row, parent_row);
+}
+
 // Shares the lock of the key that a row has in the previous definition of its table. `row` is from
 // its entry in `index`, which is locked in `partition`.
 Status ShareFormerKey(const IndexCodec& index, PartitionId partition, Row row,
@@ -129,22 +156,23 @@ Status RequireParent(const ParentLink& link, const IndexCodec& child_rows, RowVi
                            access::LockMode::kShared);
   }
   locks_former_keys &= link.IsInKeyCutover();
-  if (check != ParentCheck::kImmediate && !link.compares_both_weights && !locks_former_keys) {
+  if (check != ParentCheck::kImmediate && !link.ComparesValues() && !locks_former_keys) {
     return entries.Apply(partition, {Mutation::Kind::kRequire, entries.key_buffer()}, constraint);
   }
   TL_ASSIGN_OR_RETURN(const bool exists,
                       entries.LockAndGet(partition, entries.key_buffer(), access::LockMode::kShared,
                                          &entries.value_buffer()));
   if (!exists) {
-    // A change of weights tolerates the orphans that foreign_key_checks = 0 has left.
+    // A conversion tolerates the orphans that foreign_key_checks = 0 has left.
     const bool is_tolerated =
         check == ParentCheck::kExistingChild && link.key->state == catalog::SchemaState::kPublic;
     return is_tolerated ? OkStatus() : constraint.MakeViolationError({});
   }
-  if (!link.compares_both_weights && !locks_former_keys) return OkStatus();
+  if (!link.ComparesValues() && !locks_former_keys) return OkStatus();
   Row parent_row;
   TL_RETURN_IF_ERROR(link.parent_index->DecodeValue(entries.value_buffer(), &parent_row));
-  if (!MatchesByBothWeights(link, child_row, parent_row)) return constraint.MakeViolationError({});
+  if (!MatchesInBothDefinitions(link, child_row, parent_row))
+    return constraint.MakeViolationError({});
   if (!locks_former_keys) return OkStatus();
   return ShareFormerKey(*link.parent_index, partition, std::move(parent_row), entries);
 }
@@ -201,16 +229,16 @@ Status RowWriter::RequireParents(const WritableTable& table, RowView old_row, Ro
                                  ParentCheck check) {
   if (new_row.empty()) return OkStatus();
   for (const ParentLink& link : table.parents) {
-    // The validation of a new foreign key, or of new weights, could miss a child that is being
+    // The validation of a new foreign key, or of a conversion, could miss a child that is being
     // relocated.
     if (!old_row.empty() && AreColumnsEqual(link.key->columns, old_row, new_row) &&
-        ((link.key->state == catalog::SchemaState::kPublic && !link.compares_both_weights) ||
+        ((link.key->state == catalog::SchemaState::kPublic && !link.ComparesValues()) ||
          !table.writer.IsRelocated(old_row, new_row))) {
       continue;
     }
     if (link.key->References(table.writer.table()) &&
         ReferencesItself(table.writer.table(), *link.key, link.parent_columns, new_row) &&
-        MatchesByBothWeights(link, new_row, new_row)) {
+        MatchesInBothDefinitions(link, new_row, new_row)) {
       continue;
     }
     const Status status = RequireParent(link, table.writer.codecs().front(), new_row, check,

@@ -125,6 +125,13 @@ Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                         context, value);
 }
 
+bool CanSeparateEqualValues(const DataType& type, const DataType& left_type,
+                            const DataType& right_type) {
+  // Other values are equal only if they are identical.
+  const bool has_collation = type.IsString() && !type.IsBinaryString() && !type.HasMembers();
+  return has_collation || left_type.WithNullable(right_type.nullable) != right_type;
+}
+
 Status ConvertIntoColumn(Value source, const DataType& source_type, const catalog::Column& column,
                          const AssignmentTarget& target, ConversionContext& context, Value* value) {
   const bool has_sequence = column.sequence_id != 0;

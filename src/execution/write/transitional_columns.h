@@ -29,6 +29,11 @@ expression::EvaluationContext MakeChangeContext(const catalog::Table& table, Wal
 Status ConvertStoredValue(const DataType& old_type, const DataType& new_type,
                           const AssignmentTarget& target, ConversionContext& context, Value* value);
 
+// Returns whether two values that are equal in `type` can differ after their conversions to
+// `left_type` and `right_type`.
+bool CanSeparateEqualValues(const DataType& type, const DataType& left_type,
+                            const DataType& right_type);
+
 // Converts `source`, of `source_type`, into `*value` of the hidden `column`. If that has a
 // sequence, NULL and 0 leave `*value` as it is: a generated number, or NULL until the row gets one.
 Status ConvertIntoColumn(Value source, const DataType& source_type, const catalog::Column& column,

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "execution/write/transitional_columns.h"
+
 namespace twinleaf::execution {
 namespace {
 
@@ -38,9 +40,11 @@ std::vector<uint32_t> FindParentColumns(const catalog::Table& parent,
                                         const catalog::ForeignKey& key) {
   std::vector<uint32_t> positions;
   for (const std::string& name : key.parent_columns) {
-    const std::optional<uint32_t> position = parent.FindColumn(name);
-    if (!position) return {};
-    positions.push_back(*position);
+    // A key that a job is adding can name a hidden column.
+    const uint32_t position = parent.FindColumn(name).value_or(
+        std::ranges::find(parent.columns, name, &catalog::Column::name) - parent.columns.begin());
+    if (position == parent.columns.size()) return {};
+    positions.push_back(position);
   }
   return positions;
 }
@@ -54,14 +58,17 @@ ptrdiff_t FindReferencedIndexPosition(const catalog::Table& parent,
 }
 
 // The entry must be addressable from the referenced columns alone. So a primary key that lacks the
-// shard key is found through its hidden global index.
-const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<uint32_t>& columns) {
+// shard key is found through its hidden global index. A job builds a write-only index before it
+// enforces a key with that `key_state`.
+const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<uint32_t>& columns,
+                                  catalog::SchemaState key_state) {
   const auto is_referenced = [&](const catalog::IndexColumn& column) {
     return column.prefix_length == 0 && std::ranges::count(columns, column.position) > 0;
   };
   for (const IndexCodec& codec : parent.codecs()) {
     const catalog::Index& index = codec.index();
-    if ((index.is_unique || codec.is_primary()) && index.state == catalog::SchemaState::kPublic &&
+    if ((index.is_unique || codec.is_primary()) &&
+        (index.state == catalog::SchemaState::kPublic || index.state == key_state) &&
         index.columns.size() == columns.size() &&
         std::ranges::all_of(index.columns, is_referenced) &&
         std::ranges::all_of(codec.routing_columns(), is_referenced)) {
@@ -71,13 +78,35 @@ const IndexCodec* FindParentIndex(const TableWriter& parent, const std::vector<u
   return nullptr;
 }
 
-// Returns whether a schema job replaces the legacy collation of `column`, which is visible.
-bool IsChangingWeights(const catalog::Table& table, const catalog::Column& column) {
-  return std::ranges::any_of(table.columns, [&](const catalog::Column& other) {
-    return AreDifferentVersions(other.type.collation, column.type.collation) &&
-           other.generation_expression ==
+// Returns the hidden column into which a schema job converts the visible `column`, or null.
+const catalog::Column* FindConvertedColumn(const catalog::Table& table,
+                                           const catalog::Column& column) {
+  const auto found = std::ranges::find_if(table.columns, [&](const catalog::Column& other) {
+    return other.generation_expression &&
+           *other.generation_expression ==
                fmt::format("`{}`", absl::StrReplaceAll(column.name, {{"`", "``"}}));
   });
+  return found == table.columns.end() ? nullptr : &*found;
+}
+
+// `link` leads from `table` to itself.
+void AddConversions(const catalog::Table& table, ParentLink& link) {
+  for (size_t i = 0; i < link.parent_columns.size(); ++i) {
+    const catalog::Column& column = table.columns[link.key->columns[i]];
+    const catalog::Column* child = FindConvertedColumn(table, column);
+    const catalog::Column* parent =
+        FindConvertedColumn(table, table.columns[link.parent_columns[i]]);
+    if (child != nullptr && parent != nullptr &&
+        CanSeparateEqualValues(column.type, child->type, parent->type)) {
+      link.conversions.push_back({i, child, parent});
+    }
+  }
+}
+
+// Returns whether a schema job replaces the legacy collation of `column`, which is visible.
+bool IsChangingWeights(const catalog::Table& table, const catalog::Column& column) {
+  const catalog::Column* other = FindConvertedColumn(table, column);
+  return other != nullptr && AreDifferentVersions(other->type.collation, column.type.collation);
 }
 
 bool UsesBothWeights(const catalog::Table& child, const catalog::Table& parent,
@@ -136,8 +165,10 @@ void WriteGraph::LinkParents(Vertex& vertex, const catalog::Catalog& catalog) {
                     .violation_message = FormatViolation("add or update a child", child, key)};
     if (const auto parent = catalog.FindParent(child, key)) {
       link.parent_columns = FindParentColumns(*parent, key);
-      link.parent_index = FindParentIndex(GetVertex(parent).table.writer, link.parent_columns);
+      link.parent_index =
+          FindParentIndex(GetVertex(parent).table.writer, link.parent_columns, key.state);
       link.compares_both_weights = UsesBothWeights(child, *parent, link);
+      if (parent->id == child.id) AddConversions(child, link);
     }
     vertex.table.parents.push_back(std::move(link));
   }

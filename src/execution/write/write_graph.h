@@ -25,7 +25,9 @@ struct ParentLink {
     return parent_index != nullptr &&
            parent_index->table().pending_cutover == catalog::PendingCutover::kPrimaryKey;
   }
-  bool MayReadParent() const { return compares_both_weights || IsInKeyCutover(); }
+  // Returns whether a parent with the child's key may still fail to match during a schema change.
+  bool ComparesValues() const { return compares_both_weights || !conversions.empty(); }
+  bool MayReadParent() const { return ComparesValues() || IsInKeyCutover(); }
 
   const catalog::ForeignKey* key = nullptr;
   // The unique index with the referenced columns. If it is null, no row has a parent.
@@ -35,6 +37,14 @@ struct ParentLink {
   // The tables have two versions of a collation, or one is changing its version. A child must then
   // equal its parent under both, so that the index of either table finds the row of the other.
   bool compares_both_weights = false;
+  // A job converts both columns of these parts of a key within one table. A child must equal its
+  // parent in both definitions.
+  struct Conversion {
+    size_t part = 0;
+    const catalog::Column* hidden_child_column = nullptr;
+    const catalog::Column* hidden_parent_column = nullptr;
+  };
+  std::vector<Conversion> conversions;
 };
 
 // A foreign key as its parent sees it.

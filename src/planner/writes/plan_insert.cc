@@ -193,15 +193,21 @@ StatusOr<StatementPlanner::InsertTarget> StatementPlanner::BindInsertTarget(
 
 Status StatementPlanner::CompleteRow(InsertTarget& target, ExpressionList& values) {
   const catalog::Table& table = *target.source->table;
-  for (uint32_t position = 0; position < values.size(); ++position) {
-    if (values[position] != nullptr) continue;
-    Expression& default_value = target.defaults[position];
-    if (default_value == nullptr) {
-      TL_ASSIGN_OR_RETURN(default_value,
-                          binder_.expressions().BindDefault(table.columns[position], target.row));
+  // An expression default can read a later column that has a literal default.
+  for (const bool is_expression : {false, true}) {
+    for (uint32_t position = 0; position < values.size(); ++position) {
+      if (values[position] != nullptr ||
+          table.columns[position].HasExpressionDefault() != is_expression) {
+        continue;
+      }
+      Expression& default_value = target.defaults[position];
+      if (default_value == nullptr) {
+        TL_ASSIGN_OR_RETURN(default_value,
+                            binder_.expressions().BindDefault(table.columns[position], target.row));
+      }
+      TL_ASSIGN_OR_RETURN(values[position],
+                          SubstituteColumns(default_value, *target.source, values, logical_));
     }
-    TL_ASSIGN_OR_RETURN(values[position],
-                        SubstituteColumns(default_value, *target.source, values, logical_));
   }
   return OkStatus();
 }

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "catalog/catalog.h"
-#include "catalog/entry_format.h"
 #include "ddl/jobs/job.h"
 #include "execution/maintenance/backup_scan.h"
 #include "execution/maintenance/bulk_load.h"
@@ -752,10 +751,11 @@ TEST_F(ForcedRecoveryTest, JobOfAnEarlierReleaseIsRepeated) {
   // Earlier releases stored no rewrite.
   ddl::Job job = ddl::DecodeJobs(GetState().catalog()).value().rbegin()->second;
   job.clear_rewrite();
+  job.set_format_version(2);
   topology::MapChange change;
   change.mutable_catalog()->set_expected_version(GetState().catalog().version());
   (*change.mutable_catalog()->mutable_puts())[fmt::format("job/{}", job.id())] =
-      catalog::SerializeEntry(job);
+      job.SerializeAsString();
   ASSERT_EQ(cluster_->SubmitChange(cluster_->GetAggregator(4), change), OkStatus());
   ASSERT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(1)), OkStatus());
   cluster_->GetAggregator(0).Kill();
@@ -796,7 +796,11 @@ TEST_F(ForcedRecoveryTest, TableWithRepeatedUniqueValuesRefusesWritesUntilTheKey
   Execute("UPDATE t SET code = 101 - id");
   ForceStaleLeaf();
   EXPECT_THAT(Query("INSERT INTO t VALUES (0, 0)"), HasSubstr("'by_code'. Drop that key"));
-  EXPECT_THAT(Query("BACKUP DATABASE shop TO 'copy'"), HasSubstr("Drop that key"));
+  Execute("BACKUP DATABASE shop TO 'copy'");
+  Execute("RESTORE DATABASE copied FROM 'copy'");
+  EXPECT_EQ(Query("SELECT * FROM copied.t ORDER BY id"), Query("SELECT * FROM t ORDER BY id"));
+  EXPECT_THAT(Query("INSERT INTO copied.t VALUES (0, 0)"), HasSubstr("'by_code'. Drop that key"));
+  Execute("DROP DATABASE copied");
   Execute("CREATE TABLE similar LIKE t");
   Execute("INSERT INTO similar VALUES (0, 0)");
   EXPECT_EQ(Query("SELECT COUNT(*) FROM numbers JOIN t ON code = n"), "100");

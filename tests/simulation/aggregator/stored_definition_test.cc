@@ -2,42 +2,15 @@
 
 #include "catalog/catalog.h"
 #include "catalog/catalog.pb.h"
-#include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/aggregator/catalog_fixture.h"
 
 namespace twinleaf::aggregator {
 namespace {
 
 using namespace std::chrono_literals;
 
-class StoredDefinitionTest : public ClusterFixture {
+class StoredDefinitionTest : public CatalogFixture {
  protected:
-  void SetUp() override {
-    StartSqlCluster({.leaf_count = 2, .partition_count = 2, .replication = {}});
-  }
-
-  catalog::CatalogPointer GetCatalog() {
-    return *catalog::Catalog::Decode(cluster_->GetMap().state().catalog());
-  }
-
-  void Submit(const catalog::CatalogEditor& editor) {
-    topology::MapChange change;
-    *change.mutable_catalog() = editor.change();
-    ASSERT_EQ(cluster_->SubmitChange(cluster_->GetMaster(), change), OkStatus());
-    cluster_->RunFor(1s);
-  }
-
-  void EditTables(absl::FunctionRef<void(catalog::Table&)> edit) {
-    const catalog::CatalogPointer catalog = GetCatalog();
-    catalog::CatalogEditor editor(*catalog);
-    for (const auto& [id, stored] : catalog->tables()) {
-      catalog::Table table = *stored;
-      edit(table);
-      ++table.version;
-      editor.PutTable(table);
-    }
-    Submit(editor);
-  }
-
   // Changes the last column of each table in the catalog.
   void EditColumn(absl::FunctionRef<void(catalog::Column&)> edit) {
     EditTables([&](catalog::Table& table) { edit(table.columns.back()); });
@@ -103,6 +76,8 @@ TEST_F(StoredDefinitionTest, AViewWithoutCreatorUsesTheCollationOfItsReader) {
     Execute("CREATE VIEW v AS SELECT id, IF(id = 1, 'admin', 'user') AS kind FROM t");
     EditEntries<catalog::stored::View>("view/", format_version, [&](catalog::stored::View& view) {
       view.clear_creator_name();
+      view.clear_creator_host();
+      view.clear_sources();
       if (format_version == 2) view.clear_collation();
     });
     Execute("SET NAMES utf8mb4 COLLATE utf8mb4_unicode_ci");

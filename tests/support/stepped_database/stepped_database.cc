@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "ddl/definitions/statements.h"
 #include "ddl/jobs/row_task.h"
+#include "ddl/migrations/view_migration.h"
 #include "execution/maintenance/schema_change.h"
 #include "execution/statement.h"
 #include "planner/planner.h"
@@ -113,8 +114,10 @@ Status SteppedDatabase::StartJob(const sql::DdlStatement& statement) {
 
 Status SteppedDatabase::StartJob(absl::FunctionRef<Status(ddl::ChangeBuilder&)> plan) {
   job_id_ = 0;
+  if (const auto migration = ddl::MigrateViews(*catalog(), nullptr)) Apply(*migration);
   ddl::ChangeBuilder builder(snapshot_, session_, {});
   TL_RETURN_IF_ERROR(plan(builder));
+  TL_RETURN_IF_ERROR(builder.FinishJob());
   if (builder.job().steps().empty()) return OkStatus();
   const StatusOr<uint64_t> id =
       ddl::JobEditor(snapshot_, builder.editor(), {}).StartJob(builder.job());
@@ -140,7 +143,7 @@ void SteppedDatabase::AdvanceJob() {
   } else if (!step.tasks().empty() && cursor_.partition() < cursor_.end_partition()) {
     const Status status = data_.RunOnFiber([&] {
       return ddl::RunTaskBatch(resources_, *data_.client().CreateSession(), *catalog(),
-                               catalog()->FindTable(job.table_id()), step.tasks(0), cursor_,
+                               catalog()->FindTable(GetTaskTableId(job)), step.tasks(0), cursor_,
                                OkStatus);
     });
     if (!status.ok()) RollBackJob(status);

@@ -66,7 +66,8 @@ TEST_P(ViewTest, OfAnEarlierReleaseIgnoresNewColumns) {
   editor.PutView({.database = "test",
                   .name = "v",
                   .query = sql::FormatQuery(**sql::ParseQuery(GetParam())),
-                  .default_database = "test"});
+                  .default_database = "test",
+                  .has_unqualified_names = true});
   database_.Apply(editor);
   ExpectSameRowsAfterNewColumns();
 }
@@ -91,7 +92,8 @@ TEST(EarlierViewTest, KeepsItsMeaningIfASourceIsReplaced) {
                         "SELECT id FROM (SELECT 1 AS id) AS orders "
                         "WHERE EXISTS (SELECT 1 FROM payments WHERE order_id = id) "
                         "AND EXISTS (SELECT 1 FROM paid WHERE order_id = id)")),
-                    .default_database = "test"});
+                    .default_database = "test",
+                    .has_unqualified_names = true});
     database.Apply(editor);
     for (const std::string& change : changes) ASSERT_EQ(database.Run(change).status(), OkStatus());
     EXPECT_THAT(*database.Run("SELECT * FROM v"), testing::ElementsAre("1")) << changes[0];
