@@ -8,24 +8,11 @@
 #include "binder/locking_clause.h"
 #include "binder/query_binder.h"
 #include "binder/set_operation_binder.h"
+#include "logical/traversal.h"
 #include "types/key_encoding.h"
 
 namespace twinleaf::binder {
-namespace {
-
-// Returns a query with the rows of the only run of `shared`, which has a limit, in new slots.
-LogicalQueryPointer ReadSharedRows(const LogicalQueryPointer& shared, SlotTable& slots) {
-  auto query = std::make_shared<LogicalQuery>();
-  query->from.sources.emplace_back(MakeDerivedSource(shared))->is_read_once = true;
-  query->limit = {shared->limit->count};  // It keeps the query from being merged.
-  for (const Output& output : shared->outputs) {
-    query->outputs.push_back({MakeOutputReference(output),
-                              slots.Add(output.column.type, output.column.name), output.column});
-  }
-  return query;
-}
-
-}  // namespace
+namespace {}  // namespace
 
 CommonTableBinder::WithScope::WithScope(CommonTableBinder& binder, const sql::WithClause& with,
                                         Scope* outer)
@@ -56,28 +43,8 @@ StatusOr<BoundFrom> CommonTableBinder::BindReference(Definition definition,
   const size_t index = definition.index;
   const sql::CommonTable& table = tables.with_->tables[index];
   for (RecursiveTable* recursive : recursive_tables_) {
-    if (recursive->definition != &table) continue;
-    if (recursive->columns.empty()) {
-      return MakeError(std::holds_alternative<sql::SetOperation>(table.query->body)
-                           ? errors::kRecursionWithoutAnchor
-                           : errors::kRecursionWithoutUnion,
-                       "Recursive Common Table Expression '{}' should be a UNION that starts with "
-                       "a non-recursive query block",
-                       table.name);
-    }
-    if (is_nullable || state_.block_depth != recursive->depth || ++recursive->reference_count > 1) {
-      return MakeError(errors::kInvalidRecursiveReference,
-                       "In recursive query block of Recursive Common Table Expression '{}', the "
-                       "recursive table must be referenced only once, and neither in a subquery "
-                       "nor on the nullable side of an outer join",
-                       table.name);
-    }
-    BoundFrom from{.aliases = {{"", alias}}};
-    for (ScopeColumn column : recursive->columns) {
-      column.table_alias = alias;
-      from.columns.Add(std::move(column));
-    }
-    return from;
+    if (recursive->definition == &table)
+      return BindRecursiveReference(*recursive, alias, is_nullable);
   }
 
   // The definition sees the names that were visible where it was written.
@@ -86,6 +53,8 @@ StatusOr<BoundFrom> CommonTableBinder::BindReference(Definition definition,
       std::exchange(tables.visible_count_, index + (tables.with_->is_recursive ? 1 : 0));
   Scope boundary{.parent = tables.outer_};
   const size_t volatile_call_count = statement_.volatile_call_count;
+  const size_t first_block = blocks_.size();
+  ++definition_depth_;
   ++state_.derived_depth;
   ++state_.expansion_depth;
   TL_ASSIGN_OR_RETURN(LogicalQueryPointer query, tables.with_->is_recursive
@@ -93,31 +62,84 @@ StatusOr<BoundFrom> CommonTableBinder::BindReference(Definition definition,
                                                      : queries_.BindQuery(*table.query, &boundary));
   --state_.expansion_depth;
   --state_.derived_depth;
-  // Each reference evaluates the table again.
-  if (statement_.volatile_call_count != volatile_call_count &&
-      !tables.used_volatile_tables_.insert(index).second) {
-    return MakeUnsupportedError(
-        "several references to a common table with RAND(), UUID() or another volatile function");
+  --definition_depth_;
+  bool allows_merging = true;
+  if (statement_.volatile_call_count != volatile_call_count) {
+    const bool is_repeated = tables.first_blocks_.contains(index);
+    if (is_repeated && !boundary.outer_slots.empty()) {
+      return MakeUnsupportedError(
+          "several references to a correlated common table with RAND(), UUID() or another volatile "
+          "function");
+    }
+    if (merges_volatile_tables_ && CanMerge(*query, /*is_nullable=*/false)) {
+      has_invalid_merge_ |= is_repeated;
+    } else {
+      query->is_volatile = true;
+      if (!IsMaterialized(*query)) blocks_.push_back({{query}, !boundary.outer_slots.empty()});
+      allows_merging = false;
+    }
   }
-  LogicalQueryPointer& first_use = tables.first_uses_[index];
-  if (first_use == nullptr) {
-    // BindDerived() empties a query that it merges.
-    first_use = IsMaterialized(*query) ? query : std::make_shared<LogicalQuery>(*query);
-  } else {
-    BreakWindowTies(*first_use);
-    BreakWindowTies(*query);
-  }
-  // A second run could skip other rows.
-  if (table.query->locking.wait == sql::LockingClause::Wait::kSkipLocked && query->limit &&
-      boundary.outer_slots.empty()) {
-    query = ReadSharedRows(first_use, statement_.slots);
-  }
+  RecordCopies(definition, std::span(blocks_).subspan(first_block));
+  if (definition_depth_ == 0) blocks_.clear();
   tables.visible_count_ = visible_count;
   current_scope_ = current_tables;
   for (Scope* inner = outer; inner != nullptr && inner != tables.outer_; inner = inner->parent) {
     AddAll(boundary.outer_slots, &inner->outer_slots);
   }
-  return tables_.BindDerived(std::move(query), alias, table.columns, is_nullable);
+  const bool is_merged = allows_merging && CanMerge(*query, is_nullable);
+  return tables_.BindDerived(std::move(query), alias, table.columns, is_merged);
+}
+
+void CommonTableBinder::AddBlock(const sql::Query& query, const LogicalQueryPointer& block,
+                                 Slot first_slot) {
+  if (definition_depth_ == 0 || !IsMaterialized(*block)) return;
+  logical::CommonBlock& added = blocks_.emplace_back();
+  added.copies = {block};
+  added.skips_locked_rows = query.locking.wait == sql::LockingClause::Wait::kSkipLocked;
+  VisitAllNodes(*block, [&](const expression::Expression& node) {
+    added.is_correlated |= node.kind() == ExpressionKind::kColumn && node.index() < first_slot;
+  });
+}
+
+void CommonTableBinder::RecordCopies(Definition definition,
+                                     std::span<const logical::CommonBlock> blocks) {
+  std::vector<logical::CommonBlock>& recorded = statement_.common_blocks;
+  const auto [first, is_new] =
+      definition.scope->first_blocks_.try_emplace(definition.index, recorded.size());
+  if (is_new) {
+    recorded.insert(recorded.end(), blocks.begin(), blocks.end());
+    return;
+  }
+  // Each reference binds the same text, and so has the same blocks in the same order.
+  for (size_t i = 0; i < blocks.size(); ++i)
+    recorded[first->second + i].copies.push_back(blocks[i].copies[0]);
+}
+
+StatusOr<BoundFrom> CommonTableBinder::BindRecursiveReference(RecursiveTable& recursive,
+                                                              const std::string& alias,
+                                                              bool is_nullable) const {
+  const sql::CommonTable& table = *recursive.definition;
+  if (recursive.columns.empty()) {
+    return MakeError(std::holds_alternative<sql::SetOperation>(table.query->body)
+                         ? errors::kRecursionWithoutAnchor
+                         : errors::kRecursionWithoutUnion,
+                     "Recursive Common Table Expression '{}' should be a UNION that starts with "
+                     "a non-recursive query block",
+                     table.name);
+  }
+  if (is_nullable || state_.block_depth != recursive.depth || ++recursive.reference_count > 1) {
+    return MakeError(errors::kInvalidRecursiveReference,
+                     "In recursive query block of Recursive Common Table Expression '{}', the "
+                     "recursive table must be referenced only once, and neither in a subquery "
+                     "nor on the nullable side of an outer join",
+                     table.name);
+  }
+  BoundFrom from{.aliases = {{"", alias}}};
+  for (ScopeColumn column : recursive.columns) {
+    column.table_alias = alias;
+    from.columns.Add(std::move(column));
+  }
+  return from;
 }
 
 StatusOr<LogicalQueryPointer> CommonTableBinder::BindRecursion(const sql::CommonTable& table,
@@ -134,6 +156,7 @@ StatusOr<LogicalQueryPointer> CommonTableBinder::BindRecursion(const sql::Common
 
   // The first operand gives the types of the previous row. Further anchors can add to their scale.
   const WithScope with_scope(*this, query.with, outer);
+  const Slot first_slot = statement_.slots.size();
   std::vector<LogicalQueryPointer> anchors(1);
   TL_ASSIGN_OR_RETURN(anchors[0], queries_.BindQuery(*operation->operands[0], outer));
   plan::Slots previous_slots;
@@ -201,6 +224,7 @@ StatusOr<LogicalQueryPointer> CommonTableBinder::BindRecursion(const sql::Common
   Scope scope{.parent = outer, .query = bound.get()};
   queries_.SelectAll(std::move(from), scope);
   TL_RETURN_IF_ERROR(queries_.BindOrderAndLimit(query.order_by, query.limit, scope));
+  AddBlock(query, bound, first_slot);
   return bound;
 }
 

@@ -3,7 +3,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -38,8 +38,9 @@ class CommonTableBinder {
     const sql::WithClause* with_ = nullptr;
     Scope* outer_ = nullptr;
     size_t visible_count_ = 0;
-    std::set<size_t> used_volatile_tables_;  // Indexes into `with_`.
-    std::map<size_t, LogicalQueryPointer> first_uses_;
+    // For each table of `with_` that has a reference, the index of its first block in
+    // LogicalStatement::common_blocks.
+    std::map<size_t, size_t> first_blocks_;
   };
 
   struct Definition {
@@ -55,6 +56,14 @@ class CommonTableBinder {
   StatusOr<BoundFrom> BindReference(Definition definition, const std::string& alias, Scope* outer,
                                     bool is_nullable);
 
+  // Lets a volatile common table be merged into the query around it, as a derived table is. That is
+  // valid only if it turns out to have a single reference.
+  void EnableVolatileMerging() { merges_volatile_tables_ = true; }
+  bool HasInvalidMerge() const { return has_invalid_merge_; }
+
+  // Reports that `query` has been bound as `block`, whose own slots start at `first_slot`.
+  void AddBlock(const sql::Query& query, const LogicalQueryPointer& block, Slot first_slot);
+
  private:
   // The common table whose recursive part is being bound.
   struct RecursiveTable {
@@ -64,6 +73,10 @@ class CommonTableBinder {
     int reference_count = 0;
   };
 
+  StatusOr<BoundFrom> BindRecursiveReference(RecursiveTable& recursive, const std::string& alias,
+                                             bool is_nullable) const;
+  // Adds the `blocks` of one reference to `definition` to LogicalStatement::common_blocks.
+  void RecordCopies(Definition definition, std::span<const logical::CommonBlock> blocks);
   StatusOr<LogicalQueryPointer> BindRecursion(const sql::CommonTable& table, Scope* outer);
 
   BindingState& state_;
@@ -73,6 +86,11 @@ class CommonTableBinder {
   FromBinder& tables_;
   WithScope* current_scope_ = nullptr;
   std::vector<RecursiveTable*> recursive_tables_;
+  bool merges_volatile_tables_ = false;
+  bool has_invalid_merge_ = false;
+  int definition_depth_ = 0;
+  // The blocks of the definitions that are being bound, each with one copy.
+  std::vector<logical::CommonBlock> blocks_;
 };
 
 }  // namespace twinleaf::binder

@@ -39,31 +39,6 @@ bool ReadsDerivedTable(const Expression& value, const JoinGroup& group) {
   });
 }
 
-// The result of a window function is rounded. So are the quotients of the row that are compared
-// with it, as in MySQL's temporary table.
-void RoundWindowComparisonOperands(const LogicalQuery* query, ExpressionList& operands) {
-  if (query == nullptr || query->windows.empty()) return;
-  SlotSet window_slots;
-  for (const LogicalWindow& window : query->windows) {
-    for (const plan::WindowFunction& function : window.functions)
-      window_slots.insert(function.slot);
-  }
-  const auto is_window = [&](const Expression& operand) {
-    return IsColumn(operand) && window_slots.contains(operand->index());
-  };
-  if (std::ranges::none_of(operands, is_window)) return;
-  for (Expression& operand : operands) {
-    // MySQL stores each aggregate, and computes with them afterwards.
-    const bool is_aggregate = operand->IsCall("quotient") && IsColumn(operand->arguments()[0]);
-    if (!is_aggregate && ReadsAny(operand, GetComputedSlots(*query))) continue;
-    if (HasQuotient(*operand) && operand->HasAny(expression::kUsesColumns) &&
-        !ReadsAny(operand, window_slots)) {
-      operand = expression::MakeCast(
-          operand, DataType::Numeric(kMaxDecimalPrecision, operand->type().scale));
-    }
-  }
-}
-
 }  // namespace
 
 StatusOr<Expression> ExpressionBinder::BindExpression(const sql::Expression& node, Scope& scope) {
@@ -260,10 +235,7 @@ StatusOr<Expression> ExpressionBinder::BindOperator(const sql::Expression& node,
   if (node.op == Operator::kIn) return BindIn(node, scope);
   if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
-  if (rows[0].size() > 1) return CompareRows(node.op, rows[0], rows[1], state_.IsStored());
-  ExpressionList operands = {rows[0][0], rows[1][0]};
-  RoundWindowComparisonOperands(scope.query, operands);
-  return CompareRows(node.op, {operands[0]}, {operands[1]}, state_.IsStored());
+  return CompareRows(node.op, rows[0], rows[1], state_.IsStored());
 }
 
 StatusOr<Expression> ExpressionBinder::BindIn(const sql::Expression& node, Scope& scope) {
@@ -321,8 +293,7 @@ StatusOr<Expression> ExpressionBinder::BindCall(std::string_view name, const sql
                          : state_.derivation.DeriveArguments(name, arguments));
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(name, arguments));
   variables_.FoldNullVariables(name, arguments);
-  if (name == "between" || name == "simple_case")
-    RoundWindowComparisonOperands(scope.query, arguments);
+  TL_RETURN_IF_ERROR(MatchWindowScale(name, scope, arguments));
   return MakeCoercedCall(name, std::move(arguments), state_.IsStored());
 }
 
@@ -339,6 +310,8 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
     ExpressionList fields;
     for (const ExpressionList& row : rows) fields.push_back(row[i]);
     TL_RETURN_IF_ERROR(state_.AddLiteralChecks(rows.size() > 2 ? "in" : "=", fields));
+    TL_RETURN_IF_ERROR(MatchWindowScale("=", scope, fields));
+    for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }
   return rows;
 }

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "binder/common_table_binder.h"
+#include "binder/enum_extrema.h"
 #include "binder/expression_binder.h"
 #include "binder/query_binder.h"
 #include "binder/quotient_digits.h"
@@ -37,18 +38,6 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
     return ignored.contains(index) || (has_list && !listed.contains(index));
   });
   return OkStatus();
-}
-
-// Returns whether the tables of `query` can be joined directly with those around it.
-bool CanMerge(const LogicalQuery& query, bool is_nullable) {
-  if (IsMaterialized(query) || !query.order.empty()) return false;
-  return std::ranges::all_of(query.outputs, [&](const Output& output) {
-    if (IsColumn(output.value) && output.value->index() == output.slot) return true;
-    // A computed value would not become NULL in an outer join.
-    return !is_nullable &&
-           !output.value->HasAny(expression::kVolatile | expression::kUsesSubqueries) &&
-           output.value->depth() <= kMaxMergedDepth;
-  });
 }
 
 std::vector<std::string> FindCommonNames(const Namespace& left, const Namespace& right) {
@@ -117,7 +106,7 @@ StatusOr<BoundFrom> FromBinder::BindFrom(const sql::TableReference& reference, S
       break;
   }
   TL_ASSIGN_OR_RETURN(LogicalQueryPointer query, BindDerivedQuery(*reference.query, outer));
-  return BindDerived(std::move(query), reference.alias, reference.columns, is_nullable);
+  return BindDerived(query, reference.alias, reference.columns, CanMerge(*query, is_nullable));
 }
 
 BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::string& alias,
@@ -146,17 +135,18 @@ BoundFrom FromBinder::BindTable(const catalog::TablePointer& table, const std::s
 }
 
 StatusOr<BoundFrom> FromBinder::BindDerived(LogicalQueryPointer query, const std::string& alias,
-                                            const std::vector<std::string>& names,
-                                            bool is_nullable) {
+                                            const std::vector<std::string>& names, bool is_merged) {
   if (!names.empty() && names.size() != query->outputs.size()) {
     return MakeError(errors::kColumnListMismatch,
                      "In definition of view, derived table or common table expression, SELECT list "
                      "and column names list have different column counts");
   }
-  const bool is_merged = CanMerge(*query, is_nullable);
+  // MySQL merges more tables than CanMerge() allows, which has an effect on digits and names.
+  const bool is_inlined =
+      !IsMaterialized(*query) && !query->is_volatile && !query->from.sources.empty();
+  RestoreExtremumMembers(*query, statement_.slots);
   std::vector<DataType> declared_types;
-  if (!is_merged && !IsMaterialized(*query) && !query->is_volatile &&
-      !query->from.sources.empty()) {
+  if (is_inlined && !is_merged) {
     declared_types = KeepQuotientDigits(*query, /*is_stored=*/false, statement_.slots);
   }
   BoundFrom from{.aliases = {{"", alias}}};
@@ -171,22 +161,20 @@ StatusOr<BoundFrom> FromBinder::BindDerived(LogicalQueryPointer query, const std
     DataType type = output.column.type;
     const bool is_quotient = !declared_types.empty() && declared_types[i] != type;
     type.nullable |= is_quotient;  // Namespace::MakeNullable() changes only columns.
-                                   // A stored predicate is an integer, also in JSON.
+
+    // A stored predicate is an integer, also in JSON.
     if (type.WithNullable(true) == DataType::Boolean()) type.length = 0;
     Expression value = is_merged ? output.value
                                  : expression::MakeColumn(output.slot, std::move(type),
                                                           statement_.slots.GetName(output.slot),
                                                           output.value->coercibility());
-    // HAVING and ROLLUP distinguish two columns with one slot by the addresses of their nodes.
-    if (is_merged && IsColumn(value)) {
-      value = expression::MakeColumn(value->index(), value->type(), value->label(),
-                                     value->coercibility());
-    }
     if (is_quotient) {
       TL_ASSIGN_OR_RETURN(value, MakeQuotient(std::move(value), declared_types[i]));
     }
-    from.columns.Add(
-        {"", alias, name, std::move(value), output.column.table, output.column.position});
+    ScopeColumn column{
+        "", alias, name, std::move(value), output.column.table, output.column.position};
+    column.is_inlined_expression = is_inlined && !IsColumn(output.value);
+    from.columns.Add(std::move(column));
   }
   if (is_merged) {
     from.group = std::move(query->from);
@@ -256,8 +244,8 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
                      view.name, GetMessage(query.status()));
   }
   TL_RETURN_IF_ERROR(query.status());
-  TL_ASSIGN_OR_RETURN(BoundFrom from,
-                      BindDerived(*std::move(query), alias, view.column_names, is_nullable));
+  TL_ASSIGN_OR_RETURN(BoundFrom from, BindDerived(*query, alias, view.column_names,
+                                                  CanMerge(**query, is_nullable)));
   for (const SourcePointer& source : from.group.sources) source->is_merged = false;
   for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
   for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
@@ -314,6 +302,17 @@ StatusOr<BoundFrom> FromBinder::BindJoin(const sql::TableReference& join, Scope*
   }
   preserved.group.Append(std::move(other.group));
   return BoundFrom{std::move(preserved.group), std::move(scope.columns), std::move(left.aliases)};
+}
+
+bool CanMerge(const LogicalQuery& query, bool is_nullable) {
+  if (IsMaterialized(query) || !query.order.empty()) return false;
+  return std::ranges::all_of(query.outputs, [&](const Output& output) {
+    if (IsColumn(output.value) && output.value->index() == output.slot) return true;
+    // A computed value would not become NULL in an outer join.
+    return !is_nullable &&
+           !output.value->HasAny(expression::kVolatile | expression::kUsesSubqueries) &&
+           output.value->depth() <= kMaxMergedDepth;
+  });
 }
 
 }  // namespace twinleaf::binder

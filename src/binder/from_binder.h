@@ -28,8 +28,9 @@ class FromBinder {
                                bool is_nullable = false);
   BoundFrom BindTable(const catalog::TablePointer& table, const std::string& alias,
                       Source::Kind kind);
+  // With `is_merged`, which requires CanMerge(), the result takes over the tables of `query`.
   StatusOr<BoundFrom> BindDerived(LogicalQueryPointer query, const std::string& alias,
-                                  const std::vector<std::string>& names, bool is_nullable);
+                                  const std::vector<std::string>& names, bool is_merged);
 
   // The tables that expression subqueries name outside derived tables, for error 1093.
   const std::vector<TableId>& subquery_tables() const { return subquery_tables_; }
@@ -59,6 +60,9 @@ class FromBinder {
   std::set<TableId> unaliased_subquery_tables_;
   std::vector<TableRead> table_reads_;
 };
+
+// Returns whether the tables of `query` can be joined directly with those around it.
+bool CanMerge(const LogicalQuery& query, bool is_nullable);
 
 }  // namespace twinleaf::binder
 

@@ -93,6 +93,7 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
   TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(node.name, arguments));
   TL_RETURN_IF_ERROR(state_.AddLiteralChecks(node.name, arguments));
   variables_.FoldNullVariables(node.name, arguments);
+  TL_RETURN_IF_ERROR(MatchWindowScale(node.name, scope, arguments));
   // Only a table's checks need JSON_VALID() to parse bytes.
   const bool is_stored = state_.IsStored() && (node.name != "json_valid" || state_.view_depth == 0);
   TL_ASSIGN_OR_RETURN(Expression call,

@@ -92,6 +92,10 @@ void CollectOwnSlots(const JoinGroup& group, SlotSet* slots) {
     if (source->query == nullptr) continue;
     CollectOwnSlots(source->query->from, slots);
     AddAll(GetComputedSlots(*source->query), slots);
+    if (const auto& rollup = source->query->rollup) {
+      slots->insert(rollup->keys.begin(), rollup->keys.end());
+      slots->insert(rollup->level);
+    }
   }
 }
 

@@ -1,15 +1,19 @@
 #include "binder/query_binder.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/errors.h"
 #include "binder/common_table_binder.h"
+#include "binder/enum_extrema.h"
 #include "binder/expression_binder.h"
 #include "binder/from_binder.h"
 #include "binder/grouping_check.h"
 #include "binder/literals.h"
 #include "binder/locking_clause.h"
+#include "binder/rollup.h"
 #include "binder/semi_join.h"
 #include "binder/set_operation_binder.h"
 #include "expression/coercion/call_coercion.h"
@@ -26,6 +30,32 @@ constexpr size_t kMaxColumnCount = 4096;
 
 ResultColumn DescribeColumn(const ScopeColumn& column, const std::string& name) {
   return {name, column.value->type(), column.table_alias, column.table, column.position};
+}
+
+bool IsPosition(const sql::Expression& node) {
+  return node.kind == Kind::kLiteral && node.literal_kind == sql::LiteralKind::kInteger;
+}
+
+// Returns the column of the FROM clause that `node` names unambiguously, or null.
+const ScopeColumn* FindOwnColumn(const sql::Expression& node, const Scope& scope) {
+  if (node.kind != Kind::kColumn) return nullptr;
+  return FindColumn(scope.columns, node, scope.clause.name).value_or(nullptr);
+}
+
+// Returns the index of the select item that the valid group key `node` gives by position or alias.
+std::optional<size_t> FindGroupedOutput(const sql::Expression& node, const LogicalQuery& query) {
+  if (size_t position = 0; IsPosition(node) && absl::SimpleAtoi(node.text, &position))
+    return position - 1;
+  if (node.kind != Kind::kColumn) return std::nullopt;
+  const Output* output = FindOutput(query, node, {}).value_or(nullptr);
+  if (output == nullptr) return std::nullopt;
+  return output - query.outputs.data();
+}
+
+Status CheckScopeGrouping(const Scope& scope, bool has_rollup) {
+  if (scope.column_copies.empty()) return CheckGrouping(*scope.query, has_rollup);
+  TL_ASSIGN_OR_RETURN(const LogicalQuery merged, MergeEqualColumns(scope));
+  return CheckGrouping(merged, has_rollup);
 }
 
 // Sorts by the operands of the select list's assignments, so that those run after the sort and the
@@ -80,6 +110,7 @@ Status QueryBinder::BindOrderAndLimit(const std::vector<sql::OrderItem>& order,
     if (key->type().HasMembers() && (!IsColumn(key) || ReadsAny(key, GetComputedSlots(query)))) {
       key = ConvertTo(key, MergeTypes(key->type(), DataType::Null()));
     }
+    key = RestoreExtremumMembers(key, query);
     if (key->HasAny(expression::kUsesColumns | expression::kVolatile)) {
       query.order.push_back(
           {expression::ConvertComputedTimestamp(std::move(key)), item.is_descending});
@@ -130,6 +161,7 @@ void QueryBinder::SetTargetColumns(const sql::Query& query, std::span<const Data
 
 StatusOr<LogicalQueryPointer> QueryBinder::BindQueryBlock(const sql::Query& query, Scope* outer) {
   ++state_.block_depth;
+  const Slot first_slot = statement_.slots.size();
   const size_t volatile_call_count = statement_.volatile_call_count;
   TL_RETURN_IF_ERROR(statement_.ChargeWork(1));
   const CommonTableBinder::WithScope with_scope(common_tables_, query.with, outer);
@@ -157,14 +189,13 @@ StatusOr<LogicalQueryPointer> QueryBinder::BindQueryBlock(const sql::Query& quer
   }
   const bool has_rollup = scope.select != nullptr && scope.select->with_rollup;
   if (state_.context.settings.only_full_group_by)
-    TL_RETURN_IF_ERROR(CheckGrouping(*bound, has_rollup && !state_.IsStored()));
+    TL_RETURN_IF_ERROR(CheckScopeGrouping(scope, has_rollup && !state_.IsStored()));
   TL_RETURN_IF_ERROR(ApplyLocking(query.locking, *bound, state_));
   last_block_tables_ = std::exchange(state_.block_tables, std::move(outer_tables));
-  if (has_rollup) {
-    TL_RETURN_IF_ERROR(ExpandRollup(scope.grouping_calls, statement_, *bound));
-  }
+  if (has_rollup) TL_RETURN_IF_ERROR(BindRollup(scope, statement_));
   InheritOrder(*bound, statement_.slots);
   bound->is_volatile = statement_.volatile_call_count != volatile_call_count;
+  common_tables_.AddBlock(query, bound, first_slot);
   --state_.block_depth;
   return bound;
 }
@@ -197,6 +228,12 @@ Status QueryBinder::BindSelect(const sql::Select& select, Scope& scope) {
     scope.columns = std::move(from.columns);
     if (state_.block_depth == 1 && !statement_.is_select) outermost_columns_ = scope.columns;
   }
+  // WHERE applies before the copies for ROLLUP exist.
+  Namespace input_columns;
+  if (select.with_rollup) {
+    input_columns = scope.columns;
+    SeparateEqualColumns(statement_.slots, scope);
+  }
   scope.clause = {"field list", AliasRule::kOnlyInSubqueries, true, true};
   const SlotSet own_slots = query.from.GetSlots();
   for (const sql::SelectItem& item : select.items) {
@@ -207,14 +244,14 @@ Status QueryBinder::BindSelect(const sql::Select& select, Scope& scope) {
     }
   }
   TL_RETURN_IF_ERROR(statement_.ChargeWork(query.outputs.size() / 4));
+  if (select.with_rollup) std::swap(scope.columns, input_columns);
   TL_RETURN_IF_ERROR(BindWhere(select.where, scope));
+  if (select.with_rollup) std::swap(scope.columns, input_columns);
   TL_RETURN_IF_ERROR(BindGroupBy(select, scope));
   if (select.having != nullptr) {
     scope.clause = {"having clause", AliasRule::kHaving, true};
     TL_ASSIGN_OR_RETURN(query.having, expressions_.BindCondition(*select.having, scope));
-    SlotSet window_slots = GetComputedSlots(query);
-    for (const plan::AggregateOutput& output : query.aggregates) window_slots.erase(output.slot);
-    if (ReadsAny(query.having, window_slots)) {
+    if (ReadsAny(query.having, GetWindowSlots(query))) {
       return MakeError(errors::kInvalidWindowUse,
                        "You cannot use the alias of a window function in HAVING");
     }
@@ -234,6 +271,8 @@ Status QueryBinder::BindSelectItem(const sql::SelectItem& item, const SlotSet& o
     const bool is_virtual =
         column.source != nullptr && column.source->kind == Source::Kind::kVirtual;
     const std::string& name = is_virtual && !item.has_alias ? column.name : item.name;
+    if (!scope.select->group_by.empty() && FindOwnColumn(node, scope) != nullptr)
+      scope.selected_columns[query.outputs.size()] = column.id;
     AddOutput(column.value, DescribeColumn(column, name), own_slots, query, statement_.slots);
     return OkStatus();
   }
@@ -252,6 +291,7 @@ Status QueryBinder::BindSelectItem(const sql::SelectItem& item, const SlotSet& o
     if ((node.table.empty() || node.table == column.table_alias) &&
         (node.database.empty() || node.database == column.database)) {
       TL_RETURN_IF_ERROR(statement_.ChargeCopy(column.value));
+      if (!scope.select->group_by.empty()) scope.selected_columns[query.outputs.size()] = column.id;
       AddOutput(column.value, DescribeColumn(column, column.name), own_slots, query,
                 statement_.slots);
     }
@@ -273,6 +313,14 @@ Status QueryBinder::BindGroupBy(const sql::Select& select, Scope& scope) {
       return MakeError(errors::kInvalidGroupKey, "Can't group on '{}'",
                        expression::FormatExpression(*key));
     }
+    if (const ScopeColumn* column = FindOwnColumn(*node, scope)) {
+      scope.grouped_columns.insert(column->id);
+    } else if (const std::optional<size_t> index = FindGroupedOutput(*node, query)) {
+      if (scope.selected_columns.contains(*index))
+        scope.grouped_columns.insert(scope.selected_columns[*index]);
+      if (select.with_rollup) SeparateEqualOutput(query.outputs[*index], statement_.slots, scope);
+      key = query.outputs[*index].value;
+    }
     query.group_keys.push_back(std::move(key));
     query.is_grouped = true;
   }
@@ -282,7 +330,7 @@ Status QueryBinder::BindGroupBy(const sql::Select& select, Scope& scope) {
 StatusOr<Expression> QueryBinder::BindSortKey(const sql::Expression& node, Scope& scope,
                                               bool prefers_alias) {
   const LogicalQuery& query = *scope.query;
-  if (node.kind == Kind::kLiteral && node.literal_kind == sql::LiteralKind::kInteger) {
+  if (IsPosition(node)) {
     TL_ASSIGN_OR_RETURN(const Expression constant, BindLiteral(node, state_.collation));
     const uint64_t position = constant->constant().GetUint();
     if (position == 0 || position > query.outputs.size()) {

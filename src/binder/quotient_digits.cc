@@ -6,6 +6,25 @@
 #include "types/conversion.h"
 
 namespace twinleaf::binder {
+namespace {
+
+// Returns `value` with its type, but without the digits beyond `scale`.
+StatusOr<Expression> RoundQuotient(const Expression& value, int scale) {
+  const DataType& type = value->type();
+  const DataType rounded =
+      DataType::Numeric(kMaxDecimalPrecision, std::max<int>(scale, type.scale));
+  return MakeQuotient(expression::MakeCast(value, rounded), type);
+}
+
+// With GROUP BY, MySQL rounds each average in `value`, and computes with them afterwards.
+StatusOr<Expression> RoundAverages(const Expression& value, int scale) {
+  return expression::Rewrite(value, [&](const Expression& node) {
+    const bool is_average = node->IsCall("quotient") && IsColumn(node->arguments()[0]);
+    return is_average ? RoundQuotient(node, scale).value_or(node) : nullptr;
+  });
+}
+
+}  // namespace
 
 bool HasQuotient(const expression::Expression& value) {
   if (value.type().id != TypeId::kDecimal || value.kind() == ExpressionKind::kCast ||
@@ -46,11 +65,37 @@ std::vector<DataType> KeepQuotientDigits(LogicalQuery& query, bool is_stored, Sl
     declared_types.push_back(output.column.type);
     Expression widened = WidenQuotient(output.value, is_stored);
     if (widened == nullptr || query.is_distinct || !query.windows.empty()) continue;
-    output.value = std::move(widened);
-    output.column.type = output.value->type();
-    output.slot = slots.Add(output.column.type, output.column.name);
+    ReplaceOutput(std::move(widened), output, slots);
   }
   return declared_types;
+}
+
+Status MatchWindowScale(std::string_view name, const Scope& scope, ExpressionList& operands) {
+  const LogicalQuery* query = scope.query;
+  if (query == nullptr || query->windows.empty() ||
+      !expression::IsOneOf(
+          name, {"=", "between", "+", "-", "case", "simple_case", "if", "ifnull", "nullif",
+                 "coalesce", "greatest", "least", "field", "interval"})) {
+    return OkStatus();
+  }
+  const SlotSet window_slots = GetWindowSlots(*query);
+  std::optional<int> scale;
+  for (const Expression& operand : operands) {
+    if (!ReadsAny(operand, window_slots)) continue;
+    const DataType& type = operand->type();
+    scale = std::max(scale.value_or(0), type.id == TypeId::kDecimal ? type.scale : 0);
+  }
+  if (!scale) return OkStatus();
+  for (Expression& operand : operands) {
+    if (!HasQuotient(*operand) || !operand->HasAny(expression::kUsesColumns) ||
+        ReadsAny(operand, window_slots))
+      continue;
+    const bool reads_groups =
+        !scope.select->group_by.empty() && ReadsAny(operand, GetComputedSlots(*query));
+    TL_ASSIGN_OR_RETURN(
+        operand, reads_groups ? RoundAverages(operand, *scale) : RoundQuotient(operand, *scale));
+  }
+  return OkStatus();
 }
 
 }  // namespace twinleaf::binder

@@ -1,7 +1,7 @@
 #ifndef TWINLEAF_BINDER_QUOTIENT_DIGITS_H_
 #define TWINLEAF_BINDER_QUOTIENT_DIGITS_H_
 
-#include "binder/logical_names.h"
+#include "binder/scope.h"
 
 // A quotient or an average has more digits than its DECIMAL type, to which a slot rounds it.
 namespace twinleaf::binder {
@@ -20,6 +20,11 @@ DataType GetAverageType(const expression::Aggregate& average);
 
 // Applies WidenQuotient() to the outputs of `query`, and returns their previous types.
 std::vector<DataType> KeepQuotientDigits(LogicalQuery& query, bool is_stored, SlotTable& slots);
+
+// The result of a window function of `scope` has no extra digits. If the
+// function `name` compares, adds or chooses among such a result and quotients, this casts those
+// `operands` to the same scale, so that a quotient equals its own maximum or average.
+Status MatchWindowScale(std::string_view name, const Scope& scope, ExpressionList& operands);
 
 }  // namespace twinleaf::binder
 

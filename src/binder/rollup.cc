@@ -1,6 +1,7 @@
 #include "binder/rollup.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/errors.h"
@@ -11,108 +12,124 @@ namespace {
 using expression::MakeCall;
 using expression::MakeConstant;
 
-constexpr size_t kMaxKeyCount = 32;
-
 Expression MakeInteger(size_t number) {
   return MakeConstant(Value::Int(static_cast<int64_t>(number)));
 }
 
-class RollupExpander {
- public:
-  RollupExpander(LogicalStatement& statement, LogicalQuery& query)
-      : statement_(statement), query_(query), keys_(query.group_keys), key_values_(keys_) {}
+Expression AddCopy(const Expression& value, const std::string& name, SlotTable& slots,
+                   Scope& scope) {
+  const Slot slot = slots.Add(value->type(), name, value->coercibility());
+  scope.column_copies[slot] = value;
+  return slots.MakeReference(slot);
+}
 
-  Status Expand(const GroupingCalls& calls) {
-    if (statement_.volatile_call_count != 0) TL_RETURN_IF_ERROR(IsolateInput());
-    TL_RETURN_IF_ERROR(AddLevels());
-    for (const auto& [slot, arguments] : calls) {
+// Returns the value of which `value` is a copy, or else `value`.
+const Expression& GetOriginal(const Expression& value, const Scope& scope) {
+  const auto& copies = scope.column_copies;
+  const auto copy = IsColumn(value) ? copies.find(value->index()) : copies.end();
+  return copy == copies.end() ? value : GetOriginal(copy->second, scope);
+}
+
+// MySQL returns and sorts the text of an ENUM or SET key. Expressions still see its number.
+Expression RemoveMembers(const Expression& value) {
+  const DataType& type = value->type();
+  return type.HasMembers() ? ConvertTo(value, MergeTypes(type, DataType::Null())) : value;
+}
+
+class RollupBinder {
+ public:
+  RollupBinder(Scope& scope, LogicalStatement& statement)
+      : scope_(scope),
+        statement_(statement),
+        query_(*scope.query),
+        rollup_(query_.rollup.emplace()) {}
+
+  Status Bind() {
+    TL_RETURN_IF_ERROR(AddInputs());
+    TL_RETURN_IF_ERROR(AddKeys());
+    for (const auto& [slot, arguments] : scope_.grouping_calls) {
       TL_ASSIGN_OR_RETURN(grouping_values_[slot], MakeGroupingValue(arguments));
     }
     for (Output& output : query_.outputs) {
       const Expression original = output.value;
       TL_RETURN_IF_ERROR(Substitute(output.value));
       if (output.value == original) continue;
+      output.value = RemoveMembers(output.value);
       output.column = {output.column.name, output.value->type()};
       output.slot = statement_.slots.Add(output.column.type, output.column.name);
     }
     if (query_.having != nullptr) TL_RETURN_IF_ERROR(Substitute(query_.having));
-    for (OrderKey& key : query_.order) TL_RETURN_IF_ERROR(Substitute(key.value));
+    for (OrderKey& key : query_.order) {
+      TL_RETURN_IF_ERROR(Substitute(key.value));
+      key.value = RemoveMembers(key.value);
+    }
     if (!query_.order.empty() || query_.is_distinct) return OkStatus();
     // As in MySQL, each total follows the rows that it sums up.
-    for (size_t i = 0; i < keys_.size(); ++i) {
+    for (size_t i = 0; i < rollup_.keys.size(); ++i) {
       query_.order.push_back({is_rolled_up_[i]});
-      // The group key has the text of an ENUM or SET, which has another order.
-      query_.order.push_back(
-          {keys_[i]->type().HasMembers() ? key_values_[i] : query_.group_keys[i]});
+      query_.order.push_back({statement_.slots.MakeReference(rollup_.keys[i])});
     }
     return OkStatus();
   }
 
  private:
-  // Moves the input into a derived table, so that all levels share one evaluation of its volatile
-  // conditions, keys and arguments.
-  Status IsolateInput() {
-    auto input =
-        std::make_shared<LogicalQuery>(LogicalQuery{.from = query_.from, .is_volatile = true});
-    for (const Slot slot : input->from.GetSlots()) {
-      input->outputs.push_back({statement_.slots.MakeReference(slot), slot, {}});
-    }
-    const auto move_to_input = [&](Expression& value) {
-      if (!value->HasAny(expression::kVolatile | expression::kUsesSubqueries)) return;
-      const Slot slot = statement_.slots.Add(value->type(), "rollup input", value->coercibility());
-      input->outputs.push_back(
-          {std::exchange(value, statement_.slots.MakeReference(slot)), slot, {}});
-    };
-    std::ranges::for_each(key_values_, move_to_input);
+  Status AddInputs() {
+    for (const auto& [slot, value] : scope_.column_copies) rollup_.inputs.push_back({slot, value});
+    if (statement_.volatile_call_count == 0) return OkStatus();
+    // All levels must aggregate the same value of a volatile argument.
     for (plan::AggregateOutput& aggregate : query_.aggregates) {
       expression::AggregateCall call = aggregate.function->call();
-      std::ranges::for_each(call.arguments, move_to_input);
+      for (Expression& value : call.arguments) {
+        if (!value->HasAny(expression::kVolatile | expression::kUsesSubqueries)) continue;
+        const Slot slot =
+            statement_.slots.Add(value->type(), "rollup input", value->coercibility());
+        rollup_.inputs.push_back(
+            {slot, std::exchange(value, statement_.slots.MakeReference(slot))});
+      }
       TL_ASSIGN_OR_RETURN(aggregate.function, expression::MakeAggregate(std::move(call)));
     }
-    query_.from = {.sources = {MakeDerivedSource(std::move(input))}};
     return OkStatus();
   }
 
-  Status AddLevels() {
-    auto levels = std::make_shared<Source>();
-    levels->kind = Source::Kind::kValues;
-    const Slot slot = statement_.slots.Add(DataType::BigInt(), "rollup level");
-    levels->slots = {slot};
-    for (size_t i = 0; i <= keys_.size(); ++i) levels->rows.push_back({MakeInteger(i)});
-    query_.from.sources.push_back(std::move(levels));
-    const Expression level = statement_.slots.MakeReference(slot);
-    for (size_t i = 0; i < keys_.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(), MakeCall("<=", {level, MakeInteger(i)}));
-      TL_ASSIGN_OR_RETURN(
-          query_.group_keys[i],
-          MakeCall("if", {is_rolled_up_[i], MakeConstant(Value::Null()), key_values_[i]}));
+  Status AddKeys() {
+    SlotTable& slots = statement_.slots;
+    rollup_.level = slots.Add(DataType::BigInt(), "rollup level");
+    for (const Expression& key : query_.group_keys) {
+      const size_t index = rollup_.keys.size();
+      TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(),
+                          MakeCall("<=", {slots.MakeReference(rollup_.level), MakeInteger(index)}));
+      rollup_.keys.push_back(slots.Add(key->type().WithNullable(true),
+                                       fmt::format("rollup key{}", index + 1),
+                                       key->coercibility()));
     }
-    query_.group_keys.push_back(level);
-    query_.has_grand_total = true;
     return OkStatus();
   }
 
-  size_t FindKey(const Expression& value) const {
-    // Two columns of a derived table are different keys, even if their expressions are equal.
-    if (const auto same_node = std::ranges::find(keys_, value); same_node != keys_.end())
-      return same_node - keys_.begin();
-    return std::ranges::find_if(keys_,
-                                [&](const Expression& key) { return IsSameValue(key, value); }) -
-           keys_.begin();
+  // Returns the index of the key that is `value` itself, or else another name of it.
+  std::optional<size_t> FindKey(const Expression& value) const {
+    std::optional<size_t> found;
+    for (size_t i = 0; i < query_.group_keys.size(); ++i) {
+      const Expression& key = query_.group_keys[i];
+      if (IsSameValue(key, value)) return i;
+      if (!found && !scope_.column_copies.empty() &&
+          IsSameValue(GetOriginal(key, scope_), GetOriginal(value, scope_)))
+        found = i;
+    }
+    return found;
   }
 
   // GROUPING() has one bit for each argument, which is set if that key is rolled up.
   StatusOr<Expression> MakeGroupingValue(const ExpressionList& arguments) const {
     Expression bits = MakeInteger(0);
     for (const Expression& argument : arguments) {
-      const size_t key = FindKey(argument);
-      if (key == keys_.size()) {
+      const std::optional<size_t> key = FindKey(argument);
+      if (!key) {
         return MakeError(errors::kInvalidGroupingArgument,
                          "Argument '{}' of GROUPING function is not in GROUP BY",
                          expression::FormatExpression(*argument));
       }
       TL_ASSIGN_OR_RETURN(bits, MakeCall("*", {bits, MakeInteger(2)}));
-      TL_ASSIGN_OR_RETURN(bits, MakeCall("+", {bits, is_rolled_up_[key]}));
+      TL_ASSIGN_OR_RETURN(bits, MakeCall("+", {bits, is_rolled_up_[*key]}));
     }
     return bits;
   }
@@ -137,28 +154,68 @@ class RollupExpander {
   }
 
   Expression FindSubstitute(const Expression& node) const {
-    if (const size_t key = FindKey(node); key < keys_.size()) return query_.group_keys[key];
+    if (const std::optional<size_t> key = FindKey(node))
+      return statement_.slots.MakeReference(rollup_.keys[*key]);
     const auto call =
         IsColumn(node) ? grouping_values_.find(node->index()) : grouping_values_.end();
     return call == grouping_values_.end() ? nullptr : call->second;
   }
 
+  const Scope& scope_;
   LogicalStatement& statement_;
   LogicalQuery& query_;
-  const ExpressionList keys_;  // As they were written.
-  ExpressionList key_values_;  // As the input provides them.
-  ExpressionList is_rolled_up_;
+  logical::Rollup& rollup_;
+  ExpressionList is_rolled_up_;  // By key.
   std::map<Slot, Expression> grouping_values_;
 };
 
 }  // namespace
 
-Status ExpandRollup(const GroupingCalls& calls, LogicalStatement& statement, LogicalQuery& query) {
-  if (!query.windows.empty()) return MakeUnsupportedError("window functions WITH ROLLUP");
-  if (query.group_keys.size() > kMaxKeyCount) {
+void SeparateEqualColumns(SlotTable& slots, Scope& scope) {
+  std::vector<ScopeColumn>& columns = scope.columns.qualified;
+  for (auto column = columns.begin(); column != columns.end(); ++column) {
+    const auto is_equal = [&](const ScopeColumn& other) {
+      return IsSameValue(other.value, column->value);
+    };
+    if (column->source == nullptr && std::any_of(columns.begin(), column, is_equal))
+      column->value = AddCopy(column->value, column->name, slots, scope);
+  }
+  for (ScopeColumn& column : scope.columns.unqualified) column.value = columns[column.id].value;
+}
+
+void SeparateEqualOutput(Output& output, SlotTable& slots, Scope& scope) {
+  const auto is_equal = [&](const Expression& other) { return IsSameValue(other, output.value); };
+  if (std::ranges::any_of(scope.query->group_keys, is_equal) &&
+      std::ranges::count_if(scope.query->outputs, is_equal, &Output::value) > 1) {
+    output.value = AddCopy(output.value, output.column.name, slots, scope);
+  }
+}
+
+StatusOr<LogicalQuery> MergeEqualColumns(const Scope& scope) {
+  LogicalQuery query = *scope.query;
+  std::vector<Expression*> values;
+  for (ExpressionList* list : {&query.group_keys, &query.subquery_inputs}) {
+    for (Expression& value : *list) values.push_back(&value);
+  }
+  for (Output& output : query.outputs) values.push_back(&output.value);
+  for (OrderKey& key : query.order) values.push_back(&key.value);
+  if (query.having != nullptr) values.push_back(&query.having);
+  const auto replace_copy = [&](const Expression& node) {
+    return IsColumn(node) ? GetOriginal(node, scope) : nullptr;
+  };
+  for (Expression* value : values) {
+    TL_ASSIGN_OR_RETURN(*value, expression::Rewrite(*value, replace_copy));
+  }
+  return query;
+}
+
+Status BindRollup(Scope& scope, LogicalStatement& statement) {
+  constexpr size_t kMaxKeyCount = plan::GroupingSets::kMaxKeyCount;
+  if (!scope.query->windows.empty()) return MakeUnsupportedError("window functions WITH ROLLUP");
+  if (scope.query->group_keys.size() > kMaxKeyCount) {
     return MakeUnsupportedError(fmt::format("ROLLUP of more than {} keys", kMaxKeyCount));
   }
-  return RollupExpander(statement, query).Expand(calls);
+  return RollupBinder(scope, statement).Bind();
 }
 
 }  // namespace twinleaf::binder

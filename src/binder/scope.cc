@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <iterator>
-#include <map>
 
 #include "base/errors.h"
 
@@ -39,14 +38,10 @@ bool HasColumn(const Namespace& columns, const sql::Expression& reference) {
   });
 }
 
-// Returns whether GROUP BY lists the column `reference` itself, and not only an equal expression.
-bool IsListedInGroupBy(const sql::Expression& reference, const Scope& scope) {
-  const auto is_listed = [&](const ScopeColumn& column) {
-    return MatchesReference(column, reference) &&
-           std::ranges::count(scope.query->group_keys, column.value) > 0;
-  };
-  return std::ranges::any_of(scope.columns.qualified, is_listed) ||
-         std::ranges::any_of(scope.columns.unqualified, is_listed);
+// Returns whether HAVING reads `column`, which equals a group key, instead of a select item of the
+// same name. In MySQL, GROUP BY must name that column, and an inlined expression has no name.
+bool HidesAliasInHaving(const ScopeColumn& column, const Scope& scope) {
+  return scope.grouped_columns.contains(column.id) && !column.is_inlined_expression;
 }
 
 // Returns the column that `reference` names among those that are one of `values`.
@@ -70,7 +65,7 @@ StatusOr<std::optional<ScopeColumn>> FindInScope(const sql::Expression& referenc
   const ScopeColumn* column = nullptr;
   if (rule == AliasRule::kHaving) {
     TL_ASSIGN_OR_RETURN(column, FindColumnAmong(scope, reference, scope.query->group_keys));
-    if (column != nullptr && !is_outer && !IsListedInGroupBy(reference, scope)) {
+    if (column != nullptr && !is_outer && !HidesAliasInHaving(*column, scope)) {
       const StatusOr<const Output*> alias = FindOutput(*scope.query, reference, scope.clause.name);
       if (alias.ok() && *alias != nullptr) column = nullptr;
     }
@@ -99,24 +94,25 @@ StatusOr<std::optional<ScopeColumn>> FindInScope(const sql::Expression& referenc
 }  // namespace
 
 void Namespace::Add(ScopeColumn column) {
+  column.id = qualified.size();
   unqualified.push_back(column);
   qualified.push_back(std::move(column));
 }
 
 void Namespace::Append(Namespace other) {
+  for (ScopeColumn& column : other.unqualified) column.id += qualified.size();
+  for (ScopeColumn& column : other.qualified) column.id += qualified.size();
   std::ranges::move(other.unqualified, std::back_inserter(unqualified));
   std::ranges::move(other.qualified, std::back_inserter(qualified));
 }
 
 void Namespace::MakeNullable() {
-  std::map<Expression, Expression> replacements;  // A column has the same node in both lists.
   for (auto* list : {&unqualified, &qualified}) {
     for (ScopeColumn& column : *list) {
       const Expression& value = column.value;
       if (value->type().nullable) continue;
-      const Expression nullable = expression::MakeColumn(
-          value->index(), value->type().WithNullable(true), value->label(), value->coercibility());
-      column.value = replacements.try_emplace(value, nullable).first->second;
+      column.value = expression::MakeColumn(value->index(), value->type().WithNullable(true),
+                                            value->label(), value->coercibility());
     }
   }
 }

@@ -1,17 +1,21 @@
 #ifndef TWINLEAF_BINDER_SCOPE_H_
 #define TWINLEAF_BINDER_SCOPE_H_
 
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "binder/logical_names.h"
-#include "binder/rollup.h"
 #include "sql/ast_query.h"
 
 // MySQL's rules for resolving column names.
 namespace twinleaf::binder {
+
+// Identifies a column of a FROM clause. Two columns of a merged derived table can have one value.
+using ColumnId = size_t;
 
 struct ScopeColumn {
   std::string database;
@@ -21,6 +25,9 @@ struct ScopeColumn {
   catalog::TablePointer table;  // The stored table, if there is one.
   uint32_t position = 0;        // In `table`.
   Source* source = nullptr;     // Set only if the FROM clause names `table` directly.
+  ColumnId id = 0;              // The index in Namespace::qualified.
+  // It is computed by a derived table without grouping, DISTINCT, windows or LIMIT.
+  bool is_inlined_expression = false;
 };
 
 // The columns of a FROM clause or of a part of it.
@@ -63,7 +70,13 @@ struct Scope {
   Clause clause;
   LogicalQuery* query = nullptr;  // Null outside a SELECT.
   const sql::Select* select = nullptr;
-  GroupingCalls grouping_calls;
+  // The arguments of each call of GROUPING(), by the slot that stands for the call.
+  std::map<Slot, ExpressionList> grouping_calls;
+  std::map<Slot, Expression> column_copies;  // See rollup.h.
+  // Only with GROUP BY: the select items that name one of `columns`, by their indexes, and the
+  // columns that GROUP BY names.
+  std::map<size_t, ColumnId> selected_columns;
+  std::set<ColumnId> grouped_columns;
   // The slots of enclosing scopes that expressions in this one, or below it, read.
   SlotSet outer_slots;
   size_t column_reference_count = 0;  // How often ResolveColumn() has found a name in `columns`.

@@ -30,9 +30,7 @@ void WidenQuotientOutput(const LogicalQuery& query, int integer_digits, Output& 
       query.is_distinct || !query.windows.empty() || output.value->HasAny(expression::kVolatile)) {
     return;
   }
-  output.value = expression::MakeCast(output.value, widened->type());
-  output.column.type = output.value->type();
-  output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
+  ReplaceOutput(expression::MakeCast(output.value, widened->type()), output, slot_table);
 }
 
 // Widens the quotients in those columns of `operands` that have only numbers.
@@ -67,9 +65,8 @@ StatusOr<Branch> MakeBranch(LogicalQueryPointer query, const SlotSet& slots,
     // In a text column, COALESCE(3, 0.5) gives '3', not '3.0'.
     if (slot_table.GetType(slot).IsString() && output.column.type.id == TypeId::kDecimal &&
         !IsColumn(output.value) && !branch.query->is_distinct && branch.query->order.empty()) {
-      TL_ASSIGN_OR_RETURN(output.value, MakeCall("unpadded_text", {output.value}));
-      output.column.type = output.value->type();
-      output.slot = slot_table.Add(output.column.type, slot_table.GetName(output.slot));
+      TL_ASSIGN_OR_RETURN(Expression text, MakeCall("unpadded_text", {output.value}));
+      ReplaceOutput(std::move(text), output, slot_table);
     }
     if (const DataType& merged = slot_table.GetType(slot);
         merged.IsNumeric() && merged.scale != output.column.type.scale) {

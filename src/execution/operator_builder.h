@@ -81,6 +81,7 @@ OperatorPointer MakeOperator(const plan::Filter& node, OperatorBuilder& builder)
 OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Join& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Materialize& node, OperatorBuilder& builder);
+OperatorPointer MakeOperator(const plan::GroupingSets& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Aggregate& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Sort& node, OperatorBuilder& builder);
 OperatorPointer MakeOperator(const plan::Limit& node, OperatorBuilder& builder);

@@ -4,28 +4,6 @@
 #include <iterator>
 
 namespace twinleaf::logical {
-namespace {
-
-// Adds the columns that identify a row of `group`, and calls BreakWindowTies() for its queries.
-void CollectRowKeys(const JoinGroup& group, ExpressionList* keys) {
-  for (const SourcePointer& source : group.sources) {
-    if (source->is_subquery) continue;
-    CollectRowKeys(source->group, keys);
-    for (const Branch& branch : source->branches) BreakWindowTies(*branch.query);
-    if (source->kind == Source::Kind::kDerived) {
-      BreakWindowTies(*source->query);
-      for (const Output& output : source->query->outputs)
-        keys->push_back(MakeOutputReference(output));
-    } else if (source->kind == Source::Kind::kTable) {
-      for (const catalog::IndexColumn& part : source->table->GetPrimaryIndex().columns) {
-        keys->push_back(expression::MakeColumn(source->first_slot + part.position,
-                                               source->table->columns[part.position].type));
-      }
-    }
-  }
-}
-
-}  // namespace
 
 bool JoinGroup::HasOrderedSource() const {
   return std::ranges::any_of(sources, [](const SourcePointer& source) {
@@ -36,17 +14,6 @@ bool JoinGroup::HasOrderedSource() const {
 bool IsMaterialized(const LogicalQuery& query) {
   return query.is_grouped || query.having || !query.windows.empty() || query.is_distinct ||
          query.limit;
-}
-
-void BreakWindowTies(LogicalQuery& query) {
-  ExpressionList keys;
-  CollectRowKeys(query.from, &keys);
-  if (query.from.HasOrderedSource()) return;  // The peers keep that order.
-  for (LogicalWindow& window : query.windows) {
-    // No condition is pushed below a window without keys, so its plans are equal.
-    if (window.partition_keys.empty() && window.order_keys.empty()) continue;
-    window.tie_breakers = query.is_grouped ? query.group_keys : keys;
-  }
 }
 
 SlotSet JoinGroup::GetSlots() const {
@@ -60,12 +27,17 @@ void JoinGroup::Append(JoinGroup other) {
   std::ranges::move(other.conditions, std::back_inserter(conditions));
 }
 
-SlotSet GetComputedSlots(const LogicalQuery& query) {
+SlotSet GetWindowSlots(const LogicalQuery& query) {
   SlotSet slots;
-  for (const plan::AggregateOutput& aggregate : query.aggregates) slots.insert(aggregate.slot);
   for (const LogicalWindow& window : query.windows) {
     for (const plan::WindowFunction& function : window.functions) slots.insert(function.slot);
   }
+  return slots;
+}
+
+SlotSet GetComputedSlots(const LogicalQuery& query) {
+  SlotSet slots = GetWindowSlots(query);
+  for (const plan::AggregateOutput& aggregate : query.aggregates) slots.insert(aggregate.slot);
   return slots;
 }
 
@@ -124,6 +96,12 @@ void AddOutput(Expression value, ResultColumn column, const SlotSet& own_slots, 
   const Slot slot = has_slot ? value->index() : slots.Add(value->type(), column.name);
   column.type = value->type();
   query.outputs.push_back({std::move(value), slot, std::move(column)});
+}
+
+void ReplaceOutput(Expression value, Output& output, SlotTable& slots) {
+  output.column.type = value->type();
+  output.slot = slots.Add(output.column.type, slots.GetName(output.slot));
+  output.value = std::move(value);
 }
 
 }  // namespace twinleaf::logical

@@ -40,7 +40,6 @@ struct Source {
   enum class Kind : uint8_t {
     kTable,      // From `table` to `usable_indexes`.
     kVirtual,    // `table`, `first_slot`.
-    kValues,     // `rows`, which are constant.
     kDerived,    // `query`.
     kOuterJoin,  // `group` is the nullable side. Its conditions include those of ON.
     kAppend,     // `branches`.
@@ -61,7 +60,6 @@ struct Source {
   std::optional<Slot> key_slot;
   Expression last_key;
   std::vector<uint32_t> usable_indexes;
-  std::vector<ExpressionList> rows;
   LogicalQueryPointer query;
   JoinGroup group;
   std::vector<Branch> branches;
@@ -91,13 +89,20 @@ struct Output {
   ResultColumn column;
 };
 
+// GROUP BY ... WITH ROLLUP. At level `n`, the rows are grouped by the first `n` group keys.
+struct Rollup {
+  std::vector<plan::Computation> inputs;  // Computed once for each input row, for all levels.
+  plan::Slots keys;  // What later clauses read for each group key. It is NULL if it is rolled up.
+  Slot level = 0;
+};
+
 // The clauses apply in the order of the members. After grouping, a slot of `from` holds the value
 // of the group's first row, so expressions need no rewriting.
 struct LogicalQuery {
   JoinGroup from;
   bool is_grouped = false;
   ExpressionList group_keys;
-  bool has_grand_total = false;  // Of ROLLUP: one group has all input rows.
+  std::optional<Rollup> rollup;
   std::vector<plan::AggregateOutput> aggregates;
   Expression having;
   std::vector<LogicalWindow> windows;
@@ -113,18 +118,20 @@ struct LogicalQuery {
   ExpressionList subquery_inputs = {};
 };
 
+SlotSet GetWindowSlots(const LogicalQuery& query);
+
 // Returns the slots of the aggregates and window functions of `query`.
 SlotSet GetComputedSlots(const LogicalQuery& query);
 
 // Returns whether MySQL stores the rows of `query` in a temporary table, which rounds quotients.
 bool IsMaterialized(const LogicalQuery& query);
 
-// Makes the windows of `query` and of its derived tables order their peers alike in every plan.
-void BreakWindowTies(LogicalQuery& query);
-
 // Adds a select item to `query`, whose FROM clause has the slots `own_slots`.
 void AddOutput(Expression value, ResultColumn column, const SlotSet& own_slots, LogicalQuery& query,
                SlotTable& slots);
+
+// Gives `output` another value, with its type and a new slot.
+void ReplaceOutput(Expression value, Output& output, SlotTable& slots);
 
 // Returns the column by which an enclosing query reads `output`.
 Expression MakeOutputReference(const Output& output);

@@ -25,6 +25,14 @@ struct LogicalSubquery {
   bool is_read_in_advance = false;  // See plan::Statement::advance_reads.
 };
 
+// A query block in the definition of a common table. Each reference to the table has its own copy,
+// with its own slots. All copies must agree on the rows that they return.
+struct CommonBlock {
+  std::vector<LogicalQueryPointer> copies;
+  bool is_correlated = false;
+  bool skips_locked_rows = false;
+};
+
 // The part of a logical plan that all query blocks of a statement share.
 struct LogicalStatement {
   // Counts `units` of work, and fails once views, common tables or nested subqueries have
@@ -37,6 +45,7 @@ struct LogicalStatement {
   SlotTable slots;
   std::deque<LogicalSubquery> subqueries;     // It grows while its elements are being planned.
   std::optional<plan::RowLock> default_lock;  // For the tables without Source::lock.
+  std::vector<CommonBlock> common_blocks;     // Those that the optimizer has not handled yet.
   std::vector<std::string> variable_reads;  // The names of user variables, in the order of binding.
   bool is_select = false;
   bool assigns_variables = false;

@@ -36,6 +36,9 @@ struct QueryWalker {
 
   void VisitQuery(const LogicalQuery& query) const {
     VisitGroup(query.from);
+    if (query.rollup) {
+      for (const plan::Computation& input : query.rollup->inputs) VisitValue(input.value);
+    }
     for (const Expression& key : query.group_keys) VisitValue(key);
     for (const plan::AggregateOutput& output : query.aggregates) VisitAggregate(output.function);
     VisitValue(query.having);

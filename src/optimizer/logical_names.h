@@ -27,6 +27,7 @@ using logical::Output;
 using logical::ReadsAny;
 using logical::Slot;
 using logical::SlotSet;
+using logical::SlotTable;
 using logical::Source;
 using logical::SourcePointer;
 using logical::Subtract;

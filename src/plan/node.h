@@ -206,6 +206,17 @@ struct Materialize {
   bool is_shared = false;
 };
 
+// Returns each input row once for each of `sets`, for an Aggregate by `keys` and `set_index`.
+struct GroupingSets {
+  static constexpr size_t kMaxKeyCount = 32;
+
+  NodePointer input;
+  Slots values;
+  Slots keys;  // `keys[i]` gets `values[i]` if the set has bit `i`, and otherwise NULL.
+  std::vector<uint32_t> sets;
+  Slot set_index = 0;
+};
+
 struct AggregateOutput {
   Slot slot = 0;
   expression::AggregatePtr function;
@@ -394,7 +405,7 @@ struct Remote {
 
 struct Node {
   std::variant<Scan, VirtualScan, Values, Filter, Project, Join, Materialize, Aggregate, Sort,
-               Limit, Window, Append, Recursion, EachPartition, Remote>
+               Limit, Window, Append, Recursion, EachPartition, Remote, GroupingSets>
       operation;
 };
 

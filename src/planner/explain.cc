@@ -235,11 +235,17 @@ class Explainer {
   }
 
   void Describe(const plan::Materialize& materialize) {
-    AddLine("Materialize" + FormatProperty("hash", FormatList(materialize.keys,
-                                                              [](const plan::HashKey& key) {
-                                                                return Format(key.build);
-                                                              })),
+    AddLine((materialize.is_shared ? "Materialize shared" : "Materialize") +
+                FormatProperty(
+                    "hash", FormatList(materialize.keys,
+                                       [](const plan::HashKey& key) { return Format(key.build); })),
             {materialize.input});
+  }
+
+  void Describe(const plan::GroupingSets& grouping) {
+    AddLine(fmt::format("GroupingSets keys=({}) sets={}", FormatSlots(grouping.values),
+                        grouping.sets.size()),
+            {grouping.input});
   }
 
   void Describe(const plan::Aggregate& aggregate) {

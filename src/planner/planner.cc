@@ -58,15 +58,18 @@ StatusOr<StatementPlan> PlanExplain(const sql::Statement& statement, const PlanC
 StatusOr<StatementPlan> PlanVariant(const sql::Statement& statement, const PlanContext& context,
                                     bool has_repeated_times) {
   std::optional<StatementPlanner> planner;
-  const auto run_planner = [&](bool folds_null_variables) {
+  const auto run_planner = [&](bool folds_null_variables, bool merges_volatile_tables) {
     planner.emplace(context);
     if (has_repeated_times) planner->ExpectRepeatedTimes();
     if (folds_null_variables) planner->binder().variables().EnableNullVariableFolding();
+    if (merges_volatile_tables) planner->binder().common_tables().EnableVolatileMerging();
     return PlanWith(statement, *planner);
   };
-  Status status = run_planner(/*folds_null_variables=*/true);
-  if (planner->binder().variables().HasInvalidFolding())
-    status = run_planner(/*folds_null_variables=*/false);
+  // The binder makes two assumptions that a later part of the statement can disprove.
+  Status status = run_planner(/*folds_null_variables=*/true, /*merges_volatile_tables=*/true);
+  const bool can_fold = !planner->binder().variables().HasInvalidFolding();
+  const bool can_merge = !planner->binder().common_tables().HasInvalidMerge();
+  if (!can_fold || !can_merge) status = run_planner(can_fold, can_merge);
   TL_RETURN_IF_ERROR(status);
   StatementPlan plan = planner->TakePlan();
   // The binder does not see the markers of an unused common table or named window.

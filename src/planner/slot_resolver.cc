@@ -207,6 +207,16 @@ SlotResolver::Usage SlotResolver::ResolveOperation(plan::Materialize& materializ
   return usage;
 }
 
+SlotResolver::Usage SlotResolver::ResolveOperation(plan::GroupingSets& grouping,
+                                                   const SlotSet& required) {
+  SlotSet written(grouping.keys.begin(), grouping.keys.end());
+  written.insert(grouping.set_index);
+  Usage usage = ResolveInput(grouping.input, Subtract(required, written),
+                             {grouping.values.begin(), grouping.values.end()});
+  AddAll(written, &usage.written);
+  return usage;
+}
+
 SlotResolver::Usage SlotResolver::ResolveOperation(plan::Aggregate& aggregate,
                                                    const SlotSet& required) {
   const SlotSet keys(aggregate.keys.begin(), aggregate.keys.end());

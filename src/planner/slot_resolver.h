@@ -47,6 +47,7 @@ class SlotResolver {
   Usage ResolveOperation(plan::Project& project, const SlotSet& required);
   Usage ResolveOperation(plan::Join& join, const SlotSet& required);
   Usage ResolveOperation(plan::Materialize& materialize, const SlotSet& required);
+  Usage ResolveOperation(plan::GroupingSets& grouping, const SlotSet& required);
   Usage ResolveOperation(plan::Aggregate& aggregate, const SlotSet& required);
   Usage ResolveOperation(plan::Sort& sort, const SlotSet& required);
   Usage ResolveOperation(plan::Limit& limit, const SlotSet& required);

@@ -83,56 +83,6 @@ def test_view_computes_a_uuid_for_each_lookup(connection):
     assert_known_bug_fixed(rows == [(b"3",)], f"the number of distinct tokens is {rows}")
 
 
-@known_bug("journal/bugs/open/grouping-name-identity.md")
-@pytest.mark.parametrize(
-    ("query", "expected_row"),
-    [
-        ("SELECT id a, id b FROM t GROUP BY a, b WITH ROLLUP", (b"1", None)),
-        ("SELECT SUM(n) + 1 n FROM (SELECT 1 n FROM t) d GROUP BY d.n HAVING n > 1", (b"2",)),
-    ],
-)
-def test_grouping_distinguishes_names_of_one_expression(query, expected_row, connection):
-    outcome = execute(connection, query)
-    assert not outcome.error
-    assert_known_bug_fixed(expected_row in outcome.rows, f"{expected_row} is not in {outcome.rows}")
-
-
-@known_bug("journal/bugs/open/enum-after-grouping.md")
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT e FROM levels GROUP BY e WITH ROLLUP HAVING e = 1",
-        "SELECT m FROM (SELECT MAX(e) m FROM levels GROUP BY id) d ORDER BY m LIMIT 1",
-    ],
-)
-def test_enum_keeps_its_number_after_grouping(query, connection):
-    for statement in (
-        "CREATE TABLE levels (id INT PRIMARY KEY, e ENUM('low', 'high'))",
-        "INSERT INTO levels VALUES (1, 'low'), (2, 'high')",
-    ):
-        assert not execute(connection, statement).error
-    outcome = execute(connection, query)
-    assert not outcome.error
-    assert_known_bug_fixed(outcome.rows == [(b"low",)], f"the rows are {outcome.rows}")
-
-
-@known_bug("journal/bugs/open/common-table-sums.md")
-def test_references_to_a_common_table_have_equal_sums(connection):
-    columns = "id INT PRIMARY KEY, seller INT, item INT, amount DOUBLE, KEY (seller, item)"
-    for statement in (
-        f"CREATE REFERENCE TABLE sales ({columns})",
-        "INSERT INTO sales VALUES (1, 1, 3, 0.1), (2, 1, 2, 0.2), (3, 1, 1, 0.3)",
-    ):
-        assert not execute(connection, statement).error
-    outcome = execute(
-        connection,
-        "WITH r AS (SELECT seller, SUM(amount) total FROM sales GROUP BY seller) "
-        "SELECT seller FROM r WHERE seller = 1 AND total = (SELECT MAX(total) FROM r)",
-    )
-    assert not outcome.error
-    assert_known_bug_fixed(outcome.rows, "the only seller does not have the highest total")
-
-
 @pytest.mark.parametrize(
     "sql",
     [
@@ -158,28 +108,6 @@ def test_rows_are_evaluated_in_index_order(sql, connection):
     assert_known_bug_fixed(
         outcome.rows == [(b"1",), (b"2",), (b"3",)], f"the rows are {outcome.rows}"
     )
-
-
-@known_bug("journal/bugs/open/window-quotient-comparison.md")
-def test_quotient_equals_its_own_window_average(connection):
-    outcome = execute(connection, "SELECT id / 3 = AVG(id / 3) OVER (PARTITION BY id) FROM t")
-    assert not outcome.error
-    assert_known_bug_fixed(outcome.rows == [(b"1",)], "the operands have different digits")
-
-
-@known_bug("journal/bugs/open/window-quotient-comparison.md")
-@pytest.mark.parametrize(
-    "condition",
-    [
-        "id / 3 - MAX(id / 3) OVER () > 0",
-        "COALESCE(AVG(id), 0) <> MAX(COALESCE(AVG(id), 0)) OVER ()",
-    ],
-)
-def test_nested_quotient_equals_its_window_value(condition, connection):
-    assert not execute(connection, "INSERT INTO t (id) VALUES (2), (4)").error
-    outcome = execute(connection, f"SELECT {condition} FROM t")
-    assert not outcome.error
-    assert_known_bug_fixed(set(outcome.rows) == {(b"0",)}, "the operands have different digits")
 
 
 @known_bug("journal/bugs/open/insert-ignore-parent-order.md")

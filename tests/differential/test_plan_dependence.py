@@ -10,6 +10,8 @@ SETUP = [
     "CREATE TABLE b (id INT PRIMARY KEY, k INT, KEY (k))",
     "INSERT INTO a VALUES (1, 1, 10, 0, '2024-02-20', '2024-02-20 10:00:00')",
     "INSERT INTO b VALUES (1, 1), (7, 7)",
+    "CREATE TABLE levels (id INT PRIMARY KEY, e ENUM('low', 'high'))",
+    "INSERT INTO levels VALUES (1, 'low'), (7, 'high')",
 ]
 ADD_ROWS = "INSERT INTO a (id, k) VALUES " + ", ".join(f"({n}, {n})" for n in range(10, 500))
 UPSERT = "INSERT INTO a (id) SELECT id FROM b ORDER BY id DESC ON DUPLICATE KEY UPDATE copy = "
@@ -37,8 +39,36 @@ CASES = {
         "IGNORE INDEX (PRIMARY)",
         [0, 1],
     ),
+    "rollup_enum": (
+        [
+            "SELECT COUNT(*) FROM (SELECT /*+ JOIN_PREFIX({} levels) */ e FROM levels "
+            "JOIN b USING (id) GROUP BY e WITH ROLLUP HAVING e = 2) d"
+        ],
+        "b,",
+        [1, 0],
+    ),
+    "maximum_enum": (
+        ["SELECT COUNT(*) FROM (SELECT MAX(e) m FROM levels GROUP BY id {} HAVING m = 1) d"],
+        "+ 0",
+        [0, 1],
+    ),
+    "having_alias": (
+        [
+            "SELECT COUNT(*) FROM (SELECT {} SUM(n) + 1 n FROM (SELECT k + 0 n FROM b) d "
+            "GROUP BY d.n HAVING n > 1) g"
+        ],
+        "/*+ NO_MERGE(d) */",
+        [2, 1],
+    ),
 }
-TWINLEAF_ANSWERS = {"joined_update": 11, "upsert": 9, "date_and_text": 0}
+TWINLEAF_ANSWERS = {
+    "joined_update": 11,
+    "upsert": 9,
+    "date_and_text": 0,
+    "rollup_enum": 1,
+    "maximum_enum": 0,
+    "having_alias": 2,
+}
 
 
 def collect_answers(port: int, case: str) -> list[int]:

@@ -170,6 +170,18 @@ void Transfer(Archive& archive, plan::Materialize& materialize) {
 }
 
 template <typename Archive>
+void Transfer(Archive& archive, plan::GroupingSets& grouping) {
+  Transfer(archive, grouping.input);
+  TransferSlots(archive, grouping.values);
+  TransferSlots(archive, grouping.keys);
+  archive.TransferSize(grouping.sets);
+  for (uint32_t& set : grouping.sets) archive.TransferNumber(set);
+  archive.TransferSlot(grouping.set_index);
+  archive.Require(grouping.keys.size() == grouping.values.size() &&
+                  grouping.keys.size() <= plan::GroupingSets::kMaxKeyCount);
+}
+
+template <typename Archive>
 void Transfer(Archive& archive, plan::AggregateOutput& output) {
   archive.TransferSlot(output.slot);
   archive.TransferAggregate(output.function);

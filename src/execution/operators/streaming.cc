@@ -86,6 +86,38 @@ class ProjectOperator : public Operator {
   std::vector<plan::Computation> computations_;
 };
 
+class GroupingSetsOperator : public Operator {
+ public:
+  GroupingSetsOperator(const plan::GroupingSets& node, OperatorBuilder& builder)
+      : input_(builder.Build(node.input)), node_(node) {}
+
+  Status Run(Frame& frame, RowConsumer consume) const override {
+    return input_->Run(frame, [&]() -> Status {
+      for (size_t set = 0; set < node_.sets.size(); ++set) {
+        TL_RETURN_IF_ERROR(frame.CountRow());
+        WriteKeys(set, frame);
+        TL_RETURN_IF_ERROR(consume());
+      }
+      return OkStatus();
+    });
+  }
+
+ private:
+  void WriteKeys(size_t set, Frame& frame) const {
+    frame[node_.set_index] = Value::Int(static_cast<int64_t>(set));
+    for (size_t i = 0; i < node_.keys.size(); ++i) {
+      if ((node_.sets[set] >> i & 1) != 0) {
+        frame[node_.keys[i]] = frame[node_.values[i]];
+      } else {
+        frame[node_.keys[i]].SetNull();
+      }
+    }
+  }
+
+  OperatorPointer input_;
+  plan::GroupingSets node_;
+};
+
 class LimitOperator : public Operator {
  public:
   LimitOperator(const plan::Limit& node, OperatorBuilder& builder)
@@ -197,6 +229,10 @@ OperatorPointer MakeOperator(const plan::Filter& node, OperatorBuilder& builder)
 
 OperatorPointer MakeOperator(const plan::Project& node, OperatorBuilder& builder) {
   return std::make_unique<ProjectOperator>(node, builder);
+}
+
+OperatorPointer MakeOperator(const plan::GroupingSets& node, OperatorBuilder& builder) {
+  return std::make_unique<GroupingSetsOperator>(node, builder);
 }
 
 OperatorPointer MakeOperator(const plan::Limit& node, OperatorBuilder& builder) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/errors.h"
+#include "expression/aggregates/exact_double.h"
 #include "expression/function.h"
 #include "types/comparison.h"
 
@@ -173,6 +174,8 @@ class Variance final : public Accumulator {
   }
 
  private:
+  friend class Reproducible;
+
   struct Moments {
     double mean = 0;
     double squared_deviations = 0;
@@ -190,7 +193,78 @@ class Variance final : public Accumulator {
   bool is_deviation_;
 };
 
+// Keeps the exact sum of the values, and for a variance that of their squares, so that the order of
+// the rows has no effect. The rounded sums become the state of `finisher`.
+class Reproducible final : public Accumulator {
+ public:
+  Reproducible(std::unique_ptr<Accumulator> finisher, bool is_variance)
+      : finisher_(std::move(finisher)), is_variance_(is_variance) {
+    result_type = finisher_->result_type;
+    conversion = Conversion::kDouble;
+  }
+
+  void Accumulate(const Value& value, AggregateState& state) const override {
+    Sums sums = Load(state);
+    sums.values.Add(value.GetDouble());
+    if (is_variance_) sums.squares.AddProduct(value.GetDouble(), value.GetDouble());
+    ++state.count;
+    Store(sums, state);
+  }
+
+  void Merge(const AggregateState& other, AggregateState& state) const override {
+    Sums sums = Load(state);
+    const Sums added = Load(other);
+    sums.values.Add(added.values);
+    sums.squares.Add(added.squares);
+    state.count += other.count;
+    Store(sums, state);
+  }
+
+  StatusOr<Value> Finish(const AggregateState& state) const override {
+    if (state.count == 0) return Value::Null();
+    const Sums sums = Load(state);
+    AggregateState rounded{.value = Value::Double(sums.values.Round()), .count = state.count};
+    if (is_variance_) {
+      const auto count = static_cast<double>(state.count);
+      ExactDouble deviations;
+      deviations.AddProduct(sums.squares, count);
+      deviations.SubtractSquare(sums.values);
+      // It is negative only after an underflow.
+      Variance::Store({.squared_deviations = std::abs(deviations.Round()) / count}, rounded);
+    }
+    return finisher_->Finish(rounded);
+  }
+
+ private:
+  struct Sums {
+    ExactDouble values;
+    ExactDouble squares;
+  };
+
+  static Sums Load(const AggregateState& state) {
+    ByteReader reader(state.value.GetString());
+    return {ExactDouble::Read(reader), ExactDouble::Read(reader)};
+  }
+  static void Store(const Sums& sums, AggregateState& state) {
+    std::string bytes;
+    ByteWriter writer(&bytes);
+    sums.values.Write(writer);
+    sums.squares.Write(writer);
+    state.value.SetString(bytes);
+  }
+
+  std::unique_ptr<Accumulator> finisher_;
+  bool is_variance_;
+};
+
 }  // namespace
+
+std::unique_ptr<Accumulator> MakeReproducibleAccumulator(std::string_view name,
+                                                         const DataType& argument_type) {
+  std::unique_ptr<Accumulator> accumulator = MakeAccumulator(name, argument_type);
+  if (accumulator == nullptr || accumulator->conversion != Conversion::kDouble) return accumulator;
+  return std::make_unique<Reproducible>(std::move(accumulator), name != "sum" && name != "avg");
+}
 
 std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type) {
   if (name == "count") return std::make_unique<Count>();

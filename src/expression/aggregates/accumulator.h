@@ -33,6 +33,10 @@ class Accumulator {
 // Returns null if `name`, in lower case, is no such function.
 std::unique_ptr<Accumulator> MakeAccumulator(std::string_view name, const DataType& argument_type);
 
+// The same for AggregateCall::is_reproducible.
+std::unique_ptr<Accumulator> MakeReproducibleAccumulator(std::string_view name,
+                                                         const DataType& argument_type);
+
 }  // namespace twinleaf::expression
 
 #endif  // TWINLEAF_EXPRESSION_AGGREGATES_ACCUMULATOR_H_

@@ -130,6 +130,36 @@ class CollectingAggregate : public Aggregate {
     return OkStatus();
   }
 
+  // The same in the order of the ORDER BY keys.
+  template <typename Visitor>
+  Status VisitSortedRows(const AggregateState& state, Visitor visit) const {
+    if (call().order_by.empty()) return VisitRows(state, visit);
+    Row row(columns_.size());
+    std::vector<std::pair<std::string, size_t>> offsets;  // By sort key.
+    const std::string_view encoded = GetEncodedRows(state);
+    for (ByteReader reader(encoded); !reader.empty();) {
+      const size_t offset = encoded.size() - reader.remaining().size();
+      ReadValues(reader, row);
+      offsets.emplace_back(MakeSortKey(row), offset);
+    }
+    std::ranges::sort(offsets);
+    for (const auto& [key, offset] : offsets) {
+      ByteReader reader(encoded.substr(offset));
+      ReadValues(reader, row);
+      TL_RETURN_IF_ERROR(visit(row));
+    }
+    return OkStatus();
+  }
+
+  std::string MakeSortKey(const Row& row) const {
+    std::string key;
+    const size_t argument_count = call().arguments.size();
+    for (size_t i = argument_count; i < row.size(); ++i) {
+      AppendKeyPart(row[i], GetColumnType(i), call().order_by[i - argument_count].order, &key);
+    }
+    return key;
+  }
+
   const DataType& GetColumnType(size_t index) const { return columns_[index]->type(); }
 
  private:
@@ -255,12 +285,8 @@ class GroupConcat final : public CollectingAggregate {
   };
 
   Item MakeItem(Row& row, EvaluationContext& context) const {
-    Item item;
+    Item item{.sort_key = MakeSortKey(row)};
     const size_t argument_count = call().arguments.size();
-    for (size_t i = argument_count; i < row.size(); ++i) {
-      AppendKeyPart(row[i], GetColumnType(i), call().order_by[i - argument_count].order,
-                    &item.sort_key);
-    }
     for (size_t i = 0; i < argument_count; ++i) {
       // MySQL returns distinct values in ascending order.
       if (call().distinct)
@@ -282,7 +308,7 @@ class JsonAggregate final : public CollectingAggregate {
                   Value* result) const override {
     JsonBuilder builder;
     const size_t last = call().arguments.size() - 1;
-    TL_RETURN_IF_ERROR(VisitRows(state, [&](Row& row) {
+    TL_RETURN_IF_ERROR(VisitSortedRows(state, [&](Row& row) {
       JsonDocument member = ConvertToJson(row[last], GetColumnType(last), context.time_zone);
       context.CountWork(EstimateCallCost(CostModel::kJson, row).work);
       TL_RETURN_IF_ERROR(context.TakeError());
@@ -297,6 +323,10 @@ class JsonAggregate final : public CollectingAggregate {
     return OkStatus();
   }
 };
+
+bool CollectsValues(const AggregateCall& call) {
+  return call.name == "group_concat" || call.name.starts_with("json_");
+}
 
 bool AcceptsArgumentCount(const AggregateCall& call) {
   const size_t count = call.arguments.size();
@@ -319,7 +349,7 @@ StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
   if (!IsAggregateName(call.name) && call.name != "any_value") {
     return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", call.name);
   }
-  if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && call.name != "group_concat")) {
+  if (!AcceptsArgumentCount(call) || (!call.order_by.empty() && !CollectsValues(call))) {
     return MakeError(errors::kSyntax,
                      "Incorrect arguments in the call to the aggregate function '{}'", call.name);
   }
@@ -333,18 +363,31 @@ StatusOr<AggregatePtr> MakeAggregate(AggregateCall call) {
       !argument_type.IsHexLiteral()) {
     return MakeUnsupportedError("bit operations on binary strings");
   }
-  std::unique_ptr<Accumulator> accumulator = MakeAccumulator(call.name, argument_type);
+  std::unique_ptr<Accumulator> accumulator =
+      call.is_reproducible ? MakeReproducibleAccumulator(call.name, argument_type)
+                           : MakeAccumulator(call.name, argument_type);
   if (call.distinct && call.name != "min" && call.name != "max") {
     return std::make_shared<DistinctAggregate>(std::move(call), std::move(accumulator));
   }
   return std::make_shared<StreamingAggregate>(std::move(call), std::move(accumulator));
 }
 
+StatusOr<AggregatePtr> MakeReproducible(const AggregatePtr& function,
+                                        const ExpressionList& row_keys) {
+  AggregateCall call = function->call();
+  if (std::exchange(call.is_reproducible, true)) return function;
+  // Distinct values are sorted anyway.
+  if (CollectsValues(call) && !call.distinct) {
+    for (const ExpressionPtr& key : row_keys) call.order_by.push_back({key});
+  }
+  return MakeAggregate(std::move(call));
+}
+
 bool AreEqual(const Aggregate& left, const Aggregate& right) {
   const AggregateCall& first = left.call();
   const AggregateCall& second = right.call();
   return first.name == second.name && first.distinct == second.distinct &&
-         first.separator == second.separator &&
+         first.separator == second.separator && first.is_reproducible == second.is_reproducible &&
          std::ranges::equal(
              first.arguments, second.arguments,
              [](const auto& one, const auto& other) { return AreEqual(*one, *other); }) &&
@@ -374,6 +417,7 @@ void WriteAggregate(const Aggregate& aggregate, ByteWriter& writer,
   const AggregateCall& call = aggregate.call();
   writer.WriteString(call.name);
   writer.WriteBool(call.distinct);
+  writer.WriteBool(call.is_reproducible);
   writer.WriteString(call.separator);
   writer.WriteVarint(call.arguments.size());
   for (const ExpressionPtr& argument : call.arguments)
@@ -389,6 +433,7 @@ StatusOr<AggregatePtr> ReadAggregate(ByteReader& reader, EncodingDictionary& dic
   AggregateCall call;
   call.name = reader.ReadString();
   call.distinct = reader.ReadBool();
+  call.is_reproducible = reader.ReadBool();
   call.separator = reader.ReadString();
   for (size_t i = reader.ReadCount(); i > 0; --i) {
     TL_ASSIGN_OR_RETURN(call.arguments.emplace_back(), ReadExpression(reader, dictionary));

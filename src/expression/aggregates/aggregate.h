@@ -27,8 +27,9 @@ struct AggregateCall {
   std::string name;
   ExpressionList arguments;  // Empty for COUNT(*).
   bool distinct = false;
-  std::vector<OrderKey> order_by;  // GROUP_CONCAT only.
+  std::vector<OrderKey> order_by;  // GROUP_CONCAT and the JSON aggregates only.
   std::string separator = ",";     // GROUP_CONCAT only.
+  bool is_reproducible = false;    // See MakeReproducible().
 };
 
 // The running state of one aggregate for one group. A new object is the state of no rows. Only the
@@ -104,6 +105,11 @@ bool IsAggregateName(std::string_view name);
 
 // To rewrite an aggregate's arguments, change a copy of its call() and bind that.
 StatusOr<AggregatePtr> MakeAggregate(AggregateCall call);
+
+// Returns `function` in a form whose result does not depend on the order of its rows. It adds
+// floating-point numbers without rounding errors, and collects values in the order of `row_keys`.
+StatusOr<AggregatePtr> MakeReproducible(const AggregatePtr& function,
+                                        const ExpressionList& row_keys);
 
 bool AreEqual(const Aggregate& left, const Aggregate& right);
 std::string FormatAggregate(const Aggregate& aggregate);

@@ -8,7 +8,7 @@ namespace {
 // Returns the keys of the GROUP BY of `query`, or else of its DISTINCT. Returns none if other
 // clauses see the rows of several groups, or single rows.
 ExpressionList GetGroupKeys(const LogicalQuery& query) {
-  if (!query.windows.empty() || query.has_grand_total || query.is_volatile) return {};
+  if (!query.windows.empty() || query.rollup || query.is_volatile) return {};
   if (query.is_grouped) return query.group_keys;
   ExpressionList keys;
   if (query.is_distinct && !query.having) {

@@ -16,7 +16,7 @@ constexpr size_t kMaxCopiedNodeCount = 100'000;
 
 bool CanPushIntoQuery(const Expression& conjunct, const LogicalQuery& query) {
   if (query.limit || query.is_volatile || (query.is_grouped && query.group_keys.empty()) ||
-      query.has_grand_total || conjunct->HasAny(kUsesSubqueries | kVolatile)) {
+      query.rollup || conjunct->HasAny(kUsesSubqueries | kVolatile)) {
     return false;
   }
   const SlotSet slots = GetSlots(conjunct);

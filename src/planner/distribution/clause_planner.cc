@@ -58,10 +58,29 @@ Status ClausePlanner::ApplyClauses(const LogicalQuery& query) {
   return ComputeOutputs(query);
 }
 
+StatusOr<ExpressionList> ClausePlanner::ApplyGroupingSets(const LogicalQuery& query) {
+  if (!query.rollup) return query.group_keys;
+  const logical::Rollup& rollup = *query.rollup;
+  TL_RETURN_IF_ERROR(expressions_.ApplyProjection(rollup.inputs, stream_));
+  plan::GroupingSets grouping{.keys = rollup.keys, .sets = {0}, .set_index = rollup.level};
+  TL_ASSIGN_OR_RETURN(grouping.values, ComputeSlots(query.group_keys));
+  ExpressionList keys;
+  for (const Slot slot : rollup.keys) {
+    grouping.sets.push_back(grouping.sets.back() << 1 | 1);
+    keys.push_back(statement_.slots.MakeReference(slot));
+  }
+  keys.push_back(statement_.slots.MakeReference(rollup.level));
+  for (const Expression& key : keys) stream_.produced_slots.insert(key->index());
+  stream_.row_count *= static_cast<double>(grouping.sets.size());
+  stream_.is_ordered = false;
+  stream_.Push(std::move(grouping));
+  return keys;
+}
+
 Status ClausePlanner::ApplyGrouping(const LogicalQuery& query) {
-  plan::Aggregate aggregate{.aggregates = query.aggregates,
-                            .has_default_row = query.group_keys.empty()};
-  TL_ASSIGN_OR_RETURN(aggregate.keys, ComputeSlots(MakeGroupKeys(query.group_keys)));
+  TL_ASSIGN_OR_RETURN(ExpressionList keys, ApplyGroupingSets(query));
+  plan::Aggregate aggregate{.aggregates = query.aggregates, .has_default_row = keys.empty()};
+  TL_ASSIGN_OR_RETURN(aggregate.keys, ComputeSlots(MakeGroupKeys(std::move(keys))));
   return ApplyAggregate(std::move(aggregate));
 }
 

@@ -24,6 +24,8 @@ class ClausePlanner {
  private:
   // Returns a slot for each of `values`, which are computed unless `computed_` has them.
   StatusOr<plan::Slots> ComputeSlots(const ExpressionList& values);
+  // Repeats the rows for each level of the ROLLUP, if there is one. Returns the keys to group by.
+  StatusOr<ExpressionList> ApplyGroupingSets(const LogicalQuery& query);
   Status ApplyGrouping(const LogicalQuery& query);
   Status ApplyHaving(const LogicalQuery& query);
   Status ApplyWindow(const LogicalWindow& window);

@@ -3,6 +3,7 @@
 
 #include <utility>
 
+#include "optimizer/rewrite/common_tables.h"
 #include "planner/distribution/expression_planner.h"
 #include "planner/distribution/join_planner.h"
 #include "planner/distribution/query_planner.h"
@@ -18,7 +19,8 @@ class DistributedPlanner {
  public:
   // See PlanContext for `locks_former_keys`.
   DistributedPlanner(LogicalStatement& statement, bool locks_former_keys)
-      : queries_(statement, &joins_, &locks_, &expressions_),
+      : statement_(statement),
+        queries_(statement, &joins_, &locks_, &expressions_),
         joins_(statement, &sources_, &expressions_),
         sources_(statement, &queries_, &joins_, &tables_, &locks_, &expressions_),
         tables_(statement, &expressions_),
@@ -29,6 +31,7 @@ class DistributedPlanner {
 
   // Returns a plan for the aggregator that writes the slots of the outputs of `query`.
   StatusOr<plan::NodePointer> PlanRoot(const LogicalQuery& query) {
+    TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
     TL_ASSIGN_OR_RETURN(Stream stream, queries_.PlanQuery(query, {}));
     stream.Close();
     return std::move(stream.node);
@@ -36,6 +39,7 @@ class DistributedPlanner {
 
   // Returns `value` with its subqueries planned for evaluation on the aggregator.
   StatusOr<Expression> LowerForAggregator(const Expression& value) {
+    TL_RETURN_IF_ERROR(optimizer::UnifyCommonTables(statement_));
     return expressions_.LowerForAggregator(value);
   }
 
@@ -43,6 +47,7 @@ class DistributedPlanner {
   const ExpressionPlanner& expressions() const { return expressions_; }
 
  private:
+  LogicalStatement& statement_;
   QueryPlanner queries_;
   JoinPlanner joins_;
   SourcePlanner sources_;

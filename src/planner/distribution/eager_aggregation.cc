@@ -75,6 +75,9 @@ plan::NodePointer RewriteLeftInputs(plan::Node node, const plan::Aggregate& aggr
     has_only_hash_joins &= std::holds_alternative<plan::Materialize>(join->right->operation);
     input = &join->left;
     is_below_join = true;
+  } else if (auto* grouping = std::get_if<plan::GroupingSets>(&node.operation)) {
+    input = &grouping->input;
+    is_below_join = true;  // It multiplies the rows as a join does.
   } else if (auto* filter = std::get_if<plan::Filter>(&node.operation)) {
     input = &filter->input;
   } else if (auto* project = std::get_if<plan::Project>(&node.operation)) {

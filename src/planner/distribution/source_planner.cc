@@ -37,8 +37,6 @@ StatusOr<Stream> SourcePlanner::PlanSource(const Source& source, const Expressio
 StatusOr<Stream> SourcePlanner::PlanNestedSource(const Source& source,
                                                  const ExpressionList& conjuncts) {
   switch (source.kind) {
-    case Source::Kind::kValues:
-      return PlanValues(source, conjuncts);
     case Source::Kind::kVirtual:
       return PlanVirtualTable(source, conjuncts);
     case Source::Kind::kTable:
@@ -56,17 +54,6 @@ StatusOr<Stream> SourcePlanner::PlanNestedSource(const Source& source,
     return PlanBufferedQuery(source, conjuncts);
   }
   return PlanDerived(*source.query, conjuncts);
-}
-
-StatusOr<Stream> SourcePlanner::PlanValues(const Source& source, const ExpressionList& conjuncts) {
-  // Like a reference table, it can be joined in any partition.
-  Stream stream{
-      .node = MakeNode(plan::Values{{source.slots.begin(), source.slots.end()}, source.rows}),
-      .is_open = true,
-      .route = {plan::Route::Kind::kAny},
-      .produced_slots = source.slots};
-  TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
-  return stream;
 }
 
 StatusOr<Stream> SourcePlanner::PlanVirtualTable(const Source& source,
@@ -108,6 +95,7 @@ StatusOr<Stream> SourcePlanner::PlanBufferedQuery(const Source& source,
   stream.Close();
   stream.Push(
       plan::Materialize{.slots = {source.slots.begin(), source.slots.end()}, .is_shared = true});
+  stream.produced_slots = source.slots;
   TL_RETURN_IF_ERROR(expressions_.ApplyFilter(conjuncts, stream));
   return stream;
 }

@@ -9,6 +9,6 @@ no rows.
 counted as a grouping column.
 
 **Fix.** A column hides an alias only if its own node is a group key. Two merged columns with one slot have separate
-nodes. Some [rare forms](../../open/grouping-name-identity.md) remain.
+nodes. [Column ids](grouping-name-identity.md) later replaced the node addresses.
 
 **Test.** `tests/sql/answers/merged_columns.test`.

@@ -7,6 +7,6 @@ subtotal `(1, 1)` instead of `(1, NULL)`.
 
 **Cause.** `RollupExpander::FindKey` took the first key with an equal expression.
 
-**Fix.** It prefers the key that is the same node. Some [rare forms](../../open/grouping-name-identity.md) remain.
+**Fix.** It prefers the key that is the same node. [Column ids](grouping-name-identity.md) later replaced the node addresses.
 
 **Test.** `tests/sql/answers/merged_columns.test`.
