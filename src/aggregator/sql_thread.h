@@ -15,6 +15,7 @@
 #include "ddl/load/load_stage_client.h"
 #include "ddl/schema_service.h"
 #include "io/long_work.h"
+#include "locking/lock_service.h"
 #include "sql/normalizer.h"
 #include "topology/copy_checker.h"
 
@@ -36,6 +37,7 @@ class SqlThread {
   io::LongWorkScheduler& long_work() { return long_work_; }
   ddl::SchemaService& schema_service() { return schema_service_; }
   UserLockTable& user_locks() { return user_locks_; }
+  locking::LockService& lock_service() { return lock_service_; }
   ConnectionMemory& connection_memory() { return connection_memory_; }
   PeerService& peers() { return peers_; }
   topology::CopyChecker& copy_checker() { return copy_checker_; }
@@ -100,6 +102,8 @@ class SqlThread {
   io::LongWorkScheduler long_work_{resources_.environment};
   sql::NormalizedStatement normalized_;
   UserLockTable user_locks_;
+  locking::LockService lock_service_{resources_.environment, resources_.transport,
+                                     resources_.control_client};
   PeerService peers_;
   topology::CopyChecker copy_checker_;
   ddl::LoadStageClient load_stages_;

@@ -129,6 +129,7 @@ inline constexpr ErrorCode kUnknownSavepoint{1305, "42000"};
 inline constexpr ErrorCode kUnknownFunction{1305, "42000"};
 inline constexpr ErrorCode kInterrupted{1317, "70100"};
 inline constexpr ErrorCode kNoData{1329, "02000"};
+inline constexpr ErrorCode kWrongObject{1347, "HY000"};
 inline constexpr ErrorCode kColumnListMismatch{1353, "HY000"};
 inline constexpr ErrorCode kInvalidView{1356, "HY000"};
 inline constexpr ErrorCode kNoDefaultValue{1364, "HY000"};

@@ -69,10 +69,10 @@ void ClusterLock::HandleReply(const rpc::Message& message, const LockReply& repl
     return;
   }
   Participant& participant = found->second;
-  participant = {.is_leaf = participant.is_leaf, .boot_id = message.sender_boot_id, .reply = reply};
+  participant = {.is_leaf = participant.is_leaf, .reply = reply};
   ScheduleEvaluation();
   if (grant_time_ && participant.is_leaf &&
-      coverage_.HasGap(message.sender, participant.boot_id, reply, now)) {
+      coverage_.HasGap(message.sender, message.sender_boot_id, reply, now)) {
     if (coverage_.HasUncoveredWrite(message.sender, reply, *grant_time_, now)) {
       return Fail(MakeLostLockError(
           "an aggregator has written through a leaf while neither could be reached"));
@@ -81,7 +81,7 @@ void ClusterLock::HandleReply(const rpc::Message& message, const LockReply& repl
         !reply.has_write_report() || reply.state() != LockReply::ENFORCING;
   }
   if (reply.state() == LockReply::ENFORCING && !participant.needs_write_report) {
-    coverage_.AddConfirmation(message.sender, participant.boot_id, reply, now);
+    coverage_.AddConfirmation(message.sender, message.sender_boot_id, reply, now);
   }
 }
 
@@ -138,9 +138,7 @@ void ClusterLock::SendRequest(rpc::Endpoint endpoint, Participant& participant, 
   }
   LockRequest& request = *request_.mutable_request();
   request.set_needs_write_report(participant.needs_write_report);
-  request.set_last_reply_boot_id(participant.boot_id);
-  request.clear_last_reply_time();
-  if (participant.reply) request.set_last_reply_time(participant.reply->reply_time());
+  coverage_.FillLastReply(endpoint, request);
   transport.SendProtobuf(endpoint, rpc::Service::kTableLock, request_);
 }
 

@@ -47,7 +47,6 @@ class ClusterLock {
     bool needs_write_report = false;
     // The send time of the first request after its last reply.
     std::optional<MonotonicTime> unanswered_time;
-    BootId boot_id = 0;
     std::optional<LockReply> reply;  // The last one of the present attempt.
   };
 

@@ -24,6 +24,13 @@ void LockCoverage::AddConfirmation(rpc::Endpoint participant, BootId boot_id,
     confirmation.first_reply_time = now;
   }
   confirmation.lease_start_time = std::max(confirmation.lease_start_time, send_time);
+  confirmation.reply_time = reply.reply_time();
+}
+
+void LockCoverage::FillLastReply(rpc::Endpoint participant, LockRequest& request) const {
+  const Confirmation* last = FindConfirmation(participant);
+  request.set_last_reply_boot_id(last == nullptr ? 0 : last->boot_id);
+  request.set_last_reply_time(last == nullptr ? 0 : last->reply_time);
 }
 
 std::vector<ThreadId> LockCoverage::PublishEnforcingThreads(const topology::ClusterMap& map,

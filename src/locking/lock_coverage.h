@@ -22,6 +22,9 @@ class LockCoverage {
                        MonotonicTime now);
   void Clear() { confirmations_.clear(); }
 
+  // Sets the fields of `request` that name the last confirmation of `participant`.
+  void FillLastReply(rpc::Endpoint participant, LockRequest& request) const;
+
   // Returns LockRequest::enforcing_thread_ids for the requests that are sent at `now`.
   std::vector<ThreadId> PublishEnforcingThreads(const topology::ClusterMap& map, MonotonicTime now);
 
@@ -44,6 +47,7 @@ class LockCoverage {
     int64_t enforcement_time = 0;  // As in LockReply.
     MonotonicTime first_reply_time;
     MonotonicTime lease_start_time;
+    int64_t reply_time = 0;  // As in LockReply.
     // When requests last listed this boot of a SQL thread as enforcing.
     MonotonicTime publication_time = MonotonicTime::min();
   };

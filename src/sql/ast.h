@@ -90,10 +90,17 @@ struct TransactionStatement {
 struct LockTablesStatement {
   struct Lock {
     TableName table;
+    std::string alias;
     bool is_write = false;
+    bool is_local = false;  // READ LOCAL.
   };
 
   std::vector<Lock> locks;  // Empty for UNLOCK TABLES.
+};
+
+// LOCK INSTANCE FOR BACKUP and UNLOCK INSTANCE.
+struct LockInstanceStatement {
+  bool is_unlock = false;
 };
 
 struct KillStatement {
@@ -101,8 +108,11 @@ struct KillStatement {
   ExpressionPointer connection_id;
 };
 
-// FLUSH PRIVILEGES, TABLES, LOGS or STATUS, none of which has any work to do here.
-struct FlushStatement {};
+// FLUSH PRIVILEGES, TABLES, LOGS or STATUS. Nothing is cached that they would have to flush.
+struct FlushStatement {
+  std::optional<std::vector<TableName>> tables;  // Of FLUSH TABLES; empty for all.
+  bool with_read_lock = false;
+};
 
 // ANALYZE TABLE, OPTIMIZE TABLE and CHECK TABLE.
 struct TableMaintenanceStatement {
@@ -209,8 +219,9 @@ struct Statement {
   std::variant<EmptyStatement, SelectStatement, InsertStatement, UpdateStatement, DeleteStatement,
                LoadDataStatement, ExplainStatement, DdlStatement, BackupStatement, ShowStatement,
                UseStatement, DoStatement, SetStatement, SetTransactionStatement,
-               TransactionStatement, LockTablesStatement, KillStatement, FlushStatement,
-               TableMaintenanceStatement, AccountStatement, ClusterStatement, PrepareStatement>
+               TransactionStatement, LockTablesStatement, LockInstanceStatement, KillStatement,
+               FlushStatement, TableMaintenanceStatement, AccountStatement, ClusterStatement,
+               PrepareStatement>
       node;
   uint32_t parameter_count = 0;
 };

@@ -21,6 +21,7 @@ constexpr std::pair<Privileges, std::string_view> kPrivilegeNames[] = {
     {privilege::kDelete, "DELETE"},
     {privilege::kCreate, "CREATE"},
     {privilege::kDrop, "DROP"},
+    {privilege::kReload, "RELOAD"},
     {privilege::kProcess, "PROCESS"},
     {privilege::kReferences, "REFERENCES"},
     {privilege::kIndex, "INDEX"},
@@ -76,6 +77,16 @@ size_t GetSpecificity(const Account::Grant& grant) {
 
 std::string QuoteObject(std::string_view name) {
   return name == kAnyObject ? std::string(name) : sql::QuoteIdentifier(name);
+}
+
+// ALL PRIVILEGES of an older format includes the privileges that were added since.
+void UpgradeAccount(Account& account) {
+  constexpr uint32_t kFirstVersionWithReload = 4;
+  if (account.format_version() >= kFirstVersionWithReload) return;
+  for (Account::Grant& grant : *account.mutable_grants()) {
+    const Privileges upgraded = grant.privileges() | privilege::kReload;
+    if ((upgraded & privilege::kAll) == privilege::kAll) grant.set_privileges(upgraded);
+  }
 }
 
 }  // namespace
@@ -187,6 +198,7 @@ StatusOr<AccountDirectory> AccountDirectory::Decode(const topology::CatalogState
   for (const auto& [key, bytes] : state.entries()) {
     if (!key.starts_with(kAccountPrefix)) continue;
     TL_ASSIGN_OR_RETURN(directory.accounts_[key], catalog::ParseEntry<Account>(bytes));
+    UpgradeAccount(directory.accounts_[key]);
   }
   return directory;
 }

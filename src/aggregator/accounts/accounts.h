@@ -38,10 +38,12 @@ inline constexpr Privileges kProcess = 1U << 16;
 inline constexpr Privileges kSuper = 1U << 17;
 inline constexpr Privileges kCreateUser = 1U << 18;
 inline constexpr Privileges kBackupAdmin = 1U << 19;
+inline constexpr Privileges kReload = 1U << 20;
 
 // ALL PRIVILEGES on a database or table, and on *.*.
 inline constexpr Privileges kAllOnObject = (kTrigger << 1) - 1;
-inline constexpr Privileges kAll = kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin;
+inline constexpr Privileges kAll =
+    kAllOnObject | kProcess | kSuper | kCreateUser | kBackupAdmin | kReload;
 }  // namespace privilege
 
 inline constexpr std::string_view kAnyObject = "*";

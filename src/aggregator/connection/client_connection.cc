@@ -134,11 +134,12 @@ Status ClientConnection::AdmitStatement(std::string_view text) {
 }
 
 bool ClientConnection::ExceedsCommandLimit(size_t command_count) {
-  // The running commands may all wait for a user lock, which a refusal would not release.
+  // The running commands may all wait for a lock of this session, which a refusal would not
+  // release.
   return !thread_->connection_memory()
               .CheckCommands(command_count, session_->transaction().IsOpen())
               .ok() &&
-         !session_->user_locks().HasLocks();
+         !session_->HasSessionLocks();
 }
 
 Status ClientConnection::ReleaseReserve(Status status) {
@@ -169,6 +170,7 @@ void ClientConnection::Describe(Process* process) const {
   process->set_elapsed_seconds(
       observed_progress_count_ == channel_.progress_count() ? seconds_without_progress_ : 0);
   if (!session_) return;
+  process->set_waits_for_table_lock(session_->table_locks().is_waiting());
   process->set_database(std::string(session_->GetDatabase()));
   process->set_statement(
       std::string(session_->statement_text().substr(0, kMaxListedStatementSize)));
@@ -207,7 +209,7 @@ io::FiberGroup& ClientConnection::ChooseQueue() {
                    session_->settings()))) {
     return fibers_->urgent;
   }
-  return session_->transaction().MayHoldLocks() || session_->user_locks().HasLocks()
+  return session_->transaction().MayHoldLocks() || session_->HasSessionLocks()
              ? fibers_->lock_holders
              : fibers_->ordinary;
 }
@@ -230,7 +232,7 @@ bool ClientConnection::CloseIfDrained() {
   if (drain_state_ == DrainState::kNone) [[likely]]
     return false;
   if (drain_state_ == DrainState::kAwaitingTransaction && session_ &&
-      session_->transaction().IsOpen())
+      (session_->transaction().IsOpen() || session_->table_locks().HasLocks()))
     return false;
   channel_.CloseWithError(
       MakeError(errors::kServerShutdown, "Server shutdown in progress: the command did not run"));
@@ -379,7 +381,7 @@ void ClientConnection::RunCommand(std::string_view message) {
     case Command::kInitDatabase:
       return SendStatus(UseDatabase(arguments));
     case Command::kPing:
-      return SendStatus(OkStatus());
+      return SendStatus(session_->table_locks().CheckValidity());
     case Command::kQuit:
       return channel_.Close();
     case Command::kStatistics:
@@ -418,7 +420,14 @@ Status ClientConnection::RunStatement(ResultWriter& result, const std::string_vi
                                       Execute execute) {
   Session& session = *session_;
   session.BeginStatement();
-  Status status = execute();
+  Status status = session.table_locks().CheckValidity();
+  if (status.ok()) status = execute();
+  // A write that has succeeded was made under the locks, but no leaf checks that for a read.
+  if (session.table_locks().HasLocks() &&
+      (result.has_rows() || HasErrorCode(status, errors::kInterrupted) ||
+       HasErrorCode(status, errors::kRetryable))) [[unlikely]] {
+    if (Status loss = session.table_locks().CheckValidity(); !loss.ok()) status = std::move(loss);
+  }
   if (session.uses_reserve()) status = ReleaseReserve(std::move(status));
   session.EndStatement(status, result);
   result.state_changes = session.TakeStateChanges();

@@ -94,6 +94,8 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
 void Session::EndCommand(const Status& status) {
   // Clients take this error to mean that the whole transaction was rolled back.
   if (!status.ok() && HasErrorCode(status, errors::kRetryable)) transaction_.Rollback();
+  if (!transaction_.IsOpen()) transaction_.used_resources().Clear();
+  table_locks_.EndStatement();
   statement_text_ = {};
   prepared_settings_ = nullptr;
   compiler_.EndStatement();
@@ -167,7 +169,7 @@ StatusOr<std::string> Session::ResolveDatabase(std::string_view name) const {
 }
 
 void Session::Interrupt() {
-  if (metadata_ == nullptr) return;
+  if (!IsInStatement()) return;
   is_interrupted_ = true;
   transaction_.data().Interrupt();
   if (sleep_event_ != nullptr) sleep_event_->Notify();
@@ -228,11 +230,16 @@ Status Session::StoreUserVariable(std::string_view name, UserVariable variable) 
 
 Status Session::Sleep(Duration duration) {
   TL_RETURN_IF_ERROR(CheckInterrupt());
+  io::FiberEvent event;
+  return WaitForEvent(event, duration);
+}
+
+Status Session::WaitForEvent(io::FiberEvent& event, Duration timeout) {
+  if (is_interrupted_) return CheckInterrupt();
   if (uses_reserve_) return MakeCommandLimitError();
   constexpr Duration kMaxDuration = std::chrono::years(1);
-  io::FiberEvent event;
   io::Timer timer(thread_->environment().loop);
-  timer.Start(std::min({duration, deadline_ - thread_->GetTime(), kMaxDuration}),
+  timer.Start(std::min({timeout, deadline_ - thread_->GetTime(), kMaxDuration}),
               [&event] { event.Notify(); });
   sleep_event_ = &event;
   event.Wait();

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "aggregator/connection/message_memory.h"
+#include "aggregator/session/table_locks.h"
 #include "aggregator/session/transaction_control.h"
 #include "aggregator/session/user_lock_undo_log.h"
 #include "aggregator/sql_thread.h"
@@ -67,6 +68,10 @@ class Session final : public expression::SessionAccess,
   NamedStatements& named_statements() { return named_statements_; }
   TransactionControl& transaction() { return transaction_; }
   const UserLocks& user_locks() const { return user_locks_; }
+  TableLocks& table_locks() { return table_locks_; }
+  const TableLocks& table_locks() const { return table_locks_; }
+  // Returns whether it has locks that outlast its transactions.
+  bool HasSessionLocks() const { return user_locks_.HasLocks() || table_locks_.HasLocks(); }
   StatementCompiler& compiler() { return compiler_; }
   expression::EvaluationContext& evaluation() { return evaluation_; }
   // The error of the last statement that cleared the diagnostics.
@@ -75,6 +80,7 @@ class Session final : public expression::SessionAccess,
   // Returns the value of NOW() for the running statement.
   WallTime GetStatementTime() const;
 
+  bool IsInStatement() const { return metadata_ != nullptr; }
   void BeginStatement();
   void EndStatement(const Status& status, const ResultWriter& result);
 
@@ -82,7 +88,8 @@ class Session final : public expression::SessionAccess,
   template <typename Command>
   Status RunCommand(Command command) {
     BeginStatement();
-    Status status = command();
+    Status status = table_locks_.CheckValidity();
+    if (status.ok()) status = command();
     EndCommand(status);
     return status;
   }
@@ -107,6 +114,8 @@ class Session final : public expression::SessionAccess,
     statement_class_ = statement_class;
   }
 
+  // Moves the statement to the thread's metadata.
+  void PinMetadata();
   // Moves the statement to the newest metadata that can be had. Returns whether that has changed.
   bool SynchronizeMetadata();
 
@@ -148,6 +157,8 @@ class Session final : public expression::SessionAccess,
   void Interrupt();
   // Lets other statements run now and then. Fails after Interrupt() or the deadline.
   Status CheckInterrupt();
+  // Like Sleep(), but `event` ends the wait early.
+  Status WaitForEvent(io::FiberEvent& event, Duration timeout);
   // A statement in the reserve of ConnectionMemory fails instead of sleeping or waiting for a lock.
   bool uses_reserve() const { return uses_reserve_; }
   void set_uses_reserve(bool uses_reserve) { uses_reserve_ = uses_reserve; }
@@ -191,7 +202,6 @@ class Session final : public expression::SessionAccess,
   };
 
   Status StoreUserVariable(std::string_view name, UserVariable variable);
-  void PinMetadata();
   void EndCommand(const Status& status);
   // Returns false, and may replace `*error`, if the statement has failed for good.
   bool PrepareRetry(RetryCounts& counts, Status* error);
@@ -208,6 +218,7 @@ class Session final : public expression::SessionAccess,
   std::string state_changes_;
   SystemVariables variables_;
   TransactionControl transaction_;
+  TableLocks table_locks_{this};
   std::map<std::string, UserVariable, std::less<>> user_variables_;
   MessageMemory variable_memory_{/*uncounted_size=*/4096};
   UserLocks user_locks_{this};

@@ -47,13 +47,13 @@ struct SessionSettings {
   bool generates_id_for_zero = true;
   bool checks_foreign_keys = true;
   bool refuses_unrestricted_writes = false;
-  bool checks_uniqueness = true;  // Uniqueness is checked regardless.
-  WallTime timestamp;             // Replaces the time of each statement unless it is zero.
+  WallTime timestamp;  // Replaces the time of each statement unless it is zero.
   uint64_t select_limit = UINT64_MAX;
   uint64_t group_concat_max_length = 1024;
   uint64_t max_execution_time_ms = 0;
   uint64_t max_recursion_depth = 1000;
   uint64_t lock_wait_timeout_seconds = 50;
+  uint64_t table_lock_timeout_seconds = 31536000;
   uint64_t idle_timeout_seconds = 28800;
   uint64_t write_timeout_seconds = 60;
 };

@@ -61,7 +61,7 @@ Status TransactionControl::RunAtomically(absl::FunctionRef<Status()> write) {
 
 Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   if (statement.kind == Kind::kBegin) {
-    table_lock_mode_ = TableLockMode::kNone;
+    has_dump_snapshot_ = false;
     if (IsOpen()) TL_RETURN_IF_ERROR(Commit());
     if (statement.is_read_only) next_is_read_only_ = statement.is_read_only;
     // MySQL ignores the clause at any other level than its default, REPEATABLE READ.
@@ -78,7 +78,7 @@ Status TransactionControl::Execute(const sql::TransactionStatement& statement) {
   }
   const bool is_commit = statement.kind == Kind::kCommit;
   if (!statement.and_chain) return EndTransaction(is_commit);
-  table_lock_mode_ = TableLockMode::kNone;
+  has_dump_snapshot_ = false;
   if (IsOpen()) {
     TL_RETURN_IF_ERROR(EndTransaction(is_commit));
     TL_RETURN_IF_ERROR(ConfigureNextTransaction(isolation_, is_read_only_));
@@ -93,10 +93,15 @@ Status TransactionControl::EndTransaction(bool is_commit) {
   ResetNextIsolation();
   ResetNextAccessMode();
   ClearSavepoints();
-  if (!IsOpen() || table_lock_mode_ == TableLockMode::kRead) return OkStatus();
-  if (is_commit) return data_->Commit();
-  data_->RollbackAndWait();
-  return OkStatus();
+  if (!IsOpen() || has_dump_snapshot_) return OkStatus();
+  Status status;
+  if (is_commit) {
+    status = data_->Commit();
+  } else {
+    data_->RollbackAndWait();
+  }
+  used_resources_.Clear();
+  return status;
 }
 
 void TransactionControl::Rollback() {
@@ -106,7 +111,7 @@ void TransactionControl::Rollback() {
 Status TransactionControl::PrepareDefinitionChange() {
   // The implicit commit ends the access mode of a single transaction.
   TL_RETURN_IF_ERROR(Commit());
-  const bool stays_read_only = settings_->is_read_only || table_lock_mode_ == TableLockMode::kRead;
+  const bool stays_read_only = settings_->is_read_only || has_dump_snapshot_;
   return stays_read_only ? MakeReadOnlyError() : OkStatus();
 }
 
@@ -122,17 +127,16 @@ Status TransactionControl::ConfigureNextTransaction(std::optional<access::Isolat
   return OkStatus();
 }
 
-Status TransactionControl::AcquireReadSnapshot() {
+Status TransactionControl::StartDumpSnapshot() {
   next_isolation_ = access::Isolation::kRepeatableRead;
   TL_RETURN_IF_ERROR(
       Execute({.kind = Kind::kBegin, .is_read_only = true, .with_consistent_snapshot = true}));
-  table_lock_mode_ = TableLockMode::kRead;
+  has_dump_snapshot_ = true;
   return OkStatus();
 }
 
-Status TransactionControl::ReleaseTableLocks() {
-  const TableLockMode mode = std::exchange(table_lock_mode_, TableLockMode::kNone);
-  return mode == TableLockMode::kNone ? OkStatus() : Commit();
+Status TransactionControl::EndDumpSnapshot() {
+  return std::exchange(has_dump_snapshot_, false) ? Commit() : OkStatus();
 }
 
 void TransactionControl::ClearSavepoints() {
@@ -145,7 +149,7 @@ void TransactionControl::Begin() {
   is_read_only_ = std::exchange(next_is_read_only_, std::nullopt).value_or(settings_->is_read_only);
   has_accessed_data_ = false;
   // The transaction of the snapshot has ended with an error.
-  if (table_lock_mode_ == TableLockMode::kRead) table_lock_mode_ = TableLockMode::kNone;
+  has_dump_snapshot_ = false;
   ClearSavepoints();
   tables_.Clear();
   data_->BeginTransaction(isolation_);
@@ -186,6 +190,7 @@ Status TransactionControl::ExecuteSavepointStatement(const sql::TransactionState
   data_->BeginTransaction(isolation_);
   has_accessed_data_ = false;
   tables_.Clear();
+  used_resources_.Clear();
   return OkStatus();
 }
 

@@ -14,6 +14,7 @@
 #include "aggregator/session/system_variables.h"
 #include "aggregator/session/transaction_tables.h"
 #include "base/status.h"
+#include "locking/resource_set.h"
 #include "sql/ast.h"
 
 namespace twinleaf::aggregator {
@@ -80,21 +81,20 @@ class TransactionControl {
   void ResetNextIsolation() { next_isolation_.reset(); }
   void ResetNextAccessMode() { next_is_read_only_.reset(); }
 
-  // Stands for LOCK TABLES ... READ: reads see one snapshot until ReleaseTableLocks(), the start of
-  // a transaction or Rollback(). COMMIT and ROLLBACK statements keep it, as they keep MySQL's
+  // Stands for the LOCK TABLES of mysqldump: reads see one snapshot until EndDumpSnapshot(), the
+  // start of a transaction or Rollback(). COMMIT and ROLLBACK statements keep it, as they keep
   // locks.
-  Status AcquireReadSnapshot();
-  // Stands for LOCK TABLES ... WRITE, which only makes ReleaseTableLocks() commit.
-  void RecordWriteLocks() { table_lock_mode_ = TableLockMode::kWrite; }
-  Status ReleaseTableLocks();
+  Status StartDumpSnapshot();
+  Status EndDumpSnapshot();
+
+  // What table locks wait for. It is cleared when the transaction ends.
+  locking::ResourceSet& used_resources() { return used_resources_; }
 
  private:
   struct Savepoint {
     std::string name;
     std::optional<uint64_t> id;  // None if the transaction had not accessed data yet.
   };
-
-  enum class TableLockMode : uint8_t { kNone, kRead, kWrite };
 
   void Begin();
   void ClearSavepoints();
@@ -106,12 +106,13 @@ class TransactionControl {
   std::vector<Savepoint> savepoints_;  // Oldest first.
   MessageMemory savepoint_memory_{/*uncounted_size=*/size_t{16} << 10, MemoryPriority::kShort};
   TransactionTables tables_;
+  locking::ResourceSet used_resources_;
   std::optional<access::Isolation> next_isolation_;
   std::optional<bool> next_is_read_only_;
   access::Isolation isolation_ = access::Isolation::kReadCommitted;
   bool is_read_only_ = false;
   bool has_accessed_data_ = false;  // The transaction has used a table or taken a snapshot.
-  TableLockMode table_lock_mode_ = TableLockMode::kNone;
+  bool has_dump_snapshot_ = false;
 };
 
 }  // namespace twinleaf::aggregator

@@ -186,6 +186,7 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
   }
   session.SynchronizeMetadata();
   TL_RETURN_IF_ERROR(Authorize(statement, targets, grant, session.account()));
+  TL_RETURN_IF_ERROR(session.table_locks().AdmitDefinitionChange());
   SqlThread& thread = session.thread();
   io::RunOnWorker(*thread.environment().workers, [&] {
     for (size_t i = 0; i < targets.size(); ++i) {

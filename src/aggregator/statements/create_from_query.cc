@@ -109,7 +109,6 @@ StatusOr<bool> IsNameTaken(const sql::TableName& name, Session& session) {
 
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request) {
   Session& session = request.session;
-  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   TL_ASSIGN_OR_RETURN(create.table.database, session.ResolveDatabase(create.table.database));
   const sql::TableName name = create.table;
   TL_ASSIGN_OR_RETURN(const bool is_taken, IsNameTaken(name, session));

@@ -19,10 +19,6 @@ Status ExecuteStatement(const sql::EmptyStatement& /*statement*/, const Request&
   return OkStatus();
 }
 
-Status ExecuteStatement(const sql::FlushStatement& /*statement*/, const Request& request) {
-  return request.session.transaction().Commit();
-}
-
 Status ExecuteStatement(const sql::UseStatement& statement, const Request& request) {
   return request.session.UseDatabase(statement.database);
 }
@@ -30,10 +26,6 @@ Status ExecuteStatement(const sql::UseStatement& statement, const Request& reque
 Status ExecuteStatement(const sql::DoStatement& statement, const Request& request) {
   return RunWithVariableHints(
       request, [&] { return EvaluateExpressions(statement.expressions, request).status(); });
-}
-
-Status ExecuteStatement(const sql::TransactionStatement& statement, const Request& request) {
-  return request.session.transaction().Execute(statement);
 }
 
 bool ReadsDiagnostics(const sql::Statement& statement) {

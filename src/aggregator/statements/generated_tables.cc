@@ -54,6 +54,11 @@ Value MakeOptionalString(std::string_view text) {
   return text.empty() ? Value::Null() : Value::String(text);
 }
 
+std::string_view DescribeState(const Process& process) {
+  if (process.waits_for_table_lock()) return "Waiting for table metadata lock";
+  return process.is_running() ? "executing" : "";
+}
+
 std::vector<Row> ListProcesses(Session& session) {
   PeerRequest request;
   request.set_kind(PeerRequest::LIST_PROCESSES);
@@ -65,8 +70,7 @@ std::vector<Row> ListProcesses(Session& session) {
                       Value::String(process.client_address()),
                       MakeOptionalString(process.database()),
                       Value::String(process.is_running() ? "Query" : "Sleep"),
-                      Value::Uint(process.elapsed_seconds()),
-                      Value::String(process.is_running() ? "executing" : ""),
+                      Value::Uint(process.elapsed_seconds()), Value::String(DescribeState(process)),
                       MakeOptionalString(process.statement())});
     }
   }

@@ -31,6 +31,9 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
 Status ExecuteStatement(const sql::DdlStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::BackupStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::LockInstanceStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::FlushStatement& statement, const Request& request);
+Status ExecuteStatement(const sql::TransactionStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::ShowStatement& statement, const Request& request);
 Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& request);
@@ -39,7 +42,8 @@ Status ExecuteStatement(const sql::PrepareStatement& statement, const Request& r
 // tells.
 PlanPointer DescribeShow(const sql::Statement& statement, Session& session);
 
-// The caller of these two has checked the privileges for the table that they change.
+// The caller of these two has checked the privileges for the table that they change, and admitted
+// the change past table locks.
 Status CreateTableFromQuery(sql::CreateTable create, const Request& request);
 // See ddl::SchemaService.
 Status CreateFilledTable(const sql::CreateTable& create, const sql::TableName& final_name,

@@ -231,6 +231,18 @@ Status LoadRecords(const sql::Statement& statement, const catalog::TablePointer&
   return OkStatus();
 }
 
+// A load that runs as a job executes no plan through ExecutePlan().
+Status AdmitLoad(const sql::LoadDataStatement& statement, const catalog::Table& table,
+                 Session& session) {
+  const planner::TableUse uses[] = {{table.database, table.name, planner::TableOperation::kInsert}};
+  // The load reports an error of planning itself.
+  const auto plan = BuildPlan({AddColumnList(statement, table)}, MakePlanContext(session, {}));
+  locking::ResourceSet accesses = plan.ok() ? (*plan)->table_accesses : locking::ResourceSet();
+  accesses.Add(table.id, locking::Mode::kWrite);
+  session.table_locks().ExpectDefinitionChange();
+  return session.table_locks().AdmitStatement(uses, accesses);
+}
+
 }  // namespace
 
 Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& request) {
@@ -246,6 +258,7 @@ Status ExecuteStatement(const sql::LoadDataStatement& statement, const Request& 
   catalog::TablePointer table;
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata([&]() -> Status {
     TL_ASSIGN_OR_RETURN(table, OpenTable(statement.table, privilege::kInsert, session));
+    TL_RETURN_IF_ERROR(AdmitLoad(statement, *table, session));
     return execution::CheckSchemaVersions(session.thread().data_client(),
                                           {{table->id, table->version}});
   }));

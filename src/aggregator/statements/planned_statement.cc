@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/generated_tables.h"
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
@@ -231,6 +232,8 @@ StatusOr<std::shared_ptr<ExecutablePlan>> BuildPlan(const sql::Statement& statem
   TL_ASSIGN_OR_RETURN(plan->executable,
                       execution::CompileStatement(planned.statement, *context.catalog));
   plan->columns = ResultColumns(std::move(planned.columns));
+  plan->table_accesses =
+      ListTableAccesses(planned.table_uses, planned.indirect_table_uses, *context.catalog);
   plan->table_uses = std::move(planned.table_uses);
   plan->parameter_types = std::move(planned.parameter_types);
   plan->is_cacheable = planned.is_cacheable;
@@ -326,6 +329,7 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
     if (session.has_converted_text()) TL_RETURN_IF_ERROR(RefuseBinaryColumns(plan, session));
     TL_RETURN_IF_ERROR(
         session.transaction().PrepareStatement(!plan.is_query || plan.has_exclusive_read));
+    TL_RETURN_IF_ERROR(session.table_locks().AdmitStatement(plan.table_uses, plan.table_accesses));
   }
   GeneratedTableReader generated_tables(&session);
   execution::StatementContext context = MakeStatementContext(plan, request);

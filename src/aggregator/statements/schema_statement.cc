@@ -5,6 +5,7 @@
 
 #include "aggregator/statements/handlers.h"
 #include "aggregator/statements/planned_statement.h"
+#include "aggregator/statements/schema_admission.h"
 #include "base/errors.h"
 #include "catalog/catalog_memory.h"
 #include "ddl/definitions/table_editor.h"
@@ -198,7 +199,6 @@ Status CheckCatalogGrowth(Session& session) {
 template <typename Statement>
 Status RunSchemaChange(const Statement& statement, const Request& request) {
   Session& session = request.session;
-  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
   const ddl::SessionContext context =
       MakeSessionContext(session, ChooseDefiner(statement, session));
   TL_ASSIGN_OR_RETURN(const ddl::StatementResult outcome,
@@ -237,6 +237,7 @@ Status ExecuteStatement(const sql::DdlStatement& statement, const Request& reque
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return std::visit(SchemaAuthorizer(&session), statement.command); }));
   if (AddsDefinitions(statement, session)) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));
+  TL_RETURN_IF_ERROR(AdmitSchemaChange(statement, session));
   const auto* create = std::get_if<sql::CreateTable>(&statement.command);
   if (create != nullptr && create->query != nullptr) return CreateTableFromQuery(*create, request);
   TL_RETURN_IF_ERROR(RunSchemaChange(statement, request));
@@ -250,34 +251,8 @@ Status ExecuteStatement(const sql::BackupStatement& statement, const Request& re
   TL_RETURN_IF_ERROR(session.RunWithCurrentMetadata(
       [&] { return CheckPrivileges(session.account(), privilege::kBackupAdmin); }));
   if (statement.is_restore) TL_RETURN_IF_ERROR(CheckCatalogGrowth(session));
+  TL_RETURN_IF_ERROR(AdmitSchemaChange(statement, session));
   return RunSchemaChange(statement, request);
-}
-
-// Twinleaf has no table locks. It accepts the two uses that mysqldump makes of them.
-Status ExecuteStatement(const sql::LockTablesStatement& statement, const Request& request) {
-  Session& session = request.session;
-  TransactionControl& transaction = session.transaction();
-  const bool is_write =
-      std::ranges::any_of(statement.locks, &sql::LockTablesStatement::Lock::is_write);
-  if (is_write && session.settings().checks_uniqueness) {
-    return MakeUnsupportedError("LOCK TABLES ... WRITE, except while a dump is loaded");
-  }
-  TL_RETURN_IF_ERROR(transaction.ReleaseTableLocks());
-  if (statement.locks.empty()) return OkStatus();
-  TL_RETURN_IF_ERROR(transaction.Commit());
-  for (const sql::LockTablesStatement::Lock& lock : statement.locks) {
-    constexpr Privileges kRequired = privilege::kLockTables | privilege::kSelect;
-    TL_ASSIGN_OR_RETURN(const std::string database, session.ResolveDatabase(lock.table.database));
-    TL_RETURN_IF_ERROR(
-        session.metadata().catalog->FindView(database, lock.table.name) != nullptr
-            ? CheckPrivileges(session.account(), kRequired, database, lock.table.name)
-            : OpenTable(lock.table, kRequired, session).status());
-  }
-  session.evaluation().warnings.Add(
-      MakeError(errors::kUnsupported, "LOCK TABLES does not block other sessions"));
-  if (!is_write) return transaction.AcquireReadSnapshot();
-  transaction.RecordWriteLocks();
-  return OkStatus();
 }
 
 Status ExecuteStatement(const sql::TableMaintenanceStatement& statement, const Request& request) {

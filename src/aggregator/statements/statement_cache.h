@@ -14,6 +14,7 @@
 #include "aggregator/peer_messages.pb.h"
 #include "aggregator/session/prepared_memory.h"
 #include "execution/statement.h"
+#include "locking/resource_set.h"
 #include "planner/plan_cache.h"
 #include "sql/ast.h"
 #include "sql/dialect.h"
@@ -27,6 +28,7 @@ struct ExecutablePlan {
   std::vector<planner::TableUse> table_uses;
   std::vector<catalog::TablePointer> tables;  // Distinct.
   std::vector<planner::TableUse> view_uses;   // Also those under other views.
+  locking::ResourceSet table_accesses;
   // The written tables that no subquery, join or view of the statement reads a second time.
   std::vector<TableId> write_only_table_ids;
   std::vector<std::string> into_variables;

@@ -128,24 +128,29 @@ TransactionStatement ReadTransactionControl(TokenStream& tokens) {
 }
 
 LockTablesStatement::Lock ReadTableLock(TokenStream& tokens) {
-  TableName table = ReadTableName(tokens);
-  ReadOptionalAlias(tokens);
-  if (tokens.AcceptAny({"READ LOCAL", "READ"})) return {std::move(table), false};
-  tokens.Accept("LOW_PRIORITY");
-  tokens.Expect("WRITE");
-  return {std::move(table), true};
+  LockTablesStatement::Lock lock{ReadTableName(tokens), ReadOptionalAlias(tokens)};
+  lock.is_local = tokens.Accept("READ LOCAL");
+  lock.is_write = !lock.is_local && !tokens.Accept("READ");
+  if (lock.is_write) {
+    tokens.Accept("LOW_PRIORITY");
+    tokens.Expect("WRITE");
+  }
+  return lock;
 }
 
 // Starts after FLUSH.
 FlushStatement ReadFlush(TokenStream& tokens) {
+  FlushStatement statement;
   tokens.AcceptAny({"NO_WRITE_TO_BINLOG", "LOCAL"});
   if (tokens.AcceptAny({"TABLES", "TABLE"})) {
-    if (tokens.IsIdentifier()) ReadList(tokens, ReadTableName);
-    tokens.RefuseAny({"WITH READ LOCK", "FOR EXPORT"}, "FLUSH TABLES ");
+    statement.tables =
+        tokens.IsIdentifier() ? ReadList(tokens, ReadTableName) : std::vector<TableName>();
+    statement.with_read_lock = tokens.Accept("WITH READ LOCK");
+    tokens.RefuseAny({"FOR EXPORT"}, "FLUSH TABLES ");
   } else if (!tokens.AcceptAny({"PRIVILEGES", "LOGS", "STATUS"})) {
     tokens.FailUnsupported("FLUSH " + tokens.ReadName());
   }
-  return {};
+  return statement;
 }
 
 TableMaintenanceStatement ReadTableMaintenance(TokenStream& tokens) {
@@ -246,6 +251,8 @@ Statement ReadStatement(TokenStream& tokens) {
     return {LockTablesStatement{ReadList(tokens, ReadTableLock)}};
   }
   if (tokens.AcceptAny({"UNLOCK TABLES", "UNLOCK TABLE"})) return {LockTablesStatement{}};
+  if (tokens.Accept("LOCK INSTANCE FOR BACKUP")) return {LockInstanceStatement{}};
+  if (tokens.Accept("UNLOCK INSTANCE")) return {LockInstanceStatement{.is_unlock = true}};
   if (tokens.Accept("KILL")) {
     const bool is_query = !tokens.Accept("CONNECTION") && tokens.Accept("QUERY");
     return {KillStatement{is_query, ReadExpression(tokens)}};
@@ -261,8 +268,6 @@ Statement ReadStatement(TokenStream& tokens) {
                     "HANDLER",
                     "HELP",
                     "LOAD XML",
-                    "LOCK INSTANCE",
-                    "UNLOCK INSTANCE",
                     "CHECKSUM TABLE",
                     "REPAIR",
                     "RENAME USER",

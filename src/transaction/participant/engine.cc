@@ -102,6 +102,7 @@ void Engine::HandlePrimaryStopped(PartitionId id) {
 }
 
 void Engine::HandleCommitted(PartitionId id, Lsn lsn) {
+  table_lock_fence_.NoteCommit();
   if (const auto& partition = shard_.FindPartition(id)) partition->HandleCommitted(lsn);
 }
 
@@ -206,7 +207,11 @@ void Engine::StartCall(Peer& peer, const Call& call, size_t fiber_count, Starter
     return shard_.transport->CloseLink(peer.channel.endpoint());
   }
   CachedProgramPointer& program = peer.programs[call.program_slot];
-  if (AdmitRequest(peer, call.request_id, call.targets[0].partition.id, fiber_count)) {
+  const PartitionId first_target = call.targets[0].partition.id;
+  if (AdmitRequest(peer, call.request_id, first_target, fiber_count) &&
+      table_lock_fence_.AdmitProgram(peer, call.request_id, first_target, *program)) {
+    if (program->kind == access::Program::Kind::kWrite)
+      peer.last_write_time = iteration_start_time_;
     program->code.ok() ? start(program)
                        : shard_.SendStatus(peer, call.request_id, program->code.status());
   }
@@ -372,9 +377,9 @@ bool Engine::AdmitFibers(Peer& peer, uint64_t request_id, size_t fiber_count) co
 void Engine::CountRequest(Peer& peer) {
   peer.has_sent_request = true;
   if (iteration_request_count_++ > 0) return;
-  const MonotonicTime start_time = shard_.environment.clock->GetMonotonicTime();
-  shard_.environment.loop->DeferFlush([this, start_time] {
-    const Duration duration = shard_.environment.clock->GetMonotonicTime() - start_time;
+  iteration_start_time_ = shard_.environment.clock->GetMonotonicTime();
+  shard_.environment.loop->DeferFlush([this] {
+    const Duration duration = shard_.environment.clock->GetMonotonicTime() - iteration_start_time_;
     const size_t request_count = std::exchange(iteration_request_count_, 0);
     shard_.load_monitor.AddIteration(request_count, duration);
     shard_.statistics.request_count += request_count;
@@ -413,6 +418,7 @@ void Engine::DropPeer(rpc::Endpoint endpoint) {
   if (entry.empty()) return;
   Peer& peer = *entry.mapped();
   in_doubt_monitor_.HandlePeerLost(peer);
+  table_lock_fence_.HandlePeerLost(peer);
   for (const auto& [request_id, operation] : peer.operations) operation->Cancel();
   shard_.peers.erase(PeerId{peer.id});
 }

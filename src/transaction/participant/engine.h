@@ -17,6 +17,7 @@
 #include "transaction/participant/program_cache.h"
 #include "transaction/participant/read_executor.h"
 #include "transaction/participant/shard_state.h"
+#include "transaction/participant/table_lock_fence.h"
 #include "transaction/participant/write_executor.h"
 
 namespace twinleaf::transaction {
@@ -106,8 +107,10 @@ class Engine final : public replication::PrimaryObserver {
   absl::flat_hash_map<rpc::Endpoint, Peer*> peers_by_endpoint_;
   PeerId next_peer_id_ = 1;
   size_t iteration_request_count_ = 0;
+  MonotonicTime iteration_start_time_;
   io::Timer tick_timer_;
   FencingBarrier fencing_barrier_{&shard_};
+  TableLockFence table_lock_fence_{&shard_};
   Resolver resolver_;
   StagedCommitter staged_committer_{&shard_};
   BranchFinalizer finalizer_{&shard_, &staged_committer_};

@@ -24,6 +24,14 @@ struct Safeguards {
   bool checks_commit_dependency = true;
   // An increment is admitted only if it fits beside the undecided increments of its key.
   bool counts_undecided_increments = true;
+  // A table lock refuses the programs of the aggregators that its holder cannot reach, and waits
+  // for their open transactions.
+  bool fences_unreachable_aggregators = true;
+  bool drains_fenced_transactions = true;
+  // The writes of a holder whose table lock may have expired are refused.
+  bool fences_expired_lock_holders = true;
+  // A holder learns who has written while it could not reach the shard.
+  bool reports_unfenced_writes = true;
 };
 
 struct EngineOptions {

@@ -56,6 +56,7 @@ struct Peer {
   Timestamp answered_clock_query = 0;
   // A snapshot has waited for such an answer in vain, so the next ones do not.
   bool is_clock_overdue = false;
+  std::optional<MonotonicTime> last_write_time;  // When its latest write program started.
   int lock_waiter_count = 0;
   int silent_tick_count = 0;
   int progress_tick_count = 0;    // Since the last Operation::ReportProgress().

@@ -298,9 +298,10 @@ TEST_F(ConcurrentSchemaChangeTest, ALargeLoadThatHasWaitedForAChangeIsStillAJob)
 }
 
 TEST_F(ConcurrentSchemaChangeTest, ASnapshotDoesNotReadARecreatedTable) {
+  other_ = ConnectAs(1, "root", "mysqldump");
   ASSERT_EQ(other_->Query("SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ"), "OK");
   for (const char* start :
-       {"BEGIN", "START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES ledger READ"}) {
+       {"BEGIN", "START TRANSACTION WITH CONSISTENT SNAPSHOT", "LOCK TABLES ledger READ LOCAL"}) {
     SCOPED_TRACE(start);
     ASSERT_EQ(other_->Query(start), "OK");
     if (std::string_view(start) == "BEGIN") other_->Query("SELECT * FROM items");

@@ -27,8 +27,10 @@ class ServerFixture : public ::testing::Test {
     return aggregators_.Connect(aggregator_index);
   }
 
-  std::unique_ptr<TestClient> ConnectAs(int aggregator_index, std::string_view user) {
+  std::unique_ptr<TestClient> ConnectAs(int aggregator_index, std::string_view user,
+                                        const std::string& program_name = "") {
     std::unique_ptr<TestClient> client = Connect(aggregator_index);
+    client->set_program_name(program_name);
     EXPECT_EQ(client->LogIn(user, "password", "shop"), "OK");
     return client;
   }

@@ -51,8 +51,9 @@ TEST_F(TransactionControlTest, UnlockTablesWithoutLocksDoesNotCommit) {
   EXPECT_EQ(Query("SELECT id FROM items"), "");
 }
 
-TEST_F(TransactionControlTest, SnapshotOfLockTablesLastsUntilUnlockTables) {
-  ASSERT_EQ(Query("LOCK TABLES items READ"), "OK");
+TEST_F(TransactionControlTest, SnapshotOfMysqldumpLastsUntilUnlockTables) {
+  client_ = ConnectAs(0, "root", "mysqldump");
+  ASSERT_EQ(Query("LOCK TABLES items READ /*!32311 LOCAL */"), "OK");
   ASSERT_EQ(ConnectAs(1, "root")->Query("INSERT INTO items VALUES (1, 'a')"), "OK 1");
   for (const char* text : {"COMMIT", "ROLLBACK", "CHECK TABLE items", "FLUSH LOGS"}) {
     Query(text);

@@ -65,6 +65,10 @@ std::string TestClient::LogIn(std::string_view user, std::string_view password,
     writer.WriteLengthEncodedString(scramble);
     writer.WriteNullTerminatedString(database);
     writer.WriteNullTerminatedString(plugin);
+    if (!program_name_.empty()) {
+      writer.WriteLengthEncodedString(
+          fmt::format("\14program_name{:c}{}", program_name_.size(), program_name_));
+    }
   }
   message = ReadMessage();
   if (message && message->starts_with('\xfe')) {

@@ -27,6 +27,8 @@ class TestClient final : private io::StreamHandler {
   TestClient(simulated_io::Simulator* simulator, const io::Environment& environment,
              const std::string& address);
 
+  // Sets the connection attribute program_name of the login.
+  void set_program_name(std::string name) { program_name_ = std::move(name); }
   std::string LogIn(std::string_view user, std::string_view password,
                     std::string_view database = "",
                     std::string_view plugin = "caching_sha2_password");
@@ -62,6 +64,7 @@ class TestClient final : private io::StreamHandler {
   std::unique_ptr<io::Stream> stream_;
   io::Timer timeout_;
   io::FiberEvent event_;
+  std::string program_name_;
   std::string local_file_;
   std::string input_;
   std::optional<std::vector<TextRow>> rows_;

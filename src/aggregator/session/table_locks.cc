@@ -1,0 +1,270 @@
+#include "aggregator/session/table_locks.h"
+
+#include <absl/container/inlined_vector.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "aggregator/session/session.h"
+#include "aggregator/session/table_accesses.h"
+#include "base/errors.h"
+#include "ddl/jobs/job.h"
+#include "locking/cluster_lock.h"
+
+namespace twinleaf::aggregator {
+namespace {
+
+using locking::Mode;
+using locking::ResourceSet;
+
+constexpr Duration kPollPeriod = std::chrono::milliseconds(100);
+
+// A job can outlive its statement, and even its aggregator.
+StatusOr<bool> HasConflictingJob(const ResourceSet& locked, const SqlThread& thread) {
+  TL_ASSIGN_OR_RETURN(const ddl::JobMap jobs,
+                      ddl::DecodeJobs(thread.control().GetMap()->state().catalog()));
+  return std::ranges::any_of(jobs, [&](const auto& item) {
+    const ddl::Job& job = item.second;
+    if (ddl::HasEnded(job) || job.operation() == "BACKUP DATABASE") return false;
+    ResourceSet written;
+    if (job.operation() != "LOAD DATA") written.Add(locking::kDefinitions, Mode::kWrite);
+    for (const TableId id : job.locked_table_ids()) written.Add(id, Mode::kWrite);
+    return locked.ConflictsWith(written);
+  });
+}
+
+bool HasAnyTableOrView(const ResourceSet& resources, const catalog::Catalog& catalog) {
+  for (const auto& [database_name, database] : catalog.databases()) {
+    for (const auto& [name, table] : database.tables) {
+      if (resources.FindMode(table->id)) return true;
+    }
+    for (const auto& [name, view] : database.views) {
+      if (resources.FindMode(locking::MakeNameResource(database_name, name))) return true;
+    }
+  }
+  return false;
+}
+
+Status MakeReadLockError(std::string_view table_name) {
+  return MakeError(errors::kTableNotLockedForWrite,
+                   "Table '{}' was locked with a READ lock and can't be updated", table_name);
+}
+
+}  // namespace
+
+struct TableLocks::HeldLock {
+  HeldLock(TableLocks* owner, const ResourceSet& resources)
+      : change_timer(owner->session_->thread().environment().loop),
+        lock(&owner->session_->thread().lock_service(), resources, [this, owner] {
+          change_timer.Start(Duration::zero(), [owner] { owner->HandleLockChange(); });
+        }) {}
+
+  io::Timer change_timer;
+  locking::ClusterLock lock;
+  ResourceSet permitted_resources;
+  size_t state_hash = 0;             // See HashProtectedState().
+  uint64_t checked_map_version = 0;  // It has `state_hash`.
+};
+
+TableLocks::TableLocks(Session* session)
+    : session_(session),
+      gate_(&session->thread().lock_service().gate()),
+      used_resources_(&session->transaction().used_resources()) {
+  gate_->AddSession(used_resources_);
+}
+
+TableLocks::~TableLocks() { gate_->RemoveSession(used_resources_); }
+
+Status TableLocks::Acquire(Kind kind, const ResourceSet& resources) {
+  const SqlThread& thread = session_->thread();
+  // A lock that waited for a job would block other sessions for as long as there is no master.
+  for (const MonotonicTime deadline = ComputeDeadline();;) {
+    TL_ASSIGN_OR_RETURN(bool has_job, HasConflictingJob(resources, thread));
+    if (has_job) {
+      TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
+      continue;
+    }
+    auto held = std::make_unique<HeldLock>(this, resources);
+    TL_RETURN_IF_ERROR(WaitForConfirmation(*held, deadline));
+    TL_ASSIGN_OR_RETURN(has_job, HasConflictingJob(resources, thread));
+    if (has_job) continue;
+    held->state_hash = HashProtectedState(*held);
+    GetLock(kind) = std::move(held);
+    session_->PinMetadata();
+    return OkStatus();
+  }
+}
+
+void TableLocks::set_permitted_resources(ResourceSet resources) {
+  GetLock(Kind::kTables)->permitted_resources = std::move(resources);
+}
+
+Status TableLocks::Confirm(Kind kind) {
+  if (!Holds(kind)) return OkStatus();
+  GetLock(kind)->lock.StartConfirmation();
+  Status status = WaitForConfirmation(*GetLock(kind), ComputeDeadline());
+  TL_RETURN_IF_ERROR(CheckValidity());
+  return status;
+}
+
+void TableLocks::Release(Kind kind) { GetLock(kind).reset(); }
+
+Status TableLocks::AdmitStatement(std::span<const planner::TableUse> uses,
+                                  const ResourceSet& accesses) {
+  if (HasLocks() || gate_->HasLocks()) [[unlikely]] {
+    TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
+    TL_RETURN_IF_ERROR(WaitForOtherSessions(accesses, ComputeDeadline()));
+  }
+  used_resources_->AddAll(accesses);
+  return OkStatus();
+}
+
+Status TableLocks::AdmitDefinitionChange(std::span<const planner::TableUse> uses,
+                                         ResourceSet accesses) {
+  SqlThread& thread = session_->thread();
+  accesses.Add(locking::kDefinitions, Mode::kWrite);
+  TL_RETURN_IF_ERROR(CheckOwnLocks(uses, accesses));
+  for (const MonotonicTime deadline = ComputeDeadline();;) {
+    const MetadataPointer metadata = thread.GetMetadata();
+    // The name covers a table that this aggregator does not know yet.
+    for (const auto& [database, name, operation] : uses) {
+      accesses.Add(FindResource(*metadata->catalog, database, name), GetAccessMode(operation));
+      accesses.Add(locking::MakeNameResource(database, name), GetAccessMode(operation));
+    }
+    TL_RETURN_IF_ERROR(WaitForOtherSessions(accesses, deadline));
+    if (thread.GetMetadata()->version() != metadata->version()) continue;
+    used_resources_->AddAll(accesses);
+    if (!thread.lock_service().HasRemoteConflict(accesses)) break;
+    used_resources_->Clear();
+    TL_RETURN_IF_ERROR(Wait(thread.GetTime() + kPollPeriod, deadline));
+  }
+  ExpectDefinitionChange();
+  return OkStatus();
+}
+
+Status TableLocks::CheckHasOnlyWriteLocks() const {
+  if (!Holds(Kind::kTables)) return OkStatus();
+  const ResourceSet& permitted = locks_[static_cast<size_t>(Kind::kTables)]->permitted_resources;
+  for (const auto& [id, table] : session_->metadata().catalog->tables()) {
+    if (permitted.FindMode(id) == Mode::kRead) return MakeReadLockError(table->name);
+  }
+  return OkStatus();
+}
+
+MonotonicTime TableLocks::ComputeDeadline() const {
+  return session_->thread().GetTime() +
+         std::chrono::seconds(session_->settings().table_lock_timeout_seconds);
+}
+
+Status TableLocks::Wait(MonotonicTime wake_time, MonotonicTime deadline) {
+  const MonotonicTime now = session_->thread().GetTime();
+  if (now >= deadline) {
+    return MakeError(errors::kLockWaitTimeout,
+                     "Lock wait timeout exceeded; try restarting transaction");
+  }
+  is_waiting_ = true;
+  Status status = session_->WaitForEvent(event_, std::min(wake_time, deadline) - now);
+  is_waiting_ = false;
+  return status;
+}
+
+Status TableLocks::WaitForConfirmation(HeldLock& held, MonotonicTime deadline) {
+  while (held.lock.CheckValidity().ok() && !held.lock.IsConfirmed()) {
+    TL_RETURN_IF_ERROR(Wait(deadline, deadline));
+  }
+  return held.lock.CheckValidity();
+}
+
+Status TableLocks::WaitForOtherSessions(const ResourceSet& accesses, MonotonicTime deadline) {
+  absl::InlinedVector<locking::LockId, static_cast<size_t>(Kind::kCount)> own_ids;
+  for (const auto& held : locks_) {
+    if (held != nullptr) own_ids.push_back(held->lock.id());
+  }
+  locking::StatementGate::Waiter waiter(gate_, [this] { event_.Notify(); });
+  while (const auto expiry_time = waiter.FindBlockingLock(*used_resources_, accesses,
+                                                          {own_ids.data(), own_ids.size()})) {
+    TL_RETURN_IF_ERROR(Wait(*expiry_time, deadline));
+  }
+  return OkStatus();
+}
+
+Status TableLocks::CheckOwnLocks(std::span<const planner::TableUse> uses,
+                                 const ResourceSet& accesses) {
+  if (Holds(Kind::kTables)) {
+    const ResourceSet& permitted = GetLock(Kind::kTables)->permitted_resources;
+    for (const auto& [database, name, operation] : uses) {
+      const std::optional<Mode> mode =
+          permitted.FindMode(FindResource(*session_->metadata().catalog, database, name));
+      if (!mode) {
+        return MakeError(errors::kTableNotLocked, "Table '{}' was not locked with LOCK TABLES",
+                         name);
+      }
+      if (*mode < GetAccessMode(operation)) return MakeReadLockError(name);
+    }
+  }
+  if (!Holds(Kind::kGlobal) || !accesses.HasWrites()) return OkStatus();
+  return MakeConflictingReadLockError();
+}
+
+Status TableLocks::CheckHeldLocks() {
+  const uint64_t map_version = session_->thread().control().GetMap()->version();
+  for (const auto& held : locks_) {
+    if (held == nullptr) continue;
+    loss_.Update(held->lock.CheckValidity());
+    if (std::exchange(held->checked_map_version, map_version) != map_version &&
+        HashProtectedState(*held) != held->state_hash) {
+      loss_.Update(locking::MakeLostLockError(
+          "FORCE, or a schema change that they could not reach, has changed a locked table"));
+    }
+  }
+  if (loss_.ok()) return loss_;
+  spdlog::warn("Connection {}: {}", session_->identity().connection_id, GetMessage(loss_));
+  session_->transaction().Rollback();
+  used_resources_->Clear();
+  locks_ = {};
+  return loss_;
+}
+
+void TableLocks::HandleLockChange() {
+  event_.Notify();
+  // The leaves refuse a running statement's writes only until the lock is released.
+  if (!session_->IsInStatement()) return CheckValidity().IgnoreError();
+  for (const auto& held : locks_) {
+    if (held != nullptr && !held->lock.CheckValidity().ok()) session_->Interrupt();
+  }
+}
+
+void TableLocks::AcceptDefinitions() {
+  expects_definition_change_ = false;
+  for (const auto& held : locks_) {
+    if (held != nullptr) held->state_hash = HashProtectedState(*held);
+  }
+  // As in MySQL, dropping the last locked table ends the lock.
+  if (Holds(Kind::kTables) && GetLock(Kind::kTables)->lock.CheckValidity().ok() &&
+      !HasAnyTableOrView(GetLock(Kind::kTables)->permitted_resources,
+                         *session_->thread().GetMetadata()->catalog)) {
+    Release(Kind::kTables);
+  }
+}
+
+// No leaf fences a change of the catalog or the loss of a partition's data, so the holder detects
+// these.
+size_t TableLocks::HashProtectedState(const HeldLock& held) const {
+  SqlThread& thread = session_->thread();
+  return HashLockedDefinitions(held.lock.resources(), *thread.GetMetadata()->catalog) +
+         topology::SumLossEpochs(thread.control().GetMap()->state());
+}
+
+Status MakeConflictingReadLockError() {
+  return MakeError(errors::kConflictingReadLock,
+                   "Can't execute the query because you have a conflicting read lock");
+}
+
+Status MakeLockedTablesError() {
+  return MakeError(errors::kLockedTablesOrActiveTransaction,
+                   "Can't execute the given command because you have active locked tables or an "
+                   "active transaction");
+}
+
+}  // namespace twinleaf::aggregator

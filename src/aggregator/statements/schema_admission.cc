@@ -1,0 +1,95 @@
+#include "aggregator/statements/schema_admission.h"
+
+#include <algorithm>
+#include <variant>
+#include <vector>
+
+namespace twinleaf::aggregator {
+namespace {
+
+using locking::Mode;
+using planner::TableOperation;
+
+// Collects what each kind of schema change accesses.
+struct AccessCollector {
+  void operator()(const sql::CreateDatabase& /*command*/) { allows_locked_tables = false; }
+  void operator()(const sql::AlterDatabase& /*command*/) { allows_locked_tables = false; }
+  void operator()(const sql::DropDatabase& command) {
+    allows_locked_tables = false;
+    accesses.Add(locking::MakeNameResource(command.name, ""), Mode::kWrite);
+  }
+  void operator()(const sql::CreateTable& command) {
+    AddUse(command.table);
+    if (command.like) AddUse(*command.like, TableOperation::kSelect);
+  }
+  void operator()(const sql::DropTables& command) {
+    allows_locked_tables = !command.is_view;
+    for (const sql::TableName& table : command.tables) AddUse(table);
+  }
+  void operator()(const sql::TruncateTable& command) { AddUse(command.table); }
+  void operator()(const sql::RenameTables& command) {
+    std::vector<sql::TableName> targets;
+    for (const auto& [source, target] : command.renames) {
+      // No table has an intermediate name yet, so the session cannot have locked it.
+      if (std::ranges::count(targets, Qualify(source)) == 0) AddUse(source);
+      targets.push_back(Qualify(target));
+      accesses.Add(locking::MakeNameResource(targets.back().database, target.name), Mode::kWrite);
+    }
+  }
+  void operator()(const sql::AlterTable& command) {
+    AddUse(command.table);
+    for (const sql::ForeignKeyDefinition& key : command.added.foreign_keys) {
+      const std::string& database =
+          key.parent.database.empty() ? uses.front().database : key.parent.database;
+      accesses.Add(locking::MakeNameResource(database, key.parent.name), Mode::kRead);
+    }
+  }
+  void operator()(const sql::CreateView& command) {
+    allows_locked_tables = false;
+    AddUse(command.view);
+  }
+  void operator()(const sql::CancelSchemaJob& /*command*/) {}
+
+  // The statement itself reports that no database is selected.
+  sql::TableName Qualify(const sql::TableName& table) const {
+    return {session.ResolveDatabase(table.database).value_or(""), table.name};
+  }
+  void AddUse(const sql::TableName& table, TableOperation operation = TableOperation::kLock) {
+    uses.push_back({Qualify(table).database, table.name, operation});
+  }
+
+  const Session& session;
+  std::vector<planner::TableUse> uses;  // Under LOCK TABLES, these must be locked.
+  locking::ResourceSet accesses;
+  bool allows_locked_tables = true;
+};
+
+}  // namespace
+
+Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
+  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
+  // A lock may be waiting for the job.
+  if (std::holds_alternative<sql::CancelSchemaJob>(statement.command)) return OkStatus();
+  AccessCollector collector{session};
+  std::visit(collector, statement.command);
+  if (!collector.allows_locked_tables && session.table_locks().Holds(TableLocks::Kind::kTables)) {
+    return MakeLockedTablesError();
+  }
+  return session.table_locks().AdmitDefinitionChange(collector.uses, collector.accesses);
+}
+
+Status AdmitSchemaChange(const sql::BackupStatement& statement, Session& session) {
+  TL_RETURN_IF_ERROR(session.transaction().PrepareDefinitionChange());
+  TableLocks& table_locks = session.table_locks();
+  if (statement.is_restore) {
+    return table_locks.Holds(TableLocks::Kind::kTables) ? MakeLockedTablesError()
+                                                        : table_locks.AdmitDefinitionChange();
+  }
+  locking::ResourceSet accesses;
+  for (const auto& [id, table] : session.metadata().catalog->tables()) {
+    if (table->database == statement.database) accesses.Add(id, Mode::kRead);
+  }
+  return table_locks.AdmitStatement({}, accesses);
+}
+
+}  // namespace twinleaf::aggregator

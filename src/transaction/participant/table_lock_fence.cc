@@ -1,0 +1,178 @@
+#include "transaction/participant/table_lock_fence.h"
+
+#include <algorithm>
+
+#include "base/errors.h"
+
+namespace twinleaf::transaction {
+namespace {
+
+using locking::LockMessage;
+using locking::Mode;
+
+constexpr Duration kExpiryCheckPeriod = std::chrono::seconds(1);
+
+bool HasConflict(const locking::ResourceSet& locked, const auto& tables, Mode mode) {
+  return std::ranges::any_of(tables, [&](const access::TableVersion& table) {
+    // Zero stands for the versions of views.
+    return table.table_id != 0 && locked.ConflictsWith(table.table_id, mode);
+  });
+}
+
+}  // namespace
+
+TableLockFence::TableLockFence(ShardState* shard) : shard_(shard) {
+  shard->transport->SetHandler(rpc::Service::kTableLock,
+                               [this](const rpc::Message& message) { HandleMessage(message); });
+}
+
+void TableLockFence::HandlePeerLost(const Peer& peer) {
+  if (peer.last_write_time) former_write_times_[peer.coordinator_id] = *peer.last_write_time;
+}
+
+bool TableLockFence::CheckLocks(Peer& peer, uint64_t request_id, PartitionId partition,
+                                const CachedProgram& program) {
+  const Safeguards& safeguards = shard_->options.safeguards;
+  const MonotonicTime now = GetTime();
+  // A program does not say which of its tables it only reads.
+  const Mode mode = program.kind == access::Program::Kind::kWrite ? Mode::kWrite : Mode::kRead;
+  for (const auto& [id, lock] : registry_.entries()) {
+    if (now < lock.expiry_time && HasConflict(lock.resources, program.tables, mode) &&
+        !lock.IsEnforcedBy(peer.coordinator_id) && safeguards.fences_unreachable_aggregators) {
+      shard_->SendStatus(
+          peer, request_id,
+          MakeError(errors::kRetryable,
+                    "a table is locked by a session whose aggregator has not reached "
+                    "this one; try again"));
+      return false;
+    }
+  }
+  for (const auto& [id, holder] : holders_) {
+    if (mode == Mode::kWrite && now >= holder.write_deadline &&
+        peer.coordinator_id == MakeCoordinatorId(holder.boot_id, holder.endpoint.shard) &&
+        HasConflict(holder.resources, program.tables, Mode::kRead) &&
+        safeguards.fences_expired_lock_holders) {
+      AskForRelease(id, holder);
+      shard_->RefuseRequest(peer, request_id, partition);
+      return false;
+    }
+  }
+  return true;
+}
+
+void TableLockFence::HandleMessage(const rpc::Message& message) {
+  LockMessage body;
+  if (!rpc::ParseProtobuf(message, body)) return;
+  registry_.RemoveExpired(GetTime());
+  if (body.has_release()) {
+    registry_.Remove(body.id());
+    holders_.erase(body.id());
+  } else if (body.has_conflict_query()) {
+    *body.mutable_conflict_reply() = registry_.HandleQuery(
+        body.conflict_query(), MakeCoordinatorId(message.sender_boot_id, message.sender.shard));
+    shard_->transport->SendProtobuf(message.sender, rpc::Service::kTableLock, body);
+  } else if (body.has_request()) {
+    std::optional<locking::LockReply> reply = HandleRequest(message, body.id(), body.request());
+    if (!reply) return;
+    *body.mutable_reply() = *std::move(reply);
+    shard_->transport->SendProtobuf(message.sender, rpc::Service::kTableLock, body);
+  }
+}
+
+std::optional<locking::LockReply> TableLockFence::HandleRequest(
+    const rpc::Message& message, locking::LockId id, const locking::LockRequest& request) {
+  const MonotonicTime now = GetTime();
+  const auto [found, is_new] =
+      holders_.try_emplace(id, Holder{message.sender, message.sender_boot_id});
+  Holder& holder = found->second;
+  // The request can have been delayed, but it was sent after the reply that it names.
+  if (request.last_reply_boot_id() == shard_->transport->GetBootId()) {
+    holder.write_deadline = std::min(now, locking::DecodeTime(request.last_reply_time())) +
+                            locking::kThreadListLifetime;
+  }
+  if (registry_.FindEntry(id) == nullptr) holder.log_tails.reset();
+  std::optional<locking::LockReply> reply = registry_.HandleRequest(
+      id, request, now, [&](const auto& lock) { return IsDrained(lock, holder); });
+  if (is_new) holder.resources = registry_.entries().at(id).resources;
+  if (!expiry_timer_.is_pending()) {
+    expiry_timer_.Start(kExpiryCheckPeriod, [this] { RemoveExpiredLocks(); });
+  }
+  if (!reply) return reply;
+  reply->set_map_version(shard_->control->GetMap()->version());
+  if (request.needs_write_report()) *reply->mutable_write_report() = MakeWriteReport();
+  return reply;
+}
+
+bool TableLockFence::IsDrained(const locking::LockRegistry::Entry& lock, Holder& holder) const {
+  if (!shard_->options.safeguards.drains_fenced_transactions) return true;
+  // Readers wait for the outcome of a prepared branch.
+  const auto is_open_conflict = [&](const BranchPointer& branch) {
+    return !branch->is_prepared() && HasConflict(lock.resources, branch->tables, Mode::kWrite);
+  };
+  for (const auto& [id, peer] : shard_->peers) {
+    if (!lock.IsEnforcedBy(peer->coordinator_id) &&
+        std::ranges::any_of(shard_->branches.ListCoordinator(peer->coordinator_id),
+                            is_open_conflict)) {
+      return false;
+    }
+  }
+  if (!holder.log_tails) {
+    holder.log_tails.emplace();
+    for (const auto& [id, partition] : shard_->partitions) {
+      holder.log_tails->emplace_back(partition, partition->pipeline().last_lsn());
+      partition->pipeline().ExpediteRecord(partition->pipeline().last_lsn());
+    }
+  }
+  // A stalled partition answers no read, and the lock must not depend on its pair.
+  std::erase_if(*holder.log_tails, [](const auto& tail) {
+    const std::shared_ptr<Partition> partition = tail.first.lock();
+    return partition == nullptr || partition->is_stopped() || partition->pipeline().IsStalled() ||
+           partition->pipeline().committed_lsn() >= tail.second;
+  });
+  if (!holder.log_tails->empty()) return false;
+  holder.log_tails.reset();
+  return true;
+}
+
+locking::WriteReport TableLockFence::MakeWriteReport() const {
+  const MonotonicTime now = GetTime();
+  locking::WriteReport report;
+  report.set_uptime_nanoseconds((now - start_time_).count());
+  if (!shard_->options.safeguards.reports_unfenced_writes || last_commit_time_ == start_time_) {
+    return report;
+  }
+  const auto add_writer = [&](uint64_t coordinator_id, MonotonicTime write_time) {
+    locking::WriteReport::Writer& writer = *report.add_writers();
+    writer.set_thread_id(coordinator_id);
+    writer.set_idle_nanoseconds((now - std::min(write_time, last_commit_time_)).count());
+  };
+  for (const auto& [id, write_time] : former_write_times_) add_writer(id, write_time);
+  for (const auto& [id, peer] : shard_->peers) {
+    if (peer->last_write_time) add_writer(peer->coordinator_id, *peer->last_write_time);
+  }
+  return report;
+}
+
+void TableLockFence::RemoveExpiredLocks() {
+  registry_.RemoveExpired(GetTime());
+  const topology::ClusterMap& map = *shard_->control->GetMap();
+  std::erase_if(holders_, [&](const auto& item) {
+    const auto& [id, holder] = item;
+    if (registry_.FindEntry(id) != nullptr) return false;
+    if (!holder.resources.HasWrites() || WasRemoved(map.state(), holder.endpoint.node_id)) {
+      return true;
+    }
+    AskForRelease(id, holder);
+    return false;
+  });
+  if (!holders_.empty()) expiry_timer_.Start(kExpiryCheckPeriod, [this] { RemoveExpiredLocks(); });
+}
+
+void TableLockFence::AskForRelease(locking::LockId id, const Holder& holder) const {
+  LockMessage message;
+  message.set_id(id);
+  message.mutable_query_of_release();
+  shard_->transport->SendProtobuf(holder.endpoint, rpc::Service::kTableLock, message);
+}
+
+}  // namespace twinleaf::transaction

@@ -1,0 +1,348 @@
+#include <fmt/core.h>
+
+#include <array>
+#include <tuple>
+#include <vector>
+
+#include "tests/simulation/aggregator/cluster_fixture.h"
+#include "tests/simulation/aggregator/server_fixture.h"
+#include "tests/simulation/harness/fault_injector.h"
+
+// Table locks while nodes fail. Each scenario of a safeguard also runs without it, and must then
+// show the violation.
+namespace twinleaf::aggregator {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::SimulatedNode;
+using transaction::Safeguards;
+
+constexpr int kRowCount = 16;
+constexpr std::string_view kSum = "SELECT SUM(n) FROM t";
+
+// `client_` is the holder, on aggregator 4. `writer_` is on aggregator 3, and aggregator 0 is the
+// master.
+class LockTablesFaultTest : public ClusterFixture {
+ protected:
+  void Start(const Safeguards& safeguards = {}, uint64_t seed = 1) {
+    writer_.reset();
+    simulation::ClusterOptions options{.seed = seed, .aggregator_count = 5, .shard_count = 2};
+    options.engine.safeguards = safeguards;
+    StartSqlCluster(options);
+    Execute("SET GLOBAL lock_wait_timeout = 3");
+    Execute("CREATE TABLE t (id INT PRIMARY KEY, n INT)");
+    for (int id = 0; id < kRowCount; ++id) Execute(fmt::format("INSERT INTO t VALUES ({}, 0)", id));
+    writer_ = Connect(3);
+  }
+
+  void TearDown() override {
+    writer_.reset();
+    ClusterFixture::TearDown();
+  }
+
+  SimulatedNode& GetHolderNode() { return cluster_->GetAggregator(4); }
+  SimulatedNode& GetWriterNode() { return cluster_->GetAggregator(3); }
+
+  SimulatedNode& GetLeafOfFirstRow() {
+    const std::string plan = Query("EXPLAIN SELECT * FROM t WHERE id = 0");
+    constexpr std::string_view kLabel = "partitions=";
+    return cluster_->GetPrimary(std::stoi(plan.substr(plan.find(kLabel) + kLabel.size())));
+  }
+
+  void SeparateFromHolder(const SimulatedNode& node) {
+    cluster_->fabric().SetBlocked(GetHolderNode().name(), node.name(), true);
+    cluster_->fabric().SetBlocked(node.name(), GetHolderNode().name(), true);
+  }
+
+  void ExpectLockHolds(int aggregator_index = 3) {
+    EXPECT_THAT(Connect(aggregator_index)->Query("UPDATE t SET n = n + 1"), IsError(1205));
+    EXPECT_EQ(Query("SELECT 1"), "1");
+  }
+
+  std::unique_ptr<TestClient> writer_;
+};
+
+TEST_F(LockTablesFaultTest, HoldsAcrossFailoversRestartsAndMoves) {
+  Start();
+  Execute("FLUSH TABLES WITH READ LOCK");
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  const std::vector<SimulatedNode*> failures[] = {
+      {&leaf}, {&leaf, &cluster_->GetMaster()}, {&leaf, cluster_->FindPartner(leaf)}};
+  for (const std::vector<SimulatedNode*>& nodes : failures) {
+    for (SimulatedNode* node : nodes) node->LosePower();
+    cluster_->RunFor(5s);
+    ExpectLockHolds();
+    for (SimulatedNode* node : nodes) cluster_->StartNode(*node);
+    ExpectHealthy();
+    ExpectLockHolds(0);
+  }
+  cluster_->StartNode(cluster_->AddAggregator());
+  for (int i = 0; i < 2; ++i) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/false));
+  ExpectHealthy();
+  ASSERT_GT(CountPrimaries(cluster_->GetLeaf(4)), 0);
+  ExpectLockHolds(5);
+  EXPECT_EQ(Query(kSum), "0");
+  Execute("UNLOCK TABLES");
+}
+
+TEST_F(LockTablesFaultTest, NeedsNeitherTheMasterNorAPair) {
+  Start();
+  SetElectionManual(true);
+  SimulatedNode& leaf = cluster_->GetLeaf(0);
+  cluster_->GetMaster().LosePower();
+  cluster_->FindPartner(leaf)->Kill();
+  leaf.SetPaused(true);
+  for (const char* lock : {"LOCK TABLES t WRITE", "FLUSH TABLES WITH READ LOCK"}) {
+    Execute("LOCK INSTANCE FOR BACKUP");
+    Execute(lock);
+    ExpectLockHolds();
+    Execute("UNLOCK TABLES");
+    Execute("UNLOCK INSTANCE");
+  }
+}
+
+TEST_F(LockTablesFaultTest, EndsWithinTwoSecondsOfSilenceAndThenFailsEveryStatement) {
+  for (const bool is_paused : {true, false}) {
+    Start();
+    Execute("LOCK TABLES t WRITE");
+    cluster_->RunFor(1s);
+    GetHolderNode().SetPaused(is_paused);
+    cluster_->fabric().SetIsolated(GetHolderNode().name(), !is_paused);
+    const Duration start_time = cluster_->now();
+    EXPECT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+    EXPECT_LT(cluster_->now() - start_time, 2s);
+    GetHolderNode().SetPaused(false);
+    cluster_->fabric().Heal();
+    for (const char* text : {"SELECT * FROM t", "UNLOCK TABLES", "ROLLBACK", "SELECT 1"}) {
+      EXPECT_THAT(Query(text), IsError(1152)) << text;
+    }
+    ExpectHealthy();
+    EXPECT_EQ(Connect(4)->Query("UPDATE t SET n = 2 WHERE id = 0"), "OK 1");
+  }
+}
+
+TEST_F(LockTablesFaultTest, APartitionedAggregatorGrantsNoLock) {
+  Start();
+  for (const SimulatedNode& node : cluster_->nodes()) {
+    if (&node != &GetHolderNode()) SeparateFromHolder(node);
+  }
+  EXPECT_THAT(Query("LOCK TABLES t READ"), IsError(1213));
+}
+
+TEST_F(LockTablesFaultTest, LeavesFenceAnAggregatorThatTheHolderCannotReach) {
+  for (const bool is_safe : {true, false}) {
+    Start({.fences_unreachable_aggregators = is_safe});
+    Execute("LOCK TABLES t READ");
+    SeparateFromHolder(GetWriterNode());
+    cluster_->RunFor(5s);
+    EXPECT_EQ(writer_->Query(kSum), "0");
+    writer_->Query("UPDATE t SET n = 1 WHERE id = 0");
+    EXPECT_THAT(writer_->Query("DROP TABLE t"), IsError(1205));
+    EXPECT_EQ(Query(kSum), is_safe ? "0" : "1");
+    cluster_->fabric().Heal();
+    cluster_->RunFor(1s);
+    ExpectLockHolds();
+  }
+}
+
+TEST_F(LockTablesFaultTest, WaitsForTheOpenTransactionOfAnUnreachableAggregator) {
+  for (const bool is_safe : {true, false}) {
+    Start({.drains_fenced_transactions = is_safe});
+    writer_->Query("BEGIN");
+    ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+    SeparateFromHolder(GetWriterNode());
+    client_->SendQuery("LOCK TABLES t READ");
+    client_->SendQuery("SELECT SUM(n) INTO @first FROM t");
+    cluster_->RunFor(5s);
+    ASSERT_EQ(writer_->Query("COMMIT"), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK");
+    ASSERT_EQ(client_->ReadAnswer(), "OK 1");
+    EXPECT_EQ(Query("SELECT SUM(n) - @first FROM t"), is_safe ? "0" : "1");
+  }
+}
+
+TEST_F(LockTablesFaultTest, LeavesRefuseTheDelayedWriteOfAFormerHolder) {
+  for (const bool is_safe : {true, false}) {
+    Start({.fences_expired_lock_holders = is_safe});
+    const SimulatedNode& leaf = GetLeafOfFirstRow();
+    Execute("LOCK TABLES t WRITE");
+    cluster_->fabric().SetBlocked(GetHolderNode().name(), leaf.name(), true);
+    // A renewal precedes the write on the link.
+    cluster_->RunFor(250ms);
+    client_->SendQuery("UPDATE t SET n = 1 WHERE id = 0");
+    cluster_->RunFor(10ms);
+    GetHolderNode().SetPaused(true);
+    ASSERT_EQ(writer_->Query("UPDATE t SET n = 2 WHERE id = 0"), "OK 1");
+    cluster_->fabric().Heal();
+    cluster_->RunFor(3s);
+    EXPECT_EQ(writer_->Query(kSum), is_safe ? "2" : "1");
+  }
+}
+
+TEST_F(LockTablesFaultTest, ReportsAWriteThatNeitherAnAggregatorNorALeafCouldRefuse) {
+  for (const auto& [is_safe, writes] : {std::pair(true, true), {true, false}, {false, true}}) {
+    Start({.reports_unfenced_writes = is_safe});
+    const SimulatedNode& leaf = GetLeafOfFirstRow();
+    Execute("LOCK TABLES t READ");
+    SeparateFromHolder(GetWriterNode());
+    SeparateFromHolder(leaf);
+    cluster_->RunFor(3s);
+    if (writes) {
+      ASSERT_EQ(writer_->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+    }
+    GetWriterNode().Kill();
+    cluster_->RunFor(1s);
+    cluster_->fabric().Heal();
+    Query(kSum);
+    EXPECT_THAT(Query("UNLOCK TABLES"),
+                testing::StartsWith(is_safe && writes ? "ERROR 1152" : "OK"));
+  }
+}
+
+TEST_F(LockTablesFaultTest, WaitsForASchemaJobThatHasOutlivedItsAggregator) {
+  Start();
+  const auto blocker = Connect(2);
+  blocker->Query("BEGIN");
+  ASSERT_EQ(blocker->Query("UPDATE t SET n = 1 WHERE id = 0"), "OK 1");
+  writer_->SendQuery("CREATE INDEX by_n ON t (n)");
+  cluster_->RunFor(1s);
+  GetWriterNode().Kill();
+  Execute("SET lock_wait_timeout = 5");
+  EXPECT_THAT(Query("LOCK INSTANCE FOR BACKUP"), IsError(1205));
+  ASSERT_EQ(blocker->Query("COMMIT"), "OK");
+  Execute("LOCK INSTANCE FOR BACKUP");
+  EXPECT_THAT(Query("SHOW CREATE TABLE t"), testing::HasSubstr("by_n"));
+}
+
+// Holders and writers on all aggregators, which check each other.
+class LockWorkload {
+ public:
+  explicit LockWorkload(simulation::SimulatedCluster* cluster) : cluster_(*cluster) {
+    for (int i = 0; i < 8; ++i) {
+      clients_.Start([this, i] {
+        while (!is_stopped_)
+          RunSession(i == 0   ? &LockWorkload::ReadTwice
+                     : i == 1 ? &LockWorkload::IncrementUnderLock
+                              : &LockWorkload::Increment);
+      });
+    }
+  }
+
+  // Ends the clients on a healthy cluster, and returns the violations.
+  std::vector<std::string> Finish(TestClient& client) {
+    is_stopped_ = true;
+    EXPECT_TRUE(cluster_.WaitUntil([this] { return clients_.size() == 0; }));
+    EXPECT_GT(completed_lock_count_, 0);
+    for (int id = 0; id < kRowCount; ++id) {
+      const int value = std::stoi(client.Query(fmt::format("SELECT n FROM t WHERE id = {}", id)));
+      if (value >= acknowledged_counts_[id]) continue;
+      violations_.push_back(
+          fmt::format("row {} is {} after {} increments", id, value, acknowledged_counts_[id]));
+    }
+    return violations_;
+  }
+
+ private:
+  uint64_t DrawNumber(uint64_t bound) { return cluster_.simulator().random()() % bound; }
+  void SleepUpTo(Duration maximum) {
+    io::SleepFiber(cluster_.simulator().DrawDuration({}, maximum));
+  }
+  static bool Succeeds(TestClient& client, std::string_view text) {
+    return client.Query(text).starts_with("OK");
+  }
+
+  void RunSession(bool (LockWorkload::*step)(TestClient&)) {
+    SleepUpTo(200ms);
+    TestClient client(
+        &cluster_.simulator(), cluster_.client_environment(),
+        cluster_.aggregators()[DrawNumber(cluster_.aggregators().size())]->GetMysqlAddress());
+    if (client.LogIn("root", "password", "shop") != "OK") return;
+    while (!is_stopped_ && DrawNumber(10) != 0 && (this->*step)(client)) SleepUpTo(200ms);
+  }
+
+  bool ReadTwice(TestClient& client) {
+    if (!Succeeds(client,
+                  DrawNumber(2) == 0 ? "LOCK TABLES t READ" : "FLUSH TABLES WITH READ LOCK")) {
+      return false;
+    }
+    const std::string first = client.Query(kSum);
+    if (!client.rows()) return false;
+    SleepUpTo(6s);
+    const std::string second = client.Query(kSum);
+    if (!client.rows() || !Succeeds(client, "UNLOCK TABLES")) return false;
+    if (first != second) violations_.push_back(fmt::format("read {} and then {}", first, second));
+    ++completed_lock_count_;
+    return true;
+  }
+
+  bool IncrementUnderLock(TestClient& client) {
+    const uint64_t id = DrawNumber(kRowCount);
+    if (!Succeeds(client, "LOCK TABLES t WRITE") ||
+        !Succeeds(client, fmt::format("SELECT n INTO @n FROM t WHERE id = {}", id))) {
+      return false;
+    }
+    SleepUpTo(3s);
+    if (!Succeeds(client, fmt::format("UPDATE t SET n = @n + 1 WHERE id = {}", id))) return false;
+    ++acknowledged_counts_[id];
+    return Succeeds(client, "UNLOCK TABLES");
+  }
+
+  bool Increment(TestClient& client) {
+    const uint64_t id = DrawNumber(kRowCount);
+    const bool is_explicit = DrawNumber(2) == 0;
+    if ((is_explicit && !Succeeds(client, "BEGIN")) ||
+        !Succeeds(client, fmt::format("UPDATE t SET n = n + 1 WHERE id = {}", id))) {
+      return false;
+    }
+    if (is_explicit) SleepUpTo(DrawNumber(8) == 0 ? 2s : 20ms);
+    if (is_explicit && !Succeeds(client, "COMMIT")) return false;
+    ++acknowledged_counts_[id];
+    return true;
+  }
+
+  simulation::SimulatedCluster& cluster_;
+  bool is_stopped_ = false;
+  int completed_lock_count_ = 0;
+  std::array<int, kRowCount> acknowledged_counts_ = {};
+  std::vector<std::string> violations_;
+  io::FiberGroup clients_{cluster_.client_environment().loop};
+};
+
+class RandomLockFaultTest : public LockTablesFaultTest {
+ protected:
+  std::vector<std::string> RunSeed(uint64_t seed, const Safeguards& safeguards,
+                                   const std::vector<std::string>& fault_names) {
+    Start(safeguards, seed);
+    LockWorkload workload(cluster_.get());
+    simulation::FaultInjector injector(cluster_.get(), fault_names);
+    for (int episode = 0; episode < 6; ++episode) EXPECT_EQ(injector.RunEpisode(), OkStatus());
+    ExpectHealthy();
+    cluster_->RunFor(20s);
+    return workload.Finish(*Connect(0));
+  }
+};
+
+// --gtest_random_seed selects another range of seeds.
+TEST_F(RandomLockFaultTest, NoHolderMissesAConflictingWrite) {
+  const uint64_t first_seed = GTEST_FLAG_GET(random_seed) + 1;
+  for (uint64_t seed = first_seed; seed < first_seed + 10; ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_THAT(RunSeed(seed, {},
+                        {"kill", "kill-master", "kill-pair", "stop", "power", "pause", "isolate",
+                         "one-way", "partners", "split", "reset", "latency", "starve", "disk-stall",
+                         "clock", "old-map", "handover", "detach", "remove"}),
+                testing::IsEmpty());
+  }
+}
+
+TEST_F(RandomLockFaultTest, TheCheckerFindsAViolationWithoutFences) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    if (!RunSeed(seed, {.fences_unreachable_aggregators = false}, {"one-way", "pause"}).empty()) {
+      return;
+    }
+  }
+  ADD_FAILURE() << "no seed has a violation";
+}
+
+}  // namespace
+}  // namespace twinleaf::aggregator
