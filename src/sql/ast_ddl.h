@@ -147,12 +147,16 @@ struct AlterAction {
 
 // Also CREATE INDEX and DROP INDEX.
 struct AlterTable {
+  // What the LOCK clause keeps other sessions from: nothing, writes, or reads and writes.
+  enum class Lock : uint8_t { kNone, kShared, kExclusive };
+
   TableName table;
   std::vector<AlterAction> actions;
   TableElements added;  // Indexes and constraints; added columns are in `actions`.
   TableOptions options;
   bool converts_text = false;  // CONVERT TO CHARACTER SET, given in `options.text`.
   std::optional<TableName> new_name;
+  Lock lock = Lock::kNone;
 };
 
 // Also ALTER VIEW.

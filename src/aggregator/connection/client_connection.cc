@@ -325,6 +325,11 @@ Status ClientConnection::ConfigureSession(const mysql::LoginRequest& request) {
   if (capabilities_ & mysql::capability::kIgnoreSpace) {
     TL_RETURN_IF_ERROR(session_->variables().AddSqlMode("IGNORE_SPACE"));
   }
+  if (capabilities_ & mysql::capability::kInteractive) {
+    SystemVariables& variables = session_->variables();
+    TL_RETURN_IF_ERROR(
+        variables.Set("wait_timeout", variables.Get(**FindVariable("interactive_timeout"))));
+  }
   return request.database.empty() ? OkStatus() : UseDatabase(request.database);
 }
 

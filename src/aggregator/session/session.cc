@@ -27,6 +27,15 @@ bool IsMetadataError(ErrorCode code) {
          code == errors::kNoDefaultValue;
 }
 
+// The levels of the warnings that the list has only counted are unknown, so it then stays as it is.
+void RemoveNotes(WarningList& warnings) {
+  if (warnings.count() != warnings.stored().size()) return;
+  const WarningList all_warnings = std::exchange(warnings, {});
+  for (const Warning& warning : all_warnings.stored()) {
+    if (warning.level != Warning::Level::kNote) warnings.Add(warning);
+  }
+}
+
 }  // namespace
 
 Session::Session(SqlThread* thread, Identity identity)
@@ -85,6 +94,7 @@ void Session::EndStatement(const Status& status, const ResultWriter& result) {
   row_count_ = status.ok() && !result.has_rows() ? result.affected_row_count : -1;
   found_row_count_ = result.found_row_count.value_or(found_row_count_);
   if (!status.ok()) last_error_ = status;
+  if (!settings().records_notes) RemoveNotes(evaluation_.warnings);
   if (HasErrorCode(status, errors::kOutcomeUnknown)) user_locks_.NoteUnknownOutcome();
   KeepSideEffects();
   transaction_.RecordSnapshot(*metadata_->catalog);

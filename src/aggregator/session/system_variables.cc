@@ -255,7 +255,7 @@ constexpr VariableDefinition kVariables[] = {
      "ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,"
      "ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION",
      SetSqlMode},
-    {"sql_notes", kBoolean, "1", AcceptValue},
+    {"sql_notes", kBoolean, "1", SetNumber<&SessionSettings::records_notes>},
     {"sql_quote_show_create", kBoolean, "1", AcceptValue, kOnlyDefault},
     {"sql_require_primary_key", kBoolean, "0", AcceptValue, kOnlyDefault},
     {"sql_safe_updates", kBoolean, "0", AcceptValue, kOnlyDefault},

@@ -47,6 +47,7 @@ struct SessionSettings {
   bool generates_id_for_zero = true;
   bool checks_foreign_keys = true;
   bool refuses_unrestricted_writes = false;
+  bool records_notes = true;
   WallTime timestamp;  // Replaces the time of each statement unless it is zero.
   uint64_t select_limit = UINT64_MAX;
   uint64_t group_concat_max_length = 1024;

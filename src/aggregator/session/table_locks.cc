@@ -212,7 +212,8 @@ Status TableLocks::CheckHeldLocks() {
   for (const auto& held : locks_) {
     if (held == nullptr) continue;
     loss_.Update(held->lock.CheckValidity());
-    if (std::exchange(held->checked_map_version, map_version) != map_version &&
+    if (!expects_definition_change_ &&
+        std::exchange(held->checked_map_version, map_version) != map_version &&
         HashProtectedState(*held) != held->state_hash) {
       loss_.Update(locking::MakeLostLockError(
           "FORCE, or a schema change that they could not reach, has changed a locked table"));
@@ -235,8 +236,13 @@ void TableLocks::HandleLockChange() {
   }
 }
 
+void TableLocks::UpdateLocksAfterStatement() {
+  if (std::exchange(expects_definition_change_, false)) AcceptDefinitions();
+  CheckValidity().IgnoreError();
+  Release(Kind::kStatement);
+}
+
 void TableLocks::AcceptDefinitions() {
-  expects_definition_change_ = false;
   for (const auto& held : locks_) {
     if (held != nullptr) held->state_hash = HashProtectedState(*held);
   }

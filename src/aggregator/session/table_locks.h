@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_AGGREGATOR_SESSION_TABLE_LOCKS_H_
 #define TWINLEAF_AGGREGATOR_SESSION_TABLE_LOCKS_H_
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -27,9 +28,10 @@ class TableLocks {
  public:
   // A session holds at most one lock of each kind.
   enum class Kind : uint8_t {
-    kTables,  // LOCK TABLES, or FLUSH TABLES with names.
-    kGlobal,  // FLUSH TABLES WITH READ LOCK.
-    kBackup,  // LOCK INSTANCE FOR BACKUP.
+    kTables,     // LOCK TABLES, or FLUSH TABLES with names.
+    kGlobal,     // FLUSH TABLES WITH READ LOCK.
+    kBackup,     // LOCK INSTANCE FOR BACKUP.
+    kStatement,  // The LOCK clause of ALTER TABLE. EndStatement() releases it.
     kCount
   };
 
@@ -50,7 +52,7 @@ class TableLocks {
 
   bool Holds(Kind kind) const { return locks_[static_cast<size_t>(kind)] != nullptr; }
   bool HasLocks() const {
-    return Holds(Kind::kTables) || Holds(Kind::kGlobal) || Holds(Kind::kBackup);
+    return std::ranges::any_of(locks_, [](const auto& held) { return held != nullptr; });
   }
   bool is_waiting() const { return is_waiting_; }
 
@@ -73,8 +75,7 @@ class TableLocks {
   // Makes EndStatement() accept what the running statement changes in the locked definitions.
   void ExpectDefinitionChange() { expects_definition_change_ = true; }
   void EndStatement() {
-    if (expects_definition_change_) AcceptDefinitions();
-    if (HasLocks()) CheckHeldLocks().IgnoreError();
+    if (expects_definition_change_ || HasLocks()) UpdateLocksAfterStatement();
   }
 
  private:
@@ -90,6 +91,7 @@ class TableLocks {
                        const locking::ResourceSet& accesses);
   Status CheckHeldLocks();
   void HandleLockChange();
+  void UpdateLocksAfterStatement();
   void AcceptDefinitions();
   size_t HashProtectedState(const HeldLock& held) const;
 

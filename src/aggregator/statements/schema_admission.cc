@@ -4,6 +4,8 @@
 #include <variant>
 #include <vector>
 
+#include "aggregator/statements/handlers.h"
+
 namespace twinleaf::aggregator {
 namespace {
 
@@ -64,6 +66,24 @@ struct AccessCollector {
   bool allows_locked_tables = true;
 };
 
+// Takes the lock that the LOCK clause of `command` asks for.
+Status LockAlteredTable(const sql::AlterTable& command, Session& session) {
+  TableLocks& table_locks = session.table_locks();
+  if (command.lock == sql::AlterTable::Lock::kNone ||
+      table_locks.Holds(TableLocks::Kind::kTables)) {
+    return OkStatus();
+  }
+  if (table_locks.Holds(TableLocks::Kind::kGlobal)) return MakeConflictingReadLockError();
+  session.SynchronizeMetadata();
+  TL_ASSIGN_OR_RETURN(const catalog::TablePointer table, OpenTable(command.table, 0, session));
+  locking::ResourceSet resources;
+  resources.Add(table->id,
+                command.lock == sql::AlterTable::Lock::kShared ? Mode::kRead : Mode::kWrite);
+  // Otherwise two such statements could each wait for the other's shared lock.
+  resources.Add(locking::MakeNameResource(table->database, table->name), Mode::kWrite);
+  return table_locks.Acquire(TableLocks::Kind::kStatement, resources);
+}
+
 }  // namespace
 
 Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
@@ -74,6 +94,9 @@ Status AdmitSchemaChange(const sql::DdlStatement& statement, Session& session) {
   std::visit(collector, statement.command);
   if (!collector.allows_locked_tables && session.table_locks().Holds(TableLocks::Kind::kTables)) {
     return MakeLockedTablesError();
+  }
+  if (const auto* alter = std::get_if<sql::AlterTable>(&statement.command)) {
+    TL_RETURN_IF_ERROR(LockAlteredTable(*alter, session));
   }
   return session.table_locks().AdmitDefinitionChange(collector.uses, collector.accesses);
 }

@@ -74,6 +74,7 @@ Status ApplyHints(re2::StringPiece comment, Session& session) {
                                             "div_precision_increment",
                                             "foreign_key_checks",
                                             "group_concat_max_len",
+                                            "lock_wait_timeout",
                                             "max_execution_time",
                                             "sql_auto_is_null",
                                             "sql_mode",

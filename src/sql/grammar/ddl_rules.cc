@@ -258,10 +258,23 @@ CreateTable ReadCreateTable(TokenStream& tokens, bool is_reference) {
   return create;
 }
 
-// Every schema change is online, whatever these options ask for.
+// Every schema change is online, whichever algorithm it asks for.
 bool AcceptAlgorithmOption(TokenStream& tokens) {
-  if (!tokens.AcceptAny({"ALGORITHM =", "ALGORITHM", "LOCK =", "LOCK"})) return false;
+  if (!tokens.AcceptAny({"ALGORITHM =", "ALGORITHM"})) return false;
   tokens.ReadName();
+  return true;
+}
+
+bool AcceptAlterOption(TokenStream& tokens, AlterTable& alter) {
+  if (!tokens.AcceptAny({"LOCK =", "LOCK"})) return AcceptAlgorithmOption(tokens);
+  if (tokens.Accept("SHARED")) {
+    alter.lock = AlterTable::Lock::kShared;
+  } else if (tokens.Accept("EXCLUSIVE")) {
+    alter.lock = AlterTable::Lock::kExclusive;
+  } else {
+    if (!tokens.Accept("DEFAULT")) tokens.Expect("NONE");
+    alter.lock = AlterTable::Lock::kNone;
+  }
   return true;
 }
 
@@ -274,7 +287,7 @@ AlterTable ReadCreateIndex(TokenStream& tokens) {
   AlterTable alter{ReadTableName(tokens)};
   ReadIndexParts(tokens, index);
   alter.added.indexes.push_back(std::move(index));
-  while (AcceptAlgorithmOption(tokens)) {
+  while (AcceptAlterOption(tokens, alter)) {
   }
   return alter;
 }
@@ -389,7 +402,7 @@ void ReadAlterClause(TokenStream& tokens, AlterTable& alter) {
   } else if (tokens.Accept("RENAME")) {
     ReadRenameAction(tokens, alter);
   } else if (!tokens.AcceptAny({"DISABLE KEYS", "ENABLE KEYS", "FORCE"}) &&
-             !AcceptAlgorithmOption(tokens)) {
+             !AcceptAlterOption(tokens, alter)) {
     alter.converts_text |= tokens.Accept("CONVERT TO");
     if (!AcceptTableOption(tokens, alter.options)) tokens.FailSyntax();
     while (AcceptTableOption(tokens, alter.options)) {
@@ -420,7 +433,7 @@ DdlStatement ReadDrop(TokenStream& tokens) {
     AlterAction action{AlterAction::Kind::kDropIndex, tokens.ReadIdentifier()};
     tokens.Expect("ON");
     AlterTable alter{ReadTableName(tokens), {std::move(action)}};
-    while (AcceptAlgorithmOption(tokens)) {
+    while (AcceptAlterOption(tokens, alter)) {
     }
     return {std::move(alter)};
   }

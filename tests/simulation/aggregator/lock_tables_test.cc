@@ -153,6 +153,27 @@ TEST_F(LockTablesTest, SurvivesTheBulkLoadsThatItPermits) {
   ExecuteAll(*other_, {"UNLOCK INSTANCE"});
 }
 
+TEST_F(LockTablesTest, AlterTableHoldsTheLockOfItsClause) {
+  ExecuteAll(*client_, {"INSERT INTO notes WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL "
+                        "SELECT n + 1 FROM r WHERE n < 999) SELECT n, n FROM r"});
+  simulator_.fabric().SetLatency(20ms, 20ms);
+  const auto observer = ConnectAs(1, "root");
+  for (const auto& [clause, text, is_blocked] :
+       {std::tuple("NONE", "DELETE FROM notes WHERE id = 0", false),
+        {"SHARED", "DELETE FROM notes WHERE id = 0", true},
+        {"SHARED", "SELECT n FROM notes WHERE id = 0", false},
+        {"EXCLUSIVE", "SELECT n FROM notes WHERE id = 0", true}}) {
+    client_->SendQuery(fmt::format("ALTER TABLE notes ADD INDEX (n), LOCK = {}", clause));
+    simulator_.RunFor(300ms);
+    other_->SendQuery(text);
+    EXPECT_EQ(observer->Query("SHOW PROCESSLIST").find("Waiting for table") != std::string::npos,
+              is_blocked)
+        << clause << ": " << text;
+    EXPECT_THAT(client_->ReadAnswer(), StartsWith("OK"));
+    EXPECT_THAT(other_->ReadAnswer(), testing::AnyOf("", "OK"));
+  }
+}
+
 TEST_F(LockTablesTest, NeedsThePrivilegesOfMysql) {
   ExecuteAll(*client_, {"CREATE USER clerk IDENTIFIED BY 'password'",
                         "GRANT SELECT, CREATE VIEW ON shop.* TO clerk"});
