@@ -18,6 +18,7 @@ SqlThread::SqlThread(ServerState* server, size_t index, const SqlThreadResources
                if (request.kind() != PeerRequest::GET_CATALOG_VERSION) return handler(request);
                PeerReply reply;
                reply.set_catalog_version(GetMetadata()->version());
+               reply.set_node_id(control().GetNodeId());
                return reply;
              }),
       copy_checker_(resources.environment, resources.transport, resources.control_client),
@@ -62,7 +63,7 @@ StatusOr<bool> SqlThread::ConfirmMetadata(uint64_t known_version) {
   return GetMetadata()->version() > known_version;
 }
 
-bool SqlThread::ReachesCluster() {
+Status SqlThread::ConfirmAccounts() {
   // A poll waits for silent nodes, so the logins of this period share its result.
   constexpr Duration kContactLifetime = std::chrono::seconds(5);
   // A master needs longer to declare a silent node down, and then account statements skip it.
@@ -70,7 +71,7 @@ bool SqlThread::ReachesCluster() {
   const MonotonicTime start_time = GetTime();
   if (control().GetConfirmationTime() > start_time - kConfirmationLifetime ||
       cluster_contact_expiry_time_ > start_time) {
-    return true;
+    return OkStatus();
   }
   const auto majority_version =
       io::AwaitCallback<uint64_t>([&](auto callback) { control().FetchMapFromPeers(callback); });
@@ -78,11 +79,13 @@ bool SqlThread::ReachesCluster() {
   if (majority_version == 0 &&
       !(control().HasMaster() && FetchNewestMap() != Confirmation::kNone) &&
       !FetchMapFromLeaves()) {
-    return false;
+    return MakeError(errors::kRetryable,
+                     "This aggregator cannot confirm the account, because it reaches no master, no "
+                     "majority of the voters and no available partition; connect to another one");
   }
   cluster_contact_expiry_time_ =
       start_time + (control().HasMaster() ? kConfirmationLifetime : kContactLifetime);
-  return true;
+  return OkStatus();
 }
 
 bool SqlThread::FetchMapFromLeaves() {
@@ -95,7 +98,7 @@ bool SqlThread::FetchMapFromLeaves() {
       io::SleepFiber(std::chrono::milliseconds(10));
     }
   }
-  return !status.loads.empty();
+  return status.CountUnavailablePartitions() < status.partitions.size();
 }
 
 Status SqlThread::SubmitChange(topology::MapChange change) {
@@ -119,24 +122,33 @@ Status SqlThread::ChangeCatalog(
     topology::MapChange change;
     *change.mutable_catalog() = editor.change();
     Status status = SubmitChange(std::move(change));
-    if (status.ok()) WaitForAggregators(GetMetadata()->version());
     if (!HasErrorCode(status, errors::kVersionConflict)) return status;
   }
 }
 
-void SqlThread::WaitForAggregators(uint64_t catalog_version) {
+std::vector<std::string> SqlThread::WaitForAggregators() {
+  const uint64_t catalog_version = GetMetadata()->version();
   // By then, a master has declared an unreachable aggregator down.
   const MonotonicTime deadline = GetTime() + std::chrono::seconds(5);
   PeerRequest request;
   request.set_kind(PeerRequest::GET_CATALOG_VERSION);
-  const auto is_current = [&](const PeerReply& reply) {
-    return reply.catalog_version() >= catalog_version;
-  };
+  PeerService::Replies answers;
   for (Duration delay = std::chrono::milliseconds(1); GetTime() < deadline; delay *= 2) {
-    const PeerService::Replies answers = peers_.Broadcast(request);
-    if (answers.is_complete && std::ranges::all_of(answers.replies, is_current)) return;
+    answers = peers_.Broadcast(request);
+    const size_t outdated_count = std::erase_if(answers.replies, [&](const PeerReply& reply) {
+      return reply.catalog_version() < catalog_version;
+    });
+    if (answers.is_complete && outdated_count == 0) break;
     io::SleepFiber(delay);
   }
+  std::vector<std::string> names;
+  for (const topology::Node& node : control().GetMap()->state().nodes()) {
+    if (node.role() == topology::Node::AGGREGATOR &&
+        std::ranges::count(answers.replies, node.id(), &PeerReply::node_id) < node.shard_count()) {
+      names.push_back(node.name());
+    }
+  }
+  return names;
 }
 
 topology::ClusterStatus SqlThread::QueryClusterStatus() {

@@ -4,7 +4,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <string>
 #include <utility>
+#include <vector>
 
 #include "aggregator/connection/connection_memory.h"
 #include "aggregator/metadata.h"
@@ -74,29 +76,32 @@ class SqlThread {
   StatusOr<bool> ConfirmMetadata(uint64_t known_version);
 
   // Unless a master has just confirmed the map, fetches the newest map of the nodes that answer.
-  // Returns false if those include neither a majority of the voters nor a leaf.
-  bool ReachesCluster();
+  // Fails with errors::kRetryable if those include neither a majority of the voters nor a leaf that
+  // serves a partition.
+  Status ConfirmAccounts();
 
   Status SubmitChange(topology::MapChange change);
 
   // Commits what `edit` does to the newest metadata. Calls it again after a concurrent change.
-  // Returns once every aggregator that the master can reach has the result.
   Status ChangeCatalog(absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit);
+  // Waits until every aggregator that the master can reach has this thread's metadata. Returns the
+  // names of those that have not confirmed that.
+  std::vector<std::string> WaitForAggregators();
 
   topology::ClusterStatus QueryClusterStatus();
 
  private:
   void DecodeMetadata();
-  // Asks all nodes. Returns whether a leaf has answered, and the newest of their maps has arrived.
+  // Asks all nodes. Returns whether a partition is served, and the newest of their maps has
+  // arrived.
   bool FetchMapFromLeaves();
-  void WaitForAggregators(uint64_t catalog_version);
 
   ServerState* server_;
   SqlThreadResources resources_;
   ServerStatistics* statistics_;
   uint64_t catalog_version_ = 0;
   MetadataPointer metadata_;
-  MonotonicTime cluster_contact_expiry_time_ = MonotonicTime::min();  // See ReachesCluster().
+  MonotonicTime cluster_contact_expiry_time_ = MonotonicTime::min();  // See ConfirmAccounts().
   StatementCache statements_{server_->threads.size()};
   ConnectionMemory connection_memory_{server_->threads.size(), resources_.environment.loop};
   io::LongWorkScheduler long_work_{resources_.environment};

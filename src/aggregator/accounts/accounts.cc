@@ -145,6 +145,11 @@ Status CheckPrivileges(const Account& account, Privileges required, std::string_
                    FormatPrivileges(missing), account.name(), account.host(), table);
 }
 
+bool IsAdministrator(const Account& account) {
+  return GetPrivileges(account, kAnyObject, kAnyObject) ==
+         (privilege::kAll | privilege::kGrantOption);
+}
+
 Status CheckGrantOption(const Account& account, const Account::Grant& grant) {
   Privileges required = grant.privileges() | privilege::kGrantOption;
   if (!HasPattern(grant))

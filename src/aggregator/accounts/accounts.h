@@ -61,6 +61,9 @@ Privileges GetPrivileges(const Account& account, std::string_view database, std:
 Status CheckPrivileges(const Account& account, Privileges required,
                        std::string_view database = kAnyObject, std::string_view table = kAnyObject);
 
+// Returns whether `account` has ALL PRIVILEGES and GRANT OPTION on the cluster.
+bool IsAdministrator(const Account& account);
+
 // Fails unless `account` may give or revoke `grant`.
 Status CheckGrantOption(const Account& account, const Account::Grant& grant);
 

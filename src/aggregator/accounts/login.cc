@@ -31,18 +31,6 @@ StatusOr<bool> RequestPassword(const Account& account, SqlThread& thread, Client
   return is_correct;
 }
 
-// A cut-off aggregator cannot know whether `account` still exists, and has no rows to give. It
-// admits only operators, who need it to diagnose the failure.
-Status CheckClusterContact(const Account* account, SqlThread& thread) {
-  if ((account != nullptr && CheckPrivileges(*account, privilege::kSuper).ok()) ||
-      thread.ReachesCluster()) {
-    return OkStatus();
-  }
-  return MakeError(errors::kRetryable,
-                   "This aggregator cannot confirm the account, because it reaches no master, no "
-                   "majority of the voters and no leaf; connect to another one");
-}
-
 }  // namespace
 
 Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, SqlThread& thread,
@@ -58,7 +46,11 @@ Status Authenticate(const mysql::LoginRequest& request, std::string_view nonce, 
   }
   MetadataPointer metadata = thread.GetMetadata();
   const Account* account = metadata->accounts.FindForLogin(request.user, identity->client_host);
-  TL_RETURN_IF_ERROR(CheckClusterContact(account, thread));
+  // An aggregator that is partitioned from the cluster cannot know whether the account still
+  // exists, and has no rows to give. It admits only administrators, who need it to diagnose the
+  // failure.
+  identity->is_confirmed = account == nullptr || !IsAdministrator(*account);
+  if (identity->is_confirmed) TL_RETURN_IF_ERROR(thread.ConfirmAccounts());
   mysql::ScrambleResult result{};
   // The account may just have been created or changed through another aggregator.
   do {

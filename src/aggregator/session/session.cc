@@ -112,9 +112,38 @@ void Session::EndCommand(const Status& status) {
   metadata_.reset();
 }
 
-void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const {
+void Session::RestrictToOwnConnections(Privileges privilege, PeerRequest* request) {
+  const Status confirmation = ConfirmAccount();
+  if (!confirmation.ok()) evaluation_.warnings.Add(confirmation);
   // A dropped account has no name, so it gets no access to a new account of that name.
-  if (!CheckPrivileges(*account_, privilege).ok()) request->set_user(account_->name());
+  if (!confirmation.ok() || !CheckPrivileges(*account_, privilege).ok()) {
+    request->set_user(account_->name());
+  }
+}
+
+Status Session::ConfirmAccount() {
+  if (identity_.is_confirmed) return OkStatus();
+  TL_RETURN_IF_ERROR(thread_->ConfirmAccounts());
+  const Account* current =
+      thread_->GetMetadata()->accounts.Find(identity_.user, identity_.account_host);
+  identity_.is_confirmed = true;
+  if (current == nullptr || current->id() != identity_.account_id) {
+    account_ = &Account::default_instance();
+  }
+  return OkStatus();
+}
+
+Status Session::ChangeCatalog(
+    absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit) {
+  TL_RETURN_IF_ERROR(thread_->ChangeCatalog(edit));
+  for (const std::string& name : thread_->WaitForAggregators()) {
+    evaluation_.warnings.Add(
+        MakeError(errors::kInternal,
+                  "The aggregator '{}' has not confirmed the change. If it is running, it uses the "
+                  "old accounts and global variables until it reaches the cluster",
+                  name));
+  }
+  return OkStatus();
 }
 
 void Session::ClearDiagnostics() {

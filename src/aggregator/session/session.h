@@ -29,6 +29,8 @@ struct Identity {
   uint64_t account_id = 0;
   std::string client_host;
   bool uses_tls = false;
+  // See Session::ConfirmAccount().
+  bool is_confirmed = true;
   // mysqldump takes any error of SHOW TABLES for an empty database, and exits with 0. So its
   // catalog is confirmed by the preceding COM_INIT_DB, whose failure ends the dump.
   bool is_dump_program = false;
@@ -102,7 +104,13 @@ class Session final : public expression::SessionAccess,
   // Has no privileges if the account has been dropped.
   const Account& account() const { return *account_; }
   // Makes `*request` cover only this user's connections, unless the account has `privilege`.
-  void RestrictToOwnConnections(Privileges privilege, PeerRequest* request) const;
+  void RestrictToOwnConnections(Privileges privilege, PeerRequest* request);
+  // An administrator logs in without the cluster's confirmation that the account still exists. This
+  // gets it, before the use of a privilege that needs no other node.
+  Status ConfirmAccount();
+  // As in SqlThread. Then waits for the other aggregators, and warns of those that may lack the
+  // change.
+  Status ChangeCatalog(absl::FunctionRef<Status(const Metadata&, catalog::CatalogEditor&)> edit);
   MonotonicTime start_time() const { return start_time_; }
   std::string_view statement_text() const { return statement_text_; }
   // `text` is what SHOW PROCESSLIST reports; it must stay valid until EndStatement().

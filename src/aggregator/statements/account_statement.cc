@@ -20,7 +20,6 @@ using AccountMap = std::map<std::string, Account>;
 constexpr size_t kMaxUserNameSize = 32;
 constexpr size_t kMaxHostSize = 255;
 constexpr size_t kMaxObjectNameLength = 64;
-constexpr Privileges kAdministrator = privilege::kAll | privilege::kGrantOption;
 // By Kind.
 constexpr std::string_view kOperationNames[] = {"CREATE USER", "ALTER USER", "DROP USER", "GRANT",
                                                 "REVOKE"};
@@ -167,8 +166,7 @@ Status ApplyToAccount(const sql::AccountStatement& statement, const Target& targ
 
 bool HasAdministrator(const AccountMap& accounts, bool allows_tls) {
   return std::ranges::any_of(accounts, [allows_tls](const auto& entry) {
-    return GetPrivileges(entry.second, kAnyObject, kAnyObject) == kAdministrator &&
-           (allows_tls || !entry.second.requires_tls());
+    return IsAdministrator(entry.second) && (allows_tls || !entry.second.requires_tls());
   });
 }
 
@@ -196,7 +194,7 @@ Status ExecuteStatement(const sql::AccountStatement& statement, const Request& r
       }
     }
   });
-  return thread.ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
+  return session.ChangeCatalog([&](const Metadata& metadata, catalog::CatalogEditor& editor) {
     AccountMap accounts = metadata.accounts.accounts();
     const bool allows_tls = thread.options().tls_context != nullptr ||
                             !HasAdministrator(accounts, /*allows_tls=*/false);

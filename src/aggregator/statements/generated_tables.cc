@@ -80,6 +80,7 @@ std::vector<Row> ListProcesses(Session& session) {
 
 // Sums the shapes of all threads, and puts the one that took the most time first.
 StatusOr<std::vector<Row>> ListStatementStatistics(Session& session) {
+  TL_RETURN_IF_ERROR(session.ConfirmAccount());
   TL_RETURN_IF_ERROR(CheckPrivileges(session.account(), privilege::kProcess));
   PeerRequest request;
   request.set_kind(PeerRequest::LIST_STATEMENT_SHAPES);

@@ -58,10 +58,11 @@ class VariableUpdate {
     }
     if (cluster_change_.has_settings()) TL_RETURN_IF_ERROR(thread.SubmitChange(cluster_change_));
     if (!global_values_.empty()) {
-      TL_RETURN_IF_ERROR(thread.ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) {
-        for (const auto& [name, value] : global_values_) PutGlobalVariable(name, value, editor);
-        return OkStatus();
-      }));
+      TL_RETURN_IF_ERROR(
+          session_->ChangeCatalog([&](const Metadata&, catalog::CatalogEditor& editor) {
+            for (const auto& [name, value] : global_values_) PutGlobalVariable(name, value, editor);
+            return OkStatus();
+          }));
     }
     if (enables_autocommit_ && transaction.IsOpen()) TL_RETURN_IF_ERROR(transaction.Commit());
     session_->variables() = std::move(variables_);

@@ -171,18 +171,7 @@ def test_write_to_a_lost_pair_fails_fast(start_cluster):
     assert_known_bug_fixed(number != READ_TIMEOUT_ERROR, "the write has no answer after 5 s")
 
 
-@pytest.mark.parametrize(
-    "privilege",
-    [
-        "SELECT",
-        pytest.param(
-            "SUPER",
-            marks=known_bug(
-                "journal/bugs/open/cut-off-aggregator-accepts-login.md", is_deterministic=False
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("privilege", ["SELECT", "SUPER"])
 def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster, privilege):
     cluster = start_cluster(aggregators=2, leaves=2, partitions=2)
     with cluster.connect() as connection:
@@ -198,7 +187,6 @@ def test_cut_off_aggregator_refuses_a_dropped_account(start_cluster, privilege):
         cluster.kill_node(name)
     cluster.signal_node("aggregator-1", signal.SIGCONT)
     with pytest.raises(pymysql.MySQLError) as refusal:
-        former = cluster.connect(1, user="former", password="password")
-        assert_known_bug_fixed(not former.open, "the dropped account has logged in")
+        cluster.connect(1, user="former", password="password")
     assert refusal.value.args[0] in (ACCESS_DENIED_ERROR, RETRYABLE_ERROR)
     cluster.connect(1).close()

@@ -182,7 +182,7 @@ TEST_F(AccountTest, KeepsAnAdministratorWhoCanLogInWithoutACertificate) {
   EXPECT_EQ(Connect(0)->LogIn("root", "password"), "OK");
 }
 
-TEST_F(AccountTest, LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper) {
+TEST_F(AccountTest, LoginNeedsAPartitionOrTheVotersExceptForAdministrators) {
   ASSERT_EQ(Query("CREATE USER clerk IDENTIFIED BY 'password', former IDENTIFIED BY 'password'"),
             "OK");
   simulation::SimulatedCluster& cluster = aggregators_.cluster();
@@ -205,6 +205,39 @@ TEST_F(AccountTest, LoginNeedsALeafOrTheVotersUnlessTheAccountHasSuper) {
   set_cut_off(false);
   EXPECT_THAT(Connect(1)->LogIn("former", "password"), IsError(1045));
   EXPECT_EQ(Connect(1)->LogIn("clerk", "password"), "OK");
+}
+
+TEST_F(AccountTest, PartitionedAggregatorGivesADroppedAccountNoPrivilege) {
+  for (const char* text :
+       {"CREATE USER operator IDENTIFIED BY 'password', owner IDENTIFIED BY 'password'",
+        "GRANT SUPER ON *.* TO operator", "GRANT ALL ON *.* TO owner WITH GRANT OPTION"}) {
+    ASSERT_EQ(Query(text), "OK");
+  }
+  const auto bystander = ConnectAs(1, "root");
+  const std::string connection_id = bystander->Query("SELECT CONNECTION_ID()");
+  simulation::SimulatedCluster& cluster = aggregators_.cluster();
+  // The aggregator keeps its link to a leaf that serves nothing and is as outdated as itself.
+  for (int i = 0; i < 3; ++i) cluster.StartNode(cluster.AddAggregator());
+  simulation::SimulatedNode& spare = cluster.AddLeaf(/*is_spare=*/true);
+  cluster.StartNode(spare);
+  simulator_.RunFor(std::chrono::seconds(10));
+  for (const std::string& host : {cluster.GetAggregator(1).name(), spare.name()}) {
+    for (const simulation::SimulatedNode& node : cluster.nodes()) {
+      if (&node == &spare || &node == &cluster.GetAggregator(1)) continue;
+      simulator_.fabric().SetBlocked(host, node.name(), true);
+      simulator_.fabric().SetBlocked(node.name(), host, true);
+    }
+  }
+  simulator_.RunFor(std::chrono::seconds(10));
+  ASSERT_EQ(Query("DROP USER operator, owner"), "OK");
+  EXPECT_THAT(Query("SHOW WARNINGS"), testing::HasSubstr("'aggregator-1' has not confirmed"));
+
+  EXPECT_THAT(Connect(1)->LogIn("operator", "password"), IsError(1213));
+  const auto owner = Connect(1);
+  ASSERT_EQ(owner->LogIn("owner", "password"), "OK");
+  EXPECT_THAT(owner->Query("SHOW AGGREGATORS"), testing::HasSubstr("aggregator-0"));
+  EXPECT_THAT(owner->Query("SHOW PROCESSLIST"), testing::Not(testing::HasSubstr("root")));
+  EXPECT_THAT(owner->Query("KILL " + connection_id), IsError(1095));
 }
 
 TEST_F(AccountTest, NoStatementRevealsWhetherAnInvisibleObjectExists) {

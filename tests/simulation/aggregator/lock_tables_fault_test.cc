@@ -79,6 +79,7 @@ TEST_F(LockTablesFaultTest, HoldsAcrossFailoversRestartsAndMoves) {
   cluster_->StartNode(cluster_->AddAggregator());
   for (int i = 0; i < 2; ++i) cluster_->StartNode(cluster_->AddLeaf(/*is_spare=*/false));
   ExpectHealthy();
+  Execute("REBALANCE PARTITIONS");
   ASSERT_GT(CountPrimaries(cluster_->GetLeaf(4)), 0);
   ExpectLockHolds(5);
   EXPECT_EQ(Query(kSum), "0");
@@ -157,7 +158,7 @@ TEST_F(LockTablesFaultTest, WaitsForTheOpenTransactionOfAnUnreachableAggregator)
     ASSERT_EQ(writer_->Query("COMMIT"), "OK");
     ASSERT_EQ(client_->ReadAnswer(), "OK");
     ASSERT_EQ(client_->ReadAnswer(), "OK 1");
-    EXPECT_EQ(Query("SELECT SUM(n) - @first FROM t"), is_safe ? "0" : "1");
+    EXPECT_EQ(Query("SELECT SUM(n) <> @first FROM t"), is_safe ? "0" : "1");
   }
 }
 

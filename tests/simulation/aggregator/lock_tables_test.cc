@@ -144,7 +144,7 @@ TEST_F(LockTablesTest, BlocksLoadsRestoresAndBackups) {
 
 TEST_F(LockTablesTest, SurvivesTheBulkLoadsThatItPermits) {
   std::string file;
-  for (int id = 0; id < 150'000; ++id) file += fmt::format("{}\t0\n", id);
+  for (int id = 0; id < 350'000; ++id) file += fmt::format("{}\t0\n", id);
   client_->SetLocalFile(file);
   ExecuteAll(*client_, {"TRUNCATE notes", "LOCK TABLES notes WRITE"});
   ExecuteAll(*other_, {"LOCK INSTANCE FOR BACKUP"});
