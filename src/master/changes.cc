@@ -256,27 +256,51 @@ Status RestoreRedundancy(MapEditor& editor) {
                    unrestored->name());
 }
 
-// Applies a leaf's `request`, and adds an event for each kind of refusal that it newly reports.
+// The kind and the description of an event.
+using EventText = std::pair<std::string_view, std::string_view>;
+
+// Returns the event that reports `change` from `requester_id`, if `state` reflects that change.
+std::optional<EventText> FindReportedEvent(NodeId requester_id,
+                                           const topology::PartitionChange& change,
+                                           const ClusterState& state) {
+  if (std::cmp_greater_equal(change.partition_id(), state.partitions_size())) return std::nullopt;
+  const Partition& partition = state.partitions(static_cast<int>(change.partition_id()));
+  if (change.kind() == topology::PartitionChange::REPORT_REFUSAL &&
+      partition.refusal() == change.refusal()) {
+    return EventText("service_refused", DescribeRefusal(change.refusal()));
+  }
+  if (change.kind() == topology::PartitionChange::CONFIRM_CANDIDATE &&
+      partition.primary_node_id() == requester_id) {
+    return EventText("recovered_from_witnesses",
+                     "the stale copy has replayed the witnesses' records, and is the primary now");
+  }
+  if (change.kind() == topology::PartitionChange::REPORT_WITNESS_LOG_GAP &&
+      partition.has_witness_log_gap()) {
+    return EventText("witness_log_full",
+                     "too few witnesses have room for records, so new writes are only on this "
+                     "leaf's disk; restore a second copy");
+  }
+  return std::nullopt;
+}
+
+// Applies a leaf's `request`, and adds one event for all partitions with the same new state.
 void ApplyLeafRequest(MapEditor& editor, const topology::PartitionChanges& request) {
   ClusterState& state = editor.state();
-  std::map<Partition::Refusal, std::vector<int>> reported_ids;
+  const NodeId requester_id = request.requester_node_id();
+  std::vector<const topology::PartitionChange*> unreported_changes;
   for (const topology::PartitionChange& change : request.changes()) {
-    const auto id = static_cast<int>(change.partition_id());
-    if (change.kind() == topology::PartitionChange::REPORT_REFUSAL &&
-        std::cmp_less(change.partition_id(), state.partitions_size()) &&
-        state.partitions(id).refusal() != change.refusal()) {
-      reported_ids[change.refusal()].push_back(id);
-    }
+    if (!FindReportedEvent(requester_id, change, state)) unreported_changes.push_back(&change);
   }
   ApplyPartitionChanges(request, MakeLeafLookup(state), state.mutable_partitions());
-  for (auto& [refusal, ids] : reported_ids) {
-    std::erase_if(ids, [&, reported = refusal](int id) {
-      return state.partitions(id).refusal() != reported;
-    });
-    if (ids.empty()) continue;
-    editor.AddEvent(
-        "service_refused", editor.FindNode(request.requester_node_id())->name(),
-        fmt::format("partitions {}: {}", fmt::join(ids, ", "), DescribeRefusal(refusal)));
+  std::map<EventText, std::vector<uint32_t>> partition_ids;
+  for (const topology::PartitionChange* change : unreported_changes) {
+    if (const auto event = FindReportedEvent(requester_id, *change, state)) {
+      partition_ids[*event].push_back(change->partition_id());
+    }
+  }
+  for (const auto& [event, ids] : partition_ids) {
+    editor.AddEvent(event.first, editor.FindNode(requester_id)->name(),
+                    fmt::format("partitions {}: {}", fmt::join(ids, ", "), event.second));
   }
 }
 

@@ -190,7 +190,13 @@ std::string_view FailureDetector::DiagnoseSilentNode(const ClusterState& state, 
   const Duration silence = now_ - record.heartbeat_time;
   if (!record.has_sent_heartbeat && node.partner_id() != 0 && silence < kStartTimeout) {
     const NodeRecord& partner = GetRecord(node.partner_id());
-    if (!partner.has_sent_heartbeat || partner.has_restarted) return {};
+    // A stale partner can take over with the witnesses' records, whether or not it has restarted.
+    const auto has_witness_log = [&](const topology::Partition& partition) {
+      return partition.primary_node_id() == node.id() && partition.witness_log_epoch() != 0;
+    };
+    const bool is_replaceable = silence >= kUnconfirmedFailureTimeout &&
+                                std::ranges::any_of(state.partitions(), has_witness_log);
+    if (!partner.has_sent_heartbeat || (partner.has_restarted && !is_replaceable)) return {};
   }
 
   int refusal_count = 0;

@@ -43,7 +43,11 @@ constexpr Duration kVoterReplacementDelay = milliseconds(3000);
 // Returns whether a partition may be unable to commit until the master has applied `change`.
 bool IsUrgent(const topology::MapChange& change, const topology::ClusterState& state) {
   return std::ranges::any_of(change.partitions().changes(), [&](const PartitionChange& part) {
-    if (part.kind() == PartitionChange::DROP_COPY) return true;
+    if (part.kind() == PartitionChange::DROP_COPY ||
+        part.kind() == PartitionChange::NOMINATE_CANDIDATE ||
+        part.kind() == PartitionChange::CONFIRM_CANDIDATE) {
+      return true;
+    }
     return part.kind() == PartitionChange::SET_WITNESSES &&
            std::cmp_less(part.partition_id(), state.partitions_size()) &&
            CountAvailableCopies(state.partitions(static_cast<int>(part.partition_id())),

@@ -54,6 +54,10 @@ void MetricSet::AddClusterMetrics(const topology::ClusterStatus& status) {
            status.CountUnavailablePartitions());
   AddGauge("partitions_single_copy", "Partitions that serve with one copy.",
            status.CountSingleCopyPartitions());
+  AddGauge("partitions_witness_log_full",
+           "Partitions with acknowledged writes that only one leaf has, because the witnesses had "
+           "no room.",
+           std::ranges::count_if(state.partitions(), &topology::Partition::has_witness_log_gap));
   AddGauge("partitions_unsettled", "Partitions whose copies are not where they belong.",
            topology::CountUnsettledPartitions(state));
   for (const auto& [role, name] :

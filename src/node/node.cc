@@ -56,8 +56,12 @@ Status Node::OpenLeaf(leaf::Shard::Options options) {
 }
 
 Status Node::OpenWitness() {
-  TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(*runtime_, agent_->GetMessenger(),
-                                                                 data_directory_));
+  const io::Environment environment = runtime_->CreateLoop("witness", Priority::kNormal);
+  rpc::Transport* transport =
+      agent_->GetMessenger().AddShard(replication::kWitnessShard, environment);
+  TL_ASSIGN_OR_RETURN(witness_, replication::WitnessServer::Open(
+                                    environment, transport, agent_->CreateClient(environment),
+                                    data_directory_, witness_options_));
   return OkStatus();
 }
 

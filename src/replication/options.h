@@ -24,6 +24,10 @@ struct Safeguards {
   bool waits_for_replicas = true;
   // A restarted copy needs evidence that its log is complete before it serves.
   bool verifies_restart = true;
+  // A candidate makes the witnesses and the voters ignore the former primary.
+  bool fences_witnesses = true;
+  // A candidate does not rely on a witness that has restarted, unless the others outvote it.
+  bool verifies_witnesses = true;
 };
 
 struct Options {

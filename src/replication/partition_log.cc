@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "storage/write_batch.h"
 
 namespace twinleaf::replication {
 namespace {
@@ -31,6 +32,12 @@ Status PartitionLog::Replay(const storage::LogRecord& record, storage::FrameNumb
   AddRecord(record.position, record.batch, frame);
   durable_lsn_ = last_.lsn;
   return Commit(record.committed_lsn);
+}
+
+bool PartitionLog::CanAppend(LogPosition position, std::string_view batch) const {
+  return position.lsn > committed_.lsn && position.lsn <= last_.lsn + 1 &&
+         position.epoch >= GetEpoch(position.lsn - 1) &&
+         storage::VisitMutations(batch, [](const storage::Mutation&) {});
 }
 
 void PartitionLog::Append(LogPosition position, std::string_view batch, storage::LogWriter& writer,
@@ -135,6 +142,15 @@ storage::LogRecord PartitionLog::GetRecord(Lsn lsn) const {
   TL_CHECK(lsn >= GetFirstCachedLsn() && lsn <= last_.lsn, "partition {}: lsn is {}", id_, lsn);
   const Record& record = records_[lsn - GetFirstCachedLsn()];
   return {id_, {record.epoch, lsn}, std::min(committed_.lsn, lsn - 1), record.batch};
+}
+
+Epoch PartitionLog::GetEpoch(Lsn lsn) const {
+  Epoch epoch = last_.epoch;
+  for (auto end = earlier_epoch_ends_.rbegin();
+       end != earlier_epoch_ends_.rend() && lsn <= end->second; ++end) {
+    epoch = end->first;
+  }
+  return epoch;
 }
 
 std::vector<LogPosition> PartitionLog::GetEpochEnds() const {

@@ -35,6 +35,9 @@ class PartitionLog {
   // Adds a record that recovery has read from `frame`.
   Status Replay(const storage::LogRecord& record, storage::FrameNumber frame);
 
+  // Returns whether a received record is well-formed and can follow the record before it.
+  bool CanAppend(LogPosition position, std::string_view batch) const;
+
   // Adds a record in place of any from `position.lsn` on. Asserts that this leaves no gap and
   // replaces nothing committed.
   void Append(LogPosition position, std::string_view batch, storage::LogWriter& writer,
@@ -59,6 +62,9 @@ class PartitionLog {
 
   // `lsn` is in memory. The batch is valid until the next change.
   storage::LogRecord GetRecord(Lsn lsn) const;
+
+  // Returns the epoch of the record `lsn`, which is in memory or precedes the first that is.
+  Epoch GetEpoch(Lsn lsn) const;
 
   // Returns the last position of each epoch from that of committed() on.
   std::vector<LogPosition> GetEpochEnds() const;

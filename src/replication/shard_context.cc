@@ -65,6 +65,14 @@ void ShardContext::RecordStart(MonotonicTime start_time) {
   next_start_time = now + kPauseDuration;
 }
 
+topology::RestartPoint MakeRestartPoint(Epoch new_epoch, LogPosition last) {
+  topology::RestartPoint point;
+  point.set_new_epoch(new_epoch);
+  point.set_last_epoch(last.epoch);
+  point.set_last_lsn(last.lsn);
+  return point;
+}
+
 topology::PartitionChange* AddChange(const ShardContext& context, PartitionId id,
                                      topology::PartitionChange::Kind kind, NodeId node_id,
                                      topology::PartitionChanges* request) {

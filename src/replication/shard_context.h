@@ -117,6 +117,8 @@ inline rpc::Endpoint GetEndpoint(const topology::Copy& copy) {
   return {copy.node_id(), static_cast<ShardIndex>(copy.shard())};
 }
 
+topology::RestartPoint MakeRestartPoint(Epoch new_epoch, LogPosition last);
+
 // Adds a request for the present epoch of the partition `id` to `request`.
 topology::PartitionChange* AddChange(const ShardContext& context, PartitionId id,
                                      topology::PartitionChange::Kind kind, NodeId node_id,

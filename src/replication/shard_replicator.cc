@@ -42,8 +42,9 @@ ShardReplicator::ShardReplicator(const io::Environment& environment, rpc::Transp
       blocking_tasks_(environment),
       peers_(environment, transport, control),
       aggregators_(environment, transport, control, [this] { ScheduleAdvance(); }),
-      witnesses_(environment, transport, control,
-                 [this](PartitionId id, bool is_first) { HandleWitnessAnswer(id, is_first); }),
+      witnesses_(
+          environment, transport, control,
+          [this](PartitionId id, WitnessClient::Event event) { HandleWitnessEvent(id, event); }),
       log_catch_up_(&context_, [this] { return ListReadingStreams(); }),
       checksums_(&context_, transport, [this](PartitionId id) { ReportCorruption(id); }),
       tick_timer_(environment.loop) {}
@@ -246,13 +247,19 @@ void ShardReplicator::HandleLinkFailure(rpc::Endpoint endpoint) {
 void ShardReplicator::HandleLogWriteStarted() {
   sync_start_time_ = context_.GetTime();
   peers_.SendQueuedMessages();
+  // The witnesses sync the same batch at the same time.
+  for (auto& [id, copy] : copies_) {
+    const PartitionLog& log = copy.state.log;
+    if (copy.primary && log.durable_lsn() < log.last().lsn) copy.primary->SendWitnessRecords();
+  }
 }
 
-void ShardReplicator::HandleWitnessAnswer(PartitionId id, bool is_first_answer) {
+void ShardReplicator::HandleWitnessEvent(PartitionId id, WitnessClient::Event event) {
   LocalCopy* copy = FindCopy(id);
   if (copy == nullptr || !copy->primary) return;
+  if (event == WitnessClient::Event::kWritable) return copy->primary->SendWitnessRecords();
   copy->primary->HandleWitnessAnswer();
-  if (is_first_answer || !copy->primary->IsStarted()) ScheduleAdvance();
+  if (event == WitnessClient::Event::kFirstAnswer || !copy->primary->IsStarted()) ScheduleAdvance();
 }
 
 void ShardReplicator::HandleLogSynced() {
@@ -261,6 +268,7 @@ void ShardReplicator::HandleLogSynced() {
   for (auto& [id, copy] : copies_) {
     if (!copy.state.log.UpdateDurableLsn(log_writer_->durable_frame())) continue;
     if (copy.primary) copy.primary->HandleLogSynced();
+    if (copy.candidate) ScheduleAdvance();
     if (copy.replica) copy.replica->AdvanceCommit();
   }
   FinishCheckpoint();
@@ -338,6 +346,7 @@ void ShardReplicator::AssignRole(LocalCopy& copy) {
 void ShardReplicator::AdvanceCopy(LocalCopy& copy, topology::PartitionChanges* request) {
   if (copy.primary) copy.primary->Advance(request);
   if (copy.replica) copy.replica->Advance();
+  AdvanceCandidate(copy, request);
   if (!copy.state.is_corrupt) return;
   const PartitionId id = copy.state.log.id();
   const topology::Copy* assigned = FindAssignedCopy(id);
@@ -345,6 +354,17 @@ void ShardReplicator::AdvanceCopy(LocalCopy& copy, topology::PartitionChanges* r
       context_.HasOtherInSyncCopy(context_.GetPartition(id))) {
     AddChange(context_, id, topology::PartitionChange::DROP_COPY, context_.local.node_id, request);
   }
+}
+
+void ShardReplicator::AdvanceCandidate(LocalCopy& copy, topology::PartitionChanges* request) {
+  if (!copy.replica || copy.replica->is_stopped() || !Candidate::IsEligible(context_, copy.state)) {
+    return copy.candidate.reset();
+  }
+  PartitionLog& log = copy.state.log;
+  if (!copy.candidate || copy.candidate->epoch() != context_.GetPartition(log.id()).epoch()) {
+    copy.candidate.emplace(&context_, &log);
+  }
+  copy.candidate->Advance(copy.replica->ReleaseLog(), request);
 }
 
 void ShardReplicator::DeleteIfRemoved(LocalCopy& copy, topology::PartitionChanges* request) {

@@ -12,6 +12,7 @@
 #include "replication/checksum_service.h"
 #include "replication/pair/primary.h"
 #include "replication/pair/replica.h"
+#include "replication/restart/candidate.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {
@@ -47,6 +48,7 @@ class ShardReplicator final : public ReplicatedLog {
     CopyState state;
     std::optional<Primary> primary;
     std::optional<Replica> replica;
+    std::optional<Candidate> candidate;  // Only beside `replica`.
     bool is_being_deleted = false;
     // The last one that was forwarded to the replicas.
     std::optional<topology::ChecksumRequest> checksum_request;
@@ -72,7 +74,7 @@ class ShardReplicator final : public ReplicatedLog {
   void HandleForwardedChecksumRequest(const PartitionMessage& section);
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void HandleLogWriteStarted();
-  void HandleWitnessAnswer(PartitionId id, bool is_first_answer);
+  void HandleWitnessEvent(PartitionId id, WitnessClient::Event event);
   void HandleLogSynced();
   void HandleTick();
 
@@ -80,6 +82,7 @@ class ShardReplicator final : public ReplicatedLog {
   void Advance();
   void AssignRole(LocalCopy& copy);
   void AdvanceCopy(LocalCopy& copy, topology::PartitionChanges* request);
+  void AdvanceCandidate(LocalCopy& copy, topology::PartitionChanges* request);
   void DeleteIfRemoved(LocalCopy& copy, topology::PartitionChanges* request);
   void DeleteCopy(LocalCopy& copy);
   void SubmitChanges(topology::PartitionChanges request);

@@ -64,4 +64,11 @@ std::vector<NodeId> ChooseWitnesses(const ClusterState& state, NodeId leaf_id,
   return witness_ids;
 }
 
+std::vector<NodeId> ListRecordHolders(const Partition& partition) {
+  std::vector<NodeId> ids(partition.former_witness_ids().begin(),
+                          partition.former_witness_ids().end());
+  ids.insert(ids.end(), partition.witness_ids().begin(), partition.witness_ids().end());
+  return ids;
+}
+
 }  // namespace twinleaf::topology

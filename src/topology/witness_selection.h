@@ -17,6 +17,9 @@ inline constexpr size_t kWitnessCount = 3;
 std::vector<NodeId> ChooseWitnesses(const ClusterState& state, NodeId leaf_id,
                                     absl::FunctionRef<bool(NodeId)> is_excluded);
 
+// Returns the nodes that may have records of `partition`: its former and its present witnesses.
+std::vector<NodeId> ListRecordHolders(const Partition& partition);
+
 }  // namespace twinleaf::topology
 
 #endif  // TWINLEAF_TOPOLOGY_WITNESS_SELECTION_H_

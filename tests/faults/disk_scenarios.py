@@ -65,8 +65,9 @@ def restart_with_old_disk(
 def promote_dropped_partner(run: Experiment) -> None:
     """The leaf outlives its partner, becomes the only in-sync copy, and returns with an old disk.
 
-    Nothing shows that it acknowledged no write alone, so its partitions refuse service until an
-    operator gives it up. That must lose nothing here, because no aggregator could reach it.
+    The witnesses have no records and an aggregator has restarted, so nothing shows that the
+    partner has every acknowledged write. The partitions refuse service until an operator gives the
+    leaf up. That must lose nothing here, because no aggregator could reach the leaf.
     """
     cluster, (leaf, partner) = run.cluster, run.choose_pair()
 
@@ -77,7 +78,8 @@ def promote_dropped_partner(run: Experiment) -> None:
         )
         return int(run.run_sql(sql)[0][0])
 
-    with run.record([leaf, partner]):
+    aggregators = run.choose_children(1)
+    with cluster.limit_witness_logs(0), run.record([leaf, partner], aggregators):
         save_running_disk(cluster, leaf)
         cluster.wait_until_healthy()
         hold_fault(run, 1)
@@ -88,6 +90,7 @@ def promote_dropped_partner(run: Experiment) -> None:
         wait_until(count_unavailable_sole_copies, f"the copies of {partner} to be dropped")
         cluster.kill_nodes([leaf])
         cluster.heal()
+        kill(cluster, aggregators)()
         cluster.restore_disk(leaf)
         cluster.start_nodes([leaf, partner])
         time.sleep(STALL_SECONDS)
@@ -155,9 +158,10 @@ def fail_witnesses(run: Experiment) -> None:
 
 
 def restart_solo_leaf_with_old_disk(run: Experiment, restarts_aggregators: bool = False) -> None:
-    """The only in-sync copy lacks acknowledged writes, so it must not serve from that disk."""
+    """The only in-sync copy and the witnesses lack acknowledged writes, so it must not serve."""
     cluster, (stale_leaf, leaf) = run.cluster, run.choose_pair()
-    with run.record([stale_leaf, leaf], cluster.aggregators if restarts_aggregators else []):
+    aggregators = cluster.aggregators if restarts_aggregators else []
+    with cluster.limit_witness_logs(0), run.record([stale_leaf, leaf], aggregators):
         run.expected.allows_unknown_outcomes = True
         cluster.kill_nodes([stale_leaf])
         hold_fault(run, 1)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import json
 import shutil
 import signal
 import time
@@ -125,6 +126,22 @@ class FaultCluster(Cluster):
         for link in links:
             link.unlink()
         shutil.rmtree(shared_directory)
+
+    @contextlib.contextmanager
+    def limit_witness_logs(self, limit_bytes: int) -> Iterator[None]:
+        """Restarts all nodes with that --witness-log-limit, and afterwards with their usual one."""
+        layout_path = self.directory / "cluster.json"
+        usual_layout = json.loads(layout_path.read_text())
+
+        def restart_with_layout(layout: dict[str, Any]) -> None:
+            self.kill_nodes(self.nodes)
+            layout_path.write_text(json.dumps(layout))
+            self.start_nodes(self.nodes)
+            self.wait_until_healthy()
+
+        restart_with_layout({**usual_layout, "witness_log_limit": limit_bytes})
+        yield
+        restart_with_layout(usual_layout)
 
     @contextlib.contextmanager
     def use_separate_disk(self, names: Collection[str]) -> Iterator[Disk]:

@@ -142,19 +142,6 @@ def fail_pair_during_commits(run: Experiment, fault: Fault) -> None:
         run.report("refused write applied", table)
 
 
-def return_stale_partner_first(run: Experiment) -> None:
-    cluster, (stale_leaf, solo_leaf) = run.cluster, run.choose_pair()
-    with run.record([stale_leaf, solo_leaf]):
-        run.expected.allows_unknown_outcomes = True
-        cluster.kill_nodes([stale_leaf])
-        hold_fault(run, 1.5)
-        cluster.kill_nodes([solo_leaf])
-        cluster.start_node(stale_leaf)
-        time.sleep(STALL_SECONDS)
-        run.restart_outage_clock()
-        cluster.start_node(solo_leaf)
-
-
 def restart_gracefully(run: Experiment) -> None:
     cluster, pair = run.cluster, run.choose_pair()
     with run.record(pair):

@@ -74,7 +74,6 @@ from tests.faults.leaf_scenarios import (
     fail_pair_during_commits,
     reset_leased_primary,
     restart_gracefully,
-    return_stale_partner_first,
     run_without_fault,
     stall_with_stale_routing,
 )
@@ -86,6 +85,7 @@ from tests.faults.load_scenarios import (
     load_files,
 )
 from tests.faults.storage_scenarios import refill_large_leaf
+from tests.faults.witness_scenarios import fill_witnesses, lose_solo_leaf, recover_stale_disk_image
 
 Scenario = Callable[[Experiment], None]
 
@@ -122,7 +122,12 @@ SCENARIOS: dict[str, Scenario] = {
     "pair-freeze": partial(fail_pair, fault=freeze, seconds=22),
     "pair-kill-during-commits": partial(fail_pair_during_commits, fault=kill),
     "pair-freeze-during-commits": partial(fail_pair_during_commits, fault=freeze),
-    "stale-partner-first": return_stale_partner_first,
+    "stale-partner-first": partial(fill_witnesses, log_limit_bytes=0),
+    "solo-leaf-full-witnesses": partial(fill_witnesses, log_limit_bytes=16 << 10),
+    "solo-leaf-lost": partial(lose_solo_leaf, fault=erase),
+    "solo-leaf-freeze": partial(lose_solo_leaf, fault=freeze),
+    "solo-leaf-stale-image": partial(recover_stale_disk_image, is_older_than_witness_log=False),
+    "solo-leaf-image-from-pair": partial(recover_stale_disk_image, is_older_than_witness_log=True),
     **{
         f"promotion-master-{fault.__name__}-{milliseconds}ms": partial(
             fail_master_during_promotion, fault=fault, delay_seconds=milliseconds / 1000
@@ -187,6 +192,7 @@ ROOT_SCENARIOS: dict[str, Scenario] = {
     "aggregator-isolate": partial(fail_aggregator, fault=isolate),
     "cluster-split": split_cluster,
     "overlapping-faults": partial(overlap_faults, seconds=20),
+    "solo-leaf-isolate": partial(lose_solo_leaf, fault=isolate),
     "leaf-old-disk-forced": promote_dropped_partner,
     "disk-stall": stall_disk,
     "disk-full": fill_disk,

@@ -64,6 +64,9 @@ def run_scenarios(scenarios, output_directory):
             ["everything-kill-old-disk", "solo-leaf-old-disk-new-aggregators"], id="old-disks"
         ),
         pytest.param(
+            ["solo-leaf-lost", "solo-leaf-stale-image", "solo-leaf-full-witnesses"], id="witnesses"
+        ),
+        pytest.param(
             [
                 "stall-with-stale-routing",
                 "leaf-cut-from-aggregators",

@@ -129,7 +129,7 @@ TEST_F(OperationsTest, RemovesSeveralLeavesOrNone) {
 }
 
 TEST_F(OperationsTest, ForcedRemovalOfALostDiskKeepsTheLeafThatReplacedIt) {
-  StartCluster();
+  StartCluster({.witness_log_limit = 0});
   SimulatedNode& stale = cluster_->GetLeaf(0);
   SimulatedNode& solo = cluster_->GetLeaf(1);
   for (SimulatedNode* leaf : {&stale, &solo}) {
@@ -271,7 +271,7 @@ TEST_F(OperationsTest, RestoreRedundancyUsesOtherPairsWithoutASpare) {
 }
 
 TEST_F(OperationsTest, RefusesCommandsThatWouldLoseRedundancyOrData) {
-  StartCluster({.leaf_count = 2});
+  StartCluster({.leaf_count = 2, .witness_log_limit = 0});
   SimulatedNode& first = cluster_->GetLeaf(0);
   SimulatedNode& second = cluster_->GetLeaf(1);
   const auto get_error = [&](NodeChange::Action action, const SimulatedNode& node) {

@@ -19,7 +19,8 @@ using Image = simulated_io::SimulatedDisk::Image;
 // Each partition has a counter that equals the number of acknowledged WriteEveryPartition() calls.
 class RestartTest : public ControlPlaneFixture {
  protected:
-  void StartPair(const ClusterOptions& options = {.aggregator_count = 5, .leaf_count = 2}) {
+  void StartPair(ClusterOptions options = {.aggregator_count = 5, .leaf_count = 2}) {
+    options.witness_log_limit = witness_log_limit_;
     StartCluster(options);
     leaf_ = &cluster_->GetPrimary(0);
     partner_ = cluster_->FindPartner(*leaf_);
@@ -133,6 +134,13 @@ class RestartTest : public ControlPlaneFixture {
   SimulatedNode* leaf_ = nullptr;
   SimulatedNode* partner_ = nullptr;
   int write_count_ = 0;
+  uint64_t witness_log_limit_ = replication::kDefaultWitnessLogLimit;
+};
+
+// The witnesses store only positions, so the writes of a leaf without a replica are on one disk.
+class FullWitnessRestartTest : public RestartTest {
+ protected:
+  FullWitnessRestartTest() { witness_log_limit_ = 0; }
 };
 
 TEST_F(RestartTest, OldDiskWaitsForItsPartnerAfterEverythingLostPower) {
@@ -166,7 +174,7 @@ TEST_F(RestartTest, ForceIsRefusedForALeafThatServes) {
   EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, *leaf_)), errors::kInvalidArgument);
 }
 
-TEST_F(RestartTest, OnlyCopyWithAnOldDiskRefusesWhateverTheAggregatorsRemember) {
+TEST_F(FullWitnessRestartTest, OnlyCopyWithAnOldDiskRefusesWhateverTheAggregatorsRemember) {
   for (const bool is_paused : {true, false}) {
     StartPair();
     DropPartner();
@@ -249,7 +257,7 @@ TEST_F(RestartTest, OldDiskWithoutItsPartnerWaitsForAPausedAggregator) {
   ExpectServiceWithin(3s);
 }
 
-TEST_F(RestartTest, OldDiskAndItsDroppedPartnerDoNotServeByTheirOldMap) {
+TEST_F(FullWitnessRestartTest, OldDiskAndItsDroppedPartnerDoNotServeByTheirOldMap) {
   StartPair();
   SetElectionManual(true);
   cluster_->RunFor(2s);
@@ -299,7 +307,7 @@ TEST_F(RestartTest, EverythingLosesPowerAtAnyStepOfADrop) {
   }
 }
 
-TEST_F(RestartTest, ForcedLossSavesTheDivergedCopy) {
+TEST_F(FullWitnessRestartTest, ForcedLossSavesTheDivergedCopy) {
   StartPair();
   partner_->Kill();
   cluster_->RunFor(2s);
@@ -317,7 +325,7 @@ TEST_F(RestartTest, ForcedLossSavesTheDivergedCopy) {
   EXPECT_EQ(probe.GetErrorCount(), 0);
 }
 
-TEST_F(RestartTest, LeafThatWasRemovedByForceSavesItsCopies) {
+TEST_F(FullWitnessRestartTest, LeafThatWasRemovedByForceSavesItsCopies) {
   StartPair();
   DropPartner();
   EXPECT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "abandoned value"}).ok());
@@ -332,7 +340,7 @@ TEST_F(RestartTest, LeafThatWasRemovedByForceSavesItsCopies) {
 }
 
 // The aggregator hears nothing, so the leaves commit the transaction among themselves.
-TEST_F(RestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
+TEST_F(FullWitnessRestartTest, OldDiskDoesNotForgetAVoteThatOnlyAnotherLeafHasCounted) {
   for (const bool is_only_copy : {true, false}) {
     StartPair({.aggregator_count = 5});
     if (is_only_copy) DropPartner();
@@ -654,6 +662,7 @@ TEST_F(RestartTest, TailThatARestartedPrimaryLacksIsSaved) {
   StartPair({.aggregator_count = 1, .leaf_count = 2});
   SimulatedNode& aggregator = cluster_->GetAggregator(0);
   DropPartner();
+  cluster_->RunFor(300ms);  // The image must have the close records of these writes.
   const Image leaf_image = leaf_->disk().CaptureImage();
   const Image aggregator_image = aggregator.disk().CaptureImage();
   cluster_->StartNode(*partner_);
@@ -671,7 +680,7 @@ TEST_F(RestartTest, TailThatARestartedPrimaryLacksIsSaved) {
   EXPECT_THAT(ReadArchives(*partner_), Contains(HasSubstr("acknowledged value")));
 }
 
-TEST_F(RestartTest, ForceWaitsForTheStalePartnerInsteadOfPromotingAnEmptySpare) {
+TEST_F(FullWitnessRestartTest, ForceWaitsForTheStalePartnerInsteadOfPromotingAnEmptySpare) {
   StartPair({.aggregator_count = 5, .leaf_count = 2, .spare_count = 1});
   const SimulatedNode& spare = cluster_->GetLeaf(2);
   partner_->Kill();
@@ -685,7 +694,7 @@ TEST_F(RestartTest, ForceWaitsForTheStalePartnerInsteadOfPromotingAnEmptySpare) 
   ExpectServiceWithin(1s);
 }
 
-TEST_F(RestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
+TEST_F(FullWitnessRestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
   StartPair({.aggregator_count = 5, .leaf_count = 2, .spare_count = 1});
   const SimulatedNode& spare = cluster_->GetLeaf(2);
   DropPartner();
@@ -697,7 +706,7 @@ TEST_F(RestartTest, ForceDoesNotAttachAnEmptySpareBesideAnOldDisk) {
   EXPECT_EQ(GetErrorCode(ForceChange(NodeChange::ATTACH, spare)), errors::kInvalidArgument);
 }
 
-TEST_F(RestartTest, ForcePrefersTheStalePartnerToAnEmptiedCopy) {
+TEST_F(FullWitnessRestartTest, ForcePrefersTheStalePartnerToAnEmptiedCopy) {
   StartPair();
   DropPartner();
   leaf_->Kill();
@@ -746,7 +755,7 @@ TEST_F(RestartTest, CopyWithRecordsThatThePrimaryLacksStopsService) {
 }
 
 // The commit record is lazy, so the replica dies with only the prepare record.
-TEST_F(RestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
+TEST_F(FullWitnessRestartTest, ForceKeepsATransactionThatBothLeavesHadPrepared) {
   for (const int variant : {0, 1, 2, 3}) {
     const bool is_anchor_forced = variant % 2 == 0;
     StartPair({.aggregator_count = 5});
@@ -789,7 +798,7 @@ TEST_F(RestartTest, MasterDropsNoReplicaForARestartedPrimaryThatItDoesNotHear) {
   ExpectServiceWithin(10s);
 }
 
-TEST_F(RestartTest, ForceDoesNotCommitAWriteThatWasRefused) {
+TEST_F(FullWitnessRestartTest, ForceDoesNotCommitAWriteThatWasRefused) {
   for (const bool restarts_partner : {false, true}) {
     StartPair();
     std::optional<Status> status;
@@ -859,7 +868,7 @@ TEST_F(RestartTest, RemovedAggregatorReadsNothingFromADemotedPrimary) {
   EXPECT_EQ(RunStep(read, 2).value_or("error"), "error");
 }
 
-TEST_F(RestartTest, RemovedLeafKeepsItsStaleCopiesWhileThereIsOnlyOneOther) {
+TEST_F(FullWitnessRestartTest, RemovedLeafKeepsItsStaleCopiesWhileThereIsOnlyOneOther) {
   StartPair();
   ASSERT_TRUE(RunStep({Step::Kind::kPut, 0, "key", "old value"}).ok());
   DropPartner();
@@ -918,6 +927,120 @@ TEST_F(WitnessTest, AllWitnessesAreReplacedIfTheirDisksStall) {
   }
   RestartWithDisk(*leaf_, image);
   ExpectRefusal(Partition::OLD_DISK);
+  for (SimulatedNode& node : cluster_->nodes()) node.disk().SetStalled(false);
+  ExpectServiceWithin(4s);
+}
+
+TEST_F(WitnessTest, StalePartnerTakesOverFromALeafThatLostItsDisk) {
+  for (const int aggregator_count : {2, 3, 5}) {
+    SCOPED_TRACE(aggregator_count);
+    StartPair({.aggregator_count = aggregator_count, .leaf_count = 2, .shard_count = 2});
+    DropPartner();
+    leaf_->LosePower();
+    leaf_->disk().RestoreImage({});
+    cluster_->StartNode(*partner_);
+    ExpectServiceWithin(3s);
+    EXPECT_GT(CountEvents("recovered_from_witnesses"), 0);
+    WriteEveryPartition();
+    cluster_->StartNode(*leaf_);
+    ExpectHealthy();
+    ExpectServiceWithin(1s);
+  }
+}
+
+// Both leaves are voters, so the cluster has no master until an operator forces one.
+TEST_F(WitnessTest, ForceLosesNothingInAClusterWithOneAggregator) {
+  StartPair({.aggregator_count = 1, .leaf_count = 2});
+  DropPartner();
+  leaf_->LosePower();
+  cluster_->RunFor(3s);
+  cluster_->StartNode(*partner_);
+  cluster_->RunFor(3s);
+  ASSERT_EQ(cluster_->BecomeMaster(cluster_->GetAggregator(0), /*force=*/true), OkStatus());
+  cluster_->RunFor(5s);
+  ASSERT_EQ(ForceChange(NodeChange::REMOVE, *leaf_), OkStatus());
+  ExpectServiceWithin(3s);
+}
+
+TEST_F(WitnessTest, PartnerThatASpareHasReplacedTakesOver) {
+  StartPair({.aggregator_count = 5, .leaf_count = 2, .spare_count = 1});
+  DropPartner();
+  while (FindCopy(GetState().partitions(0), cluster_->GetLeaf(2).id()) == nullptr)
+    cluster_->RunFor(100us);
+  leaf_->LosePower();
+  cluster_->StartNode(*partner_);
+  ExpectServiceWithin(3s);
+}
+
+TEST_F(WitnessTest, StalePartnerTakesOverAfterEverythingLostPower) {
+  StartPair();
+  DropPartner();
+  CutAllPower();
+  StartAllExcept(leaf_);
+  ExpectServiceWithin(5s);
+}
+
+TEST_F(WitnessTest, OnlyCopyWithAStaleDiskRecoversAfterEverythingLostPower) {
+  StartPair();
+  DropPartner();
+  const Image image = leaf_->disk().CaptureImage();
+  WriteEveryPartition();
+  CutAllPower();
+  leaf_->disk().RestoreImage(image);
+  StartAllExcept(partner_);
+  ExpectServiceWithin(3s);
+}
+
+TEST_F(WitnessTest, OnlyCopyCommitsAfterItsWitnessesRestartWithoutAMaster) {
+  for (const int aggregator_count : {1, 2, 3}) {
+    SCOPED_TRACE(aggregator_count);
+    StartPair({.aggregator_count = aggregator_count, .leaf_count = 2});
+    SetElectionManual(true);
+    DropPartner();
+    for (SimulatedNode* node : cluster_->aggregators()) node->Kill();
+    StartAllExcept(partner_);
+    cluster_->RunFor(2s);
+    WriteEveryPartition();
+  }
+}
+
+// The restarted witness may have lost the fence of a takeover that only the missing one knows of.
+TEST_F(WitnessTest, RestartedWitnessCountsOnlyWithAQuorumOfVotersOrAllWitnesses) {
+  StartPair({.aggregator_count = 3, .leaf_count = 2});
+  SetElectionManual(true);
+  DropPartner();
+  ASSERT_EQ(&cluster_->GetMaster(), &cluster_->GetAggregator(0));
+  for (const int index : {0, 1}) cluster_->GetAggregator(index).Kill();
+  cluster_->RunFor(2s);
+  cluster_->StartNode(cluster_->GetAggregator(1));
+  cluster_->RunFor(2s);
+  EXPECT_EQ(GetErrorCode(RunStep({Step::Kind::kAdd, 0, "counter", "1"}, 2).status()),
+            errors::kRetryable);
+  cluster_->StartNode(cluster_->GetAggregator(0));
+  ExpectServiceWithin(2s);
+}
+
+TEST_F(WitnessTest, OnlyCopyAnswersReadsWithoutWitnessesAndWithoutAMaster) {
+  StartPair({.aggregator_count = 9, .leaf_count = 2});
+  SetElectionManual(true);
+  DropPartner();
+  std::vector<SimulatedNode*> failed_nodes = GetWitnesses();
+  failed_nodes.push_back(&cluster_->GetMaster());
+  cluster_->RunFor(1s);
+  for (SimulatedNode* node : failed_nodes) node->LosePower();
+  int index = 0;
+  while (!cluster_->GetAggregator(index).is_running()) ++index;
+  for (const Duration end_time = cluster_->now() + 12s; cluster_->now() < end_time;
+       cluster_->RunFor(20ms)) {
+    ASSERT_EQ(RunStep({Step::Kind::kGet, 0, "counter"}, index).value_or("error"), "2");
+  }
+}
+
+TEST_F(FullWitnessRestartTest, WritesContinueWithAnEvent) {
+  StartPair();
+  EXPECT_EQ(CountEvents("witness_log_full"), 0);
+  DropPartner();
+  EXPECT_GT(CountEvents("witness_log_full"), 0);
 }
 
 }  // namespace

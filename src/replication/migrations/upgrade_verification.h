@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_REPLICATION_MIGRATIONS_UPGRADE_VERIFICATION_H_
 #define TWINLEAF_REPLICATION_MIGRATIONS_UPGRADE_VERIFICATION_H_
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 
@@ -19,6 +20,15 @@ struct DiskContents {
   bool has_upgraded_map = false;
   std::map<PartitionId, Epoch> last_epochs;
 };
+
+// Returns whether commits may have depended on `copy` after `last_epoch`, that of the primary's
+// log. Release 0.2.0 did not record which epoch began with the drop, so any that the log lacks may
+// have.
+inline bool MayBeLastUnwitnessedReplica(const topology::Partition& partition,
+                                        const topology::Copy& copy, Epoch last_epoch) {
+  return copy.boot_id() != 0 && last_epoch < partition.epoch() &&
+         last_epoch >= std::max(partition.loss_epoch(), partition.forced_epoch());
+}
 
 // Returns why the only copies of `shard` that predate witnesses must not serve, or NO_REFUSAL.
 // `state` has the shard's present boot.

@@ -20,7 +20,7 @@ Primary::Primary(ShardContext* context, CopyState* copy)
       primary_epoch_(context->GetPartition(log_.id()).primary_epoch()),
       start_time_(context->GetTime()),
       start_map_version_(context->control->GetMap()->version()),
-      witnesses_(context->witnesses, log_.id()),
+      witnesses_(context->witnesses, &log_),
       lease_timer_(context->environment.loop) {
   FollowMap(context_->GetPartition(log_.id()));
   if (!is_boot_confirmed_) {
@@ -57,7 +57,9 @@ bool Primary::IsLeaseValid() const {
   for (const auto& stream : streams_) {
     if (stream->is_required()) expiry = std::min(expiry, stream->GetLeaseExpiry());
   }
-  return expiry == MonotonicTime::max() || context_->GetTime() < expiry ||
+  if (expiry == MonotonicTime::max() && !witnesses_.HasWitnessLog()) return true;
+  const MonotonicTime now = context_->GetTime();
+  return (now < expiry && (!witnesses_.HasWitnessLog() || witnesses_.HasLease(now))) ||
          !context_->options.safeguards.checks_lease;
 }
 
@@ -109,17 +111,26 @@ void Primary::HandleLinkFailure(rpc::Endpoint endpoint) {
   }
 }
 
-void Primary::HandleLogSynced() { verifier_ ? context_->schedule_advance() : AdvanceCommit(); }
+void Primary::HandleLogSynced() {
+  verifier_ || forced_replay_ ? context_->schedule_advance() : AdvanceCommit();
+}
 
 void Primary::HandleWitnessAnswer() {
   if (is_only_copy_) AdvanceCommit();
   witnesses_.RunWitnessedTasks();
+  ReportRestoredLease();
+}
+
+void Primary::SendWitnessRecords() {
+  if (witnesses_.HasWitnessLog() && phase_ >= Phase::kCommittingTail) witnesses_.SendUpdates();
 }
 
 void Primary::HandleTick() {
   for (const auto& stream : streams_) stream->HandleTick();
   witnesses_.HandleTick();
-  if (IsStarted() && context_->witnesses->IsRefreshTick()) PublishPosition(log_.committed());
+  if (IsStarted() && (witnesses_.HasWitnessLog() || context_->witnesses->IsRefreshTick())) {
+    PublishPosition(log_.committed());
+  }
 }
 
 void Primary::UpdateBlockedState() {
@@ -128,7 +139,8 @@ void Primary::UpdateBlockedState() {
   };
   const bool is_blocked =
       !context_->control->HasMaster() &&
-      (std::ranges::any_of(streams_, blocks_commits) || (is_only_copy_ && witnesses_.IsStalled()));
+      (std::ranges::any_of(streams_, blocks_commits) || (is_only_copy_ && witnesses_.IsStalled()) ||
+       (witnesses_.HasWitnessLog() && !witnesses_.HasLease(context_->GetTime())));
   if (std::exchange(is_blocked_, is_blocked) != is_blocked) {
     context_->observer->HandleBlockedChanged(log_.id(), is_blocked);
   }
@@ -162,12 +174,23 @@ void Primary::PublishPosition(LogPosition position) {
   witnesses_.PublishState({position, IsStarted() ? state.aggregator_restart_version() : 0});
 }
 
-// Publishes `stored_lsn`, which is not committed, and returns the LSN that the witnesses cover.
+// Returns the part of the log up to `stored_lsn`, which is not committed, that the witnesses cover.
 Lsn Primary::WitnessStoredRecords(Lsn stored_lsn) {
   const LogPosition stored = log_.GetRecord(stored_lsn).position;
-  PublishPosition(stored);
-  const LogPosition witnessed = std::min(stored, witnesses_.GetWitnessedPosition());
-  return log_.Contains(witnessed) ? witnessed.lsn : 0;
+  LogPosition witnessed = std::min(stored, witnesses_.GetRecordEnd());
+  bool has_gap = false;
+  if (witnesses_.NeedsPositions()) {
+    PublishPosition(stored);
+    const LogPosition record_end =
+        std::exchange(witnessed, std::min(stored, witnesses_.GetWitnessedPosition()));
+    has_gap = witnessed > std::max(record_end, log_.committed());
+  }
+  // Until the witnesses have a record of this epoch, the log of a candidate whose nomination was
+  // cancelled can supersede theirs.
+  if (!log_.Contains(witnessed) || (witnesses_.HasWitnessLog() && witnessed.epoch < epoch_))
+    return 0;
+  if (has_gap) gap_log_epoch_ = context_->GetPartition(log_.id()).witness_log_epoch();
+  return witnessed.lsn;
 }
 
 void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
@@ -178,16 +201,26 @@ void Primary::AdvanceWitnesses(topology::PartitionChanges* request) {
       !published.Covers({{log_.committed().epoch, 0}, state.aggregator_restart_version()})) {
     PublishPosition(log_.committed());
   }
-  witnesses_.RenewRequests();
+  witnesses_.RenewRequests(state, context_->GetTime());
   // An only copy cannot start without witnesses, and any record of its tail may be committed.
   if (!is_boot_confirmed_ || (!IsStarted() && !is_only_copy_)) return;
-  const std::span<const NodeId> witness_ids = witnesses_.ProposeWitnesses(
-      IsStarted() ? std::min(published.position, log_.committed()) : log_.last());
-  if (witness_ids.empty()) return;
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  if (witnesses_.HasWitnessLog() && gap_log_epoch_ == partition.witness_log_epoch() &&
+      !partition.has_witness_log_gap()) {
+    AddChange(*context_, log_.id(), PartitionChange::REPORT_WITNESS_LOG_GAP, 0, request);
+  }
+  const LogPosition started_position = witnesses_.HasWitnessLog()
+                                           ? log_.committed()
+                                           : std::min(published.position, log_.committed());
+  const WitnessQuorum::Members* members =
+      witnesses_.ProposeMembers(IsStarted() ? started_position : log_.last());
+  if (members == nullptr) return;
   PartitionChange* change =
       AddChange(*context_, log_.id(), PartitionChange::SET_WITNESSES, 0, request);
-  change->mutable_witness_ids()->Add(witness_ids.begin(), witness_ids.end());
-  change->set_witness_version(context_->GetPartition(log_.id()).witness_version());
+  change->mutable_witness_ids()->Add(members->witness_ids.begin(), members->witness_ids.end());
+  change->mutable_lease_voter_ids()->Add(members->lease_voter_ids.begin(),
+                                         members->lease_voter_ids.end());
+  change->set_witness_version(partition.witness_version());
 }
 
 void Primary::StopForDivergence() {
@@ -212,9 +245,17 @@ void Primary::Advance(topology::PartitionChanges* request) {
   const topology::Partition& partition = context_->GetPartition(log_.id());
   if (partition.refusal() == topology::Partition::DIVERGED_COPY) StopForDivergence();
   if (phase_ == Phase::kDiverged) return ReportRefusal(topology::Partition::DIVERGED_COPY, request);
+  // The epoch is the candidate's. The master begins another if this leaf is still the better
+  // choice.
+  if (partition.candidate_node_id() != 0 &&
+      topology::FindCopy(partition, context_->local.node_id)->boot_id() == context_->boot_id) {
+    if (IsStarted()) UpdateBlockedState();
+    return;
+  }
   FollowMap(partition);
   AdvanceCommit();
   if (phase_ == Phase::kVerifying) AdvanceVerification(request);
+  if (phase_ == Phase::kAwaitingLeases && !AdvanceForcedReplay(request)) return;
   AdvanceStart();
   if (phase_ > Phase::kVerifying &&
       (!is_boot_confirmed_ || (IsStarted() && !partition.is_primary_started()))) {
@@ -278,10 +319,7 @@ void Primary::AdvanceVerification(topology::PartitionChanges* request) {
       PartitionChange* change =
           AddChange(*context_, log_.id(), PartitionChange::CONFIRM_PRIMARY, 0, request);
       change->set_is_uncompared(verdict == Verdict::kUncompared);
-      topology::RestartPoint& point = *change->mutable_restart_point();
-      point.set_new_epoch(epoch_ + 1);
-      point.set_last_epoch(log_.last().epoch);
-      point.set_last_lsn(log_.last().lsn);
+      *change->mutable_restart_point() = MakeRestartPoint(epoch_ + 1, log_.last());
       return;
     }
     case Verdict::kCurrent:
@@ -290,6 +328,34 @@ void Primary::AdvanceVerification(topology::PartitionChanges* request) {
       for (const auto& stream : streams_) stream->CloseSession();
       phase_ = Phase::kAwaitingLeases;
   }
+}
+
+// After FORCE, extends the log with the witnesses' records and has the map record its end. Returns
+// whether the start may continue.
+bool Primary::AdvanceForcedReplay(topology::PartitionChanges* request) {
+  const topology::Partition& partition = context_->GetPartition(log_.id());
+  const Epoch loss_epoch = partition.loss_epoch();
+  if (loss_epoch != primary_epoch_ || log_.last().epoch >= loss_epoch ||
+      partition.loss_point().new_epoch() == loss_epoch) {
+    return true;
+  }
+  if (!loss_point_change_) {
+    if (!forced_replay_) forced_replay_.emplace(context_, &log_, loss_epoch);
+    forced_replay_->QueryWitnesses();
+    if (!forced_replay_->ReplayLongestPrefix() || log_.durable_lsn() < log_.last().lsn)
+      return false;
+    const LogPosition end{log_.GetEpoch(GetValidEndLsn()), GetValidEndLsn()};
+    PartitionChange& change = loss_point_change_.emplace();
+    *change.mutable_restart_point() = MakeRestartPoint(loss_epoch, end);
+    change.set_is_loss_point_witnessed(forced_replay_->HasVerifiedQuorum() &&
+                                       !partition.witness_ids().empty() &&
+                                       forced_replay_->GetTarget() == log_.last());
+    forced_replay_.reset();
+    start_position_ = log_.last();
+  }
+  AddChange(*context_, log_.id(), PartitionChange::REPORT_LOSS_POINT, 0, request)
+      ->MergeFrom(*loss_point_change_);
+  return false;
 }
 
 void Primary::AdvanceStart() {
@@ -323,27 +389,26 @@ void Primary::AdvanceStart() {
 
 // Empty if the log has grown past that point since before this object existed.
 topology::RestartPoint Primary::GetPromotionPoint() const {
-  topology::RestartPoint point;
-  if (start_position_.epoch >= primary_epoch_) return point;
-  point.set_new_epoch(primary_epoch_);
-  point.set_last_epoch(start_position_.epoch);
-  point.set_last_lsn(start_position_.lsn);
-  return point;
+  if (start_position_.epoch >= primary_epoch_) return {};
+  return MakeRestartPoint(primary_epoch_, start_position_);
 }
 
 // FORCE can promote a former primary. Its successor has told clients that the records which only
 // this copy had were not applied.
-void Primary::CutSupersededTail() {
+Lsn Primary::GetValidEndLsn() const {
   const topology::Partition& partition = context_->GetPartition(log_.id());
   const topology::RestartPoint& point =
       topology::FindCopy(partition, context_->local.node_id)->missed_promotion();
   const LogPosition last = log_.last();
-  if (last.epoch >= point.new_epoch() || last.lsn <= point.last_lsn() ||
-      point.last_lsn() < log_.committed().lsn) {
-    return;
-  }
+  if (last.epoch >= point.new_epoch() || point.last_lsn() < log_.committed().lsn) return last.lsn;
+  return std::min(last.lsn, point.last_lsn());
+}
+
+void Primary::CutSupersededTail() {
+  const Lsn end_lsn = GetValidEndLsn();
+  if (end_lsn == log_.last().lsn) return;
   for (const auto& stream : streams_) stream->CloseSession();
-  log_.Append({epoch_, point.last_lsn() + 1}, {}, *context_->log_writer, Urgency::kImmediate);
+  log_.Append({epoch_, end_lsn + 1}, {}, *context_->log_writer, Urgency::kImmediate);
 }
 
 MonotonicTime Primary::GetGrantExpiry() const {

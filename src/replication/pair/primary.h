@@ -15,7 +15,7 @@ namespace twinleaf::replication {
 // The role of the copy that the map names as primary, for as long as `primary_epoch` is unchanged.
 //
 // Commits and leases need every in-sync copy, and every copy whose admission may be on its way to
-// the master. Without an in-sync replica, commits need the witnesses. The primary begins each epoch
+// the master. Without an in-sync replica, they need the witnesses. The primary begins each epoch
 // with an empty record, so the logs remember the epoch and a replaced primary's tail cannot
 // survive.
 class Primary {
@@ -44,6 +44,8 @@ class Primary {
   void HandleLinkFailure(rpc::Endpoint endpoint);
   void HandleLogSynced();
   void HandleWitnessAnswer();
+  // Sends new records to the witnesses, if those store them.
+  void SendWitnessRecords();
   void HandleTick();
 
   // Commits the records that all required copies have stored.
@@ -70,8 +72,10 @@ class Primary {
   void StopForDivergence();
   void ReportRefusal(topology::Partition::Refusal refusal, topology::PartitionChanges* request);
   void AdvanceVerification(topology::PartitionChanges* request);
+  bool AdvanceForcedReplay(topology::PartitionChanges* request);
   void AdvanceStart();
   topology::RestartPoint GetPromotionPoint() const;
+  Lsn GetValidEndLsn() const;
   void CutSupersededTail();
   void PublishPosition(LogPosition position);
   Lsn WitnessStoredRecords(Lsn stored_lsn);
@@ -100,7 +104,12 @@ class Primary {
   Phase phase_ = Phase::kAwaitingLeases;
   std::vector<std::unique_ptr<ReplicaStream>> streams_;
   std::optional<RestartVerifier> verifier_;  // Present in kVerifying.
+  std::optional<WitnessReplay>
+      forced_replay_;  // Present from FORCE to the report of its loss point.
+  std::optional<topology::PartitionChange> loss_point_change_;
   WitnessQuorum witnesses_;
+  Epoch gap_log_epoch_ =
+      0;  // The last witness log that lacks a record which this object committed.
   bool is_lease_awaited_ = false;
   bool is_blocked_ = false;
   io::Timer lease_timer_;

@@ -32,6 +32,15 @@ bool Replica::IsUnverified() const {
   return GetOwnCopy().in_sync() && GetOwnCopy().boot_id() != context_->boot_id;
 }
 
+bool Replica::IsNominated() const {
+  return context_->GetPartition(log_.id()).candidate_node_id() == context_->local.node_id;
+}
+
+bool Replica::ReleaseLog() {
+  if (IsNominated() || peer_->IsUnresponsive()) CloseSession();
+  return matched_lsn_ == 0 && snapshot_receiver_ == nullptr;
+}
+
 void Replica::HandlePartitionMessage(const Peer& sender, const PartitionMessage& section) {
   if (&sender != peer_.get() || is_stopped_) return;
   if (section.kind == PartitionMessage::Kind::kProbe) return HandleProbe(section);
@@ -54,7 +63,7 @@ bool Replica::CanOpenSession() {
   const topology::Partition& partition = context_->GetPartition(log_.id());
   return snapshot_receiver_ == nullptr && partition.primary_epoch() == primary_epoch_ &&
          topology::FindCopy(partition, context_->local.node_id) != nullptr &&
-         context_->IsEpochCurrent(log_);
+         context_->IsEpochCurrent(log_) && !IsNominated();
 }
 
 void Replica::HandleProbe(const PartitionMessage& section) {
@@ -108,7 +117,7 @@ bool Replica::HandleRecord(const PartitionMessage& section) {
   if (snapshot_receiver_ != nullptr) return false;
   const bool is_lazy = section.kind == PartitionMessage::Kind::kLazyRecord;
   if (is_lazy || section.kind == PartitionMessage::Kind::kRecord) {
-    if (lsn != matched_lsn_ + 1 || lsn <= log_.committed().lsn) return false;
+    if (lsn != matched_lsn_ + 1 || !log_.CanAppend(section.position, section.payload)) return false;
     log_.Append(section.position, section.payload, *context_->log_writer,
                 is_lazy ? Urgency::kLazy : Urgency::kImmediate);
   } else if (lsn > log_.last().lsn) {

@@ -30,6 +30,10 @@ class Replica {
   // Acknowledges and applies the records that have become durable.
   void AdvanceCommit();
 
+  // Returns whether a Candidate may write the log. Ends the session of a primary that is
+  // unresponsive or that this copy is nominated to replace.
+  bool ReleaseLog();
+
   // Acts on the present map and time.
   void Advance();
 
@@ -38,6 +42,7 @@ class Replica {
  private:
   const topology::Copy& GetOwnCopy() const;
   bool IsUnverified() const;
+  bool IsNominated() const;
   bool CanOpenSession();
   void HandleProbe(const PartitionMessage& section);
   void SendProbeReply(const wire::Probe& probe);

@@ -17,9 +17,7 @@ using topology::Copy;
 using topology::Partition;
 
 RestartVerifier::RestartVerifier(ShardContext* context, PartitionLog* log)
-    : context_(context), log_(log), start_time_(context->GetTime()) {
-  context_->witnesses->ForgetPartition(log_->id());
-}
+    : context_(context), log_(log), start_time_(context->GetTime()), replay_(context, log) {}
 
 // Returns whether `copy` has the committed records that neither the witnesses nor this log's epoch
 // account for.
@@ -28,12 +26,7 @@ bool RestartVerifier::IsReferenceCopy(const Copy& copy) const {
   if (copy.in_sync()) return copy.node_id() != context_->local.node_id;
   if (context_->HasOtherInSyncCopy(partition)) return false;
   const Epoch epoch = log_->last().epoch;
-  // Release 0.2.0 did not record which epoch began with the drop, so any that the log lacks may
-  // have.
-  if (PredatesWitnesses(partition)) {
-    return copy.boot_id() != 0 && epoch < partition.epoch() &&
-           epoch >= std::max(partition.loss_epoch(), partition.forced_epoch());
-  }
+  if (PredatesWitnesses(partition)) return MayBeLastUnwitnessedReplica(partition, copy, epoch);
   return epoch < partition.drop_epoch() && copy.drop_epoch() == partition.drop_epoch();
 }
 
@@ -81,6 +74,7 @@ bool RestartVerifier::AdoptTail(const wire::ProbeReply& reply) {
   if (common_lsn < lsn) return true;
   for (const wire::ProbeReply::Record& record : reply.tail()) {
     if (++lsn <= common_lsn) continue;
+    if (!log_->CanAppend({record.epoch(), lsn}, record.batch())) break;
     log_->Append({record.epoch(), lsn}, record.batch(), *context_->log_writer, Urgency::kImmediate);
   }
   return true;
@@ -97,9 +91,20 @@ RestartVerifier::Verdict RestartVerifier::GetVerdict(MonotonicTime grant_expiry)
       !context_->IsEpochCurrent(*log_) || log_->durable_lsn() < log_->last().lsn) {
     return Verdict::kUndecided;
   }
+  const WitnessReplay::Progress progress = ReplayWitnessLog();
+  if (progress == WitnessReplay::Progress::kPending) {
+    return witnessed ? Verdict::kUndecided : AwaitVerification(Partition::NO_WITNESS_QUORUM);
+  }
   const bool is_empty = log_->last().lsn == 0;
-  if (IsVetoed()) return RefuseService(is_empty ? Partition::EMPTY_COPY : Partition::OLD_DISK);
-  if (context_->HasLostRecords(log_->id()) && !HasComparedCopy(/*must_be_intact=*/true)) {
+  if (progress == WitnessReplay::Progress::kGap || IsVetoed()) {
+    return RefuseService(is_empty ? Partition::EMPTY_COPY : Partition::OLD_DISK);
+  }
+  // Committed records that damage has removed are then back in the log.
+  const bool is_restored = is_replayed_ && replay_.HasVerifiedQuorum() &&
+                           log_->last().epoch >= std::max(GetPartition().witness_log_epoch(),
+                                                          GetPartition().loss_epoch());
+  if (context_->HasLostRecords(log_->id()) && !is_restored &&
+      !HasComparedCopy(/*must_be_intact=*/true)) {
     return RefuseService(is_empty ? Partition::EMPTY_COPY : Partition::DAMAGED_LOG);
   }
   if (CanContinueEpoch()) return Verdict::kCurrent;
@@ -168,19 +173,24 @@ bool RestartVerifier::CanContinueEpoch() const {
 
 // Returns the merged states of the witnesses, once a read quorum has answered.
 std::optional<WitnessState> RestartVerifier::QueryWitnesses() {
-  const auto& witness_ids = GetPartition().witness_ids();
-  WitnessState merged;
-  size_t answer_count = 0;
-  for (const NodeId witness_id : witness_ids) {
-    context_->witnesses->SendEntry(witness_id, {.partition = log_->id()});
-    if (const WitnessState* state = context_->witnesses->FindStoredState(witness_id, log_->id())) {
-      merged.Merge(*state);
-      ++answer_count;
-    }
-  }
+  replay_.QueryWitnesses();
+  const WitnessState merged = replay_.GetMergedState();
   reported_position_ = std::max(reported_position_, merged.position);
-  if (answer_count < GetReadQuorumSize(witness_ids.size())) return std::nullopt;
-  return merged;
+  return replay_.HasReadQuorum() ? std::optional(merged) : std::nullopt;
+}
+
+// A read quorum suffices: if one of its witnesses has a stale disk, this copy has a current one.
+WitnessReplay::Progress RestartVerifier::ReplayWitnessLog() {
+  using Progress = WitnessReplay::Progress;
+  const Partition& partition = GetPartition();
+  if (partition.witness_log_epoch() == 0 || (is_replayed_ && !IsVetoed()))
+    return Progress::kComplete;
+  if (!context_->IsBootRegistered() || !replay_.HasReadQuorum()) return Progress::kPending;
+  // The forced copy has not begun its epoch, and will replay what it can before it does.
+  if (replay_.GetTarget().epoch < partition.loss_epoch()) return Progress::kComplete;
+  const Progress progress = replay_.ReplayToTarget();
+  is_replayed_ = progress == Progress::kComplete;
+  return log_->durable_lsn() < log_->last().lsn ? Progress::kPending : progress;
 }
 
 // Records from before an operator accepted a loss do not count.

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "replication/restart/witness_replay.h"
 #include "replication/shard_context.h"
 
 namespace twinleaf::replication {
@@ -12,9 +13,9 @@ namespace twinleaf::replication {
 // every committed record. Silence is never evidence, and a later position that any node reports is
 // a veto. At most one of the partition's copies and witnesses is assumed to have an old disk.
 //
-// A record that was committed without a replica is known to the witnesses. Any other is in the log
-// of that replica. If that copy does not answer, every aggregator must say what it has seen since
-// the position that the witnesses know.
+// A record that was committed without a replica is known to the witnesses, from which the log
+// gets it. Any other is in the log of that replica. If that copy does not answer, every aggregator
+// must say what it has seen since the position that the witnesses know.
 class RestartVerifier {
  public:
   enum class Verdict {
@@ -56,6 +57,7 @@ class RestartVerifier {
   bool HasComparedCopy(bool must_be_intact) const;
   bool CanContinueEpoch() const;
   std::optional<WitnessState> QueryWitnesses();
+  WitnessReplay::Progress ReplayWitnessLog();
   bool IsVetoed() const;
   Verdict VerifyLogPosition(const std::optional<WitnessState>& witnessed,
                             MonotonicTime grant_expiry);
@@ -65,6 +67,8 @@ class RestartVerifier {
   ShardContext* context_;
   PartitionLog* log_;
   const MonotonicTime start_time_;
+  WitnessReplay replay_;
+  bool is_replayed_ = false;  // The log has reached the target of a read quorum of the witnesses.
   std::map<NodeId, CopyAnswer> answers_;
   // The latest position that a witness has stored, or that a copy has committed.
   LogPosition reported_position_;

@@ -1,5 +1,6 @@
 #include "replication/witness/witness_client.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "replication/timing.h"
@@ -13,29 +14,46 @@ constexpr int kMaxUnansweredCount = 16;
 constexpr int kLaggingUnansweredCount = 4;
 // The most that a commit is delayed by a witness that has just failed.
 constexpr Duration kDeliveryDelay = std::chrono::milliseconds(5);
+// A link takes another record only while it has fewer bytes without an answer.
+constexpr size_t kMaxUnansweredSize = size_t{4} << 20;
+// A larger message would delay the witness's first sync.
+constexpr size_t kMaxQueuedSize = size_t{1} << 20;
+constexpr size_t kMaxIdleBufferSize = size_t{16} << 10;
 
 }  // namespace
 
 WitnessClient::WitnessClient(const io::Environment& environment, rpc::Transport* transport,
-                             topology::ControlClient* control, AnswerHandler handler)
-    : loop_(environment.loop),
+                             topology::ControlClient* control, EventHandler handler)
+    : environment_(environment),
       transport_(transport),
       control_(control),
       handler_(std::move(handler)),
-      delay_timer_(loop_) {
+      reader_(environment, transport),
+      delay_timer_(environment.loop) {
   transport->SetHandler(rpc::Service::kWitness,
-                        [this](const rpc::Message& message) { HandleReply(message); });
+                        [this](const rpc::Message& message) { HandleMessage(message); });
   transport->AddLinkFailureHandler([this](rpc::Endpoint peer) {
     if (peer.shard == kWitnessShard) HandleLinkFailure(peer.node_id);
   });
 }
 
-void WitnessClient::SendEntry(NodeId witness_id, const WitnessEntry& entry, Delivery delivery) {
+void WitnessClient::SendUpdate(NodeId witness_id, const WitnessUpdate& update,
+                               const PartitionLog* log, Delivery delivery) {
   Link& link = links_[witness_id];
-  Progress& progress = link.partitions[entry.partition];
-  if (std::exchange(progress.is_requested, true) && progress.requested.Covers(entry.state)) return;
-  progress.requested.Merge(entry.state);
-  if (!std::exchange(progress.is_queued, true)) link.queued_partitions.push_back(entry.partition);
+  Progress& progress = link.partitions[update.entry.partition];
+  WitnessUpdate& requested = progress.requested;
+  const bool is_new = !std::exchange(progress.is_requested, true) ||
+                      !requested.entry.state.Covers(update.entry.state) ||
+                      requested.epoch != update.epoch;
+  requested.entry.state.Merge(update.entry.state);
+  requested = {{update.entry.partition, requested.entry.state},
+               update.epoch,
+               update.log_epoch,
+               update.log_end,
+               requested.range};
+  if (is_new) QueuePartition(link, progress);
+  if (log != nullptr) QueueRecords(witness_id, link, progress, *log);
+  if (!progress.is_queued) return;
   if (delivery == Delivery::kImmediate) return ScheduleFlush(link);
   if (delay_timer_.is_pending()) return;
   delay_timer_.Start(kDeliveryDelay, [this] {
@@ -43,25 +61,62 @@ void WitnessClient::SendEntry(NodeId witness_id, const WitnessEntry& entry, Deli
   });
 }
 
+void WitnessClient::QueuePartition(Link& link, Progress& progress) {
+  if (std::exchange(progress.is_queued, true)) return;
+  link.queued_partitions.push_back(progress.requested.entry.partition);
+}
+
+void WitnessClient::QueueRecords(NodeId witness_id, Link& link, Progress& progress,
+                                 const PartitionLog& log) {
+  if (link.is_failed || (progress.answer && progress.answer->refuses_records)) return;
+  Lsn& lsn = progress.next_lsn;
+  if (lsn < log.GetFirstCachedLsn()) lsn = log.committed().lsn + 1;
+  for (; lsn <= log.last().lsn; ++lsn) {
+    if (link.queued_size + link.unanswered_size >= kMaxUnansweredSize) {
+      if (!std::exchange(progress.is_congested, true))
+        link.congested_partitions.push_back(log.id());
+      return;
+    }
+    const storage::LogRecord record = log.GetRecord(lsn);
+    RecordRange& range = progress.requested.range;
+    if (link.queued_size >= kMaxQueuedSize ||
+        (!progress.queued_batches.empty() &&
+         range.GetLastPosition() != LogPosition{record.position.epoch, lsn - 1})) {
+      SendQueuedUpdates(witness_id, link);
+    }
+    if (progress.queued_batches.empty()) {
+      range = {log.GetEpoch(lsn - 1), record.position.epoch, lsn};
+      QueuePartition(link, progress);
+    }
+    range.last_lsn = lsn;
+    range.committed_lsn = std::min(log.committed().lsn, lsn);
+    ByteWriter(&progress.queued_batches).WriteString(record.batch);
+    link.queued_size += record.batch.size() + 1;
+  }
+}
+
 bool WitnessClient::IsLagging(NodeId witness_id) const {
   const auto link = links_.find(witness_id);
-  return suspicion_end_ticks_.contains(witness_id) ||
+  return IsSuspected(witness_id) ||
          (link != links_.end() && link->second.unanswered_count >= kLaggingUnansweredCount);
 }
 
-const WitnessState* WitnessClient::FindStoredState(NodeId witness_id, PartitionId partition) const {
+const WitnessClient::Answer* WitnessClient::FindAnswer(NodeId witness_id,
+                                                       PartitionId partition) const {
   const auto link = links_.find(witness_id);
   if (link == links_.end()) return nullptr;
   const auto progress = link->second.partitions.find(partition);
   if (progress == link->second.partitions.end()) return nullptr;
-  const std::optional<WitnessState>& stored = progress->second.stored;
-  return stored ? &*stored : nullptr;
+  const std::optional<Answer>& answer = progress->second.answer;
+  return answer ? &*answer : nullptr;
 }
 
 void WitnessClient::ForgetPartition(PartitionId partition) {
   for (auto& [witness_id, link] : links_) {
     link.partitions.erase(partition);
     std::erase(link.queued_partitions, partition);
+    std::erase(link.congested_partitions, partition);
+    if (link.queued_partitions.empty()) link.queued_size = 0;
   }
 }
 
@@ -84,12 +139,15 @@ void WitnessClient::HandleTick() {
   for (auto& [witness_id, link] : links_) {
     link.is_failed = false;
     ScheduleFlush(link);
-    if (IsRefreshTick()) {
-      for (auto& [id, progress] : link.partitions) progress.is_requested = false;
+    for (auto& [id, progress] : link.partitions) {
+      if (IsRefreshTick() || progress.requested.log_epoch != 0) progress.is_requested = false;
     }
     if (link.unanswered_count == 0) continue;
-    if (++link.silent_tick_count >= kWitnessTimeoutTickCount) SuspectWitness(witness_id);
-    if (link.silent_tick_count >= kReconnectTickCount) {
+    // A large record gets more time.
+    const int late_tick_count =
+        ++link.silent_tick_count - static_cast<int>(link.unanswered_size / kMaxUnansweredSize);
+    if (late_tick_count >= kWitnessTimeoutTickCount) SuspectWitness(witness_id);
+    if (late_tick_count >= kReconnectTickCount) {
       transport_->CloseLink({witness_id, kWitnessShard});
     }
   }
@@ -99,42 +157,78 @@ void WitnessClient::ScheduleFlush(Link& link) {
   if (link.queued_partitions.empty()) return;
   link.is_flush_due = true;
   if (std::exchange(is_flush_scheduled_, true)) return;
-  loop_->DeferFlush([this] {
+  environment_.loop->DeferFlush([this] {
     is_flush_scheduled_ = false;
-    for (auto& [witness_id, flushed_link] : links_) FlushLink(witness_id, flushed_link);
+    for (auto& [witness_id, due_link] : links_) {
+      if (due_link.is_flush_due && !due_link.is_failed &&
+          due_link.unanswered_count < kMaxUnansweredCount) {
+        SendQueuedUpdates(witness_id, due_link);
+      }
+    }
   });
 }
 
-void WitnessClient::FlushLink(NodeId witness_id, Link& link) {
-  if (!link.is_flush_due || link.is_failed || link.unanswered_count >= kMaxUnansweredCount) {
-    return;
-  }
+void WitnessClient::SendQueuedUpdates(NodeId witness_id, Link& link) {
   link.is_flush_due = false;
   ++link.unanswered_count;
   transport_->Send({witness_id, kWitnessShard}, rpc::Service::kWitness, [&](ByteWriter& writer) {
+    writer.WriteFixed(WitnessMessageKind::kUpdate);
+    writer.WriteFixed<int64_t>(environment_.clock->GetMonotonicTime().time_since_epoch().count());
+    const size_t start_size = writer.output()->size();
     for (const PartitionId id : link.queued_partitions) {
       Progress& progress = link.partitions.at(id);
       progress.is_queued = false;
-      WriteWitnessEntry({id, progress.requested}, writer);
+      WitnessUpdate update = progress.requested;
+      update.batches = progress.queued_batches;
+      WriteWitnessUpdate(update, writer);
+      progress.queued_batches.clear();
+      if (update.batches.size() > kMaxIdleBufferSize) progress.queued_batches.shrink_to_fit();
     }
+    link.unanswered_size += writer.output()->size() - start_size;
   });
   link.queued_partitions.clear();
+  link.queued_size = 0;
 }
 
-void WitnessClient::HandleReply(const rpc::Message& message) {
+void WitnessClient::HandleMessage(const rpc::Message& message) {
   ByteReader reader(message.payload);
+  switch (reader.ReadFixed<WitnessMessageKind>()) {
+    case WitnessMessageKind::kUpdateReply:
+      return HandleUpdateReply(message.sender, reader);
+    case WitnessMessageKind::kQueryReply:
+      return reader_.HandleReply(reader.remaining());
+    default:
+      transport_->CloseLink(message.sender);
+  }
+}
+
+void WitnessClient::HandleUpdateReply(rpc::Endpoint sender, ByteReader& reader) {
   if (reader.ReadFixed<BootId>() != transport_->GetBootId()) return;
-  Link& link = links_[message.sender.node_id];
+  const MonotonicTime request_time{Duration(reader.ReadFixed<int64_t>())};
+  if (request_time > environment_.clock->GetMonotonicTime()) return transport_->CloseLink(sender);
+  Link& link = links_[sender.node_id];
   // The request may have been sent on an earlier link.
+  link.unanswered_size -= std::min<size_t>(link.unanswered_size, reader.ReadVarint());
   link.unanswered_count = std::max(link.unanswered_count - 1, 0);
   link.silent_tick_count = 0;
   if (link.is_flush_due) ScheduleFlush(link);
   while (!reader.empty()) {
-    const WitnessEntry entry = ReadWitnessEntry(reader);
-    if (!reader.ok()) return transport_->CloseLink(message.sender);
-    const bool is_first = !std::exchange(link.partitions[entry.partition].stored, entry.state);
-    handler_(entry.partition, is_first);
+    Answer answer{ReadWitnessAnswer(reader), request_time};
+    if (!reader.ok()) return transport_->CloseLink(sender);
+    Progress& progress = link.partitions[answer.entry.partition];
+    if (answer.refuses_records) progress.next_lsn = 0;
+    if (progress.answer)
+      answer.record_end = std::max(answer.record_end, progress.answer->record_end);
+    const bool is_first = !std::exchange(progress.answer, answer);
+    handler_(answer.entry.partition, is_first ? Event::kFirstAnswer : Event::kAnswer);
   }
+  for (const PartitionId id : std::exchange(link.congested_partitions, {})) {
+    link.partitions[id].is_congested = false;
+    handler_(id, Event::kWritable);
+  }
+  // The partition that has filled the link is the last to continue.
+  if (auto& ids = link.congested_partitions; !ids.empty())
+    std::ranges::rotate(ids, ids.begin() + 1);
 }
 
 void WitnessClient::HandleLinkFailure(NodeId witness_id) {

@@ -6,44 +6,62 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "io/environment.h"
+#include "replication/partition_log.h"
 #include "replication/witness/witness_protocol.h"
+#include "replication/witness/witness_reader.h"
 #include "rpc/transport.h"
 #include "topology/control_client.h"
 
 namespace twinleaf::replication {
 
-// One leaf shard's links to witnesses. The entries of a loop iteration go to each witness in one
-// message, and a few messages can be in flight.
+// One leaf shard's links to witnesses. The updates of a loop iteration go to each witness in one
+// message, and a few messages and megabytes can be in flight.
 class WitnessClient {
  public:
-  // `is_first_answer` is true if FindStoredState() returned null for that witness before.
-  using AnswerHandler = absl::AnyInvocable<void(PartitionId, bool is_first_answer)>;
+  enum class Event {
+    kAnswer,
+    kFirstAnswer,  // FindAnswer() returned null for that witness before.
+    kWritable,     // The witness takes records that SendUpdate() had to hold back.
+  };
+  using EventHandler = absl::AnyInvocable<void(PartitionId, Event)>;
 
   enum class Delivery {
     kImmediate,  // At the end of the loop iteration.
-    kDelayed,    // Within a few milliseconds, merged with later entries.
+    kDelayed,    // Within a few milliseconds, merged with later updates.
+  };
+
+  // The latest answer, with the highest `record_end` of the link.
+  struct Answer : WitnessAnswer {
+    MonotonicTime request_time;  // The start of the lease that it grants.
   };
 
   // Handles the service kWitness of `transport`.
   WitnessClient(const io::Environment& environment, rpc::Transport* transport,
-                topology::ControlClient* control, AnswerHandler handler);
+                topology::ControlClient* control, EventHandler handler);
   WitnessClient(const WitnessClient&) = delete;
   WitnessClient& operator=(const WitnessClient&) = delete;
 
-  // Asks `witness_id` to store `entry`, unless that has been asked. An empty state is a query.
-  // Repeat the call each tick: requests can be lost, and a witness can return with an old disk.
-  void SendEntry(NodeId witness_id, const WitnessEntry& entry,
-                 Delivery delivery = Delivery::kImmediate);
+  WitnessReader& reader() { return reader_; }
 
-  // Returns whether `witness_id` has failed recently or owes several answers.
+  // Sends `update`, which has no records, to `witness_id`, unless that has been done. If `log` is
+  // not null, its new records are added; a witness that lags behind misses committed ones. Repeat
+  // the call each tick: requests can be lost, leases expire, and a witness can return with a stale
+  // disk.
+  void SendUpdate(NodeId witness_id, const WitnessUpdate& update, const PartitionLog* log,
+                  Delivery delivery = Delivery::kImmediate);
+
+  // Returns whether `witness_id` has failed recently.
+  bool IsSuspected(NodeId witness_id) const { return suspicion_end_ticks_.contains(witness_id); }
+  // Returns whether it is suspected or owes several answers.
   bool IsLagging(NodeId witness_id) const;
 
-  // Returns what `witness_id` has durably, or null if it has not answered on the present link. The
-  // pointer is valid until the next call of another function.
-  const WitnessState* FindStoredState(NodeId witness_id, PartitionId partition) const;
+  // Returns null if `witness_id` has not answered on the present link. The pointer is valid until
+  // the next call of a function that is not const.
+  const Answer* FindAnswer(NodeId witness_id, PartitionId partition) const;
 
   // Discards the requests and answers of `partition`.
   void ForgetPartition(PartitionId partition);
@@ -59,30 +77,40 @@ class WitnessClient {
 
  private:
   struct Progress {
-    WitnessState requested;
+    WitnessUpdate requested;  // Its range is that of `queued_batches`.
+    std::string queued_batches;
+    Lsn next_lsn = 0;  // Zero stands for the first uncommitted record.
     bool is_requested = false;
     bool is_queued = false;
-    std::optional<WitnessState> stored;
+    bool is_congested = false;
+    std::optional<Answer> answer;
   };
   struct Link {
     absl::flat_hash_map<PartitionId, Progress> partitions;
     std::vector<PartitionId> queued_partitions;
+    std::vector<PartitionId> congested_partitions;
+    size_t queued_size = 0;
+    size_t unanswered_size = 0;
     bool is_flush_due = false;
     int unanswered_count = 0;
     int silent_tick_count = 0;
     bool is_failed = false;  // Limits attempts to connect to one per tick.
   };
 
+  static void QueuePartition(Link& link, Progress& progress);
+  void QueueRecords(NodeId witness_id, Link& link, Progress& progress, const PartitionLog& log);
   void ScheduleFlush(Link& link);
-  void FlushLink(NodeId witness_id, Link& link);
-  void HandleReply(const rpc::Message& message);
+  void SendQueuedUpdates(NodeId witness_id, Link& link);
+  void HandleMessage(const rpc::Message& message);
+  void HandleUpdateReply(rpc::Endpoint sender, ByteReader& reader);
   void HandleLinkFailure(NodeId witness_id);
   void SuspectWitness(NodeId witness_id);
 
-  io::EventLoop* loop_;
+  const io::Environment environment_;
   rpc::Transport* transport_;
   topology::ControlClient* control_;
-  AnswerHandler handler_;
+  EventHandler handler_;
+  WitnessReader reader_;
   std::map<NodeId, Link> links_;
   bool is_flush_scheduled_ = false;
   io::Timer delay_timer_;

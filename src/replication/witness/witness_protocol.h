@@ -3,55 +3,99 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/identifiers.h"
+#include "replication/witness/record_range.h"
 
-// A witness stores log positions of partitions that it has no copy of, so that a restarted copy can
-// find out whether its disk is old. In rpc::Service::kWitness, a request is a sequence of entries.
-// The reply is the requester's boot id, then the witness's durable entries of the same partitions.
+// A witness serves partitions that it has no copy of. It stores their log positions, by which a
+// restarted copy detects a stale disk. While a partition has one in-sync copy, the witness also
+// stores that copy's new records and grants its lease, so that another copy can take over.
 namespace twinleaf::replication {
 
 // Every node runs its WitnessServer on this shard.
 inline constexpr ShardIndex kWitnessShard = kControlShard - 1;
 
-// What a witness knows of one partition. Both fields only increase.
+// The first byte of a message in rpc::Service::kWitness.
+enum class WitnessMessageKind : uint8_t {
+  kUpdate,       // The send time, then a sequence of WitnessUpdate.
+  kUpdateReply,  // The request's boot id, send time and size, then a sequence of WitnessAnswer.
+  kQuery,        // A wire::WitnessQuery.
+  kQueryReply,   // A wire::WitnessQueryReply.
+};
+
+// What a witness knows of one partition, besides records. All fields only increase.
 struct WitnessState {
   bool Covers(const WitnessState& other) const {
     return position >= other.position &&
-           aggregator_restart_version >= other.aggregator_restart_version;
+           aggregator_restart_version >= other.aggregator_restart_version &&
+           fence_epoch >= other.fence_epoch;
   }
 
   void Merge(const WitnessState& other) {
     position = std::max(position, other.position);
     aggregator_restart_version =
         std::max(aggregator_restart_version, other.aggregator_restart_version);
+    fence_epoch = std::max(fence_epoch, other.fence_epoch);
   }
 
   // All copies that were in sync have stored the log up to here.
   LogPosition position;
   // No aggregator boot that ended before this version of the map has seen a later position.
   uint64_t aggregator_restart_version = 0;
+  // The witness ignores the updates of earlier epochs.
+  Epoch fence_epoch = 0;
 };
 
 struct WitnessEntry {
-  static constexpr size_t kMaxEncodedSize = 35;
+  static constexpr size_t kMaxEncodedSize = 45;
 
   PartitionId partition = 0;
   WitnessState state;
 };
 
-inline void WriteWitnessEntry(const WitnessEntry& entry, ByteWriter& writer) {
-  writer.WriteVarint(entry.partition);
-  writer.WriteVarint(entry.state.position.epoch);
-  writer.WriteVarint(entry.state.position.lsn);
-  writer.WriteVarint(entry.state.aggregator_restart_version);
-}
+void WriteWitnessEntry(const WitnessEntry& entry, ByteWriter& writer);
+// Entries in files of version 1 have no fence epoch.
+WitnessEntry ReadWitnessEntry(ByteReader& reader, bool has_fence_epoch = true);
 
-inline WitnessEntry ReadWitnessEntry(ByteReader& reader) {
-  return {static_cast<PartitionId>(reader.ReadVarint()),
-          {{reader.ReadVarint(), reader.ReadVarint()}, reader.ReadVarint()}};
-}
+// The records of one partition during one period with a single in-sync copy.
+struct WitnessLogId {
+  auto operator<=>(const WitnessLogId&) const = default;
+
+  PartitionId partition = 0;
+  Epoch log_epoch = 0;  // Partition.witness_log_epoch.
+};
+
+// From a primary. It also asks for a lease.
+struct WitnessUpdate {
+  WitnessEntry entry;
+  Epoch epoch = 0;      // The primary's.
+  Epoch log_epoch = 0;  // Partition.witness_log_epoch.
+  LogPosition log_end;  // It includes records that the primary has not synced.
+  // As in RecordRun. `range` is meaningless if `batches` is empty.
+  RecordRange range;
+  std::string_view batches;
+};
+
+void WriteWitnessUpdate(const WitnessUpdate& update, ByteWriter& writer);
+WitnessUpdate ReadWitnessUpdate(ByteReader& reader);
+
+// What a witness has durably after an update. A fenced update gets no answer.
+struct WitnessAnswer {
+  LogPosition GetHighestPosition() const { return std::max(entry.state.position, record_end); }
+
+  WitnessEntry entry;
+  // The witness has the update's records up to here, and all uncommitted ones before them.
+  LogPosition record_end;
+  // The witness has learned since its boot that no later epoch had begun before that boot. If not,
+  // it may have lost a fence with a stale disk.
+  bool is_epoch_current = false;
+  bool refuses_records = false;
+};
+
+void WriteWitnessAnswer(const WitnessAnswer& answer, ByteWriter& writer);
+WitnessAnswer ReadWitnessAnswer(ByteReader& reader);
 
 // Any write quorum intersects any read quorum. Of two witnesses, either suffices for a write. With
 // none, nothing can be written, so nothing needs to be read.
@@ -60,6 +104,15 @@ inline size_t GetWriteQuorumSize(size_t witness_count) {
 }
 inline size_t GetReadQuorumSize(size_t witness_count) {
   return witness_count + 1 - GetWriteQuorumSize(witness_count);
+}
+
+// The voters that grant a lease together.
+inline size_t GetMajoritySize(size_t voter_count) { return voter_count / 2 + 1; }
+
+// Returns the size of a quorum of `node_count` nodes if one of its members may have a stale disk.
+// With too few nodes to outvote that one, all of them must do.
+inline size_t GetExtendedQuorumSize(size_t quorum_size, size_t node_count) {
+  return quorum_size < node_count ? quorum_size + 1 : quorum_size;
 }
 
 }  // namespace twinleaf::replication

@@ -10,27 +10,146 @@
 #include "topology/witness_selection.h"
 
 namespace twinleaf::replication {
+namespace {
+
+using Answer = WitnessClient::Answer;
+
+// The voters are asked once the witnesses have missed a renewal.
+constexpr Duration kVoterLeaseThreshold = kLeaseDuration - kTickPeriod * 3 / 2;
+
+LogPosition GetStatePosition(const Answer& answer) { return answer.entry.state.position; }
+
+}  // namespace
+
+template <typename Value, typename Getter>
+std::optional<Value> WitnessQuorum::GetQuorumValue(std::span<const NodeId> node_ids,
+                                                   size_t quorum_size, Getter get_value) const {
+  // With each value, whether the node is certain to know of any fence.
+  absl::InlinedVector<std::pair<Value, bool>, 2 * topology::kWitnessCount> values;
+  for (const NodeId node_id : node_ids) {
+    if (const Answer* answer = client_->FindAnswer(node_id, log_->id())) {
+      values.emplace_back(std::invoke(get_value, *answer),
+                          answer->is_epoch_current || !HasWitnessLog());
+    }
+  }
+  std::ranges::sort(values, std::greater());
+  size_t missing_current_count = quorum_size;
+  size_t missing_count = GetExtendedQuorumSize(quorum_size, node_ids.size());
+  for (const auto& [value, is_current] : values) {
+    if (--missing_count == 0 || (is_current && --missing_current_count == 0)) return value;
+  }
+  return std::nullopt;
+}
+
+template <typename Getter>
+LogPosition WitnessQuorum::GetQuorumPosition(const Members& members, Getter get_position) const {
+  const std::vector<NodeId>& ids = members.witness_ids;
+  return GetQuorumValue<LogPosition>(ids, GetWriteQuorumSize(ids.size()), get_position)
+      .value_or(LogPosition{});
+}
+
+template <typename Getter>
+LogPosition WitnessQuorum::GetJointPosition(Getter get_position) const {
+  const LogPosition position = GetQuorumPosition(members_, get_position);
+  return is_proposed_ ? std::min(position, GetQuorumPosition(next_members_, get_position))
+                      : position;
+}
 
 void WitnessQuorum::FollowMap(const topology::Partition& partition) {
+  const Epoch old_log_epoch = std::exchange(log_epoch_, partition.witness_log_epoch());
+  if (HasWitnessLog() && log_epoch_ != old_log_epoch) {
+    client_->ForgetPartition(log_->id());
+    lease_expiry_ = MonotonicTime::min();
+  }
   if (partition.epoch() == epoch_ && partition.witness_version() == witness_version_) return;
   epoch_ = partition.epoch();
   witness_version_ = partition.witness_version();
-  witness_ids_.assign(partition.witness_ids().begin(), partition.witness_ids().end());
-  candidate_ids_.clear();
+  members_ = {{partition.witness_ids().begin(), partition.witness_ids().end()},
+              {partition.lease_voter_ids().begin(), partition.lease_voter_ids().end()}};
+  next_members_ = {};
   is_proposed_ = false;
 }
 
 void WitnessQuorum::PublishState(const WitnessState& state) {
   TL_CHECK(state.position.epoch <= epoch_, "partition {}: the position has epoch {}, the map {}",
-           id_, state.position.epoch, epoch_);
+           log_->id(), state.position.epoch, epoch_);
   if (published_state_.Covers(state)) return;
   published_state_.Merge(state);
-  SendPublishedState();
+  SendUpdates();
 }
 
+WitnessUpdate WitnessQuorum::GetUpdate() const {
+  return {{log_->id(), published_state_}, epoch_, log_epoch_, log_->last()};
+}
+
+void WitnessQuorum::SendUpdates() {
+  const WitnessUpdate update = GetUpdate();
+  const PartitionLog* log = HasWitnessLog() ? log_ : nullptr;
+  // A commit needs only a quorum. The other witness is a standby, and syncs less often.
+  size_t missing_count = GetWriteQuorumSize(members_.witness_ids.size());
+  size_t standby_count = members_.witness_ids.size() / 2;
+  for (const NodeId node_id : members_.witness_ids) {
+    const bool is_standby =
+        standby_count > 0 && (missing_count == 0 || client_->IsLagging(node_id) ||
+                              (RefusesRecords(node_id) && !NeedsPositions()));
+    --(is_standby ? standby_count : missing_count);
+    client_->SendUpdate(
+        node_id, update, log,
+        is_standby ? WitnessClient::Delivery::kDelayed : WitnessClient::Delivery::kImmediate);
+  }
+  for (const NodeId node_id : next_members_.witness_ids) client_->SendUpdate(node_id, update, log);
+}
+
+bool WitnessQuorum::RefusesRecords(NodeId witness_id) const {
+  const Answer* answer = client_->FindAnswer(witness_id, log_->id());
+  return answer != nullptr && answer->refuses_records;
+}
+
+bool WitnessQuorum::NeedsPositions() const {
+  return !HasWitnessLog() || NeedsPositions(members_.witness_ids) ||
+         NeedsPositions(next_members_.witness_ids);
+}
+
+bool WitnessQuorum::NeedsPositions(std::span<const NodeId> witness_ids) const {
+  bool is_refused = false;
+  size_t usable_count = 0;
+  for (const NodeId witness_id : witness_ids) {
+    const Answer* answer = client_->FindAnswer(witness_id, log_->id());
+    if (answer != nullptr && answer->refuses_records) {
+      is_refused = true;
+    } else if ((answer == nullptr || answer->is_epoch_current) &&
+               !client_->IsSuspected(witness_id)) {
+      ++usable_count;
+    }
+  }
+  return is_refused && usable_count < GetWriteQuorumSize(witness_ids.size());
+}
+
+LogPosition WitnessQuorum::GetRecordEnd() const { return GetJointPosition(&Answer::record_end); }
+
 LogPosition WitnessQuorum::GetWitnessedPosition() const {
-  const LogPosition position = GetQuorumPosition(witness_ids_);
-  return is_proposed_ ? std::min(position, GetQuorumPosition(candidate_ids_)) : position;
+  return GetJointPosition(&Answer::GetHighestPosition);
+}
+
+MonotonicTime WitnessQuorum::GetLeaseExpiry(const Members& members, bool counts_voters) const {
+  std::optional<MonotonicTime> start = GetQuorumValue<MonotonicTime>(
+      members.witness_ids, GetWriteQuorumSize(members.witness_ids.size()), &Answer::request_time);
+  if (counts_voters) {
+    start = std::max(start,
+                     GetQuorumValue<MonotonicTime>(members.lease_voter_ids,
+                                                   GetMajoritySize(members.lease_voter_ids.size()),
+                                                   &Answer::request_time));
+  }
+  return start ? *start + kLeaseDuration : MonotonicTime::min();
+}
+
+bool WitnessQuorum::HasLease(MonotonicTime now) const {
+  if (now < lease_expiry_) return true;
+  lease_expiry_ = GetLeaseExpiry(members_, /*counts_voters=*/true);
+  if (is_proposed_) {
+    lease_expiry_ = std::min(lease_expiry_, GetLeaseExpiry(next_members_, /*counts_voters=*/true));
+  }
+  return now < lease_expiry_;
 }
 
 void WitnessQuorum::RunWhenWitnessed(LogPosition position, Task task) {
@@ -38,8 +157,10 @@ void WitnessQuorum::RunWhenWitnessed(LogPosition position, Task task) {
   RunWitnessedTasks();
 }
 
+// Records do not count, because the witnesses delete them when a replica is admitted.
 void WitnessQuorum::RunWitnessedTasks() {
-  while (!waiting_tasks_.empty() && waiting_tasks_.front().first <= GetWitnessedPosition()) {
+  while (!waiting_tasks_.empty() &&
+         waiting_tasks_.front().first <= GetJointPosition(&GetStatePosition)) {
     Task task = std::move(waiting_tasks_.front().second);
     waiting_tasks_.pop_front();
     task();
@@ -49,7 +170,7 @@ void WitnessQuorum::RunWitnessedTasks() {
 void WitnessQuorum::HandleTick() {
   RunWitnessedTasks();
   if (GetWitnessedPosition() >= awaited_position_) {
-    awaited_position_ = published_state_.position;
+    awaited_position_ = NeedsPositions() ? published_state_.position : log_->last();
     stalled_tick_count_ = 0;
   } else if (IsStalled()) {
     waiting_tasks_.clear();
@@ -60,48 +181,40 @@ void WitnessQuorum::HandleTick() {
 
 bool WitnessQuorum::IsStalled() const { return stalled_tick_count_ >= kWitnessTimeoutTickCount; }
 
-void WitnessQuorum::RenewRequests() {
+void WitnessQuorum::RenewRequests(const topology::ClusterState& state, MonotonicTime now) {
   if (!is_proposed_) {
-    candidate_ids_ = client_->GetPreferredWitnesses();
-    if (candidate_ids_ == witness_ids_) candidate_ids_.clear();
+    next_members_.witness_ids = client_->GetPreferredWitnesses();
+    next_members_.lease_voter_ids = members_.lease_voter_ids;
+    if (HasWitnessLog()) {
+      next_members_.lease_voter_ids.assign(state.voter_ids().begin(), state.voter_ids().end());
+    }
+    if (next_members_ == members_) next_members_.witness_ids.clear();
   }
-  SendPublishedState();
-}
-
-std::span<const NodeId> WitnessQuorum::ProposeWitnesses(LogPosition position) {
-  const auto has_answered = [this](NodeId witness_id) {
-    return client_->FindStoredState(witness_id, id_) != nullptr;
+  SendUpdates();
+  if (!HasWitnessLog()) return;
+  const auto renew_voter_lease = [&](const Members& members) {
+    if (GetLeaseExpiry(members, /*counts_voters=*/false) > now + kVoterLeaseThreshold) return;
+    for (const NodeId voter_id : members.lease_voter_ids) {
+      client_->SendUpdate(voter_id, {{log_->id()}, epoch_, log_epoch_, log_->last()}, nullptr);
+    }
   };
-  is_proposed_ |= !candidate_ids_.empty() && std::ranges::all_of(candidate_ids_, has_answered) &&
-                  GetQuorumPosition(candidate_ids_) >= position;
-  return is_proposed_ ? candidate_ids_ : std::span<const NodeId>();
+  renew_voter_lease(members_);
+  if (is_proposed_) renew_voter_lease(next_members_);
 }
 
-void WitnessQuorum::SendPublishedState() {
-  // A commit needs only a quorum. The other witness is a standby, and syncs less often.
-  size_t missing_count = GetWriteQuorumSize(witness_ids_.size());
-  size_t standby_count = witness_ids_.size() / 2;
-  for (const NodeId node_id : witness_ids_) {
-    const bool is_standby =
-        standby_count > 0 && (missing_count == 0 || client_->IsLagging(node_id));
-    --(is_standby ? standby_count : missing_count);
-    client_->SendEntry(
-        node_id, {id_, published_state_},
-        is_standby ? WitnessClient::Delivery::kDelayed : WitnessClient::Delivery::kImmediate);
+const WitnessQuorum::Members* WitnessQuorum::ProposeMembers(LogPosition position) {
+  if (is_proposed_) return &next_members_;
+  const auto has_answered = [this](NodeId witness_id) {
+    return client_->FindAnswer(witness_id, log_->id()) != nullptr;
+  };
+  if (next_members_.witness_ids.empty() ||
+      !std::ranges::all_of(next_members_.witness_ids, has_answered) ||
+      GetQuorumPosition(next_members_, &Answer::GetHighestPosition) < position) {
+    return nullptr;
   }
-  for (const NodeId node_id : candidate_ids_) client_->SendEntry(node_id, {id_, published_state_});
-}
-
-LogPosition WitnessQuorum::GetQuorumPosition(std::span<const NodeId> witness_ids) const {
-  absl::InlinedVector<LogPosition, topology::kWitnessCount> positions;
-  for (const NodeId witness_id : witness_ids) {
-    const WitnessState* state = client_->FindStoredState(witness_id, id_);
-    if (state != nullptr) positions.push_back(state->position);
-  }
-  const size_t quorum_size = GetWriteQuorumSize(witness_ids.size());
-  if (positions.size() < quorum_size) return {};
-  std::ranges::sort(positions, std::greater());
-  return positions[quorum_size - 1];
+  is_proposed_ = true;
+  lease_expiry_ = MonotonicTime::min();
+  return &next_members_;
 }
 
 }  // namespace twinleaf::replication

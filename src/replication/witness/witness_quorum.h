@@ -2,66 +2,100 @@
 #define TWINLEAF_REPLICATION_WITNESS_WITNESS_QUORUM_H_
 
 #include <deque>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "replication/witness/witness_client.h"
-#include "topology/partition.pb.h"
+#include "topology/cluster_map.pb.h"
 
 namespace twinleaf::replication {
 
 // The witnesses of one partition, as its primary sees them.
 //
 // The primary replaces witnesses itself, and needs none of the old ones for that. From its request
-// until the map answers it, a position counts only with quorums of both the old and the new set, so
-// a restart may ask whichever set the map names.
+// until the map answers it, a position or a lease counts only with quorums of both the old and the
+// new members, so a recovery may ask whichever the map names.
 class WitnessQuorum {
  public:
-  WitnessQuorum(WitnessClient* client, PartitionId id) : client_(client), id_(id) {}
+  struct Members {
+    bool operator==(const Members&) const = default;
+
+    std::vector<NodeId> witness_ids;
+    std::vector<NodeId> lease_voter_ids;
+  };
+
+  WitnessQuorum(WitnessClient* client, const PartitionLog* log) : client_(client), log_(log) {}
 
   void FollowMap(const topology::Partition& partition);
+
+  // Returns whether the witnesses store the records, and so another copy could take over.
+  bool HasWitnessLog() const { return log_epoch_ != 0; }
 
   // Sends `state` to the witnesses.
   void PublishState(const WitnessState& state);
   const WitnessState& published_state() const { return published_state_; }
 
-  // Returns the highest position that a restarted copy is certain to hear of.
+  // Sends what the witnesses lack of the published state and of the log.
+  void SendUpdates();
+
+  // Returns whether a commit must publish its position, because too few witnesses take records.
+  bool NeedsPositions() const;
+  // Returns the end of the records that a quorum has stored.
+  LogPosition GetRecordEnd() const;
+  // Returns the highest position that any recovery is certain to hear of.
   LogPosition GetWitnessedPosition() const;
 
-  // Runs `task` once `position`, which is published, is witnessed: now, or in RunWitnessedTasks().
-  // Drops it if the witnesses stall.
+  // Returns whether no copy can have taken over with the witnesses' records at `now`.
+  bool HasLease(MonotonicTime now) const;
+
+  // Runs `task` once a quorum has `position`, which is published, in its state: now, or in
+  // RunWitnessedTasks(). Drops it if the witnesses stall.
   void RunWhenWitnessed(LogPosition position, Task task);
   void RunWitnessedTasks();
 
   void HandleTick();
-  // Returns whether a published position has not been witnessed for several ticks.
+  // Returns whether a record or a position has not been witnessed for several ticks.
   bool IsStalled() const;
 
-  // Repeats lost requests and prepares the preferred witnesses. Call it each tick.
-  void RenewRequests();
+  // Repeats lost requests, renews the lease and prepares the preferred members. Call it each tick.
+  void RenewRequests(const topology::ClusterState& state, MonotonicTime now);
 
-  // Returns the witnesses that the master should be asked for, or none. It proposes only a set that
-  // has stored `position`, which covers all that has depended on the present witnesses.
-  std::span<const NodeId> ProposeWitnesses(LogPosition position);
+  // Returns the members that the master should be asked for, or null. It proposes only witnesses
+  // that have stored `position`, which covers all that has depended on the present ones.
+  const Members* ProposeMembers(LogPosition position);
 
  private:
-  void SendPublishedState();
-  LogPosition GetQuorumPosition(std::span<const NodeId> witness_ids) const;
+  WitnessUpdate GetUpdate() const;
+  bool RefusesRecords(NodeId witness_id) const;
+  bool NeedsPositions(std::span<const NodeId> witness_ids) const;
+  MonotonicTime GetLeaseExpiry(const Members& members, bool counts_voters) const;
+
+  // Returns the highest result of `get_value` that `quorum_size` of the nodes' answers reach.
+  template <typename Value, typename Getter>
+  std::optional<Value> GetQuorumValue(std::span<const NodeId> node_ids, size_t quorum_size,
+                                      Getter get_value) const;
+  template <typename Getter>
+  LogPosition GetQuorumPosition(const Members& members, Getter get_position) const;
+  template <typename Getter>
+  LogPosition GetJointPosition(Getter get_position) const;
 
   WitnessClient* client_;
-  const PartitionId id_;
+  const PartitionLog* log_;
   WitnessState published_state_;
   std::deque<std::pair<LogPosition, Task>> waiting_tasks_;
   LogPosition awaited_position_;
-  int stalled_tick_count_ = 0;  // Since `awaited_position_` was published.
+  int stalled_tick_count_ = 0;  // Since `awaited_position_` was sent.
+  mutable MonotonicTime lease_expiry_ = MonotonicTime::min();  // A lower bound.
   // As in the map.
   Epoch epoch_ = 0;
+  Epoch log_epoch_ = 0;
   uint64_t witness_version_ = 0;
-  std::vector<NodeId> witness_ids_;
-  // The next witnesses, or none.
-  std::vector<NodeId> candidate_ids_;
-  bool is_proposed_ = false;  // The master may yet apply a request for `candidate_ids_`.
+  Members members_;
+  // It has no witnesses unless a change is due.
+  Members next_members_;
+  bool is_proposed_ = false;  // The master may yet apply a request for `next_members_`.
 };
 
 }  // namespace twinleaf::replication

@@ -1,47 +1,83 @@
 #ifndef TWINLEAF_REPLICATION_WITNESS_WITNESS_SERVER_H_
 #define TWINLEAF_REPLICATION_WITNESS_WITNESS_SERVER_H_
 
+#include <absl/container/flat_hash_map.h>
+
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "io/environment.h"
+#include "replication/witness/record_backfill.h"
+#include "replication/witness/record_store.h"
+#include "replication/witness/witness_options.h"
+#include "replication/witness/witness_reader.h"
 #include "replication/witness/witness_store.h"
-#include "rpc/messenger.h"
+#include "topology/control_client.h"
 
 namespace twinleaf::replication {
 
-// A node's role as a witness of other leaves' partitions. It has a loop of its own, so neither
-// statements nor heartbeats wait for it or delay it. Requests that arrive during a write share the
-// next one. A failed write terminates the node.
+// A node's role as a witness of other leaves' partitions, and as a voter that grants their leases.
+// It has a loop of its own, so neither statements nor heartbeats wait for it or delay it. Requests
+// that arrive during a write share the next one. A failed write of positions terminates the node.
 class WitnessServer {
  public:
-  // Adds a loop to `runtime` and the shard kWitnessShard to `messenger`, and keeps its files under
-  // `data_directory`. Blocks, so call it before the runtime starts.
-  static StatusOr<std::unique_ptr<WitnessServer>> Open(io::Runtime& runtime,
-                                                       rpc::Messenger& messenger,
-                                                       const std::string& data_directory);
+  // `transport` is that of the shard kWitnessShard, and `control` belongs to the same loop. The
+  // files are under `data_directory`. Blocks, so call it before the runtime starts.
+  static StatusOr<std::unique_ptr<WitnessServer>> Open(const io::Environment& environment,
+                                                       rpc::Transport* transport,
+                                                       topology::ControlClient* control,
+                                                       const std::string& data_directory,
+                                                       const WitnessOptions& options);
 
  private:
-  struct Reply {
-    rpc::Endpoint receiver;
-    std::string payload;
+  // What this boot has heard from the primaries of a partition.
+  struct Session {
+    // The end of a current primary's log when it first reached this boot.
+    std::optional<LogPosition> verification_position;
+    bool is_verified = false;
+    // The end of the records that were last accepted for the log of `log_epoch`.
+    Epoch log_epoch = 0;
+    LogPosition record_end;
   };
 
-  WitnessServer(const io::Environment& environment, rpc::Transport* transport)
-      : environment_(environment), transport_(transport) {}
+  WitnessServer(const io::Environment& environment, rpc::Transport* transport,
+                topology::ControlClient* control, const std::string& directory,
+                const WitnessOptions& options);
 
-  void HandleRequest(const rpc::Message& message);
+  void HandleMessage(const rpc::Message& message);
+  void HandleUpdates(const rpc::Message& message, ByteReader& reader);
+  WitnessAnswer ApplyUpdate(const WitnessUpdate& update);
+  bool IsEpochCurrent(PartitionId id, Epoch epoch) const;
+  void SendSummary(rpc::Endpoint receiver, const wire::WitnessQuery& query);
+  void SendRun(rpc::Endpoint receiver, const wire::WitnessQuery& query);
+  void SendQueryReply(rpc::Endpoint receiver, const wire::WitnessQueryReply& reply);
+  void HandleTick();
+
+  // Runs `callback` once all changes so far are durable, or with an error if records were lost.
+  void CommitChanges(StatusCallback callback);
   void ScheduleCommit();
   void StartCommit();
-  void FinishCommit(const Status& status);
+  void FinishWrite(const Status& status);
 
   const io::Environment environment_;
   rpc::Transport* transport_;
-  WitnessStore store_;
+  topology::ControlClient* control_;
+  WitnessStore states_;
+  RecordStore records_;
+  WitnessReader reader_;
+  RecordBackfill backfill_;
+  // The result of ControlClient::QueryEpochs().
+  std::optional<std::vector<Epoch>> epochs_at_boot_;
+  absl::flat_hash_map<PartitionId, Session> sessions_;
+  io::Timer tick_timer_;
+
   bool is_committing_ = false;
-  std::vector<Reply> committing_replies_;
-  std::vector<Reply> waiting_replies_;  // For the next commit.
+  int pending_write_count_ = 0;
+  Status commit_status_;
+  std::vector<StatusCallback> committing_callbacks_;
+  std::vector<StatusCallback> waiting_callbacks_;  // For the next commit.
 };
 
 }  // namespace twinleaf::replication

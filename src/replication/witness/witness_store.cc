@@ -12,7 +12,7 @@ namespace {
 
 // A block holds the XXH3-64 of its other bytes, the format version (32 bits), the size of its
 // entries as a varint, the entries, and zeros.
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kMaxEntriesSize = io::kBlockSize - 14;
 // A turn appends this many bytes of changes.
 constexpr uint64_t kTimeSliceSize = 15 * io::kBlockSize;
@@ -82,16 +82,22 @@ Status WitnessStore::LoadFile(io::File& file, const std::string& path) {
     ByteReader block(std::string_view(contents).substr(offset, io::kBlockSize));
     const auto checksum = block.ReadFixed<uint64_t>();
     if (checksum != XXH3_64bits(block.remaining().data(), block.remaining().size())) continue;
-    if (const auto version = block.ReadFixed<uint32_t>(); version != kFormatVersion) {
-      return MakeError(errors::kUnsupported, "{} has format version {}, expected {}", path, version,
-                       kFormatVersion);
+    const auto version = block.ReadFixed<uint32_t>();
+    if (version == 0 || version > kFormatVersion) {
+      return MakeError(errors::kUnsupported, "{} has format version {}, expected 1 to {}", path,
+                       version, kFormatVersion);
     }
     for (ByteReader reader(block.ReadString()); !reader.empty();) {
-      const WitnessEntry entry = ReadWitnessEntry(reader);
+      const WitnessEntry entry = ReadWitnessEntry(reader, /*has_fence_epoch=*/version >= 2);
       states_[entry.partition].Merge(entry.state);
     }
   }
   return OkStatus();
+}
+
+WitnessState WitnessStore::GetState(PartitionId partition) const {
+  const auto entry = states_.find(partition);
+  return entry == states_.end() ? WitnessState{} : entry->second;
 }
 
 WitnessState WitnessStore::MergeEntry(const WitnessEntry& entry) {

@@ -24,6 +24,8 @@ class WitnessStore {
   // Reads or creates the files in `directory`. Must succeed before any other call. Blocks.
   Status Open(io::Disk& disk, const std::string& directory);
 
+  WitnessState GetState(PartitionId partition) const;
+
   // Merges `entry` into the state of its partition, in memory, and returns the result.
   WitnessState MergeEntry(const WitnessEntry& entry);
 

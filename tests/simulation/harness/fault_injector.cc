@@ -49,6 +49,7 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"kill", Effect::kRestart, &FaultInjector::KillNode},
       {"kill-master", Effect::kRestart, &FaultInjector::KillMaster},
       {"kill-pair", Effect::kRestart, &FaultInjector::KillPair},
+      {"exchange-partners", Effect::kRestart, &FaultInjector::ExchangePartners},
       {"power", Effect::kRestart, &FaultInjector::CutPower},
       {"power-all", Effect::kRestart, &FaultInjector::CutAllPower},
       {"stop", Effect::kRestart, &FaultInjector::StopGracefully},
@@ -74,6 +75,7 @@ const std::vector<FaultInjector::Fault>& FaultInjector::GetFaults() {
       {"old-disk-kill-pair", Effect::kDiskDamage, &FaultInjector::RestoreOldDiskAfterLossOfPair},
       {"old-disk-only-copy", Effect::kDiskDamage, &FaultInjector::RestoreOldDiskOfOnlyCopy},
       {"empty-disk", Effect::kDiskDamage, &FaultInjector::EraseDisk},
+      {"empty-disk-only-copy", Effect::kDiskDamage, &FaultInjector::EraseDiskOfOnlyCopy},
       {"corrupt-disk", Effect::kDiskDamage, &FaultInjector::CorruptDisk},
   };
   return faults;
@@ -326,7 +328,8 @@ void FaultInjector::RestoreOldDiskAfterLossOfPair() {
   DisturbAggregators();
 }
 
-// The leaf must refuse service until it has its current disk again.
+// Unless the witnesses have the records, the leaf must refuse service until it has its current
+// disk.
 void FaultInjector::RestoreOldDiskOfOnlyCopy() {
   SimulatedNode& leaf = DrawNode(cluster_->leaves());
   SimulatedNode* partner = cluster_->FindPartner(leaf);
@@ -355,6 +358,48 @@ void FaultInjector::EraseDisk() {
   node.disk().RestoreImage({});
   old_images_.erase(node.name());
   is_restart_allowed_ = false;
+}
+
+// Only the witnesses have the writes that the partner has missed.
+void FaultInjector::EraseDiskOfOnlyCopy() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  SimulatedNode* partner = cluster_->FindPartner(leaf);
+  const auto& voter_ids = cluster_->GetMap().state().voter_ids();
+  // The loss of two voters can leave the cluster without a master.
+  if (partner == nullptr ||
+      cluster_->options().witness_log_limit < replication::kDefaultWitnessLogLimit ||
+      (std::ranges::count(voter_ids, leaf.id()) != 0 &&
+       std::ranges::count(voter_ids, partner->id()) != 0)) {
+    return;
+  }
+  partner->Kill();
+  cluster_->RunFor(cluster_->simulator().DrawDuration(seconds(1), seconds(4)));
+  const Status status = WriteEveryPartition();
+  RestartLater(*partner);
+  if (!status.ok()) return;
+  spared_names_ = {leaf.name(), partner->name()};
+  leaf.LosePower();
+  leaf.disk().RestoreImage({});
+  old_images_.erase(leaf.name());
+  is_restart_allowed_ = false;
+  RestartLater(leaf);
+}
+
+// The stale partner returns just when the leaf fails, and races with the leaf's own return.
+void FaultInjector::ExchangePartners() {
+  SimulatedNode& leaf = DrawNode(cluster_->leaves());
+  SimulatedNode* partner = cluster_->FindPartner(leaf);
+  if (partner == nullptr || spared_names_.contains(partner->name())) return;
+  partner->Kill();
+  cluster_->RunFor(cluster_->simulator().DrawDuration({}, seconds(1)));
+  if (DrawIndex(2) == 0) {
+    leaf.LosePower();
+    RestartLater(leaf);
+  } else {
+    leaf.SetPaused(true);
+    EndLater([&leaf] { leaf.SetPaused(false); });
+  }
+  partner->Start().IgnoreError();
 }
 
 void FaultInjector::CorruptDisk() {

@@ -70,6 +70,8 @@ class FaultInjector {
   void RestoreOldDiskAfterLossOfPair();
   void RestoreOldDiskOfOnlyCopy();
   void EraseDisk();
+  void EraseDiskOfOnlyCopy();
+  void ExchangePartners();
   void CorruptDisk();
 
   size_t DrawIndex(size_t count) { return cluster_->simulator().random()() % count; }

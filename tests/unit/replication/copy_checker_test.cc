@@ -114,7 +114,10 @@ TEST_F(CopyCheckerTest, RequestThatIsLostBetweenTheLeavesEndsTheWait) {
 
 TEST_F(CopyCheckerTest, FrozenLeafEndsTheWait) {
   cluster.GetLeaf(2)->process.SetPaused(true);
+  // The copy would otherwise be dropped just before or just after the last comparison starts.
+  cluster.master.holds_requests = true;
   EXPECT_THAT(CompareCopies(), Each(Result::kFailed));
+  cluster.master.holds_requests = false;
   cluster.RunFor(seconds(1));
   EXPECT_THAT(CompareCopies(), Each(Result::kSingleCopy));
 }

@@ -173,7 +173,13 @@ TEST_F(FailoverTest, OneLeafOfAFailedPairTakesOver) {
   cluster.StartLeaf(1);
 }
 
-TEST_F(FailoverTest, StalePartnerIsNotPromotedOverACrashedSoloLeaf) {
+// The witnesses store only positions.
+class FullWitnessFailoverTest : public FailoverTest {
+ protected:
+  FullWitnessFailoverTest() : FailoverTest({.leaf_count = 4, .witness_log_limit = 0}) {}
+};
+
+TEST_F(FullWitnessFailoverTest, StalePartnerIsNotPromotedOverACrashedSoloLeaf) {
   RunSolo();
   cluster.CutPower(1);
   cluster.StartLeaf(2);
@@ -183,7 +189,7 @@ TEST_F(FailoverTest, StalePartnerIsNotPromotedOverACrashedSoloLeaf) {
   EXPECT_TRUE(cluster.WaitForWrites(seconds(1)));
 }
 
-TEST_F(FailoverTest, SoloLeafWithAnOldDiskDoesNotServe) {
+TEST_F(FullWitnessFailoverTest, SoloLeafWithAnOldDiskDoesNotServe) {
   RunSolo();
   const TestCluster::DiskImage old_image = cluster.CaptureDisk(1);
   cluster.RunFor(milliseconds(200));
@@ -223,7 +229,7 @@ TEST_F(FailoverTest, DamagedLogIsRepairedFromThePartner) {
   cluster.StartLeaf(2);
 }
 
-TEST_F(FailoverTest, SoloLeafWithADamagedLogWaitsForTheOperator) {
+TEST_F(FullWitnessFailoverTest, SoloLeafWithADamagedLogWaitsForTheOperator) {
   RunSolo();
   cluster.KillLeaf(1);
   CorruptLog(1);
@@ -239,7 +245,7 @@ TEST_F(FailoverTest, SoloLeafWithADamagedLogWaitsForTheOperator) {
   EXPECT_TRUE(cluster.AcceptDataLoss(0, 2) && cluster.AcceptDataLoss(1, 2));
 }
 
-TEST_F(FailoverTest, AcceptedLossReplacesTheFormerPrimarysCopy) {
+TEST_F(FullWitnessFailoverTest, AcceptedLossReplacesTheFormerPrimarysCopy) {
   RunSolo();
   cluster.KillLeaf(1);
   cluster.StartLeaf(2);

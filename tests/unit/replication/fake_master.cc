@@ -66,6 +66,11 @@ void FakeMaster::RegisterBoot(NodeId node_id, BootId boot_id) {
   Publish();
 }
 
+void FakeMaster::SetVoters(const std::vector<NodeId>& node_ids) {
+  state_.mutable_voter_ids()->Assign(node_ids.begin(), node_ids.end());
+  Publish();
+}
+
 void FakeMaster::SetDown(NodeId node_id, bool is_down) {
   FindNode(node_id)->set_is_down(is_down);
   Publish();
@@ -117,8 +122,9 @@ void FakeMaster::Publish() {
 }
 
 void FakeMaster::SendMap() {
-  for (const auto& [node_id, client] : clients_) {
-    if (!client || client->map_ == map_) continue;
+  std::erase_if(clients_, std::logical_not());
+  for (const auto& client : clients_) {
+    if (client->map_ == map_) continue;
     client->loop_->StartTimer(DrawDelay(),
                               [receiver = client.get(), map = map_] { receiver->ReceiveMap(map); });
   }
@@ -131,7 +137,7 @@ FakeControlClient::FakeControlClient(FakeMaster* master, io::EventLoop* loop, No
       node_id_(node_id),
       boot_id_(boot_id),
       map_(std::move(saved_map)) {
-  master->clients_[node_id] = weak_factory_.GetPointer();
+  master->clients_.push_back(weak_factory_.GetPointer());
 }
 
 void FakeControlClient::ReceiveMap(const topology::ClusterMapPointer& map) {

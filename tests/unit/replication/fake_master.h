@@ -36,6 +36,7 @@ class FakeMaster {
   bool ApplyRule(PartitionId id, Rule rule);
   void ApplyRequest(const topology::PartitionChanges& request);
   void RegisterBoot(NodeId node_id, BootId boot_id);
+  void SetVoters(const std::vector<NodeId>& node_ids);
   void SetDown(NodeId node_id, bool is_down);
 
   // Without a master nothing is detected or changed. Maps still spread.
@@ -65,7 +66,7 @@ class FakeMaster {
   simulated_io::Scheduler* scheduler_;
   topology::ClusterState state_;
   topology::ClusterMapPointer map_;
-  std::map<NodeId, WeakPointer<FakeControlClient>> clients_;
+  std::vector<WeakPointer<FakeControlClient>> clients_;
   std::map<NodeId, Duration> progress_times_;
 };
 

@@ -50,6 +50,7 @@ class FaultSchedule {
       images_[id] = cluster_.CaptureDisk(id);
     }
     if (Draw(4) == 0) cluster_.simulator.fabric().SetLatency(milliseconds(1), milliseconds(30));
+    if (Draw(2) == 0) cluster_.master.SetVoters({1, 3, TestCluster::kAggregatorId});
     for (int step = 0; step < kStepCount; ++step) {
       ApplyAction(1 + Draw(kLeafCount), 1 + Draw(kLeafCount), Draw(kPartitionCount));
       cluster_.RunFor(cluster_.simulator.DrawDuration({}, milliseconds(Draw(2) == 0 ? 30 : 1500)));
@@ -68,7 +69,7 @@ class FaultSchedule {
   }
 
   void ApplyAction(NodeId id, NodeId other_id, PartitionId partition) {
-    switch (Draw(14)) {
+    switch (Draw(17)) {
       case 0:
       case 1:
         return StopLeaf(id);
@@ -94,6 +95,14 @@ class FaultSchedule {
         return RestartWithOldMaps();
       case 11:
         return MoveToOtherLeaves(partition);
+      case 12:
+        return LoseSoloLeaf(partition);
+      case 13:
+        return ExchangeRunningLeaves();
+      case 14:
+        Trace("fill the witness", id);
+        cluster_.full_witness_ids.insert(id);
+        return;
       default:
         return Heal();
     }
@@ -203,6 +212,45 @@ class FaultSchedule {
     cluster_.RunFor(milliseconds(5));
   }
 
+  // Only stale copies remain, if any leaf was down.
+  void ExchangeRunningLeaves() {
+    const NodeId primary_id = cluster_.GetPartition(Draw(kPartitionCount)).primary_node_id();
+    Trace("start all leaves but", primary_id);
+    Draw(2) == 0 ? cluster_.CutPower(primary_id)
+                 : void(cluster_.master.disconnected_node_ids.insert(primary_id));
+    for (NodeId id = 1; id <= kLeafCount; ++id) {
+      if (id != primary_id) cluster_.StartLeaf(id);
+    }
+    cluster_.RunFor(milliseconds(600));
+  }
+
+  // The primary outlives its replica, and returns with a disk from before or after that.
+  void LoseSoloLeaf(PartitionId partition) {
+    Heal();
+    // A witness refuses records for 10 s after a disk error.
+    cluster_.is_writing = false;
+    cluster_.RunFor(seconds(11));
+    cluster_.is_writing = true;
+    const auto is_healthy = [this] { return cluster_.IsHealthy(); };
+    if (!cluster_.WaitUntil(is_healthy) || cluster_.GetPartition(partition).copies_size() != 2)
+      return;
+    const topology::Partition& state = cluster_.GetPartition(partition);
+    const NodeId id = state.primary_node_id();
+    const NodeId replica_id = state.copies(0).node_id() + state.copies(1).node_id() - id;
+    Trace(fmt::format("kill {}, and then restore a stale disk of", replica_id), id);
+    TestCluster::DiskImage image = cluster_.CaptureDisk(id);
+    cluster_.RunFor(milliseconds(Draw(200)));
+    cluster_.KillLeaf(replica_id);
+    cluster_.RunFor(milliseconds(1500 + Draw(500)));
+    if (Draw(2) == 0) image = cluster_.CaptureDisk(id);
+    cluster_.RunFor(milliseconds(Draw(1000)));
+    cluster_.RestoreDisk(id, image);
+    cluster_.StartLeaf(Draw(2) == 0 ? id : replica_id);
+    cluster_.RunFor(milliseconds(Draw(2000)));
+    Heal();
+    cluster_.WaitUntil(is_healthy);
+  }
+
   void ReleaseRequests() {
     auto requests = std::exchange(cluster_.master.held_requests, {});
     std::ranges::shuffle(requests, cluster_.simulator.random());
@@ -217,6 +265,7 @@ class FaultSchedule {
     cluster_.master.holds_requests = false;
     cluster_.master.disconnected_node_ids.clear();
     cluster_.master.uninformed_node_ids.clear();
+    cluster_.full_witness_ids.clear();
     for (NodeId id = 1; id <= kLeafCount; ++id) {
       cluster_.GetHost(id).disk().SetStalled(false);
       cluster_.GetHost(id).disk().SetFault(SimulatedDisk::Fault::kNone);

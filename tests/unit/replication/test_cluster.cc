@@ -34,8 +34,20 @@ TestNode::TestNode(TestCluster* cluster, NodeId id, topology::ClusterMapPointer 
   }
 }
 
-Status TestNode::OpenWitness() {
-  TL_ASSIGN_OR_RETURN(witness, WitnessServer::Open(process, messenger, "/data"));
+Status TestNode::OpenWitness(TestCluster* cluster) {
+  const io::Environment witness_environment =
+      process.CreateLoop("witness", io::Runtime::Priority::kNormal);
+  witness_control.emplace(&cluster->master, witness_environment.loop, control.GetNodeId(), boot_id,
+                          control.GetMap());
+  const WitnessOptions options{.log_limit = cluster->options.witness_log_limit,
+                               .max_segment_size = 128 << 10,
+                               .get_free_disk_size = [cluster, id = control.GetNodeId()] {
+                                 return cluster->full_witness_ids.contains(id) ? 0 : UINT64_MAX;
+                               }};
+  TL_ASSIGN_OR_RETURN(witness,
+                      WitnessServer::Open(witness_environment,
+                                          messenger.AddShard(kWitnessShard, witness_environment),
+                                          &*witness_control, "/data", options));
   return OkStatus();
 }
 
@@ -45,7 +57,7 @@ TestLeaf::TestLeaf(TestCluster* cluster, NodeId id, topology::ClusterMapPointer 
       workload_timer_(environment.loop) {}
 
 Status TestLeaf::Open() {
-  TL_RETURN_IF_ERROR(OpenWitness());
+  TL_RETURN_IF_ERROR(OpenWitness(cluster_));
   TL_ASSIGN_OR_RETURN(store, simulated_storage::OpenMemoryRowStore("/data/rows", environment));
   TL_ASSIGN_OR_RETURN(log, OpenReplicatedLog(environment, transport, &control, store.get(),
                                              std::string(TestCluster::kLogDirectory),
@@ -191,7 +203,7 @@ void TestCluster::RestartAggregator(topology::ClusterMapPointer saved_map) {
   if (aggregator_ != nullptr) aggregator_->process.Kill();
   aggregator_ = nullptr;
   aggregator_ = std::make_unique<TestNode>(this, kAggregatorId, std::move(saved_map));
-  TL_CHECK(aggregator_->OpenWitness().ok());
+  TL_CHECK(aggregator_->OpenWitness(this).ok());
   master.RegisterBoot(kAggregatorId, aggregator_->boot_id);
   tracker.emplace(aggregator_->transport, &aggregator_->control);
   copy_checker.emplace(aggregator_->environment, aggregator_->transport, &aggregator_->control);
@@ -215,7 +227,9 @@ void TestCluster::RestoreDisk(NodeId id, const DiskImage& image) {
 
 std::vector<std::string> TestCluster::ListSegments(NodeId id) {
   std::vector<std::string> paths = GetHost(id).disk().ListFiles();
-  std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".log"); });
+  std::erase_if(paths, [](const std::string& path) {
+    return !path.starts_with(kLogDirectory) || !path.ends_with(".log");
+  });
   return paths;
 }
 

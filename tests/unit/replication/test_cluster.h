@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,7 @@ class TestNode {
  public:
   TestNode(TestCluster* cluster, NodeId id, topology::ClusterMapPointer saved_map);
 
-  Status OpenWitness();
+  Status OpenWitness(TestCluster* cluster);
 
   simulated_io::Process process;
   io::Environment environment;
@@ -35,6 +36,7 @@ class TestNode {
   rpc::Messenger messenger;
   rpc::Transport* transport;
   FakeControlClient control;
+  std::optional<FakeControlClient> witness_control;
   std::unique_ptr<WitnessServer> witness;
 };
 
@@ -92,6 +94,7 @@ struct ClusterOptions {
                       .max_retained_log_size = 8 << 20,
                       .max_segment_size = 128 << 10,
                       .max_probe_tail_size = 200};
+  uint64_t witness_log_limit = kDefaultWitnessLogLimit;
 };
 
 // Leaves with the production log and protocol, an aggregator and a fake master.
@@ -155,6 +158,8 @@ class TestCluster {
   std::vector<std::string> violations;
   std::vector<HistoryChecker> checkers;
   bool is_writing = true;
+  // These nodes have no free disk space for the records of others.
+  std::set<NodeId> full_witness_ids;
   std::optional<AcknowledgementTracker> tracker;
   std::optional<topology::CopyChecker> copy_checker;
 

@@ -1,0 +1,80 @@
+#include "replication/witness/record_backfill.h"
+
+#include <algorithm>
+
+#include "topology/witness_selection.h"
+
+namespace twinleaf::replication {
+namespace {
+
+// Each adds one run to a write that commits wait for.
+constexpr int kMaxRunningJobCount = 4;
+
+}  // namespace
+
+void RecordBackfill::StartRound() {
+  if (running_job_count_ > 0 || records_->IsFull()) return;
+  const topology::ClusterMap& map = *control_->GetMap();
+  const NodeId own_id = control_->GetNodeId();
+  for (PartitionId id = 0; id < map.partition_count(); ++id) {
+    const topology::Partition& partition = map.GetPartition(id);
+    if (partition.witness_log_epoch() == 0 ||
+        std::ranges::count(partition.witness_ids(), own_id) == 0) {
+      continue;
+    }
+    Job job{{id, partition.witness_log_epoch()}, topology::ListRecordHolders(partition)};
+    std::erase_if(job.source_ids, [&](NodeId source_id) {
+      return source_id == own_id || topology::MakeLeafLookup(map.state())(source_id).is_down;
+    });
+    if (!job.source_ids.empty()) waiting_jobs_.push_back(std::move(job));
+  }
+  StartJobs();
+}
+
+void RecordBackfill::StartJobs() {
+  for (; running_job_count_ < kMaxRunningJobCount && !waiting_jobs_.empty();
+       waiting_jobs_.pop_front()) {
+    ++running_job_count_;
+    QuerySource(std::make_unique<Job>(std::move(waiting_jobs_.front())));
+  }
+}
+
+void RecordBackfill::QuerySource(std::unique_ptr<Job> job) {
+  job->max_position = states_->GetState(job->log_id.partition).position;
+  const Job& query = *job;
+  reader_->QuerySummary(
+      query.source_ids.back(), query.log_id, /*fence_epoch=*/0,
+      [this, job = std::move(job)](std::optional<WitnessSummary> summary) mutable {
+        if (!summary) return FinishSource(std::move(job));
+        job->source_records = std::move(summary->records);
+        CommitAndContinue(std::move(job));
+      });
+}
+
+void RecordBackfill::CommitAndContinue(std::unique_ptr<Job> job) {
+  commit_([this, job = std::move(job)](const Status&) mutable { CopyNextRun(std::move(job)); });
+}
+
+void RecordBackfill::CopyNextRun(std::unique_ptr<Job> job) {
+  const std::optional<LogPosition> position =
+      records_->GetRanges(job->log_id).FindMissingPosition(job->source_records);
+  if (!position || *position > job->max_position || records_->IsFull()) {
+    return FinishSource(std::move(job));
+  }
+  const Job& read = *job;
+  reader_->ReadRun(read.source_ids.back(), read.log_id, *position,
+                   [this, job = std::move(job)](std::optional<RecordRun> run) mutable {
+                     if (!run) return FinishSource(std::move(job));
+                     records_->AppendRecords(job->log_id, run->range, run->batches);
+                     CommitAndContinue(std::move(job));
+                   });
+}
+
+void RecordBackfill::FinishSource(std::unique_ptr<Job> job) {
+  job->source_ids.pop_back();
+  if (!job->source_ids.empty()) return QuerySource(std::move(job));
+  --running_job_count_;
+  StartJobs();
+}
+
+}  // namespace twinleaf::replication

@@ -1,0 +1,102 @@
+#include "replication/witness/witness_reader.h"
+
+#include <utility>
+#include <vector>
+
+#include "replication/pair/partition_message.h"
+
+namespace twinleaf::replication {
+namespace {
+
+constexpr Duration kSummaryTimeout = std::chrono::seconds(2);
+// A run can be one record of many megabytes.
+constexpr Duration kRunTimeout = std::chrono::seconds(10);
+
+std::optional<WitnessSummary> DecodeSummary(const wire::WitnessQueryReply& reply) {
+  ByteReader reader(reply.summary());
+  WitnessSummary summary{.state = ReadWitnessEntry(reader).state,
+                         .is_verified = reply.is_verified()};
+  while (!reader.empty()) summary.records.Add(ReadRecordRange(reader));
+  return reader.ok() ? std::optional(std::move(summary)) : std::nullopt;
+}
+
+std::optional<RecordRun> DecodeRun(const wire::WitnessQueryReply& reply, LogPosition position) {
+  ByteReader reader(reply.run());
+  RecordRun run{ReadRecordRange(reader), std::string(reader.remaining())};
+  Lsn next_lsn = run.range.first_lsn;
+  for (; !reader.empty(); ++next_lsn) reader.ReadString();
+  const bool is_valid =
+      reader.ok() && next_lsn == run.range.last_lsn + 1 && run.range.Contains(position);
+  return is_valid ? std::optional(std::move(run)) : std::nullopt;
+}
+
+}  // namespace
+
+WitnessReader::WitnessReader(const io::Environment& environment, rpc::Transport* transport)
+    : environment_(environment), transport_(transport) {
+  transport->AddLinkFailureHandler([this](rpc::Endpoint peer) {
+    if (peer.shard == kWitnessShard) HandleLinkFailure(peer.node_id);
+  });
+}
+
+void WitnessReader::QuerySummary(NodeId witness_id, WitnessLogId log_id, Epoch fence_epoch,
+                                 SummaryCallback callback) {
+  wire::WitnessQuery query;
+  query.set_fence_epoch(fence_epoch);
+  SendQuery(witness_id, log_id, std::move(query),
+            [callback = std::move(callback)](const wire::WitnessQueryReply& reply) mutable {
+              callback(DecodeSummary(reply));
+            });
+}
+
+void WitnessReader::ReadRun(NodeId witness_id, WitnessLogId log_id, LogPosition position,
+                            RunCallback callback) {
+  wire::WitnessQuery query;
+  EncodePosition(position, query.mutable_record_position());
+  SendQuery(
+      witness_id, log_id, std::move(query),
+      [position, callback = std::move(callback)](const wire::WitnessQueryReply& reply) mutable {
+        callback(DecodeRun(reply, position));
+      });
+}
+
+void WitnessReader::SendQuery(NodeId witness_id, WitnessLogId log_id, wire::WitnessQuery query,
+                              ReplyCallback callback) {
+  const rpc::Endpoint endpoint{witness_id, kWitnessShard};
+  const uint64_t id = (*environment_.random)();
+  query.set_id(id);
+  query.set_partition_id(log_id.partition);
+  query.set_log_epoch(log_id.log_epoch);
+  Call& call = calls_.try_emplace(id, environment_.loop).first->second;
+  call.witness_id = witness_id;
+  call.callback = std::move(callback);
+  call.timer.Start(query.has_record_position() ? kRunTimeout : kSummaryTimeout,
+                   [this, id, endpoint] {
+                     // A new link is not delayed by TCP's backoff.
+                     transport_->CloseLink(endpoint);
+                     FinishCall(id, {});
+                   });
+  transport_->Send(endpoint, rpc::Service::kWitness, [&](ByteWriter& writer) {
+    writer.WriteFixed(WitnessMessageKind::kQuery);
+    query.AppendToString(writer.output());
+  });
+}
+
+void WitnessReader::HandleReply(std::string_view payload) {
+  wire::WitnessQueryReply reply;
+  if (ParsePayload(payload, &reply)) FinishCall(reply.id(), reply);
+}
+
+void WitnessReader::FinishCall(uint64_t id, const wire::WitnessQueryReply& reply) {
+  if (const auto call = calls_.extract(id)) call.mapped().callback(reply);
+}
+
+void WitnessReader::HandleLinkFailure(NodeId witness_id) {
+  std::vector<uint64_t> failed_ids;
+  for (const auto& [id, call] : calls_) {
+    if (call.witness_id == witness_id) failed_ids.push_back(id);
+  }
+  for (const uint64_t id : failed_ids) FinishCall(id, {});
+}
+
+}  // namespace twinleaf::replication

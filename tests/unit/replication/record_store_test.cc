@@ -1,0 +1,108 @@
+#include "replication/witness/record_store.h"
+
+#include <gtest/gtest.h>
+
+#include <optional>
+
+#include "tests/support/simulated_io/simulator.h"
+
+namespace twinleaf::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using simulated_io::SimulatedDisk;
+
+TEST(RecordRangeSetTest, ChainFollowsTheHistoryOfItsEnd) {
+  RecordRangeSet records;
+  records.Add(
+      {.previous_epoch = 2, .epoch = 2, .first_lsn = 15, .last_lsn = 30, .committed_lsn = 18});
+  records.Add(
+      {.previous_epoch = 2, .epoch = 4, .first_lsn = 21, .last_lsn = 25, .committed_lsn = 18});
+  EXPECT_EQ(records.GetChain({4, 25}).first_lsn, 15);
+  records.Add(
+      {.previous_epoch = 1, .epoch = 2, .first_lsn = 11, .last_lsn = 14, .committed_lsn = 10});
+  const RecordChain chain = records.GetChain({4, 25});
+  EXPECT_EQ(chain.epoch_ends, (std::vector<LogPosition>{{1, 10}, {2, 20}, {4, 25}}));
+  EXPECT_EQ(chain.first_lsn, 11);
+  EXPECT_EQ(chain.committed_lsn, 18);
+  EXPECT_EQ(chain.GetPosition(21), (LogPosition{4, 21}));
+}
+
+class RecordStoreTest : public testing::Test {
+ protected:
+  static constexpr WitnessLogId kLogId{.partition = 7, .log_epoch = 2};
+
+  ~RecordStoreTest() override { process_->Kill(); }
+
+  void RestartAfterPowerLoss() {
+    if (process_) process_->LosePower();
+    store_.reset();
+    process_.emplace(&simulator_.GetHost("witness"));
+    store_.emplace(process_->CreateLoop("witness", io::Runtime::Priority::kNormal), "/witness",
+                   WitnessOptions{.max_segment_size = 64 << 10});
+    ASSERT_EQ(store_->Open(), OkStatus());
+    store_->HandleTick([](WitnessLogId) { return false; });
+  }
+
+  static std::string MakeBatches(Lsn lsn) {
+    return std::string(1 + lsn * 977 % 9000, static_cast<char>(lsn));
+  }
+
+  void StartWrite(Lsn lsn) {
+    store_->AppendRecords(kLogId, {2, 2, lsn, lsn, lsn - 1}, MakeBatches(lsn));
+    write_status_.reset();
+    store_->WriteChanges([this](const Status& status) { write_status_ = status; });
+  }
+
+  Status WriteRecord(Lsn lsn) {
+    StartWrite(lsn);
+    simulator_.RunUntil([&] { return write_status_.has_value(); }, 1s);
+    return write_status_.value_or(absl::DeadlineExceededError("the write did not end"));
+  }
+
+  bool HasRecord(Lsn lsn) {
+    std::optional<bool> is_found;
+    store_->ReadRun(kLogId, {2, lsn}, [&](const StatusOr<RecordRun>& run) {
+      is_found = run.ok() && run->batches.find(MakeBatches(lsn)) != std::string::npos;
+    });
+    simulator_.RunUntil([&] { return is_found.has_value(); }, 1s);
+    return is_found.value_or(false) && store_->GetRanges(kLogId).Find({2, lsn}) != nullptr;
+  }
+
+  simulated_io::Simulator simulator_{1};
+  std::optional<simulated_io::Process> process_;
+  std::optional<RecordStore> store_;
+  std::optional<Status> write_status_;
+};
+
+TEST_F(RecordStoreTest, PowerLossKeepsEveryCompletedWrite) {
+  Lsn durable_lsn = 0;
+  for (int boot = 0; boot < 40; ++boot) {
+    RestartAfterPowerLoss();
+    for (uint64_t count = simulator_.random()() % 30; count > 0; --count) {
+      ASSERT_EQ(WriteRecord(++durable_lsn), OkStatus());
+    }
+    StartWrite(durable_lsn + 1);
+    simulator_.RunFor(simulator_.DrawDuration({}, 1ms));
+  }
+  RestartAfterPowerLoss();
+  for (Lsn lsn = 1; lsn <= durable_lsn; ++lsn) ASSERT_TRUE(HasRecord(lsn)) << lsn;
+}
+
+TEST_F(RecordStoreTest, DiskErrorMakesTheStoreFullForAWhile) {
+  RestartAfterPowerLoss();
+  ASSERT_EQ(WriteRecord(1), OkStatus());
+  SimulatedDisk& disk = simulator_.GetHost("witness").disk();
+  disk.SetFault(SimulatedDisk::Fault::kSyncFails);
+  EXPECT_FALSE(WriteRecord(2).ok());
+  EXPECT_TRUE(store_->IsFull());
+  EXPECT_EQ(process_->termination_reason(), OkStatus());
+  disk.SetFault(SimulatedDisk::Fault::kNone);
+  for (int tick = 0; tick < 10; ++tick) store_->HandleTick([](WitnessLogId) { return false; });
+  EXPECT_FALSE(store_->IsFull());
+  EXPECT_EQ(WriteRecord(3), OkStatus());
+  EXPECT_TRUE(HasRecord(1) && !HasRecord(2) && HasRecord(3));
+}
+
+}  // namespace
+}  // namespace twinleaf::replication

@@ -1,0 +1,443 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "tests/unit/replication/test_cluster.h"
+
+// The recovery of a partition whose only in-sync copy is lost, from the records of its witnesses.
+namespace twinleaf::replication {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using topology::Partition;
+
+constexpr NodeId kSoloLeaf = 1;
+constexpr NodeId kStaleLeaf = 2;
+constexpr NodeId kWitnessX = 3;
+constexpr NodeId kWitnessY = 4;
+constexpr NodeId kWitnessZ = 5;
+
+// The history checker verifies that no acknowledged write is lost and no refused one appears.
+class WitnessLogTest : public testing::Test {
+ protected:
+  void TearDown() override { EXPECT_THAT(cluster_->violations, IsEmpty()); }
+
+  // Leaves after the three witnesses stay down.
+  void StartPair() {
+    cluster_.reset();
+    cluster_ = std::make_unique<TestCluster>(options_);
+    cluster_->RunFor(200ms);
+    for (NodeId id = kWitnessZ + 1; id <= options_.leaf_count; ++id) cluster_->KillLeaf(id);
+    cluster_->RunFor(1s);
+  }
+
+  void DropReplica() {
+    cluster_->KillLeaf(kStaleLeaf);
+    cluster_->RunFor(2s);
+    ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(kWitnessX, kWitnessY, kWitnessZ));
+    ASSERT_TRUE(cluster_->WaitForWrites(500ms));
+  }
+
+  void StartSoloLeaf() {
+    StartPair();
+    DropReplica();
+  }
+
+  const Partition& GetPartition() const { return cluster_->GetPartition(0); }
+
+  void SetPartitioned(NodeId first, NodeId second, bool is_partitioned) {
+    cluster_->SetBlocked(first, second, is_partitioned);
+    cluster_->SetBlocked(second, first, is_partitioned);
+  }
+
+  void SetSoloLeafPaused(bool is_paused) {
+    cluster_->GetLeaf(kSoloLeaf)->process.SetPaused(is_paused);
+  }
+
+  // Its messages that are still on their way are lost too.
+  void LoseLeaf(NodeId id) {
+    cluster_->CutPower(id);
+    for (NodeId other_id = 1; other_id <= options_.leaf_count; ++other_id) {
+      cluster_->simulator.fabric().BreakConnections(TestCluster::GetHostName(id),
+                                                    TestCluster::GetHostName(other_id));
+    }
+  }
+
+  void RestartWithDisk(NodeId id, const TestCluster::DiskImage& image) {
+    cluster_->RestoreDisk(id, image);
+    cluster_->StartLeaf(id);
+  }
+
+  void ExpectServiceFrom(NodeId id, Duration timeout = 3s) {
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->GetLeaf(id)->IsServing(0); }, timeout))
+        << GetPartition().DebugString();
+    EXPECT_TRUE(cluster_->WaitForWrites(1s));
+  }
+
+  void ExpectNoService() { EXPECT_FALSE(cluster_->WaitForWrites(8s)); }
+
+  void ExpectTakeover() {
+    LoseLeaf(kSoloLeaf);
+    cluster_->StartLeaf(kStaleLeaf);
+    ExpectServiceFrom(kStaleLeaf);
+  }
+
+  std::vector<std::string> ListRecordFiles(NodeId id) {
+    std::vector<std::string> paths = cluster_->GetHost(id).disk().ListFiles();
+    std::erase_if(paths, [](const std::string& path) {
+      return !path.starts_with("/data/witness/") || path.starts_with("/data/witness/positions");
+    });
+    return paths;
+  }
+
+  ClusterOptions options_{.leaf_count = 5, .partition_count = 1};
+  std::unique_ptr<TestCluster> cluster_;
+};
+
+TEST_F(WitnessLogTest, StaleCopyTakesOverFromALostSoloLeaf) {
+  options_.partition_count = 4;
+  StartSoloLeaf();
+  cluster_->RunFor(10s);
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, LeavesTakeOverFromEachOtherInTurn) {
+  StartSoloLeaf();
+  for (const NodeId id : {kStaleLeaf, kSoloLeaf, kStaleLeaf}) {
+    LoseLeaf(kSoloLeaf + kStaleLeaf - id);
+    cluster_->StartLeaf(id);
+    ExpectServiceFrom(id);
+  }
+  cluster_->StartLeaf(kSoloLeaf);
+  EXPECT_TRUE(cluster_->Converge());
+}
+
+TEST_F(WitnessLogTest, RecordsLargerThanTheWindowAreRecovered) {
+  options_.max_value_size = 6 << 20;
+  options_.max_write_interval = 400ms;
+  options_.replication.checkpoint_log_size = 1 << 30;
+  StartPair();
+  cluster_->KillLeaf(kStaleLeaf);
+  cluster_->RunFor(2s);
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, SoloLeafWithAStaleDiskReplaysWhatItLacks) {
+  StartSoloLeaf();
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kSoloLeaf);
+  cluster_->RunFor(3s);
+  RestartWithDisk(kSoloLeaf, image);
+  ExpectServiceFrom(kSoloLeaf);
+}
+
+TEST_F(WitnessLogTest, StaleCopyTakesOverFromADiskThatIsOlderThanTheWitnessLog) {
+  StartPair();
+  const TestCluster::DiskImage image = cluster_->CaptureDisk(kSoloLeaf);
+  cluster_->RunFor(1s);
+  DropReplica();
+  RestartWithDisk(kSoloLeaf, image);
+  ExpectNoService();
+  EXPECT_EQ(GetPartition().refusal(), Partition::OLD_DISK);
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectServiceFrom(kStaleLeaf);
+  EXPECT_TRUE(cluster_->Converge());
+}
+
+TEST_F(WitnessLogTest, RecordsSurviveAPowerLossOfAllWitnesses) {
+  StartSoloLeaf();
+  for (const NodeId id : {kSoloLeaf, kWitnessX, kWitnessY, kWitnessZ}) LoseLeaf(id);
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) cluster_->StartLeaf(id);
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, RecordsAreDeletedOnceAReplicaIsAdmitted) {
+  StartSoloLeaf();
+  EXPECT_THAT(ListRecordFiles(kWitnessX), Contains(HasSubstr(".records")));
+  cluster_->StartLeaf(kStaleLeaf);
+  ASSERT_TRUE(cluster_->Converge());
+  cluster_->RunFor(3s);
+  for (NodeId id = 1; id <= kWitnessZ; ++id) EXPECT_THAT(ListRecordFiles(id), IsEmpty());
+}
+
+TEST_F(WitnessLogTest, RecordsOutliveAllOriginalWitnesses) {
+  options_.leaf_count = 8;
+  StartSoloLeaf();
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
+    cluster_->StartLeaf(id + 3);
+    LoseLeaf(id);
+    cluster_->RunFor(12s);
+  }
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, DamagedRecordFilesOfOneWitnessAreReadFromAnother) {
+  StartSoloLeaf();
+  for (const std::string& path : ListRecordFiles(kWitnessX)) {
+    simulated_io::SimulatedDisk& disk = cluster_->GetHost(kWitnessX).disk();
+    disk.CorruptByte(path,
+                     *disk.OpenFile(path, io::Disk::OpenMode::kExisting).value()->GetSize() - 1);
+  }
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, CandidateDoesNotRelyOnAWitnessWithAStaleDisk) {
+  for (const bool is_verified : {false, true}) {
+    options_.replication.safeguards.verifies_witnesses = is_verified;
+    StartSoloLeaf();
+    cluster_->master.is_available = false;
+    SetPartitioned(kSoloLeaf, kWitnessZ, true);
+    const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
+    cluster_->RunFor(1s);
+    LoseLeaf(kSoloLeaf);
+    RestartWithDisk(kWitnessX, image);
+    cluster_->master.is_available = true;
+    cluster_->RestartAggregator();
+    SetPartitioned(kStaleLeaf, kWitnessY, true);
+    cluster_->StartLeaf(kStaleLeaf);
+    EXPECT_EQ(cluster_->WaitUntil([&] { return cluster_->GetLeaf(kStaleLeaf)->IsServing(0); }, 8s),
+              !is_verified);
+    EXPECT_EQ(cluster_->violations.empty(), is_verified);
+  }
+  SetPartitioned(kStaleLeaf, kWitnessY, false);
+  ExpectServiceFrom(kStaleLeaf, 5s);
+}
+
+TEST_F(WitnessLogTest, FenceStopsAPrimaryThatMissedItsReplacement) {
+  for (const bool is_fenced : {false, true}) {
+    options_.replication.safeguards.fences_witnesses = is_fenced;
+    StartSoloLeaf();
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    cluster_->StartLeaf(kStaleLeaf);
+    cluster_->RunFor(4s);
+    EXPECT_TRUE(cluster_->GetLeaf(kStaleLeaf)->IsServing(0));
+    EXPECT_EQ(cluster_->violations.empty(), is_fenced);
+  }
+}
+
+TEST_F(WitnessLogTest, LeaseStopsTheReadsOfAnIsolatedSoloLeaf) {
+  for (const bool has_lease : {false, true}) {
+    options_.replication.safeguards.checks_lease = has_lease;
+    StartSoloLeaf();
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    cluster_->simulator.fabric().SetIsolated(TestCluster::GetHostName(kSoloLeaf), true);
+    cluster_->StartLeaf(kStaleLeaf);
+    cluster_->RunFor(4s);
+    EXPECT_TRUE(cluster_->GetLeaf(kStaleLeaf)->IsServing(0));
+    EXPECT_EQ(cluster_->violations.empty(), has_lease);
+  }
+}
+
+TEST_F(WitnessLogTest, WitnessThatHasLostItsFenceDoesNotReviveTheFormerPrimary) {
+  for (const bool learns_epoch : {false, true}) {
+    StartSoloLeaf();
+    const TestCluster::DiskImage image = cluster_->CaptureDisk(kWitnessX);
+    SetSoloLeafPaused(true);
+    cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+    SetPartitioned(kStaleLeaf, kWitnessZ, true);
+    cluster_->StartLeaf(kStaleLeaf);
+    ExpectServiceFrom(kStaleLeaf);
+    if (!learns_epoch) cluster_->master.disconnected_node_ids.insert(kWitnessX);
+    RestartWithDisk(kWitnessX, image);
+    const int read_count = cluster_->GetLeaf(kSoloLeaf)->read_count;
+    SetSoloLeafPaused(false);
+    cluster_->RunFor(5s);
+    EXPECT_EQ(cluster_->GetLeaf(kSoloLeaf)->read_count, read_count);
+  }
+}
+
+TEST_F(WitnessLogTest, ReplacedWitnessesGrantNoLeaseButKeepTheirRecords) {
+  options_.leaf_count = 8;
+  StartSoloLeaf();
+  cluster_->RunFor(10s);
+  cluster_->master.detects_failures = false;
+  cluster_->master.uninformed_node_ids.insert(kSoloLeaf);
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) {
+    cluster_->StartLeaf(id + 3);
+    cluster_->master.disconnected_node_ids.insert(id);
+    cluster_->master.SetDown(id, true);
+  }
+  cluster_->RunFor(500ms);
+  cluster_->master.holds_requests = true;
+  cluster_->master.uninformed_node_ids.clear();
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !cluster_->master.held_requests.empty(); }));
+  // The solo leaf never learns that its request has succeeded, and still reaches the old witnesses.
+  cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+  cluster_->master.holds_requests = false;
+  cluster_->master.ApplyRequest(cluster_->master.held_requests.front());
+  ASSERT_THAT(GetPartition().witness_ids(), ElementsAre(6, 7, 8));
+  cluster_->master.SetDown(kSoloLeaf, true);
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectServiceFrom(kStaleLeaf);
+  EXPECT_FALSE(cluster_->GetLeaf(kSoloLeaf)->IsServing(0));
+}
+
+TEST_F(WitnessLogTest, VotersGrantTheLeaseWithoutWitnessesUntilTheyAreFenced) {
+  options_.leaf_count = 8;
+  StartSoloLeaf();
+  cluster_->master.SetVoters({6, 7, 8});
+  for (const NodeId id : {6, 7, 8}) cluster_->StartLeaf(id);
+  // The voters do not become witnesses, because the solo leaf does not reach them yet.
+  for (const NodeId id : {6, 7, 8}) SetPartitioned(kSoloLeaf, id, true);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !GetPartition().lease_voter_ids().empty(); }));
+  cluster_->RunFor(1s);
+  cluster_->master.is_available = false;
+  cluster_->simulator.fabric().Heal();
+  cluster_->RunFor(3s);
+  for (const NodeId id : {kWitnessX, kWitnessY, kWitnessZ}) SetPartitioned(kSoloLeaf, id, true);
+  EXPECT_FALSE(
+      cluster_->WaitUntil([&] { return !cluster_->GetLeaf(kSoloLeaf)->IsServing(0); }, 5s));
+  cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+  cluster_->master.is_available = true;
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectServiceFrom(kStaleLeaf);
+  EXPECT_FALSE(cluster_->GetLeaf(kSoloLeaf)->IsServing(0));
+}
+
+TEST_F(WitnessLogTest, RecordOfOneWitnessStaysRefusedAfterARestart) {
+  StartSoloLeaf();
+  for (const NodeId id : {kWitnessY, kWitnessZ}) SetPartitioned(kSoloLeaf, id, true);
+  cluster_->RunFor(200ms);
+  ASSERT_GT(cluster_->checkers[0].write_count(), cluster_->checkers[0].newest_seen_write() + 1);
+  LoseLeaf(kWitnessX);
+  ExpectTakeover();
+  LoseLeaf(kStaleLeaf);
+  for (const NodeId id : {kWitnessX, kStaleLeaf}) cluster_->StartLeaf(id);
+  ExpectServiceFrom(kStaleLeaf);
+}
+
+// The replica does not know that its last records are committed.
+TEST_F(WitnessLogTest, CandidateKeepsItsAcknowledgedTail) {
+  StartPair();
+  ASSERT_TRUE(cluster_->WaitForWrites(1s));
+  ASSERT_LT(cluster_->GetLeaf(kStaleLeaf)->log->GetCommittedPosition(0),
+            cluster_->GetLeaf(kSoloLeaf)->log->GetCommittedPosition(0));
+  DropReplica();
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, CandidateTruncatesTheTailThatItsSuccessorHasRefused) {
+  StartPair();
+  ASSERT_TRUE(cluster_->RequestMove(0, kStaleLeaf));
+  ExpectServiceFrom(kStaleLeaf);
+  SetPartitioned(kSoloLeaf, kStaleLeaf, true);
+  cluster_->RunFor(200ms);
+  ASSERT_GT(cluster_->checkers[0].write_count(), cluster_->checkers[0].newest_seen_write() + 1);
+  LoseLeaf(kStaleLeaf);
+  DropReplica();
+  ExpectTakeover();
+}
+
+TEST_F(WitnessLogTest, FullWitnessesLeaveWritesOnOneDisk) {
+  options_.witness_log_limit = 20'000;
+  StartSoloLeaf();
+  EXPECT_FALSE(GetPartition().has_witness_log_gap());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().has_witness_log_gap(); }));
+  EXPECT_TRUE(cluster_->WaitForWrites(200ms));
+  LoseLeaf(kSoloLeaf);
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectNoService();
+  cluster_->StartLeaf(kSoloLeaf);
+  EXPECT_TRUE(cluster_->Converge());
+  EXPECT_FALSE(GetPartition().has_witness_log_gap());
+}
+
+TEST_F(WitnessLogTest, SoloLeafRestartsWithoutUnsyncedRecordsWhetherOrNotWitnessesAreFull) {
+  for (uint64_t limit = 12'000; limit < 28'000; limit += 1000) {
+    SCOPED_TRACE(limit);
+    options_.witness_log_limit = limit;
+    StartSoloLeaf();
+    cluster_->RunFor(500ms);
+    cluster_->GetHost(kSoloLeaf).disk().SetStalled(true);
+    cluster_->RunFor(200ms);
+    LoseLeaf(kSoloLeaf);
+    cluster_->GetHost(kSoloLeaf).disk().SetStalled(false);
+    cluster_->StartLeaf(kSoloLeaf);
+    ExpectServiceFrom(kSoloLeaf);
+    EXPECT_THAT(cluster_->violations, IsEmpty());
+  }
+}
+
+TEST_F(WitnessLogTest, ForceContinuesFromTheRecordsBeforeTheGap) {
+  options_.witness_log_limit = 20'000;
+  StartSoloLeaf();
+  const Lsn witnessed_lsn = cluster_->GetLeaf(kSoloLeaf)->log->GetCommittedPosition(0).lsn;
+  ASSERT_FALSE(GetPartition().has_witness_log_gap());
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().has_witness_log_gap(); }));
+  LoseLeaf(kSoloLeaf);
+  // The solo leaf is not known to be down, so the stale copy replays nothing by itself.
+  cluster_->master.detects_failures = false;
+  cluster_->StartLeaf(kStaleLeaf);
+  cluster_->RunFor(1s);
+  ASSERT_TRUE(cluster_->AcceptDataLoss(0, kStaleLeaf));
+  ExpectServiceFrom(kStaleLeaf);
+  EXPECT_GE(GetPartition().loss_point().last_lsn(), witnessed_lsn);
+  EXPECT_FALSE(GetPartition().is_loss_point_witnessed());
+}
+
+// The witnesses know only an old position of the pair.
+TEST_F(WitnessLogTest, CandidateNeedsTheAggregatorsIfTheDropWasNeverWitnessed) {
+  StartPair();
+  const TestCluster::DiskImage stale_image = cluster_->CaptureDisk(kStaleLeaf);
+  cluster_->RunFor(500ms);
+  cluster_->KillLeaf(kStaleLeaf);
+  const TestCluster::DiskImage current_image = cluster_->CaptureDisk(kStaleLeaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return !cluster_->IsInSync(0, kStaleLeaf); }));
+  LoseLeaf(kSoloLeaf);
+  RestartWithDisk(kStaleLeaf, stale_image);
+  ExpectNoService();
+  cluster_->SetAggregatorPaused(true);
+  RestartWithDisk(kStaleLeaf, current_image);
+  ExpectNoService();
+  cluster_->SetAggregatorPaused(false);
+  ExpectServiceFrom(kStaleLeaf);
+  EXPECT_NE(GetPartition().uncompared_epoch(), 0);
+}
+
+TEST_F(WitnessLogTest, NewPrimaryRestartsAlthoughAnUnfencedWitnessHasALaterPosition) {
+  StartSoloLeaf();
+  // Z comes back without room for records, so it stores only the positions of the solo leaf.
+  cluster_->master.is_available = false;
+  cluster_->KillLeaf(kWitnessZ);
+  cluster_->full_witness_ids.insert(kWitnessZ);
+  cluster_->StartLeaf(kWitnessZ);
+  SetPartitioned(kSoloLeaf, TestCluster::kAggregatorId, true);
+  cluster_->is_writing = false;
+  cluster_->RunFor(500ms);
+  cluster_->master.disconnected_node_ids.insert(kSoloLeaf);
+  cluster_->master.is_available = true;
+  SetPartitioned(kStaleLeaf, kWitnessZ, true);
+  cluster_->StartLeaf(kStaleLeaf);
+  ASSERT_TRUE(cluster_->WaitUntil([&] { return cluster_->IsInSync(0, kStaleLeaf); }));
+  LoseLeaf(kStaleLeaf);
+  cluster_->is_writing = true;
+  cluster_->RunFor(1s);
+  LoseLeaf(kSoloLeaf);
+  SetPartitioned(kStaleLeaf, kWitnessZ, false);
+  cluster_->StartLeaf(kStaleLeaf);
+  ExpectServiceFrom(kStaleLeaf);
+}
+
+TEST_F(WitnessLogTest, SoloLeafThatReturnsAtAnyStepOfATakeoverLosesNothing) {
+  for (int step = 0; step < 16; ++step) {
+    SCOPED_TRACE(step);
+    options_.seed = 100 + step;
+    StartSoloLeaf();
+    step % 2 == 0 ? SetSoloLeafPaused(true) : LoseLeaf(kSoloLeaf);
+    cluster_->StartLeaf(kStaleLeaf);
+    ASSERT_TRUE(cluster_->WaitUntil([&] { return GetPartition().candidate_node_id() != 0; }));
+    cluster_->RunFor(step < 4 ? 5ms * step : 520ms + 3ms * step);
+    step % 2 == 0 ? SetSoloLeafPaused(false) : cluster_->StartLeaf(kSoloLeaf);
+    EXPECT_TRUE(cluster_->WaitForWrites(2s));
+    EXPECT_TRUE(cluster_->Converge());
+    EXPECT_THAT(cluster_->violations, IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace twinleaf::replication
