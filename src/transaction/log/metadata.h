@@ -2,6 +2,7 @@
 #define TWINLEAF_TRANSACTION_LOG_METADATA_H_
 
 #include <cstdint>
+#include <cstring>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -89,7 +90,9 @@ class MetadataKey {
 
  private:
   void AppendId(uint64_t id) {
-    for (int shift = 56; shift >= 0; shift -= 8) bytes_[size_++] = static_cast<char>(id >> shift);
+    const uint64_t big_endian_id = __builtin_bswap64(id);
+    std::memcpy(bytes_ + size_, &big_endian_id, sizeof(id));
+    size_ += sizeof(id);
   }
 
   char bytes_[18];

@@ -46,10 +46,14 @@ class FieldWriter {
       WriteVarint(static_cast<uint64_t>(value));
     } else if constexpr (std::is_same_v<T, std::string_view>) {
       WriteVarint(value.size());
-      if (value.empty()) return;
+      if (value.size() <= sizeof(buffer_) - size_) {
+        size_ += value.copy(buffer_ + size_, value.size());
+        return;
+      }
       Flush();
       output_.WriteRaw(value);
     } else if constexpr (std::is_same_v<T, Status>) {
+      if (value.ok()) return WriteVarint(1);  // As WriteStatus() does.
       Flush();
       WriteStatus(value, output_);
     } else if constexpr (std::is_same_v<T, access::TableVersion>) {
@@ -118,13 +122,21 @@ void EncodeAsString(std::string* output, const Values&... values) {
   output->replace(start, 1, prefix);
 }
 
+// Most fields take one byte, and need no call.
+[[gnu::always_inline]] inline uint64_t DecodeVarint(ByteReader& reader) {
+  if (reader.empty() || static_cast<uint8_t>(reader.remaining().front()) >= 0x80) {
+    return reader.ReadVarint();
+  }
+  return static_cast<uint8_t>(reader.ReadRaw(1).front());
+}
+
 // The caller tests reader.ok(). An enum can receive a value that it does not name.
 template <typename T>
 void Decode(ByteReader& reader, T& value) {
   if constexpr (std::is_unsigned_v<T> || std::is_enum_v<T>) {
-    value = static_cast<T>(reader.ReadVarint());
+    value = static_cast<T>(DecodeVarint(reader));
   } else if constexpr (std::is_same_v<T, std::string_view>) {
-    value = reader.ReadString();
+    value = reader.ReadRaw(DecodeVarint(reader));
   } else if constexpr (std::is_same_v<T, Status>) {
     value = ReadStatus(reader);
   } else if constexpr (std::is_same_v<T, access::TableVersion>) {
