@@ -50,11 +50,11 @@ struct StatementOptions {
   // one snapshot of every available partition, taken at the first of them.
   bool is_single_call = false;
   // The caller can run the statement again after any call, as long as IsSnapshotPinned() is false.
-  // Short reads then involve only their targets, and fail with errors::kRestartStatement if they
-  // meet a concurrent write or are long. The next attempt should not set this.
+  // Short reads then involve only their targets, and fail with RetryReason::kSnapshotConflict if
+  // they meet a concurrent write or are long. The next attempt should not set this.
   bool is_restartable = false;
   // If the statement is the victim of a deadlock, and no earlier one has taken locks, a call
-  // releases the locks and fails with errors::kRestartStatement. The transaction stays open.
+  // releases the locks and fails with RetryReason::kDeadlock. The transaction stays open.
   bool restarts_after_deadlock = false;
   // It locks rows of a reference table exclusively, copy by copy, and so can deadlock with a reader
   // of several copies. `restarts_after_deadlock` then also applies after earlier statements have
@@ -159,8 +159,8 @@ class DataSession {
   // Runs `program` on distinct partitions, in parallel. Arguments are copied. A kWrite call returns
   // when every run has finished, with the first error if one failed; a read-only call may return
   // earlier and report errors from ReadChunk(). Several results can be open at once.
-  // errors::kStaleSchema and errors::kRestartStatement come before any chunk of the call, and ask
-  // the caller to end the statement and run it again.
+  // A RetryReason comes before any chunk of the call, and asks the caller to end the statement and
+  // run it again.
   virtual StatusOr<std::unique_ptr<CallResult>> Call(const std::shared_ptr<const Program>& program,
                                                      std::string_view shared_arguments,
                                                      std::span<const Target> targets) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "io/fiber.h"
 
@@ -33,11 +34,12 @@ Status RunInParallel(io::EventLoop* loop, size_t task_count, size_t fiber_count,
 }
 
 bool IsTransient(const Status& status) {
-  return std::ranges::any_of(
-      std::initializer_list<ErrorCode>{errors::kRetryable, errors::kOutcomeUnknown,
-                                       errors::kLockWaitTimeout, errors::kStatementTimeout,
-                                       errors::kStaleSchema, errors::kRestartStatement},
-      [&](ErrorCode code) { return HasErrorCode(status, code); });
+  return access::NeedsRestart(status) ||
+         std::ranges::any_of(
+             std::initializer_list<ErrorCode>{errors::kRetryable, errors::kOutcomeUnknown,
+                                              errors::kLockWaitTimeout, errors::kStatementTimeout,
+                                              errors::kStaleSchema},
+             [&](ErrorCode code) { return HasErrorCode(status, code); });
 }
 
 bool LacksMemory(const Status& status) {

@@ -71,7 +71,8 @@ class CallChannel {
     return session_->Call(program, shared_arguments, targets);
   }
 
-  // Returns whether a later call can fail with errors::kRestartStatement in ordinary operation.
+  // Returns whether a later call can fail with RetryReason::kSnapshotConflict in ordinary
+  // operation.
   bool MayRestart() const {
     return options_.is_restartable && !options_.is_single_call && !session_->IsSnapshotPinned();
   }

@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "execution/statement_body.h"
 #include "expression/call_cost.h"
@@ -45,7 +46,8 @@ class QueryBody : public StatementBody {
       if (held_rows.size() == kMaxHeldRowCount ||
           (!has_called && held_size > kMaxUnreservedRowSize)) {
         if (!frame.channel()->TryPreventRestart()) {
-          return MakeError(errors::kRestartStatement, "a long result needs a pinned snapshot");
+          return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                                "a long result needs a pinned snapshot");
         }
         TL_RETURN_IF_ERROR(send_held_rows());
         return send_row(frame.slots());
@@ -59,10 +61,7 @@ class QueryBody : public StatementBody {
                               ? frame[*found_row_count_].GetUint()
                               : result.affected_rows + frame.evaluation().skipped_row_count;
     if (status.ok()) return result;
-    const bool needs_restart = HasErrorCode(status, errors::kRestartStatement) ||
-                               HasErrorCode(status, errors::kStaleSchema) ||
-                               HasErrorCode(status, errors::kTableIsLoading);
-    if (!needs_restart || result.affected_rows == 0) return status;
+    if (!access::GetRetryReason(status) || result.affected_rows == 0) return status;
     return MakeError(errors::kRetryable,
                      "A concurrent change interrupted the query after its first rows: {}",
                      GetMessage(status));
@@ -140,36 +139,44 @@ class StatementRunner : public CompiledStatement {
       warnings = earlier_warnings;
     }
     for (int attempt = 1;; ++attempt) {
-      CallChannel channel(
-          context.session, context.client->GetPartitionCount(),
-          {.is_restartable = attempt == 1 && !has_side_effects_,
-           .restarts_after_deadlock = attempt < kMaxAttemptCount && !has_side_effects_,
-           .locks_all_copies = locks_all_copies_,
-           .timeout = context.timeout,
-           .lock_wait_timeout = context.lock_wait_timeout},
-          table_locks_);
-      Frame frame(layout_, context, channel, is_single_call_);
-      StatusOr<StatementResult> result = RunBody(frame, sink);
-      Status status = result.status();
-      if (attempt == kMaxAttemptCount) status = ConvertToFinalError(status);
-      status = channel.Finish(std::move(status));
-      if (status.ok()) {
-        result->partition_access_count = channel.target_count();
-        result->call_count = channel.call_count();
-        result->read_row_count = channel.read_row_count();
-        return result;
-      }
-      if (!HasErrorCode(status, errors::kRestartStatement) &&
-          !HasErrorCode(status, errors::kGeneratedValueExists)) {
-        return status;
-      }
+      StatusOr<StatementResult> result = RunAttempt(attempt, context, sink);
+      if (result.ok() || !access::GetRetryReason(result.status())) return result;
       warnings = earlier_warnings;
       context.evaluation->skipped_row_count = 0;
       if (context.undo_side_effects) TL_RETURN_IF_ERROR(context.undo_side_effects());
+      if (!access::NeedsRestart(result.status())) return result;
     }
   }
 
  private:
+  StatusOr<StatementResult> RunAttempt(int attempt, StatementContext& context,
+                                       ResultSink* sink) const {
+    CallChannel channel(
+        context.session, context.client->GetPartitionCount(),
+        {.is_restartable = attempt == 1 && !has_side_effects_,
+         .restarts_after_deadlock = attempt < kMaxAttemptCount && !has_side_effects_,
+         .locks_all_copies = locks_all_copies_,
+         .timeout = context.timeout,
+         .lock_wait_timeout = context.lock_wait_timeout},
+        table_locks_);
+    Frame frame(layout_, context, channel, is_single_call_);
+    StatusOr<StatementResult> result = RunBody(frame, sink);
+    Status status = result.status();
+    if (attempt == kMaxAttemptCount) status = ConvertToFinalError(status);
+    status = channel.Finish(std::move(status));
+    if (status.ok()) {
+      result->partition_access_count = channel.target_count();
+      result->call_count = channel.call_count();
+      result->read_row_count = channel.read_row_count();
+    } else {
+      result = std::move(status);
+    }
+    if (context.check_outcome && !access::GetRetryReason(result.status())) {
+      TL_RETURN_IF_ERROR(context.check_outcome(result));
+    }
+    return result;
+  }
+
   StatusOr<StatementResult> RunBody(Frame& frame, ResultSink* sink) const {
     for (const plan::Expression& subquery : advance_reads_) {
       Value unused;
@@ -184,12 +191,13 @@ class StatementRunner : public CompiledStatement {
   }
 
   static Status ConvertToFinalError(const Status& status) {
-    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
+    if (access::GetRetryReason(status) == access::RetryReason::kGeneratedValueExists) {
       return MakeErrorFromText(errors::kDuplicateEntry, GetMessage(status));
     }
-    if (!HasErrorCode(status, errors::kRestartStatement)) return status;
+    if (!access::NeedsRestart(status)) return status;
     return MakeError(errors::kRetryable,
-                     "The statement found no consistent snapshot in {} attempts", kMaxAttemptCount);
+                     "The statement found no consistent snapshot in {} attempts: {}",
+                     kMaxAttemptCount, GetMessage(status));
   }
 
   FrameLayout layout_;

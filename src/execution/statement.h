@@ -74,38 +74,6 @@ class BulkWriter {
   virtual Status WriteRows(RowView values) = 0;
 };
 
-// What a statement runs with. It owns none of its pointers, and a session can reuse it.
-struct StatementContext {
-  access::DataClient* client = nullptr;
-  access::DataSession* session = nullptr;
-  SequenceCache* sequences = nullptr;
-  // Holds the parameters and settings, and receives the warnings. The caller sets `strict`.
-  expression::EvaluationContext* evaluation = nullptr;
-  VirtualTableReader* virtual_tables = nullptr;  // Needed only by plans that scan one.
-  // Optional. Called regularly during long computations that do not use `session`; it may yield
-  // the fiber, and returns an error if the statement was killed or has timed out.
-  absl::AnyInvocable<Status()> check_interrupt;
-  // Optional. Called before the statement runs again, to undo what its functions have changed in
-  // the session. An error ends the statement.
-  absl::AnyInvocable<Status()> undo_side_effects;
-  io::LongWorkScheduler* long_work = nullptr;  // Optional. Runs the steps that cannot yield.
-  BulkWriter* bulk_writer = nullptr;           // Optional.
-  // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
-  std::span<const RowInstance> row_instances;
-
-  Duration timeout = Duration::max();
-  Duration lock_wait_timeout = std::chrono::seconds(50);
-  bool foreign_key_checks = true;
-  // Foreign key checks do what planner::PlanContext::locks_former_keys says.
-  bool locks_former_keys = false;
-  bool no_auto_value_on_zero = false;
-  // The client set CLIENT_FOUND_ROWS, so an unchanged row counts as affected.
-  bool count_found_rows = false;
-  uint32_t max_recursion_depth = 1000;  // cte_max_recursion_depth
-  // The number of the first inserted row in error messages.
-  uint64_t first_row_number = 1;
-};
-
 struct StatementResult {
   // As in MySQL's OK packet. For a query, the number of rows.
   uint64_t affected_rows = 0;
@@ -125,15 +93,50 @@ struct StatementResult {
   uint64_t read_row_count = 0;
 };
 
+// What a statement runs with. It owns none of its pointers, and a session can reuse it.
+struct StatementContext {
+  access::DataClient* client = nullptr;
+  access::DataSession* session = nullptr;
+  SequenceCache* sequences = nullptr;
+  // Holds the parameters and settings, and receives the warnings. The caller sets `strict`.
+  expression::EvaluationContext* evaluation = nullptr;
+  VirtualTableReader* virtual_tables = nullptr;  // Needed only by plans that scan one.
+  // Optional. Called regularly during long computations that do not use `session`; it may yield
+  // the fiber, and returns an error if the statement was killed or has timed out.
+  absl::AnyInvocable<Status()> check_interrupt;
+  // Optional. Called before the statement runs again, to undo what its functions have changed in
+  // the session. An error ends the statement.
+  absl::AnyInvocable<Status()> undo_side_effects;
+  // Optional. Called after the last attempt. It can return errors::kStaleSchema instead of an
+  // outcome that has sent no row and written nothing.
+  absl::AnyInvocable<Status(const StatusOr<StatementResult>&)> check_outcome;
+  io::LongWorkScheduler* long_work = nullptr;  // Optional. Runs the steps that cannot yield.
+  BulkWriter* bulk_writer = nullptr;           // Optional.
+  // Unless it is empty, an INSERT with VALUES inserts these rows instead of those of its plan.
+  std::span<const RowInstance> row_instances;
+
+  Duration timeout = Duration::max();
+  Duration lock_wait_timeout = std::chrono::seconds(50);
+  bool foreign_key_checks = true;
+  // Foreign key checks do what planner::PlanContext::locks_former_keys says.
+  bool locks_former_keys = false;
+  bool no_auto_value_on_zero = false;
+  // The client set CLIENT_FOUND_ROWS, so an unchanged row counts as affected.
+  bool count_found_rows = false;
+  uint32_t max_recursion_depth = 1000;  // cte_max_recursion_depth
+  // The number of the first inserted row in error messages.
+  uint64_t first_row_number = 1;
+};
+
 // Immutable, so threads share it.
 class CompiledStatement {
  public:
   virtual ~CompiledStatement() = default;
 
-  // Runs the statement, from DataSession::BeginStatement() to EndStatement(), and handles
-  // errors::kRestartStatement. Must be called on a fiber. Only a query uses `sink`.
-  // errors::kStaleSchema means that `sink` got no row and nothing was written: fetch the newest
-  // catalog and plan again.
+  // Runs the statement, from DataSession::BeginStatement() to EndStatement(), and again for as long
+  // as access::NeedsRestart(). Must be called on a fiber. Only a query uses `sink`. After an error
+  // for which access::NeedsNewPlan(), `sink` has got no row, and all effects of the statement are
+  // undone.
   virtual StatusOr<StatementResult> Execute(StatementContext& context, ResultSink* sink) const = 0;
 };
 

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "catalog/table.h"
 #include "execution/call_channel.h"
@@ -75,8 +76,8 @@ class LoadGuardProgram : public access::LoadedProgram {
         const bool has_runs,
         partition.Get(access::MakeMarkerKey(load_id, access::LoadStage::kBuild), &value));
     if (is_committed != has_runs) return OkStatus();
-    return MakeError(errors::kTableIsLoading, "LOAD DATA is adding rows to partition {}",
-                     partition.GetPartitionId());
+    return MakeRetryError(access::RetryReason::kTableIsBusy,
+                          "LOAD DATA is adding rows to partition {}", partition.GetPartitionId());
   }
 
   std::vector<access::LoadId> load_ids_;

@@ -23,9 +23,9 @@ namespace twinleaf::execution {
 bool UsesLockedTable(const access::Program& program, std::span<const catalog::TableLock> locks);
 
 // Like DataSession::Call(), in a statement that may make several calls. A write program first
-// shares the locks of its tables. Fails with errors::kTableIsLoading in a partition that lacks the
-// rows of a committed load. Fails with errors::kStaleSchema if the catalog changes during the wait
-// for a lock, because the job may have failed before its fence.
+// shares the locks of its tables. Fails with RetryReason::kTableIsBusy in a partition that lacks
+// the rows of a committed load. Fails with errors::kStaleSchema if the catalog changes during the
+// wait for a lock, because the job may have failed before its fence.
 StatusOr<std::unique_ptr<access::CallResult>> CallUnderTableLocks(
     access::DataSession& session, std::span<const catalog::TableLock> locks,
     std::shared_ptr<const access::Program> program, std::string_view shared_arguments,
@@ -39,7 +39,7 @@ StatusOr<std::optional<Status>> ReadLoadOutcome(access::DataClient& client,
 class ExclusiveTableLock {
  public:
   // Fails with errors::kLockWaitTimeout if a transaction keeps its shared lock for `timeout`, and
-  // with errors::kRestartStatement to end a deadlock. After a success, reads see every write that
+  // with RetryReason::kDeadlock to end a deadlock. After a success, reads see every write that
   // was made under a shared lock.
   static StatusOr<ExclusiveTableLock> Acquire(access::DataClient& client,
                                               const catalog::TableLock& lock, Duration timeout);

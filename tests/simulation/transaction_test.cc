@@ -92,6 +92,25 @@ class TransactionFailureTest : public ControlPlaneFixture {
   bool is_stopped_ = false;
 };
 
+// The engine asserts that each commit is above its partition's closed timestamp.
+TEST_F(TransactionFailureTest, TimestampsIncreaseAfterAllNodesRestartWithEarlierClocks) {
+  StartCluster();
+  const uint32_t partition_count = cluster_->options().partition_count;
+  for (PartitionId id = 0; id < partition_count; ++id) {
+    EXPECT_EQ(Run({{Step::Kind::kAdd, id, "row", "1"}}), "1");
+  }
+  cluster_->RunFor(6s);
+  for (SimulatedNode& node : cluster_->nodes()) {
+    node.LosePower();
+    node.host().ShiftWallClock(-24h);
+  }
+  for (SimulatedNode& node : cluster_->nodes()) cluster_->StartNode(node);
+  ExpectHealthy();
+  for (PartitionId id = 0; id < partition_count; ++id) {
+    EXPECT_EQ(Run({{Step::Kind::kAdd, id, "row", "1"}}), "2");
+  }
+}
+
 TEST_F(TransactionFailureTest, SnapshotSurvivesADetachDuringItsReads) {
   StartCluster();
   std::vector<Step> reads;

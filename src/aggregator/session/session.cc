@@ -4,6 +4,7 @@
 #include <tuple>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "introspection/information_schema.h"
 #include "mysql/constants.h"
@@ -329,14 +330,14 @@ Status Session::WaitForLoad(int retry_count, const Status& reason) {
 }
 
 bool Session::PrepareRetry(RetryCounts& counts, Status* error) {
-  const ErrorCode code = GetErrorCode(*error);
-  if (code == errors::kTableIsLoading) {
+  const std::optional<access::RetryReason> reason = access::GetRetryReason(*error);
+  if (reason == access::RetryReason::kTableIsBusy) {
     *error = WaitForLoad(counts.for_loads++, *error);
     return error->ok();
   }
   const int retry_count = counts.for_metadata++;
-  if (code != errors::kStaleSchema) {
-    if (!IsMetadataError(code) || retry_count >= kMaxRetryCount) return false;
+  if (reason != access::RetryReason::kStaleSchema) {
+    if (!IsMetadataError(GetErrorCode(*error)) || retry_count >= kMaxRetryCount) return false;
     const StatusOr<bool> has_changed = thread_->ConfirmMetadata(metadata_->version());
     PinMetadata();
     if (Status status = transaction_.CheckWrittenTables(*metadata_->catalog); !status.ok()) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "aggregator/session/table_accesses.h"
 #include "aggregator/statements/generated_tables.h"
 #include "base/errors.h"
@@ -125,48 +126,43 @@ void PrepareEvaluation(const ExecutablePlan& plan, const Request& request) {
   evaluation.group_concat_max_length = settings.group_concat_max_length;
 }
 
-// Returns whether `outcome` may rest on a definition that no leaf has compared with its fences.
+// Returns whether `outcome` may rest on a definition that no leaf has compared with its barriers.
 bool NeedsSchemaVersionCheck(const ExecutablePlan& plan,
                              const StatusOr<execution::StatementResult>& outcome) {
-  if (plan.tables.empty()) return false;
+  if (plan.tables.empty() || !plan.view_uses.empty()) return false;
   if (outcome.ok()) {
     return outcome->affected_rows == 0 &&
            (outcome->call_count == 0 || (plan.is_insert && plan.tables.size() > 1));
   }
   // An INSERT converts and tests its rows before it calls a leaf.
-  constexpr ErrorCode kUnrelatedErrors[] = {errors::kRetryable,       errors::kOutcomeUnknown,
+  constexpr ErrorCode kUnrelatedErrors[] = {errors::kRetryable, errors::kOutcomeUnknown,
                                             errors::kLockWaitTimeout, errors::kDuplicateEntry,
-                                            errors::kInterrupted,     errors::kStaleSchema,
-                                            errors::kTableIsLoading};
+                                            errors::kInterrupted};
   return plan.is_insert &&
          std::ranges::count(kUnrelatedErrors, GetErrorCode(outcome.status())) == 0;
 }
 
-StatusOr<execution::StatementResult> ExecuteUnlessStale(const ExecutablePlan& plan,
-                                                        Session& session,
-                                                        execution::StatementContext& context,
-                                                        execution::ResultSink* sink) {
+// Returns errors::kStaleSchema if a partition has a barrier above a table or view of `plan`.
+Status CheckPlanVersions(const ExecutablePlan& plan, Session& session) {
+  std::vector<access::TableVersion> versions;
+  if (!plan.view_uses.empty()) {
+    versions.push_back({execution::kViewBarrierId, session.metadata().catalog->version()});
+  }
+  for (const catalog::TablePointer& table : plan.tables) {
+    versions.push_back({table->id, table->version});
+  }
+  return execution::CheckSchemaVersions(session.thread().data_client(), std::move(versions));
+}
+
+// Returns OK if `plan` may start beside the schema changes in progress.
+Status SynchronizeWithSchemaChanges(const ExecutablePlan& plan, Session& session) {
   if (LocksRows(plan)) {
     TL_RETURN_IF_ERROR(session.thread().schema_service().cutover_completer().CompleteCutovers(
         *session.metadata().catalog, plan.tables, plan.write_only_table_ids, plan.is_insert,
         plan.locks_former_keys));
   }
-  const auto probe_fences = [&] {
-    std::vector<access::TableVersion> versions;
-    if (!plan.view_uses.empty()) {
-      versions.push_back({execution::kViewBarrierId, session.metadata().catalog->version()});
-    }
-    for (const catalog::TablePointer& table : plan.tables) {
-      versions.push_back({table->id, table->version});
-    }
-    return execution::CheckSchemaVersions(*context.client, std::move(versions));
-  };
   // A replaced view can decide the result without a read of its tables.
-  if (!plan.view_uses.empty()) TL_RETURN_IF_ERROR(probe_fences());
-  StatusOr<execution::StatementResult> outcome = plan.executable->Execute(context, sink);
-  if (plan.view_uses.empty() && NeedsSchemaVersionCheck(plan, outcome))
-    TL_RETURN_IF_ERROR(probe_fences());
-  return outcome;
+  return plan.view_uses.empty() ? OkStatus() : CheckPlanVersions(plan, session);
 }
 
 Status CheckTableUse(const planner::TableUse& use, const Account& account) {
@@ -336,14 +332,14 @@ StatusOr<execution::StatementResult> ExecutePlan(const ExecutablePlan& plan, con
   context.virtual_tables = input == nullptr ? &generated_tables : input;
   TL_RETURN_IF_ERROR(session.transaction().CheckTables(plan, *session.metadata().catalog));
   session.KeepSideEffects();
-  const WarningList earlier_warnings = session.evaluation().warnings;
-  StatusOr<execution::StatementResult> outcome = ExecuteUnlessStale(plan, session, context, sink);
-  if (HasErrorCode(outcome.status(), errors::kStaleSchema) ||
-      HasErrorCode(outcome.status(), errors::kTableIsLoading)) {
-    session.evaluation().warnings = earlier_warnings;
-    TL_RETURN_IF_ERROR(session.UndoSideEffects());
-  } else {
-    // A failed statement keeps its locks.
+  context.check_outcome = [&](const StatusOr<execution::StatementResult>& outcome) {
+    return NeedsSchemaVersionCheck(plan, outcome) ? CheckPlanVersions(plan, session) : OkStatus();
+  };
+  const Status status = SynchronizeWithSchemaChanges(plan, session);
+  StatusOr<execution::StatementResult> outcome =
+      status.ok() ? plan.executable->Execute(context, sink) : status;
+  // A failed statement keeps its locks.
+  if (!access::NeedsNewPlan(outcome.status())) {
     session.transaction().AddTables(plan, *session.metadata().catalog);
   }
   return outcome;

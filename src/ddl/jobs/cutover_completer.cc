@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "ddl/jobs/row_task.h"
 #include "ddl/parallel.h"
@@ -90,7 +91,7 @@ Status CutoverCompleter::CompleteCutovers(const catalog::Catalog& catalog,
     if (status.ok()) continue;
     if (is_required) return status;
     if (changes_key && locks_unwritten_rows && !locks_former_keys) {
-      return MakeErrorFromText(errors::kTableIsLoading, GetMessage(status));
+      return MakeRetryError(access::RetryReason::kTableIsBusy, "{}", GetMessage(status));
     }
   }
   return OkStatus();

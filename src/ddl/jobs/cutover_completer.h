@@ -34,7 +34,7 @@ class CutoverCompleter {
   // `catalog`. A switch is overdue if a partition is unavailable, or if older transactions delay
   // the fence for seconds. The statement then goes on if it is safe beside the previous version. A
   // write locks both keys of its row, but other locks need `locks_former_keys` of
-  // planner::PlanContext, or else this fails with errors::kTableIsLoading. If no unique key would
+  // planner::PlanContext, or else this fails with RetryReason::kTableIsBusy. If no unique key would
   // detect a value that a restarted sequence repeats, it fails with errors::kRetryable.
   Status CompleteCutovers(const catalog::Catalog& catalog,
                           std::span<const catalog::TablePointer> tables,

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "ddl/jobs/cutover_completer.h"
 #include "ddl/jobs/row_task.h"
@@ -231,7 +232,7 @@ StatusOr<execution::ExclusiveTableLock> JobRunner::LockTable(const Job& job,
     TL_RETURN_IF_ERROR(CheckTask(job));
     auto lock = execution::ExclusiveTableLock::Acquire(client, *table.lock, timeout);
     if (!HasErrorCode(lock.status(), errors::kLockWaitTimeout) &&
-        !HasErrorCode(lock.status(), errors::kRestartStatement)) {
+        !access::NeedsRestart(lock.status())) {
       return lock;
     }
     io::SleepFiber(timeout);

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "ddl/definitions/table_editor.h"
 #include "ddl/jobs/row_task.h"
@@ -58,7 +59,8 @@ Status LegacyKeyChecker::CheckKeys(const Resources& resources, const catalog::Ca
       const std::string query = FormatCollisionQuery(*table, index);
       if (query.empty()) continue;
       const StatusOr<Value> result = QueryValue(query, catalog, table->database, context);
-      if (IsTransient(result.status()) || HasErrorCode(result.status(), errors::kTableIsLoading))
+      if (IsTransient(result.status()) ||
+          access::GetRetryReason(result.status()) == access::RetryReason::kTableIsBusy)
         return result.status();
       has_collision_[index.id] = !result.ok() || ConvertToInteger(*result) != 0;
       if (!has_collision_[index.id]) continue;

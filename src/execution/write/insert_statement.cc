@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "execution/row_buffer.h"
 #include "execution/statement_body.h"
@@ -167,7 +168,7 @@ class InsertBody : public StatementBody {
       TL_RETURN_IF_ERROR(rows.Reorder(std::move(order), frame));
     }
     const Status status = WriteRows(rows, frame, writer, entries, counts);
-    if (HasErrorCode(status, errors::kGeneratedValueExists)) {
+    if (access::GetRetryReason(status) == access::RetryReason::kGeneratedValueExists) {
       frame.statement()->sequences->DiscardBlock(
           {*node_.target.table, *table_.writer.auto_increment_column()});
     }

@@ -28,7 +28,7 @@ class TableWriter {
   std::optional<uint32_t> unnumbered_column() const { return unnumbered_column_; }
 
   // With `has_generated_value`, a duplicate in a key that has the AUTO_INCREMENT column is reported
-  // as errors::kGeneratedValueExists.
+  // as RetryReason::kGeneratedValueExists.
   Status InsertRow(RowView row, bool has_generated_value, EntryWriter& entries) const;
   Status UpdateRow(RowView old_row, RowView new_row, EntryWriter& entries) const;
   Status DeleteRow(RowView old_row, EntryWriter& entries) const;

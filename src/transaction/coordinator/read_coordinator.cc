@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "base/node_memory.h"
 #include "io/long_work.h"
@@ -162,8 +163,7 @@ class ReadResult final : public access::CallResult {
 
   // After the first chunk, the call cannot be repeated.
   static Status TranslateLateError(const Status& status) {
-    if (!HasErrorCode(status, errors::kInDoubt) &&
-        !HasErrorCode(status, errors::kRestartStatement)) {
+    if (!HasErrorCode(status, errors::kInDoubt) && !access::NeedsRestart(status)) {
       return status;
     }
     return MakeError(errors::kRetryable, "a read could not be completed: {}; try again",
@@ -387,7 +387,8 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
   // The state that an earlier call has read cannot be replaced.
   const bool has_earlier_read = snapshot_ != nullptr || read_timestamp_ != 0;
   if (read_timestamp_ != 0 && !CanReadAtTimestamp(invocation)) {
-    return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
+    return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                          "a long read needs a pinned snapshot");
   }
   bool has_met_write = false;
   for (RetryState retry;;) {
@@ -418,7 +419,7 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
     if (status.ok()) return status;
     batch.Clear();
     const bool is_refused = HasErrorCode(status, errors::kNotServing);
-    if (!is_refused && !HasErrorCode(status, errors::kRestartStatement)) return status;
+    if (!is_refused && !access::NeedsRestart(status)) return status;
     if (has_earlier_read && has_transaction_snapshot_) {
       return MakeError(errors::kRetryable,
                        "the transaction's snapshot is not available in partition {}; try again",
@@ -431,8 +432,8 @@ Status ReadCoordinator::SendSnapshotReads(const Invocation& invocation, RequestB
     }
     if (is_refused) TL_RETURN_IF_ERROR(state_.WaitBeforeRetry(refused, retry));
     if (has_earlier_read && (snapshot_ != nullptr || !is_refused)) {
-      return MakeError(errors::kRestartStatement,
-                       "the statement's snapshot is not available in partition {}", refused);
+      return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                            "the statement's snapshot is not available in partition {}", refused);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/protocol/deadlock_error.h"
 
@@ -157,8 +158,8 @@ StatusOr<std::unique_ptr<access::CallResult>> Session::Call(
     if (can_use_other_copy && state_.failure.ok() && state_.transaction == nullptr &&
         HasErrorCode(result.status(), errors::kRetryable) && !is_healthy(targets[0].partition) &&
         is_healthy(ChooseAvailablePartition())) {
-      return MakeError(errors::kRestartStatement, "the chosen partition {} is unavailable",
-                       targets[0].partition);
+      return MakeRetryError(access::RetryReason::kPartitionUnavailable,
+                            "the chosen partition {} is unavailable", targets[0].partition);
     }
     // The locks of a refused first statement protect nothing, and would keep the scarce memory.
     if (deadlock_policy_ == DeadlockPolicy::kRestartStatement && is_in_transaction_ &&
@@ -187,7 +188,7 @@ Status Session::EndStatement(Status status) {
   state_.waiter.interruption = OkStatus();
   reads_.EndStatement();
   status = state_.NoteFailure(std::move(status));
-  const bool will_restart = HasErrorCode(status, errors::kRestartStatement);
+  const bool will_restart = access::NeedsRestart(status);
   if (!will_restart) contended_copy_.reset();
   // The answer, or the error, may depend on a write that a lost lock would have excluded.
   if (is_in_transaction_ && state_.transaction != nullptr) {

@@ -2,6 +2,7 @@
 #include <numeric>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/coordinator/commit_decision.h"
 #include "transaction/coordinator/session.h"
@@ -147,8 +148,9 @@ void Session::FillWriteCall(Timestamp transaction, bool may_hold_locks, WriteCal
 }
 
 Status Session::AddWriteReply(const Request& request, PartitionId partition) {
-  if (locks_all_copies_ && (HasErrorCode(request.status, errors::kRestartStatement) ||
-                            request.status == MakeDeadlockError())) {
+  if (locks_all_copies_ &&
+      (access::GetRetryReason(request.status) == access::RetryReason::kDeadlock ||
+       request.status == MakeDeadlockError())) {
     contended_copy_ = partition;
   }
   if (HasErrorCode(request.status, errors::kRetryable)) return request.status;

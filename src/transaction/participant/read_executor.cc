@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/participant/read_context.h"
 #include "transaction/timed_wait.h"
@@ -143,8 +144,7 @@ class ReadExecutor::ReadOperation final : public Operation,
   // Sends no reply if the read is suspended.
   void RunAndReply(Thread thread) {
     Status status = RunAttempt(&thread);
-    if (HasErrorCode(status, errors::kRestartStatement) && ReadsPresentState() &&
-        signals_ == nullptr) {
+    if (access::NeedsRestart(status) && ReadsPresentState() && signals_ == nullptr) {
       waits_for_outcomes_ = true;
       snapshot_ = nullptr;
       status = RunAttempt(&thread);
@@ -250,7 +250,8 @@ class ReadExecutor::ReadOperation final : public Operation,
       if (std::optional<Status> result = RunBounded(thread)) return *std::move(result);
     }
     if (can_stream) return RunOnScanLoop();
-    return MakeError(errors::kRestartStatement, "a long read needs a pinned snapshot");
+    return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                          "a long read needs a pinned snapshot");
   }
 
   // On success, every target is served under a lease until the fiber waits again.
@@ -284,8 +285,8 @@ class ReadExecutor::ReadOperation final : public Operation,
     for (const Call::Target& target : call_->targets) {
       const auto& partition = shard_.FindServingPartition(target.partition);
       if (timestamp != 0 && timestamp < partition->versions().history_start()) {
-        return MakeError(errors::kRestartStatement, "partition {} has changed during the statement",
-                         partition->id());
+        return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                              "partition {} has changed during the statement", partition->id());
       }
       timestamp == 0 ? snapshot_->Pin(partition) : snapshot_->Pin(partition, timestamp);
     }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "access/key_class.h"
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "storage/write_batch.h"
 #include "topology/partition_rules.h"
@@ -219,7 +220,7 @@ Status WriteContext::RunWithRowSharing(const CachedProgramPointer& cached_progra
     locks_.AcceptEarlyLockRelease();
   }
   Status status = program.Run(*this);
-  if (HasErrorCode(status, errors::kSharingAllowed)) {
+  if (access::GetRetryReason(status) == access::RetryReason::kRowSharingAllowed) {
     allows_increments_ = true;
     DiscardResult();
     status = program.Run(*this);

@@ -1,6 +1,7 @@
 #ifndef TWINLEAF_TRANSACTION_PROTOCOL_DEADLOCK_ERROR_H_
 #define TWINLEAF_TRANSACTION_PROTOCOL_DEADLOCK_ERROR_H_
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "base/status.h"
 
@@ -14,7 +15,8 @@ inline Status MakeDeadlockError() {
 
 // The error of a victim whose statement runs again.
 inline Status MakeDeadlockRestartError() {
-  return MakeError(errors::kRestartStatement, "the statement was the victim of a deadlock");
+  return MakeRetryError(access::RetryReason::kDeadlock,
+                        "the statement was the victim of a deadlock");
 }
 
 }  // namespace twinleaf::transaction

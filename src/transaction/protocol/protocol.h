@@ -140,8 +140,8 @@ struct Call {
 // Runs a read-only program. Without a snapshot it sees the shard's present state.
 struct Read : Call {
   static constexpr MessageType kType = MessageType::kRead;
-  // If it is nonzero, the read fails with errors::kRestartStatement unless it would have seen the
-  // same rows at that time.
+  // If it is nonzero, the read fails with RetryReason::kSnapshotConflict unless it would have seen
+  // the same rows at that time.
   Timestamp read_timestamp = 0;
   uint32_t chunk_window = 0;       // The output that may be unacknowledged, in units of kChunkUnit.
   bool releases_snapshot = false;  // This read is the snapshot's last.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "io/fiber.h"
 
@@ -18,8 +19,7 @@ void Workload::RunClient(access::DataClient& client) {
     const Status status = RunOperation(*session, client.GetPartitionCount());
     if (status.ok()) {
       ++statistics_.success_count;
-    } else if (HasErrorCode(status, errors::kRetryable) ||
-               HasErrorCode(status, errors::kRestartStatement) ||
+    } else if (HasErrorCode(status, errors::kRetryable) || access::NeedsRestart(status) ||
                HasErrorCode(status, errors::kLockWaitTimeout)) {
       ++statistics_.retryable_count;
     } else if (HasErrorCode(status, errors::kOutcomeUnknown)) {

@@ -6,6 +6,7 @@
 #include <random>
 #include <vector>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
@@ -118,7 +119,7 @@ TEST_F(RangeLockTest, StatementThatCanRestartLosesDeadlocksUntilItsLastAttempt) 
   EXPECT_EQ(Describe(second_.Run({Put(1, "k1", "1")})), "");
   cluster_.ReleaseMessages(aggregator, ScriptedCluster::GetLeafId(1));
   EXPECT_EQ(Describe(second_.Run({Put(0, "k7", "7")})), "");
-  EXPECT_TRUE(HasErrorCode(first_.Wait(scan).status(), errors::kRestartStatement));
+  EXPECT_TRUE(access::GetRetryReason(first_.Wait(scan).status()) == access::RetryReason::kDeadlock);
 
   scan = start_scan(/*can_restart=*/false);
   EXPECT_EQ(Describe(second_.Run({Put(0, "k1", "1")})), "error 1213");

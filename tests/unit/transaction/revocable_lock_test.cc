@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
@@ -30,7 +31,8 @@ TEST(RevocableLockTest, VictimKeepsExactlyTheLocksAndWritesOfItsEarlierStatement
                    {.statement = {.restarts_after_deadlock = true, .locks_all_copies = true}});
   cluster.simulator().RunFor(20ms);
   ASSERT_EQ(Describe(reader.Run({{kGetShared, 0, "row"}})), "");
-  EXPECT_TRUE(HasErrorCode(victim.Wait(statement).status(), errors::kRestartStatement));
+  EXPECT_TRUE(access::GetRetryReason(victim.Wait(statement).status()) ==
+              access::RetryReason::kDeadlock);
   ASSERT_EQ(Describe(reader.Commit()), "ok");
 
   const auto try_step = [&](const test_support::Step& step) {

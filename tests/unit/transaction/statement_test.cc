@@ -3,6 +3,7 @@
 #include <deque>
 #include <set>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "tests/unit/transaction/scripted_cluster.h"
 
@@ -219,7 +220,7 @@ TEST_F(StatementTest, StatementThatCanRestartLosesAnUpgradeDeadlockAlthoughItIsO
   const auto younger = second.Start({share, Add(0, "parent", 1)});
   cluster.simulator().RunFor(20ms);
   ASSERT_EQ(Describe(blocker.Commit()), "ok");
-  EXPECT_TRUE(HasErrorCode(first.Wait(older).status(), errors::kRestartStatement));
+  EXPECT_TRUE(access::GetRetryReason(first.Wait(older).status()) == access::RetryReason::kDeadlock);
   EXPECT_EQ(Describe(second.Wait(younger)), "parent=1");
 }
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "access/data_session.h"
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/participant/locks/deadlock_detector.h"
 #include "transaction/timed_wait.h"
@@ -217,7 +218,7 @@ Status LockAcquirer::WaitForLock(MonotonicTime deadline) {
     if (WaitUntil(shard_.environment.loop, branch_.event, timeout, is_over)) break;
     if (timeout == remaining) return MakeLockWaitTimeoutError();
     if (watched_history_ != nullptr && watched_history_->AllowsSharing()) {
-      return MakeErrorFromText(errors::kSharingAllowed, "");
+      return MakeRetryError(access::RetryReason::kRowSharingAllowed, "the row can now be shared");
     }
     if (can_be_in_cycle && branch_.awaited_lock->grant_count == grant_count) {
       StartDeadlockProbe(shard_, branch_);

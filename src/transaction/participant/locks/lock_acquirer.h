@@ -34,7 +34,7 @@ class LockAcquirer {
   StatusOr<bool> WaitForIncrement(std::string_view key);
 
   // These apply to the next lock only. The first lets a committing writer hand it over. With the
-  // second, its wait ends with errors::kSharingAllowed once `history` allows increments.
+  // second, its wait ends with RetryReason::kRowSharingAllowed once `history` allows increments.
   void AcceptEarlyLockRelease() { may_accept_early_release_ = true; }
   void WatchHistory(const IncrementHistory* history) { watched_history_ = history; }
 

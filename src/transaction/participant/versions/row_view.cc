@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "access/retry_reason.h"
 #include "base/errors.h"
 #include "transaction/participant/escrow/increments.h"
 
@@ -210,14 +211,14 @@ StatusOr<bool> RowView::IsVisible(const Overlay::Version& version) {
       case State::kCommitted:
         if (!is_later) return true;
         if (kind == Kind::kSnapshot && !version.may_precede_reader) return false;
-        return MakeError(errors::kRestartStatement,
-                         "a transaction in partition {} may have committed before the snapshot",
-                         partition());
+        return MakeRetryError(
+            access::RetryReason::kSnapshotConflict,
+            "a transaction in partition {} may have committed before the snapshot", partition());
       case State::kAborted:
         return false;
       case State::kUnknown:
-        return MakeError(errors::kRestartStatement,
-                         "the primary of partition {} changed during the read", partition());
+        return MakeRetryError(access::RetryReason::kSnapshotConflict,
+                              "the primary of partition {} changed during the read", partition());
       case State::kPending:
         if (has_timestamp && !is_later) break;
         if (kind == Kind::kLatest) dependency_lsn_ = std::max(dependency_lsn_, write_set.lsn);
