@@ -14,8 +14,8 @@ namespace twinleaf::access {
 // by a Status, so it passes through programs and replies like an error. No client sees one.
 enum class RetryReason : uint16_t {
   // CompiledStatement::Execute() runs the same plan again.
-  kDeadlock = 60003,              // The statement's locks were released to end a deadlock.
-  kSnapshotConflict = 60100,      // Its reads may not be of one consistent state.
+  kDeadlock = 60100,              // The statement's locks were released to end a deadlock.
+  kSnapshotConflict = 60003,      // Its reads may not be of one consistent state.
   kPartitionUnavailable = 60101,  // It can read the same rows in another partition.
   kGeneratedValueExists = 60011,  // The message is that of error 1062 for an AUTO_INCREMENT value.
 
