@@ -6,6 +6,8 @@
 #include <utility>
 #include <variant>
 
+#include "base/cluster_version.h"
+#include "base/encoding_version.h"
 #include "execution/fragment/fragment_fields.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
@@ -27,7 +29,9 @@ constexpr uint32_t kMaxParameterIndex = 1 << 24;
 
 class FragmentWriter {
  public:
-  explicit FragmentWriter(std::string* code) : writer_(code) {}
+  FragmentWriter(std::string* code, EncodingVersion& version) : writer_(code), version_(version) {}
+
+  EncodingVersion& version() { return version_; }
 
   void TransferBool(bool value) { writer_.WriteBool(value); }
   void TransferNumber(uint32_t value) { writer_.WriteVarint(value); }
@@ -121,6 +125,7 @@ class FragmentWriter {
   }
 
   ByteWriter writer_;
+  EncodingVersion& version_;
   expression::EncodingDictionary dictionary_;
   std::vector<access::TableVersion> tables_;
   std::vector<ScannedIndex> scanned_indexes_;
@@ -133,8 +138,10 @@ class FragmentWriter {
 // After an error every read gives zero, so the traversal ends by itself.
 class FragmentReader {
  public:
-  FragmentReader(ByteReader& reader, size_t slot_count)
-      : reader_(reader), slot_count_(slot_count) {}
+  FragmentReader(ByteReader& reader, ClusterVersion version, size_t slot_count)
+      : reader_(reader), version_(version), slot_count_(slot_count) {}
+
+  EncodingVersion& version() { return version_; }
 
   void TransferBool(bool& value) { value = reader_.ReadBool(); }
   void TransferNumber(uint32_t& value) { value = static_cast<uint32_t>(reader_.ReadVarint()); }
@@ -225,6 +232,7 @@ class FragmentReader {
   }
 
   ByteReader& reader_;
+  EncodingVersion version_;
   expression::EncodingDictionary dictionary_;
   size_t slot_count_;
   size_t element_budget_ = reader_.remaining().size();
@@ -233,12 +241,11 @@ class FragmentReader {
   Status error_;
 };
 
-}  // namespace
-
-EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot_types,
-                               std::span<const plan::Subquery> subqueries) {
-  std::string code = MakeProgramHeader(ProgramKind::kFragment);
-  FragmentWriter writer(&code);
+EncodedFragment EncodeWithVersion(EncodingVersion& version, Fragment& fragment,
+                                  std::span<const DataType> slot_types,
+                                  std::span<const plan::Subquery> subqueries) {
+  std::string code = MakeProgramHeader(ProgramKind::kFragment, version.value());
+  FragmentWriter writer(&code, version);
   writer.TransferNumber(slot_types.size());
   for (const DataType& type : slot_types) writer.TransferType(type);
   Transfer(writer, fragment);
@@ -254,10 +261,20 @@ EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot
           writer.scanned_indexes()};
 }
 
-StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader) {
+}  // namespace
+
+EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot_types,
+                               std::span<const plan::Subquery> subqueries) {
+  return EncodingVersion::EncodeWithLowestVersion(
+      cluster_version::kBaseline, [&](EncodingVersion& version) {
+        return EncodeWithVersion(version, fragment, slot_types, subqueries);
+      });
+}
+
+StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader, ClusterVersion version) {
   DecodedFragment decoded;
   decoded.slot_types.resize(reader.ReadCount());
-  FragmentReader archive(reader, decoded.slot_types.size());
+  FragmentReader archive(reader, version, decoded.slot_types.size());
   for (DataType& type : decoded.slot_types) archive.TransferType(type);
   Transfer(archive, decoded.fragment);
   while (const uint64_t number = reader.ReadVarint()) {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "base/version_range.h"
 #include "execution/call_channel.h"
 #include "plan/statement.h"
 
@@ -76,9 +77,9 @@ struct DecodedFragment {
 EncodedFragment EncodeFragment(Fragment fragment, std::span<const DataType> slot_types,
                                std::span<const plan::Subquery> subqueries);
 
-// `reader` is positioned after the program's header. Checks every slot, position and size, so that
-// operators need not.
-StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader);
+// `reader` is positioned after the program's header, which has `version`. Checks every slot,
+// position and size, so that operators need not.
+StatusOr<DecodedFragment> DecodeFragment(ByteReader& reader, ClusterVersion version);
 
 }  // namespace twinleaf::execution
 

@@ -174,8 +174,8 @@ class FragmentProgram : public access::LoadedProgram {
 
 }  // namespace
 
-StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader) {
-  TL_ASSIGN_OR_RETURN(DecodedFragment decoded, DecodeFragment(reader));
+StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader, ClusterVersion version) {
+  TL_ASSIGN_OR_RETURN(DecodedFragment decoded, DecodeFragment(reader, version));
   return std::make_shared<FragmentProgram>(std::move(decoded));
 }
 

@@ -1,28 +1,33 @@
 #include "execution/fragment/leaf_program.h"
 
+#include "base/cluster_version.h"
 #include "execution/fragment/program_kinds.h"
 #include "execution/malformed_error.h"
 
 namespace twinleaf::execution {
-namespace {
-
-constexpr uint8_t kProgramFormatVersion = 1;
-
-}  // namespace
 
 std::string MakeProgramHeader(ProgramKind kind) {
-  return {static_cast<char>(kProgramFormatVersion), static_cast<char>(kind)};
+  return MakeProgramHeader(kind, cluster_version::kBaseline);
+}
+
+std::string MakeProgramHeader(ProgramKind kind, ClusterVersion version) {
+  std::string header;
+  ByteWriter writer(&header);
+  writer.WriteVarint(version);
+  writer.WriteFixed(kind);
+  return header;
 }
 
 StatusOr<LoadedProgramPointer> LoadProgram(std::string_view code) {
   ByteReader reader(code);
-  if (const auto version = reader.ReadFixed<uint8_t>(); version != kProgramFormatVersion) {
-    return MakeError(errors::kCorruption, "The program has format version {}, expected {}", version,
-                     kProgramFormatVersion);
+  const uint64_t version = reader.ReadVarint();
+  if (version < cluster_version::kBaseline || version > cluster_version::kSupported.max) {
+    return MakeError(errors::kCorruption, "The program has cluster version {}, expected {} to {}",
+                     version, cluster_version::kBaseline, cluster_version::kSupported.max);
   }
   switch (reader.ReadFixed<ProgramKind>()) {
     case ProgramKind::kFragment:
-      return LoadFragmentProgram(reader);
+      return LoadFragmentProgram(reader, static_cast<ClusterVersion>(version));
     case ProgramKind::kMutations:
       return LoadMutationProgram();
     case ProgramKind::kSequence:

@@ -8,6 +8,7 @@
 #include "access/program.h"
 #include "base/bytes.h"
 #include "base/status.h"
+#include "base/version_range.h"
 
 // The programs that this library runs on leaves.
 namespace twinleaf::execution {
@@ -27,13 +28,16 @@ enum class ProgramKind : uint8_t {
   kRepair,
 };
 
-// Returns the first bytes of the code of a program: the format version and `kind`.
+// Returns the first bytes of the code of a program: the lowest cluster version that can express
+// its code and arguments (see base/encoding_version.h), and `kind`. The default is the first
+// version.
 std::string MakeProgramHeader(ProgramKind kind);
+std::string MakeProgramHeader(ProgramKind kind, ClusterVersion version);
 
 using LoadedProgramPointer = std::shared_ptr<const access::LoadedProgram>;
 
 // Each is defined beside the code that calls the program. `reader` is positioned after the header.
-StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader);
+StatusOr<LoadedProgramPointer> LoadFragmentProgram(ByteReader& reader, ClusterVersion version);
 LoadedProgramPointer LoadMutationProgram();
 LoadedProgramPointer LoadSequenceProgram();
 LoadedProgramPointer LoadBackupScanProgram();
