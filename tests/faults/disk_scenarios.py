@@ -253,6 +253,21 @@ def fill_disk(run: Experiment) -> None:
         cluster.start_node(leaf)
 
 
+def fill_disk_of_solo_leaf(run: Experiment) -> None:
+    """The leaf exits on its full disk just after a short stall has dropped its partner."""
+    cluster, (leaf, partner) = run.cluster, run.choose_pair()
+    with cluster.use_separate_disk([leaf]) as disk, run.record([leaf, partner]):
+        cluster.freeze([partner])
+        hold_fault(run, 1)
+        with disk.fill():
+            # The leaf cannot save this version of the map.
+            run.run_sql(f"CREATE DATABASE {run.database}_unsaved")
+            wait_until(lambda: not cluster.find_running([leaf]), f"{leaf} to exit")
+            cluster.resume([partner])
+            hold_fault(run, 1)
+        cluster.start_node(leaf)
+
+
 def fail_disk(run: Experiment) -> None:
     """All I/O fails while the leaf runs. It returns with what it had synced."""
     cluster, (leaf, partner) = run.cluster, run.choose_pair()

@@ -22,6 +22,7 @@ from tests.faults.availability_checks import PROMISED_OUTAGE_SECONDS, Expectatio
 from tests.faults.client import Client, create_tables
 from tests.faults.fault_cluster import FaultCluster
 from tests.faults.history import FinalState, Operation, Outcome, Violation
+from tests.faults.replica_checks import check_replicas
 from tests.faults.safety_checks import check_safety
 from tests.faults.workload import SCENARIO_CLIENT_INDEX, KeyPlan, Workload, assign_roles
 
@@ -230,6 +231,5 @@ class Experiment:
             *availability_checks.check_fencing(operations, self.expected),
             *availability_checks.check_outage(outage_seconds),
         ]
-        for row in self.run_sql("CHECK REPLICAS"):
-            if "equal" not in row:
-                self.report("copies not equal", str(row), is_safety="different" in row)
+        output_directory = self.cluster.directory / f"{self.database}-different-copies"
+        result.violations += check_replicas(self.run_sql("CHECK REPLICAS"), output_directory)

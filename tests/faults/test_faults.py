@@ -48,7 +48,11 @@ def run_scenarios(scenarios, output_directory):
 @pytest.mark.parametrize(
     "scenarios",
     [
-        pytest.param(["disk-full", "disk-no-compaction-space"], id="full-disks", marks=needs_root),
+        pytest.param(
+            ["disk-full", "disk-no-compaction-space", "disk-full-solo-leaf"],
+            id="full-disks",
+            marks=needs_root,
+        ),
         pytest.param(["leaf-old-disk-forced"], id="force", marks=needs_root),
         pytest.param(
             [
