@@ -95,6 +95,7 @@ PAYMENT_COUNT = 50
 ACCOUNT_COUNT = 16
 # Rows of 60,000 bytes, enough for a transaction to be committed in stages.
 STAGED_ROW_COUNT = 700
+UNVERIFIED_DISK_CONDITION = "kind = 'disk_not_verified' AND node = 'leaf-0'"
 ARCHIVE_PORT = FIRST_PORT + 100
 
 
@@ -240,6 +241,16 @@ def test_log_tail_of_a_killed_cluster_is_recovered(archive_path):
         assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
 
 
+def find_reported_partitions(connection, condition):
+    """Returns the ids of the partitions that the events with the SQL `condition` name."""
+    sql = f"SELECT detail FROM information_schema.cluster_events WHERE {condition}"
+    return {
+        int(partition_id)
+        for (detail,) in query(connection, sql)
+        for partition_id in re.findall(r"\d+", detail.partition(":")[0])
+    }
+
+
 @pytest.mark.parametrize("name", ["single-copy/0.2.0", "single-copy/0.3.0", "killed-partner/0.3.0"])
 def test_leaf_that_had_the_only_copy_serves(name):
     with (
@@ -247,17 +258,18 @@ def test_leaf_that_had_the_only_copy_serves(name):
         cluster.connect() as connection,
     ):
         assert query(connection, "SELECT COUNT(*) FROM shop.payments") == [(PAYMENT_COUNT,)]
+        if name.endswith("0.3.0"):
+            assert not find_reported_partitions(connection, UNVERIFIED_DISK_CONDITION)
         assert {row[1] for row in query(connection, "CHECK REPLICAS")} == {"equal"}
 
 
-@known_bug("no file of 0.2.0 shows writes that followed the last change of the map")
-def test_old_disk_from_before_witnesses_existed_loses_no_row():
+def test_only_copy_from_before_witnesses_existed_is_reported_as_not_verified():
+    """No file of 0.2.0 shows that this disk image lacks the payments."""
     with (
         open_archive(ARCHIVE_DIRECTORY / "old-disk/0.2.0.tar.xz") as (cluster, _),
         cluster.connect() as connection,
     ):
-        [(count,)] = query(connection, "SELECT COUNT(*) FROM shop.payments")
-    assert_known_bug_fixed(count == PAYMENT_COUNT, f"{count} rows, expected {PAYMENT_COUNT}")
+        assert find_reported_partitions(connection, UNVERIFIED_DISK_CONDITION) == set(range(4))
 
 
 def confirm_refused_disk(cause):
@@ -266,13 +278,7 @@ def confirm_refused_disk(cause):
         contextlib.suppress(pymysql.OperationalError),
         pymysql.connect(host=HOST, port=ARCHIVE_PORT, user="root") as connection,
     ):
-        list_events = "SELECT detail FROM information_schema.cluster_events"
-        refused_ids = {
-            int(partition_id)
-            for (detail,) in query(connection, list_events + f" WHERE detail LIKE '%{cause}%'")
-            for partition_id in re.findall(r"\d+", detail.partition(":")[0])
-        }
-        if refused_ids == set(range(4)):
+        if find_reported_partitions(connection, f"detail LIKE '%{cause}%'") == set(range(4)):
             query(connection, "ATTACH LEAF 'leaf-0' FORCE")
             return True
     return False
