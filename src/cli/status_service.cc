@@ -69,7 +69,9 @@ StatusOr<json> FetchClusterStatus(const std::vector<std::string>& addresses, Dur
   std::promise<json> promise;
   io::Timer timer(environment.loop);
   transport->SetHandler(rpc::Service::kMonitoring, [&](const rpc::Message& reply) {
-    if (timer.is_pending()) promise.set_value(json::parse(reply.payload));
+    json status = json::parse(reply.payload, nullptr, /*allow_exceptions=*/false);
+    if (!timer.is_pending() || !status.is_object()) return;
+    promise.set_value(std::move(status));
     timer.Cancel();
   });
   size_t attempt_count = 0;

@@ -20,6 +20,7 @@
 #include "membership/status_collector.h"
 #include "membership/stop_sequence.h"
 #include "membership/version_poller.h"
+#include "topology/map_validation.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -50,6 +51,7 @@ Node DescribeNode(const ControlAgent::Options& options, const NodeIdentity& iden
 }
 
 Status CheckDescription(const Node& description) {
+  TL_RETURN_IF_ERROR(ValidateNode(description));
   if (description.address().starts_with("0.0.0.0:") || description.address().starts_with("[::]:")) {
     return MakeError(errors::kInvalidArgument,
                      "other nodes cannot reach this one at {}; give its address with --advertise",

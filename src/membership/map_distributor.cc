@@ -1,5 +1,7 @@
 #include "membership/map_distributor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <chrono>
 #include <memory>
@@ -7,8 +9,10 @@
 
 #include "base/cluster_version.h"
 #include "base/errors.h"
+#include "membership/catalog_validation.h"
 #include "membership/messages.h"
 #include "topology/map_delta.h"
+#include "topology/map_validation.h"
 #include "topology/term_history.h"
 
 namespace twinleaf::membership {
@@ -87,6 +91,7 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
   }
   topology::ClusterMapPointer map = map_;
   uint64_t newest_version = 0;
+  bool needs_snapshot = false;
   for (std::string& bytes : *update.mutable_deltas()) {
     topology::MapDelta delta;
     if (!delta.ParseFromString(bytes)) break;
@@ -95,11 +100,14 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
     newest_version = delta.changes().version();
     if (delta.base_version() == map->version() && delta.base_term_id() != GetTermId(map->state())) {
       // The sender has another history, so only its whole map is of use.
-      MembershipMessage message;
-      message.set_fetch_after_version(0);
-      return SendMessage(*transport_, node_id, message);
+      needs_snapshot = true;
+      break;
     }
     if (auto next_map = topology::ClusterMap::CreateFromDelta(map, delta); next_map.ok()) {
+      if (!IsValidSuccessor(map->state(), (*next_map)->state(), &delta)) {
+        needs_snapshot = true;
+        break;
+      }
       map = *std::move(next_map);
       AddToHistory(delta.base_version(), std::move(bytes));
     }
@@ -108,11 +116,15 @@ void MapDistributor::HandleUpdate(NodeId node_id, MapUpdate update) {
     fetch_timer_.Cancel();
     Adopt(std::move(map));
   }
-  FetchVersion(node_id, newest_version);
+  if (!needs_snapshot) return FetchVersion(node_id, newest_version);
+  MembershipMessage message;
+  message.set_fetch_after_version(0);
+  SendMessage(*transport_, node_id, message);
 }
 
 void MapDistributor::HandleSnapshot(ClusterState state) {
   if (is_saving_identity_ || state.version() <= map_->version()) return;
+  if (!IsValidSuccessor(map_->state(), state, nullptr)) return;
   if (identity_.cluster_id() == 0) {
     const Status status = CheckVersionIsSupported(
         release_, DecodeClusterVersion(state.cluster_version()), "the cluster");
@@ -130,6 +142,19 @@ void MapDistributor::HandleSnapshot(ClusterState state) {
     history_size_ = 0;
     Adopt(std::make_shared<topology::ClusterMap>(state));
   }
+}
+
+bool MapDistributor::IsValidSuccessor(const ClusterState& previous, const ClusterState& state,
+                                      const topology::MapDelta* delta) const {
+  Status status = ValidateMap(previous, state, identity_.node_id(), delta);
+  if (status.ok() && identity_.role() == topology::Node::AGGREGATOR && previous.version() != 0) {
+    status = ValidateCatalogEntries(
+        previous.catalog(), (delta != nullptr ? delta->changes() : state).catalog().entries());
+  }
+  if (status.ok()) return true;
+  spdlog::warn("ignoring a malformed version {} of the cluster map: {}", state.version(),
+               GetMessage(status));
+  return false;
 }
 
 bool MapDistributor::RequireSameHistory(const ClusterState& state) const {

@@ -47,6 +47,9 @@ class MapDistributor {
   };
 
   void HandleSnapshot(topology::ClusterState state);
+  // Logs the cause if `state`, which `delta` or a snapshot has brought, is malformed.
+  bool IsValidSuccessor(const topology::ClusterState& previous, const topology::ClusterState& state,
+                        const topology::MapDelta* delta) const;
   // Terminates the node, and returns false, if adopting `state` would lose catalog changes.
   bool RequireSameHistory(const topology::ClusterState& state) const;
   void AddToHistory(uint64_t base_version, std::string delta);

@@ -8,6 +8,8 @@
 #include "base/errors.h"
 #include "master/messages.h"
 #include "master/node_lifecycle.h"
+#include "membership/catalog_validation.h"
+#include "topology/map_validation.h"
 
 namespace twinleaf::membership {
 namespace {
@@ -76,6 +78,10 @@ void MasterHost::HandleLinkFailure(NodeId node_id) {
 }
 
 void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbeat& heartbeat) {
+  if (heartbeat.has_description() && (!ValidateNode(heartbeat.description()).ok() ||
+                                      heartbeat.description().boot_id() != sender.boot_id)) {
+    return;
+  }
   distributor_->FetchVersion(sender.node_id, heartbeat.map_version());
   master::MasterMessage message;
   master::HeartbeatReply& reply = *message.mutable_heartbeat_reply();
@@ -88,6 +94,14 @@ void MasterHost::HandleHeartbeat(master::Requester sender, const master::Heartbe
 }
 
 void MasterHost::HandleChangeRequest(master::Requester requester, master::ChangeRequest request) {
+  // A change of any other version of the catalog fails with a conflict.
+  const topology::CatalogState& catalog = distributor_->map()->state().catalog();
+  if (const auto& change = request.change().catalog();
+      change.expected_version() == catalog.version()) {
+    if (const Status status = ValidateCatalogEntries(catalog, change.puts()); !status.ok()) {
+      return master::SendChangeReply(*transport_, requester.node_id, request.id(), status, 0);
+    }
+  }
   // A master that hands over takes no request whose outcome it might never learn, except that it
   // must know which of its successors are stopping too.
   const bool is_stop = request.change().node().action() == topology::NodeChange::STOP;

@@ -77,10 +77,13 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
   PartitionState& state = entry->second;
   Status status;
   bool has_ingested = false;
+  bool lacks_source = false;
   const bool is_valid = VisitMutations(batch, [&](const Mutation& mutation) {
     if (mutation.kind == Mutation::Kind::kMoveToRow) [[unlikely]] {
-      StageMutation(partition,
-                    {Mutation::Kind::kPut, mutation.value, state.metadata.at(mutation.key)});
+      const auto source = state.metadata.find(mutation.key);
+      lacks_source |= source == state.metadata.end();
+      if (lacks_source) return;
+      StageMutation(partition, {Mutation::Kind::kPut, mutation.value, source->second});
     }
     if (IsMetadataKey(mutation.key)) return ApplyToMetadata(mutation, state.metadata);
     if (mutation.kind != Mutation::Kind::kIngest) return StageMutation(partition, mutation);
@@ -88,7 +91,7 @@ Status CheckpointingRowStore::Apply(PartitionId partition, LogPosition position,
     has_ingested = status.ok();
     if (has_ingested) StageMutation(partition, mutation);
   });
-  if (!is_valid) {
+  if (!is_valid || lacks_source) {
     return MakeError(errors::kCorruption, "record {} of partition {} is malformed", position.lsn,
                      partition);
   }

@@ -35,6 +35,11 @@ std::vector<std::string> MakeNodeMessageSeeds();
 void FuzzLogRecords(std::string_view input);
 std::vector<std::string> MakeLogRecordSeeds();
 
+// cluster_map_target.cc
+// Applies a delta to a map, and runs the master's policies on the result if it passes validation.
+void FuzzClusterMap(std::string_view input);
+std::vector<std::string> MakeClusterMapSeeds();
+
 // log_target.cc
 void FuzzLogRecovery(std::string_view input);
 std::vector<std::string> MakeLogSeeds();
@@ -45,6 +50,7 @@ inline constexpr Target kTargets[] = {
     {"leaf_program", FuzzLeafProgram, MakeLeafProgramSeeds},
     {"mysql_packets", FuzzMysqlPackets, MakeMysqlSeeds},
     {"node_messages", FuzzNodeMessages, MakeNodeMessageSeeds},
+    {"cluster_map", FuzzClusterMap, MakeClusterMapSeeds},
     {"log_records", FuzzLogRecords, MakeLogRecordSeeds},
     {"log_recovery", FuzzLogRecovery, MakeLogSeeds},
 };

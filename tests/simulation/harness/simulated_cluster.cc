@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/errors.h"
+#include "topology/map_validation.h"
 #include "topology/placement.h"
 
 namespace twinleaf::simulation {
@@ -132,6 +133,9 @@ void SimulatedCluster::CheckMap(const topology::ClusterMapPointer& map) {
     ReportViolation(std::string(GetMessage(status)));
   }
   if (map_checker_.newest_map() == previous) return;
+  if (const Status status = ValidateMap({}, map->state(), /*local_id=*/0); !status.ok()) {
+    ReportViolation(std::string(GetMessage(status)));
+  }
   for (auto& listener : map_listeners_) listener(*map);
 }
 

@@ -137,10 +137,11 @@ int RunMain(int argument_count, char** argument_values) {
   app.add_option("--faults", arguments.run.fault_names, "The faults to draw from; default: all")
       ->delimiter(',')
       ->check(CLI::IsMember(FaultInjector::GetFaultNames()));
-  app.add_flag("--corrupt-messages", arguments.corrupts_messages,
-               "Change the payloads of messages, and check only that no node terminates");
   CLI::Option* sql = app.add_flag("--sql", arguments.runs_sql,
                                   "Run an SQL application instead of key-value programs");
+  app.add_flag("--corrupt-messages", arguments.corrupts_messages,
+               "Change the payloads of messages, and check only that no node terminates")
+      ->needs(sql);
   app.add_option("--applications", arguments.application_names,
                  "The applications to draw from; default: all")
       ->delimiter(',')

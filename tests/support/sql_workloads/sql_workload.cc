@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <stdexcept>
 #include <utility>
 
 #include "base/errors.h"
@@ -103,7 +104,13 @@ class SqlWorkload final : public simulation::Workload {
     clients_.Start([this, operation] {
       while (!is_stopped_) {
         SleepUpTo(kBurstPeriod);
-        Status status = RunSession(operation);
+        Status status;
+        try {
+          status = RunSession(operation);
+        } catch (const std::logic_error& error) {
+          status =
+              MakeError(kViolation, "an answer lacks a row or has an invalid id: {}", error.what());
+        }
         if (UsesUserLocks(operation)) status = IgnoreErrors(status, {kUserLocksLost});
         ReportError(IgnoreErrors(status, {errors::kNetwork.number, kServerShutdown}));
       }
