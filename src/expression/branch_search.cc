@@ -169,9 +169,9 @@ void VisitEqualities(const Expression& condition,
                      absl::FunctionRef<void(const ExpressionPtr&, const ExpressionPtr&)> visit) {
   const ExpressionList& arguments = condition.arguments();
   if (condition.HasAny(kVolatile)) return;
-  if (condition.IsCall("and")) {
+  if (condition.IsCall(FunctionId::kAnd)) {
     for (const ExpressionPtr& argument : arguments) VisitEqualities(*argument, visit);
-  } else if (condition.IsCall("=")) {
+  } else if (condition.IsCall(FunctionId::kEqual)) {
     for (size_t i = 0; i < 2; ++i) {
       if (arguments[i]->kind() == ExpressionKind::kColumn && IsConstantInRun(*arguments[1 - i])) {
         visit(arguments[i], arguments[1 - i]);

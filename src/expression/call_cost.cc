@@ -1,7 +1,6 @@
 #include "expression/call_cost.h"
 
 #include <algorithm>
-#include <initializer_list>
 #include <map>
 
 #include "base/errors.h"
@@ -77,18 +76,19 @@ class ShortEvaluationHost final : public EvaluationHost {
 
 }  // namespace
 
-CostModel GetCostModel(std::string_view function_name) {
-  const auto is_one_of = [&](std::initializer_list<std::string_view> names) {
-    return std::ranges::find(names, function_name) != names.end();
+CostModel GetCostModel(FunctionId id) {
+  using enum FunctionId;
+  // The first entry that contains `id` applies.
+  static constexpr std::pair<FunctionSet, CostModel> kModels[] = {
+      {kRegexFunctions, CostModel::kRegex},
+      {{kJsonContains, kJsonContainsPath, kJsonExtract, kJsonOverlaps, kJsonSearch},
+       CostModel::kJsonSearch},
+      {kJsonFunctions | FunctionSet{kMemberOf}, CostModel::kJson},
+      {{kRepeat, kSpace, kLpad, kRpad}, CostModel::kRepetition},
+      {{kLike, kLocate, kInstr, kReplace, kSubstringIndex, kFindInSet}, CostModel::kSearch},
   };
-  if (function_name.starts_with("regexp_")) return CostModel::kRegex;
-  if (is_one_of(
-          {"json_contains", "json_contains_path", "json_extract", "json_overlaps", "json_search"}))
-    return CostModel::kJsonSearch;
-  if (function_name.starts_with("json_") || function_name == "member_of") return CostModel::kJson;
-  if (is_one_of({"repeat", "space", "lpad", "rpad"})) return CostModel::kRepetition;
-  if (is_one_of({"like", "locate", "instr", "replace", "substring_index", "find_in_set"})) {
-    return CostModel::kSearch;
+  for (const auto& [functions, model] : kModels) {
+    if (functions.Contains(id)) return model;
   }
   return CostModel::kLinear;
 }

@@ -7,6 +7,7 @@
 
 #include "base/node_memory.h"
 #include "expression/evaluation_context.h"
+#include "expression/function_id.h"
 #include "types/value.h"
 
 namespace twinleaf::expression {
@@ -23,8 +24,7 @@ enum class CostModel : uint8_t {
   kJsonSearch,
 };
 
-// `function_name` is a canonical name.
-CostModel GetCostModel(std::string_view function_name);
+CostModel GetCostModel(FunctionId id);
 StepCost EstimateCallCost(CostModel model, RowView arguments);
 StepCost EstimateConversionCost(const Value& value, bool parses_json);
 

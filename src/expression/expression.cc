@@ -73,11 +73,12 @@ Conversion GetConversionForCast(const DataType& target) {
 ExpressionPtr MakeCastOperand(const ExpressionPtr& operand, const DataType& target) {
   // A cast to an integer reads text as text, and one to UNSIGNED reads a DECIMAL as a DECIMAL.
   const DataType& source = operand->type();
-  if (target.id == TypeId::kBigInt && source.id == TypeId::kJson && operand->IsCall("nullif")) {
+  if (target.id == TypeId::kBigInt && source.id == TypeId::kJson &&
+      operand->IsCall(FunctionId::kNullif)) {
     return MakeOperand(operand, Conversion::kText);
   }
-  const bool is_text =
-      source.IsString() && !operand->IsCall("greatest") && !operand->IsCall("least");
+  const bool is_text = source.IsString() && !operand->IsCall(FunctionId::kGreatest) &&
+                       !operand->IsCall(FunctionId::kLeast);
   if (target.id == TypeId::kBigInt &&
       (is_text || (target.is_unsigned && source.id == TypeId::kDecimal))) {
     return nullptr;
@@ -124,7 +125,7 @@ uint8_t GetOwnProperties(const Expression::Definition& definition) {
 
 void CollectConjuncts(const ExpressionPtr& condition, ExpressionList* conjuncts) {
   if (condition == nullptr) return;
-  if (!condition->IsCall("and")) return conjuncts->push_back(condition);
+  if (!condition->IsCall(FunctionId::kAnd)) return conjuncts->push_back(condition);
   for (const ExpressionPtr& argument : condition->arguments())
     CollectConjuncts(argument, conjuncts);
 }
@@ -132,7 +133,9 @@ void CollectConjuncts(const ExpressionPtr& condition, ExpressionList* conjuncts)
 }  // namespace
 
 Expression::Expression(Definition definition)
-    : definition_(std::move(definition)), properties_(GetOwnProperties(definition_)) {
+    : definition_(std::move(definition)),
+      properties_(GetOwnProperties(definition_)),
+      function_id_(kind() == ExpressionKind::kCall ? definition_.function->id : FunctionId::kNone) {
   for (const ExpressionPtr& argument : arguments()) {
     properties_ |= argument->properties_;
     depth_ = std::max<uint16_t>(depth_, argument->depth_ + 1);
@@ -141,7 +144,7 @@ Expression::Expression(Definition definition)
 }
 
 std::string_view Expression::GetFunctionName() const {
-  return kind() == ExpressionKind::kCall ? definition_.function->GetName() : std::string_view();
+  return expression::GetFunctionName(function_id_);
 }
 
 Status Expression::Evaluate(RowView row, EvaluationContext& context, Value* result) const {
@@ -244,7 +247,7 @@ ExpressionPtr MakeCast(ExpressionPtr argument, DataType target) {
   const DataType& source = argument->type();
   if (target.id == TypeId::kVarchar && target.length == kLongTextLength) {
     // The text of such a TIME can have a date.
-    const uint64_t date_length = argument->IsCall("parameter_time_sum") ? 11 : 0;
+    const uint64_t date_length = argument->IsCall(FunctionId::kParameterTimeSum) ? 11 : 0;
     target = MakeStringType(TypeInput{{argument}, target.collation}.GetLength(0) + date_length,
                             target.collation);
   }
@@ -265,7 +268,7 @@ ExpressionPtr MakeCast(ExpressionPtr argument, DataType target) {
 ExpressionPtr MakeConjunction(ExpressionList conditions) {
   if (conditions.size() <= 1) return conditions.empty() ? nullptr : conditions[0];
   // It bypasses the depth limit of MakeCall(), so it cannot fail.
-  const Function& function = *std::ranges::find(GetControlFunctions(), "and", &Function::names);
+  const Function& function = *FindFunction(FunctionId::kAnd);
   return *function.bind({.kind = ExpressionKind::kCall,
                          .coercibility = Coercibility::kLiteral,
                          .function = &function,

@@ -12,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "expression/evaluation_context.h"
+#include "expression/function_id.h"
 #include "types/data_type.h"
 #include "types/value.h"
 
@@ -87,6 +88,10 @@ class Expression {
   // Counts a shared subtree once for each use, and saturates.
   uint32_t node_count() const { return node_count_; }
 
+  // kNone unless the kind is kCall.
+  FunctionId function_id() const { return function_id_; }
+  bool IsCall(FunctionId id) const { return function_id_ == id; }
+  bool IsCall(const FunctionSet& ids) const { return ids.Contains(function_id_); }
   // Returns the canonical lower-case name of a kCall, and "" for other kinds.
   std::string_view GetFunctionName() const;
   bool IsCall(std::string_view name) const { return GetFunctionName() == name; }
@@ -117,6 +122,7 @@ class Expression {
   uint8_t properties_ = 0;
   uint16_t depth_ = 1;
   uint32_t node_count_ = 1;
+  FunctionId function_id_;
 };
 
 ExpressionPtr MakeConstant(Value value);  // Of type GetLiteralType(value).
@@ -141,7 +147,7 @@ ExpressionPtr MakeLiteralParameter(uint32_t index, DataType type);
 // CAST. A kVarchar target of length kLongTextLength means CHAR or BINARY without a length.
 ExpressionPtr MakeCast(ExpressionPtr argument, DataType target);
 
-// Binds an operator or function by its case-insensitive name and infers the result type. The node
+// Binds an operator or function and infers the result type. The node
 // keeps `arguments` as given, without visible conversions or constant folding. The errors are 1305
 // (unknown function), 1582 (argument count), 1267 (collations) and 1436 (depth).
 //
@@ -158,10 +164,9 @@ ExpressionPtr MakeCast(ExpressionPtr argument, DataType target);
 //
 // Quoted arguments are string constants. NOT IN, NOT LIKE and IS NOT TRUE are not(...). The caller
 // expands row comparisons. All other functions have their MySQL names.
+StatusOr<ExpressionPtr> MakeCall(FunctionId id, ExpressionList arguments);
+// The same for a case-insensitive `name` from a statement or an encoded expression.
 StatusOr<ExpressionPtr> MakeCall(std::string_view name, ExpressionList arguments);
-
-// Returns whether MakeCall() knows `name`.
-bool IsFunctionName(std::string_view name);
 
 // Returns the AND of `conditions`, its only element, or null if it is empty.
 ExpressionPtr MakeConjunction(ExpressionList conditions);

@@ -34,7 +34,7 @@ class KernelNode final : public Expression {
         operands_(std::move(operands)),
         kernel_(kernel),
         collation_(collation),
-        cost_model_(GetCostModel(GetFunctionName())) {}
+        cost_model_(GetCostModel(function_id())) {}
 
   const Value& Compute(RowView row, EvaluationContext& context, Value& scratch) const override {
     const unsigned flags = definition().function->flags;
@@ -79,11 +79,38 @@ class KernelNode final : public Expression {
   CostModel cost_model_;
 };
 
-}  // namespace
+// The names of the functions that have no entry in a table of Function.
+constexpr std::pair<FunctionId, std::string_view> kAggregateNames[] = {
+    {FunctionId::kAvg, "avg"},
+    {FunctionId::kBitAnd, "bit_and"},
+    {FunctionId::kBitOr, "bit_or"},
+    {FunctionId::kBitXor, "bit_xor"},
+    {FunctionId::kCount, "count"},
+    {FunctionId::kCumeDist, "cume_dist"},
+    {FunctionId::kDenseRank, "dense_rank"},
+    {FunctionId::kFirstValue, "first_value"},
+    {FunctionId::kGroupConcat, "group_concat"},
+    {FunctionId::kJsonArrayagg, "json_arrayagg"},
+    {FunctionId::kJsonObjectagg, "json_objectagg"},
+    {FunctionId::kLag, "lag"},
+    {FunctionId::kLastValue, "last_value"},
+    {FunctionId::kLead, "lead"},
+    {FunctionId::kMax, "max"},
+    {FunctionId::kMin, "min"},
+    {FunctionId::kNthValue, "nth_value"},
+    {FunctionId::kNtile, "ntile"},
+    {FunctionId::kPercentRank, "percent_rank"},
+    {FunctionId::kRank, "rank"},
+    {FunctionId::kRowNumber, "row_number"},
+    {FunctionId::kStddevPop, "stddev_pop std stddev"},
+    {FunctionId::kStddevSamp, "stddev_samp"},
+    {FunctionId::kSum, "sum"},
+    {FunctionId::kVarPop, "var_pop variance"},
+    {FunctionId::kVarSamp, "var_samp"},
+};
 
-const Function* FindFunction(std::string_view name) {
-  static const auto& functions = *[] {
-    auto* by_name = new absl::flat_hash_map<std::string, const Function*>;
+struct Registry {
+  Registry() {
     for (const auto group :
          {GetArithmeticFunctions(), GetBitFunctions(), GetComparisonFunctions(),
           GetControlFunctions(), GetDateFunctions(), GetDateFormatFunctions(),
@@ -91,27 +118,61 @@ const Function* FindFunction(std::string_view name) {
           GetJsonFunctions(), GetMathFunctions(), GetParameterFunctions(), GetRegexFunctions(),
           GetSessionFunctions(), GetStringFunctions()}) {
       for (const Function& function : group) {
-        for (const absl::string_view synonym : absl::StrSplit(std::string(function.names), ' ')) {
-          TL_CHECK(by_name->emplace(synonym, &function).second, "duplicate name in {}",
-                   function.names);
-        }
+        AddNames(function.id, function.names);
+        functions[static_cast<size_t>(function.id)] = &function;
       }
     }
-    return by_name;
-  }();
-  const auto entry = functions.find(ToLowerAscii(name));
-  return entry == functions.end() ? nullptr : entry->second;
+    for (const auto& [id, synonyms] : kAggregateNames) AddNames(id, synonyms);
+    TL_CHECK(std::ranges::count(names, "") == 1, "a FunctionId other than kNone has no name");
+  }
+
+  void AddNames(FunctionId id, std::string_view synonyms) {
+    names[static_cast<size_t>(id)] = synonyms.substr(0, synonyms.find(' '));
+    for (const absl::string_view synonym : absl::StrSplit(std::string(synonyms), ' ')) {
+      TL_CHECK(ids.emplace(synonym, id).second, "duplicate name in {}", synonyms);
+    }
+  }
+
+  absl::flat_hash_map<std::string, FunctionId> ids;
+  std::array<std::string_view, kFunctionIdCount> names;
+  std::array<const Function*, kFunctionIdCount> functions{};
+};
+
+const Registry& GetRegistry() {
+  static const Registry& registry = *new Registry;
+  return registry;
 }
 
+// `function` may be null. Errors have `name`, which can be a synonym.
+Status CheckCallable(const Function* function, std::string_view name, size_t argument_count) {
+  if (function == nullptr)
+    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", name);
+  if (Signature(function->signature).Accepts(argument_count)) return OkStatus();
+  return MakeError(errors::kArgumentCount,
+                   "Incorrect parameter count in the call to native function '{}'", name);
+}
+
+}  // namespace
+
+FunctionId FindFunctionId(std::string_view name) {
+  const auto& ids = GetRegistry().ids;
+  const auto entry = ids.find(ToLowerAscii(name));
+  return entry == ids.end() ? FunctionId::kNone : entry->second;
+}
+
+std::string_view GetFunctionName(FunctionId id) {
+  return GetRegistry().names[static_cast<size_t>(id)];
+}
+
+const Function* FindFunction(FunctionId id) {
+  return GetRegistry().functions[static_cast<size_t>(id)];
+}
+
+const Function* FindFunction(std::string_view name) { return FindFunction(FindFunctionId(name)); }
+
 bool IsInternalFunction(std::string_view name) {
-  static constexpr std::string_view kNames =
-      " assign_to_column blob_parameter blob_text compare_to_scale compared_date complete_date "
-      "convertible_text date_text explicit_cast first_row get_decimal_variable get_user_variable "
-      "has_second_row is_false is_not_null is_null is_true json_valid_bytes neg null_peer "
-      "parameter_cast parameter_time_sum quotient set_last_insert_id set_user_variable simple_case "
-      "single_row statement_timestamp temporal_number time_item unpadded_text ";
-  return name.starts_with("bytewise_") || name.ends_with("_operand") || name.ends_with("_input") ||
-         kNames.find(fmt::format(" {} ", name)) != std::string_view::npos;
+  // ISNULL() is the public synonym of is_null.
+  return FindFunctionId(name) >= FunctionId::kAliasOperand || name == "is_null";
 }
 
 Signature::Signature(std::string_view text)
@@ -196,15 +257,16 @@ Status MakeOverflowError(const Expression& node) {
 }
 
 StatusOr<ExpressionPtr> MakeCall(std::string_view name, ExpressionList arguments) {
-  const Function* const function = FindFunction(name);
+  const Function* const function = FindFunction(FindFunctionId(name));
   if (function == nullptr && IsUnsupportedFunction(name))
     return MakeUnsupportedError(fmt::format("the function {}()", name));
-  if (function == nullptr)
-    return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", name);
-  if (!Signature(function->signature).Accepts(arguments.size())) {
-    return MakeError(errors::kArgumentCount,
-                     "Incorrect parameter count in the call to native function '{}'", name);
-  }
+  TL_RETURN_IF_ERROR(CheckCallable(function, name, arguments.size()));
+  return MakeCall(function->id, std::move(arguments));
+}
+
+StatusOr<ExpressionPtr> MakeCall(FunctionId id, ExpressionList arguments) {
+  const Function* const function = FindFunction(id);
+  TL_RETURN_IF_ERROR(CheckCallable(function, GetFunctionName(id), arguments.size()));
   for (const ExpressionPtr& argument : arguments) {
     if (argument->depth() >= kMaxExpressionDepth) {
       return MakeError(errors::kNestingTooDeep, "An expression is nested more than {} levels deep",
@@ -218,7 +280,5 @@ StatusOr<ExpressionPtr> MakeCall(std::string_view name, ExpressionList arguments
   if (function->bind != nullptr) return function->bind(std::move(definition));
   return BindKernel(std::move(definition), function->infer_type, function->kernel);
 }
-
-bool IsFunctionName(std::string_view name) { return FindFunction(name) != nullptr; }
 
 }  // namespace twinleaf::expression

@@ -52,20 +52,23 @@ struct Function {
   using Binder = StatusOr<ExpressionPtr> (*)(Expression::Definition definition);
 
   // Most functions are a type rule and a kernel.
-  constexpr Function(std::string_view all_names, std::string_view conversions, TypeRule rule,
-                     Kernel body, unsigned flag_bits = 0)
-      : names(all_names),
+  constexpr Function(FunctionId function_id, std::string_view all_names,
+                     std::string_view conversions, TypeRule rule, Kernel body,
+                     unsigned flag_bits = 0)
+      : id(function_id),
+        names(all_names),
         signature(conversions),
         infer_type(rule),
         kernel(body),
         flags(flag_bits) {}
   // Those that evaluate their arguments conditionally, or that must be fast, have their own nodes.
-  constexpr Function(std::string_view all_names, std::string_view conversions, Binder binder,
-                     unsigned flag_bits = 0)
-      : names(all_names), signature(conversions), bind(binder), flags(flag_bits) {}
+  constexpr Function(FunctionId function_id, std::string_view all_names,
+                     std::string_view conversions, Binder binder, unsigned flag_bits = 0)
+      : id(function_id), names(all_names), signature(conversions), bind(binder), flags(flag_bits) {}
 
   std::string_view GetName() const { return names.substr(0, names.find(' ')); }
 
+  FunctionId id;
   // The canonical name, then synonyms, separated by spaces.
   std::string_view names;
   // A Conversion letter for each argument. Those after '|' are optional; a final '*' lets the
@@ -79,6 +82,8 @@ struct Function {
 
 // Returns null if there is no function with the case-insensitive `name`.
 const Function* FindFunction(std::string_view name);
+// Returns null for kNone and for an aggregate or window function.
+const Function* FindFunction(FunctionId id);
 
 // A parsed Function::signature.
 class Signature {
@@ -176,9 +181,6 @@ std::span<const Function> GetParameterFunctions();
 std::span<const Function> GetRegexFunctions();
 std::span<const Function> GetSessionFunctions();
 std::span<const Function> GetStringFunctions();
-
-// Returns whether only the binder may call the function with the lower-case `name`.
-bool IsInternalFunction(std::string_view name);
 
 }  // namespace twinleaf::expression
 

@@ -28,17 +28,19 @@ std::string FormatCall(const Expression& call) {
   const std::string_view name = call.GetFunctionName();
   const std::span<const ExpressionPtr> arguments = call.arguments();
   const auto format_first = [&] { return FormatExpression(*arguments[0]); };
-  if (name == "quotient" || name == "explicit_cast") return format_first();
-  if (name == "neg") return "-" + format_first();
-  if (name == "is_null") return fmt::format("({} is null)", format_first());
-  if (name == "is_not_null") return fmt::format("({} is not null)", format_first());
-  if (name == "in")
+  using enum FunctionId;
+  if (call.IsCall({kQuotient, kExplicitCast})) return format_first();
+  if (call.IsCall(kNegate)) return "-" + format_first();
+  if (call.IsCall(kIsNull)) return fmt::format("({} is null)", format_first());
+  if (call.IsCall(kIsNotNull)) return fmt::format("({} is not null)", format_first());
+  if (call.IsCall(kIn))
     return fmt::format("({} in ({}))", format_first(), JoinArguments(arguments.subspan(1), ", "));
-  if (name == "between")
+  if (call.IsCall(kBetween))
     return fmt::format("({} between {})", format_first(),
                        JoinArguments(arguments.subspan(1), " and "));
-  const bool is_infix = std::isalpha(name[0]) == 0 || name == "and" || name == "or" ||
-                        name == "xor" || name == "div" || (name == "like" && arguments.size() == 2);
+  const bool is_infix = std::isalpha(name[0]) == 0 ||
+                        call.IsCall({kAnd, kOr, kXor, kIntegerDivide}) ||
+                        (call.IsCall(kLike) && arguments.size() == 2);
   if (is_infix && arguments.size() > 1)
     return fmt::format("({})", JoinArguments(arguments, fmt::format(" {} ", name)));
   return fmt::format("{}({})", name, JoinArguments(arguments, ", "));
@@ -97,7 +99,7 @@ StatusOr<ExpressionPtr> ReplaceArguments(const ExpressionPtr& node, ExpressionLi
   if (node->kind() == ExpressionKind::kCast) return MakeCast(arguments[0], node->type());
   if (node->kind() == ExpressionKind::kSubquery)
     return MakeSubquery(node->index(), node->type(), std::move(arguments), node->coercibility());
-  return MakeCall(node->GetFunctionName(), std::move(arguments));
+  return MakeCall(node->function_id(), std::move(arguments));
 }
 
 // Uses `context` as scratch space. Every node keeps its type and collation.
@@ -105,7 +107,7 @@ ExpressionPtr FoldNode(const ExpressionPtr& node, EvaluationContext& context) {
   if (node->kind() == ExpressionKind::kConstant) return node;
   // A constant would have another text.
   if (PrintsOwnDigits(*node) || RemoveParameterCast(node) != node ||
-      node->IsCall("parameter_time_sum"))
+      node->IsCall(FunctionId::kParameterTimeSum))
     return node;
   const bool is_invariant = !node->HasAny(~(kUsesParameters | kUsesStatementTime));
   if (is_invariant) {

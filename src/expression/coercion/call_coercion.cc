@@ -63,7 +63,7 @@ Status ExpandYears(const ExpressionPtr& column, Operands others) {
   for (ExpressionPtr& other : others) {
     const bool is_marker = other->HasAny(kUsesParameters) && !DependsOnlyOnLiterals(other);
     if (IsConstant(other) && !IsJson(other) && !is_marker) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("year_operand", {other}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall(FunctionId::kYearOperand, {other}));
     }
   }
   return OkStatus();
@@ -75,7 +75,7 @@ Status CheckTemporalNumbers(const ExpressionPtr& column, Operands others) {
   const ExpressionPtr sample = MakeConstant(Value::Null(), column->type().WithNullable(true));
   for (ExpressionPtr& other : others) {
     if (IsNumber(other) && IsConstant(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("temporal_number", {other, sample}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall(FunctionId::kTemporalNumber, {other, sample}));
     }
   }
   return OkStatus();
@@ -87,7 +87,7 @@ Status ConvertDoubles(const ExpressionPtr& column, Operands others) {
   const ExpressionPtr is_signed = MakeConstant(Value::Bool(!column->type().is_unsigned));
   for (ExpressionPtr& other : others) {
     if (IsDouble(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("exact_operand", {other, is_signed}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall(FunctionId::kExactOperand, {other, is_signed}));
     }
   }
   return OkStatus();
@@ -98,7 +98,7 @@ Status CheckBinaryLiterals(const ExpressionPtr& column, Operands others) {
   if (!IsColumn(column) || !IsText(column) || IsBinary(column)) return OkStatus();
   for (ExpressionPtr& other : others) {
     if (IsBinary(other) && other->arguments().empty() && DependsOnlyOnLiterals(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("utf8_operand", {other}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall(FunctionId::kUtf8Operand, {other}));
     }
   }
   return OkStatus();
@@ -110,7 +110,7 @@ Status RoundTimeTexts(const ExpressionPtr& column, Operands others) {
   const ExpressionPtr scale = MakeConstant(Value::Int(column->type().scale));
   for (ExpressionPtr& other : others) {
     if (IsPlainText(other) && DependsOnlyOnLiterals(other)) {
-      TL_ASSIGN_OR_RETURN(other, MakeCall("time_operand", {other, scale}));
+      TL_ASSIGN_OR_RETURN(other, MakeCall(FunctionId::kTimeOperand, {other, scale}));
     }
   }
   return OkStatus();
@@ -154,7 +154,7 @@ Status CoerceOperand(std::string_view name, ExpressionPtr& operand, ExpressionPt
   }
   if (HasDate(other) && name != "nullif" && IsPreparedParameter(operand) &&
       (IsText(operand) || IsTime(operand))) {
-    TL_ASSIGN_OR_RETURN(operand, MakeCall("datetime_operand", {operand}));
+    TL_ASSIGN_OR_RETURN(operand, MakeCall(FunctionId::kDatetimeOperand, {operand}));
   }
   // The cast converts the chosen operand, which can have another type than the result.
   if (IsTemporal(operand) && IsNumber(other) && name != "nullif" &&
@@ -209,7 +209,7 @@ Status CoerceBetween(Operands operands) {
     }
   } else if (std::ranges::any_of(operands, HasDate)) {
     if (!HasDate(value)) {
-      TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));
+      TL_ASSIGN_OR_RETURN(value, MakeCall(FunctionId::kDatetimeOperand, {value}));
     }
   } else if (IsText(value) || ComparesAsText(value, bounds[0]) ||
              ComparesAsText(value, bounds[1])) {
@@ -274,7 +274,7 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
                                          return IsNumber(item) || RemoveParameterCast(item) != item;
                                        });
   if (!IsJson(value) && std::ranges::any_of(items, IsJson) && has_one_comparison_type) {
-    TL_ASSIGN_OR_RETURN(value, MakeCall("json_operand", {value}));
+    TL_ASSIGN_OR_RETURN(value, MakeCall(FunctionId::kJsonOperand, {value}));
     return OkStatus();
   }
   CoerceOwnNumber(value, items);
@@ -282,7 +282,7 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
   if (std::ranges::none_of(items, HasDate)) TL_RETURN_IF_ERROR(CheckBinaryLiterals(value, items));
   TL_RETURN_IF_ERROR(CheckTemporalNumbers(value, items));
   if (IsText(value) && std::ranges::any_of(items, HasDate)) {
-    TL_ASSIGN_OR_RETURN(value, MakeCall("datetime_operand", {value}));
+    TL_ASSIGN_OR_RETURN(value, MakeCall(FunctionId::kDatetimeOperand, {value}));
   }
   const bool is_constant_list = std::ranges::all_of(items, [](const ExpressionPtr& item) {
     return IsConstant(item) && (item->type().IsInteger() || IsNull(item));
@@ -303,7 +303,7 @@ Status CoerceIn(ExpressionPtr& value, Operands items) {
     CastToText(value);
   TL_RETURN_IF_ERROR(RoundTimeTexts(value, items));
   for (ExpressionPtr& item : IsTime(value) ? items : Operands()) {
-    TL_ASSIGN_OR_RETURN(item, MakeCall("time_item", {item}));
+    TL_ASSIGN_OR_RETURN(item, MakeCall(FunctionId::kTimeItem, {item}));
   }
   return std::ranges::all_of(items, IsConstant) ? ExpandYears(value, items) : OkStatus();
 }
@@ -358,7 +358,7 @@ void CoerceParameters(std::string_view name, Operands arguments) {
     }
     if ((IsRelationName(name) || name == "between") && std::ranges::any_of(arguments, IsColumn) &&
         argument->type().is_unsigned && value != argument && IsText(value)) {
-      argument = MakeCall("bit_operand", {value, value}).value_or(argument);
+      argument = MakeCall(FunctionId::kBitOperand, {value, value}).value_or(argument);
     }
   }
   if (IsOneOf(name, {"bin", "conv", "oct"}) && IsText(RemoveParameterCast(arguments[0]))) {
@@ -391,7 +391,7 @@ void CoerceParameters(std::string_view name, Operands arguments) {
 bool CanReturnPlainDate(const ExpressionPtr& operand) {
   return operand->type().id == TypeId::kDateTime &&
          std::ranges::none_of(operand->arguments(), IsTime) &&
-         (IsChoice(operand) || IsOneOf(operand->GetFunctionName(), {"coalesce", "ifnull"})) &&
+         (IsChoice(operand) || operand->IsCall({FunctionId::kCoalesce, FunctionId::kIfnull})) &&
          std::ranges::any_of(operand->arguments(), [](const ExpressionPtr& argument) {
            return argument->type().id == TypeId::kDate;
          });
@@ -405,7 +405,7 @@ bool KeepsDayAsTime(const ExpressionPtr& date) {
   }
   return date->kind() == ExpressionKind::kSubquery ||
          (date->arguments().empty() && !IsConstant(date) && !date->HasAny(kVolatile)) ||
-         IsPreparedParameter(date) || IsTemporalSum(date) || date->IsCall("str_to_date");
+         IsPreparedParameter(date) || IsTemporalSum(date) || date->IsCall(FunctionId::kStrToDate);
 }
 
 // For the functions that read an argument as a date by its type alone.
@@ -413,7 +413,7 @@ Status CoerceDateArguments(std::string_view name, Operands arguments) {
   ExpressionPtr& first = arguments[0];
   if (IsOneOf(name, {"date_add", "date_sub", "unix_timestamp"}) && IsText(first) &&
       (IsChoice(first) || IsTextTimeSum(first))) {
-    TL_ASSIGN_OR_RETURN(first, MakeCall("date_text", {first}));
+    TL_ASSIGN_OR_RETURN(first, MakeCall(FunctionId::kDateText, {first}));
   }
   if (name == "timediff" && std::ranges::any_of(arguments, CanReturnPlainDate)) {
     for (ExpressionPtr& date : arguments) {
@@ -509,7 +509,8 @@ Status CoerceArguments(std::string_view name, Operands arguments) {
   // The operator converts the chosen branch to bits, and reports the overflow of a DOUBLE.
   if (name == "hex" && IsNumber(arguments[0]) &&
       (IsChoice(arguments[0]) || IsDouble(arguments[0]))) {
-    TL_ASSIGN_OR_RETURN(arguments[0], MakeCall("|", {arguments[0], MakeConstant(Value::Int(0))}));
+    TL_ASSIGN_OR_RETURN(arguments[0], MakeCall(FunctionId::kBitwiseOr,
+                                               {arguments[0], MakeConstant(Value::Int(0))}));
   }
   if (name == "hex" && IsTemporal(arguments[0])) CastToText(arguments[0]);
   if (name == "field" && std::ranges::none_of(arguments, IsNumber)) {
@@ -566,8 +567,9 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
   CoerceParameters(name, arguments);
   if (name == "neg" && IsPreparedParameter(RemoveParameterCast(arguments[0])) &&
       arguments[0]->type().is_unsigned) {
-    TL_ASSIGN_OR_RETURN(ExpressionPtr negated,
-                        MakeCall("-", {MakeConstant(Value::Int(0)), arguments[0]}));
+    TL_ASSIGN_OR_RETURN(
+        ExpressionPtr negated,
+        MakeCall(FunctionId::kSubtract, {MakeConstant(Value::Int(0)), arguments[0]}));
     return MakeCast(std::move(negated), DataType::BigInt());
   }
   // Such a parameter is not NULL, even if its cast is.
@@ -575,25 +577,26 @@ StatusOr<ExpressionPtr> MakeCoercedCall(std::string_view name, ExpressionList ar
         return RemoveParameterCast(item) != item;
       })) {
     TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCoercedCall("=", std::move(arguments)));
-    return MakeCall("is_true", {std::move(is_equal)});
+    return MakeCall(FunctionId::kIsTrue, {std::move(is_equal)});
   }
   TL_RETURN_IF_ERROR(CoerceArguments(name, arguments));
   if (IsFixedScaleComparison(name, arguments)) {
     return MakeFixedScaleComparison(name, std::move(arguments));
   }
   TL_ASSIGN_OR_RETURN(call, MakeCall(name, std::move(arguments)));
-  if (text_sample != nullptr) return MakeCall("blob_text", {std::move(call), text_sample});
+  if (text_sample != nullptr)
+    return MakeCall(FunctionId::kBlobText, {std::move(call), text_sample});
   if (name == "nullif" && (IsTemporal(call) || call->type().id == TypeId::kYear)) CastToText(call);
   if (is_time_sum && !IsTime(call)) {
-    return MakeCall("parameter_time_sum",
+    return MakeCall(FunctionId::kParameterTimeSum,
                     {MakeCast(call, DataType::Temporal(TypeId::kTime, kMaxFractionalDigits))});
   }
   return call;
 }
 
 StatusOr<ExpressionPtr> MakeAutomaticValue(ExpressionPtr value, const DataType& column) {
-  if (column.id != TypeId::kTimestamp || !value->IsCall("now")) return value;
-  return MakeCall("statement_timestamp", value->arguments());
+  if (column.id != TypeId::kTimestamp || !value->IsCall(FunctionId::kNow)) return value;
+  return MakeCall(FunctionId::kStatementTimestamp, value->arguments());
 }
 
 ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {
@@ -603,7 +606,7 @@ ExpressionPtr ConvertComputedTimestamp(ExpressionPtr operand) {
 
 ExpressionPtr MakeCondition(ExpressionPtr value) {
   if (!IsJson(value)) return value;
-  return MakeCall("<>", {value, MakeConstant(Value::Int(0))}).value_or(value);
+  return MakeCall(FunctionId::kNotEqual, {value, MakeConstant(Value::Int(0))}).value_or(value);
 }
 
 }  // namespace twinleaf::expression

@@ -46,7 +46,8 @@ Value ConvertFloatOperand(const Invocation& call) {
 StatusOr<ExpressionPtr> ConvertConstant(const Expression& node) {
   if (!IsRelation(node.GetFunctionName())) return nullptr;
   const Expression& first = *node.arguments()[0];
-  const ExpressionList& compared = (first.IsCall("compare_to_scale") ? first : node).arguments();
+  const ExpressionList& compared =
+      (first.IsCall(FunctionId::kCompareToScale) ? first : node).arguments();
   const size_t column_index = IsFixedScaleColumn(compared[0]) ? 0 : 1;
   const DataType& type = compared[column_index]->type();
   const ExpressionPtr& constant = compared[1 - column_index];
@@ -57,13 +58,15 @@ StatusOr<ExpressionPtr> ConvertConstant(const Expression& node) {
   ExpressionList operands = {compared[0], compared[1]};
   TL_ASSIGN_OR_RETURN(
       operands[1 - column_index],
-      MakeCall("float_operand", {constant, MakeConstant(GetZeroValue(type), type)}));
+      MakeCall(FunctionId::kFloatOperand, {constant, MakeConstant(GetZeroValue(type), type)}));
   return MakeCall(node.GetFunctionName(), std::move(operands));
 }
 
 constexpr Function kFunctions[] = {
-    {"compare_to_scale", "ffi", InferInteger, CompareToScale, Function::kNeverNull},
-    {"float_operand", "fv", InferDouble, ConvertFloatOperand, Function::kNeverNull},
+    {FunctionId::kCompareToScale, "compare_to_scale", "ffi", InferInteger, CompareToScale,
+     Function::kNeverNull},
+    {FunctionId::kFloatOperand, "float_operand", "fv", InferDouble, ConvertFloatOperand,
+     Function::kNeverNull},
 };
 
 }  // namespace
@@ -90,21 +93,22 @@ StatusOr<ExpressionPtr> MakeFixedScaleComparison(std::string_view name, Expressi
   if (name != "nullif" && std::ranges::all_of(arguments, is_stored)) {
     for (ExpressionPtr& argument : arguments) {
       if (!argument->type().IsFloatingPoint()) continue;
-      TL_ASSIGN_OR_RETURN(argument, MakeCall("round", {argument, scale}));
+      TL_ASSIGN_OR_RETURN(argument, MakeCall(FunctionId::kRound, {argument, scale}));
     }
     return MakeCall(name, std::move(arguments));
   }
   TL_ASSIGN_OR_RETURN(ExpressionPtr order,
-                      MakeCall("compare_to_scale", {arguments[0], arguments[1], scale}));
+                      MakeCall(FunctionId::kCompareToScale, {arguments[0], arguments[1], scale}));
   if (name == "nullif") {
-    TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCall("not", {std::move(order)}));
-    return MakeCall("if", {std::move(is_equal), MakeConstant(Value::Null()), arguments[0]});
+    TL_ASSIGN_OR_RETURN(ExpressionPtr is_equal, MakeCall(FunctionId::kNot, {std::move(order)}));
+    return MakeCall(FunctionId::kIf,
+                    {std::move(is_equal), MakeConstant(Value::Null()), arguments[0]});
   }
   TL_ASSIGN_OR_RETURN(ExpressionPtr result,
                       MakeCall(name, {std::move(order), MakeConstant(Value::Int(0))}));
   if (name != "<=>") return result;
   TL_ASSIGN_OR_RETURN(ExpressionPtr is_identical, MakeCall(name, std::move(arguments)));
-  return MakeCall("or", {std::move(result), std::move(is_identical)});
+  return MakeCall(FunctionId::kOr, {std::move(result), std::move(is_identical)});
 }
 
 StatusOr<ExpressionPtr> ConvertFloatConstants(const ExpressionPtr& condition) {

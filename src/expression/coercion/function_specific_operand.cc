@@ -76,7 +76,7 @@ bool HasArgumentOfType(const Expression& call, TypeId id) {
 // An IF or CASE that is no integer gives the 64 bits of its branch, which count as signed.
 ExpressionPtr ConvertBranchesToInteger(const ExpressionPtr& operand, Conversion conversion) {
   ExpressionPtr bits = ConvertBranches(*operand, kBits);
-  if (operand->IsCall("nullif") && operand->type().IsNumeric() &&
+  if (operand->IsCall(FunctionId::kNullif) && operand->type().IsNumeric() &&
       ConvertBranchesToInteger(operand->arguments()[0], kBits) != nullptr) {
     return std::make_shared<TransformNode>(
         operand, [type = operand->type(), conversion](EvaluationContext& context, Value* value) {
@@ -100,7 +100,8 @@ ExpressionPtr ConvertElements(const ExpressionList& arguments, Conversion conver
     case_arguments.push_back(MakeConstant(Value::Uint(i)));
     case_arguments.push_back(arguments[i]);
   }
-  const StatusOr<ExpressionPtr> choice = MakeCall("simple_case", std::move(case_arguments));
+  const StatusOr<ExpressionPtr> choice =
+      MakeCall(FunctionId::kSimpleCase, std::move(case_arguments));
   if (!choice.ok()) return nullptr;
   return conversion == kDouble ? ConvertBranches(**choice, kDouble)
                                : ConvertBranchesToInteger(*choice, conversion);
@@ -130,7 +131,8 @@ ExpressionPtr ConvertTemporalExtreme(const Expression& call, Conversion conversi
   }
   ExpressionList numbers = call.arguments();
   for (ExpressionPtr& number : numbers) {
-    if (date_type.HasDate()) number = MakeCall("datetime_operand", {number}).value_or(number);
+    if (date_type.HasDate())
+      number = MakeCall(FunctionId::kDatetimeOperand, {number}).value_or(number);
     if (date_type.id == TypeId::kDate) number = MakeCast(number, date_type);
     number = MakeCast(number, DataType::Double());
   }
@@ -160,9 +162,9 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
     return ConvertElements(arguments, conversion);
   if (name == "unix_timestamp" && !operand->type().IsInteger() &&
       (conversion == kInteger || conversion == kBits)) {
-    return MakeOperand(*MakeCall("floor", {operand}), conversion);
+    return MakeOperand(*MakeCall(FunctionId::kFloor, {operand}), conversion);
   }
-  if (name == "dayname") return MakeOperand(*MakeCall("weekday", arguments), conversion);
+  if (name == "dayname") return MakeOperand(*MakeCall(FunctionId::kWeekday, arguments), conversion);
   if (name == "nullif" && arguments[0]->type().HasMembers()) {
     return std::make_shared<TransformNode>(operand, [type = arguments[0]->type(), conversion](
                                                         EvaluationContext& context, Value* value) {
@@ -199,8 +201,8 @@ ExpressionPtr MakeIntegerOperand(const ExpressionPtr& operand, Conversion conver
   // Such a sum rounds its digits, not its time: 10:00:59.9 gives 100060.
   if (type.IsTemporal() && type.scale > 0 && IsTemporalSum(operand))
     return MakeOperand(MakeCast(operand, GetArithmeticType(type)), conversion);
-  if (!type.IsFloatingPoint() ||
-      IsOneOf(operand->GetFunctionName(), {"nullif", "get_user_variable", "set_user_variable"})) {
+  if (!type.IsFloatingPoint() || operand->IsCall({FunctionId::kNullif, FunctionId::kGetUserVariable,
+                                                  FunctionId::kSetUserVariable})) {
     return nullptr;
   }
   // A computed DOUBLE overflows where a column saturates. A cast truncates where others round.
@@ -228,7 +230,7 @@ ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversi
   }
   if (conversion == kText) {
     // ADDTIME of a parameter is a TIME, but its text keeps the parameter's date.
-    if (operand->IsCall("parameter_time_sum") &&
+    if (operand->IsCall(FunctionId::kParameterTimeSum) &&
         operand->arguments()[0]->kind() == ExpressionKind::kCast) {
       return MakeOperand(operand->arguments()[0]->arguments()[0], kText);
     }
@@ -242,7 +244,8 @@ ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversi
     if (ExpressionPtr text = RetypeVariable(*operand, DataType::Text())) return text;
     // These print all digits of a FLOAT.
     if (type.id == TypeId::kFloat && type.scale >= kFloatingScale &&
-        IsOneOf(operand->GetFunctionName(), {"coalesce", "ifnull", "greatest", "least"})) {
+        operand->IsCall({FunctionId::kCoalesce, FunctionId::kIfnull, FunctionId::kGreatest,
+                         FunctionId::kLeast})) {
       return MakeOperand(MakeCast(operand, DataType::Double()), kText);
     }
     if (PrintsOwnDigits(*operand)) {
@@ -277,7 +280,8 @@ ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversi
     return ConvertTimeParameterToDate(operand, conversion);
   // MakeCoercedCall() makes NULLIF of a date or time a text, but it keeps its value.
   if (operand->kind() == ExpressionKind::kCast && type.IsString() && is_to_number &&
-      operand->arguments()[0]->IsCall("nullif") && operand->arguments()[0]->type().IsTemporal()) {
+      operand->arguments()[0]->IsCall(FunctionId::kNullif) &&
+      operand->arguments()[0]->type().IsTemporal()) {
     return MakeOperand(operand->arguments()[0], conversion);
   }
   if (conversion == kBits || conversion == kInteger) {

@@ -14,9 +14,9 @@ Status AddDateCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool i
                     ExpressionList* checks) {
   if (!HasDate(date) || !IsTextLiteral(text)) return OkStatus();
   const ExpressionPtr sample = MakeConstant(Value::FromDate({}));
-  TL_ASSIGN_OR_RETURN(ExpressionPtr check, is_list_item
-                                               ? MakeCall("between", {sample, text, sample})
-                                               : MakeCall("=", {sample, text}));
+  TL_ASSIGN_OR_RETURN(ExpressionPtr check,
+                      is_list_item ? MakeCall(FunctionId::kBetween, {sample, text, sample})
+                                   : MakeCall(FunctionId::kEqual, {sample, text}));
   checks->push_back(std::move(check));
   return OkStatus();
 }
@@ -33,7 +33,7 @@ Status AddCharacterSetChecks(std::string_view name, const ExpressionList& argume
       continue;
     TL_ASSIGN_OR_RETURN(
         ExpressionPtr check,
-        MakeCall("convertible_text",
+        MakeCall(FunctionId::kConvertibleText,
                  {text, MakeConstant(Value::String(""), DataType::Varchar(0, collation)),
                   MakeConstant(Value::Uint(IsPreparedParameter(text) ? 0 : arguments.size()))}));
     checks->push_back(std::move(check));
@@ -42,7 +42,7 @@ Status AddCharacterSetChecks(std::string_view name, const ExpressionList& argume
 }
 
 bool IsJunction(const ExpressionPtr& condition) {
-  return condition->IsCall("and") || condition->IsCall("or");
+  return condition->IsCall(FunctionId::kAnd) || condition->IsCall(FunctionId::kOr);
 }
 
 bool HasConstantTerm(const ExpressionPtr& condition) {
@@ -71,7 +71,7 @@ void AddNumberChecks(const ExpressionPtr& condition, ExpressionList* checks) {
   if (IsJunction(condition)) {
     for (const ExpressionPtr& term : condition->arguments()) AddNumberChecks(term, checks);
   }
-  if (!IsRelationName(condition->GetFunctionName()) && !condition->IsCall("in")) return;
+  if (!IsRelationName(condition->GetFunctionName()) && !condition->IsCall(FunctionId::kIn)) return;
   const ExpressionList& operands = condition->arguments();
   const ExpressionPtr& column = operands[operands.size() == 2 && IsColumn(operands[1]) ? 1 : 0];
   if (!IsColumn(column) || !IsNumber(column) || column->type().id == TypeId::kBit) return;

@@ -339,7 +339,7 @@ std::optional<int64_t> GetConstantInteger(const Expression& expression) {
 }
 
 ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand) {
-  if (!operand->IsCall("parameter_cast") ||
+  if (!operand->IsCall(FunctionId::kParameterCast) ||
       operand->arguments()[0]->kind() != ExpressionKind::kCast)
     return operand;
   return operand->arguments()[0]->arguments()[0];

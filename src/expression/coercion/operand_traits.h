@@ -48,19 +48,21 @@ inline bool IsTemporal(const ExpressionPtr& operand) { return operand->type().Is
 
 // IF and CASE pass a conversion on to the chosen branch.
 inline bool IsChoice(const ExpressionPtr& operand) {
-  return IsOneOf(operand->GetFunctionName(), {"if", "case", "simple_case"});
+  return operand->IsCall({FunctionId::kIf, FunctionId::kCase, FunctionId::kSimpleCase});
 }
 inline bool IsTextChoice(const ExpressionPtr& operand) {
   return IsText(operand) && IsChoice(operand);
 }
 
 inline bool IsTemporalSum(const ExpressionPtr& operand) {
-  return IsOneOf(operand->GetFunctionName(), {"date_add", "date_sub", "addtime", "subtime"});
+  return operand->IsCall(
+      {FunctionId::kDateAdd, FunctionId::kDateSub, FunctionId::kAddtime, FunctionId::kSubtime});
 }
 
 // Its value decides whether such a text has a date.
 inline bool IsTextTimeSum(const ExpressionPtr& operand) {
-  return IsText(operand) && (operand->IsCall("addtime") || operand->IsCall("subtime"));
+  return IsText(operand) &&
+         (operand->IsCall(FunctionId::kAddtime) || operand->IsCall(FunctionId::kSubtime));
 }
 
 inline bool IsDateUnit(std::string_view unit) {

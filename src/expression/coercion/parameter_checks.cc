@@ -149,30 +149,30 @@ class NullPeerNode final : public Expression {
 };
 
 constexpr Function kFunctions[] = {
-    {"complete_date", "z", InferFirstType, CheckCompleteDate},
-    {"unsigned_input", "x", InferFirstType, ConvertUnsignedInput},
-    {"bit_input", "x", InferFirstType, ConvertBitInput},
-    {"bit_operand", "xu", [](const TypeInput&) { return DataType::Numeric(20, 0); },
-     ConvertBitOperand},
-    {"time_input", "v", InferFirstType, CheckTimeInput},
-    {"year_input", "x", InferFirstType, CheckYearInput},
-    {"compared_date", "vx",
+    {FunctionId::kCompleteDate, "complete_date", "z", InferFirstType, CheckCompleteDate},
+    {FunctionId::kUnsignedInput, "unsigned_input", "x", InferFirstType, ConvertUnsignedInput},
+    {FunctionId::kBitInput, "bit_input", "x", InferFirstType, ConvertBitInput},
+    {FunctionId::kBitOperand, "bit_operand", "xu",
+     [](const TypeInput&) { return DataType::Numeric(20, 0); }, ConvertBitOperand},
+    {FunctionId::kTimeInput, "time_input", "v", InferFirstType, CheckTimeInput},
+    {FunctionId::kYearInput, "year_input", "x", InferFirstType, CheckYearInput},
+    {FunctionId::kComparedDate, "compared_date", "vx",
      [](const TypeInput&) { return DataType::Temporal(TypeId::kDateTime, kMaxFractionalDigits); },
      ConvertComparedDate},
-    {"blob_parameter", "s", InferFirstType, GetArgument},
+    {FunctionId::kBlobParameter, "blob_parameter", "s", InferFirstType, GetArgument},
     // blob_text(bytes, sample) declares `bytes` as text of the collation of `sample`.
-    {"blob_text", "xc", InferFirstString, GetArgument},
-    {"null_peer", "v", NullPeerNode::Bind},
+    {FunctionId::kBlobText, "blob_text", "xc", InferFirstString, GetArgument},
+    {FunctionId::kNullPeer, "null_peer", "v", NullPeerNode::Bind},
 };
 
 // Returns whether the text `operand` can have the bytes of a BLOB parameter as its value.
 bool CanReturnBlob(const ExpressionPtr& operand) {
   if (operand->kind() != ExpressionKind::kCall || !operand->HasAny(kUsesParameters) ||
       !operand->type().IsString() || operand->type().IsBinaryString() ||
-      operand->IsCall("concat")) {
+      operand->IsCall(FunctionId::kConcat)) {
     return false;
   }
-  return operand->IsCall("blob_parameter") || operand->IsCall("blob_text") ||
+  return operand->IsCall(FunctionId::kBlobParameter) || operand->IsCall(FunctionId::kBlobText) ||
          std::ranges::any_of(operand->arguments(), CanReturnBlob);
 }
 
@@ -203,7 +203,7 @@ Status ResolveBlobArguments(std::string_view name, std::span<ExpressionPtr> argu
     ExpressionPtr& argument = arguments[i];
     if (!CanReturnBlob(argument)) continue;
     const bool is_binary = reads_bytes || IsJsonArgument(name, i, arguments.size());
-    if (argument->IsCall("blob_parameter") && (is_binary || is_comparison)) {
+    if (argument->IsCall(FunctionId::kBlobParameter) && (is_binary || is_comparison)) {
       DataType type = argument->type();
       if (is_binary) type.collation = Collation::kBinary;
       argument = MakeParameter(argument->arguments()[0]->index(), std::move(type));
@@ -243,7 +243,7 @@ Status CheckParameterArguments(std::string_view name, std::span<ExpressionPtr> a
       TL_RETURN_IF_ERROR(CheckCastOperand(value, DataType::Temporal(TypeId::kDate)));
     }
     if (value->type().HasDate() && NeedsCompleteDate(name, i, arguments.size())) {
-      TL_ASSIGN_OR_RETURN(argument, MakeCall("complete_date", {argument}));
+      TL_ASSIGN_OR_RETURN(argument, MakeCall(FunctionId::kCompleteDate, {argument}));
     }
   }
   return OkStatus();
@@ -264,8 +264,8 @@ StatusOr<ExpressionPtr> ConvertDateParameter(const ExpressionPtr& condition) {
       IsTemporal(value))
     return condition;
   if (index == 0 && !IsOneOf(relation, {"=", "<>"})) relation[0] = relation[0] == '<' ? '>' : '<';
-  TL_ASSIGN_OR_RETURN(operands[index],
-                      MakeCall("compared_date", {value, MakeConstant(Value::String(relation))}));
+  TL_ASSIGN_OR_RETURN(operands[index], MakeCall(FunctionId::kComparedDate,
+                                                {value, MakeConstant(Value::String(relation))}));
   return MakeCall(condition->GetFunctionName(), std::move(operands));
 }
 

@@ -108,7 +108,7 @@ std::string_view GetMarkerSignature(std::string_view name, const ExpressionList&
 
 // The call distinguishes the cast from one that the statement has.
 StatusOr<ExpressionPtr> MakeParameterCast(ExpressionPtr parameter, const DataType& target) {
-  return MakeCall("parameter_cast", {MakeCast(std::move(parameter), target)});
+  return MakeCall(FunctionId::kParameterCast, {MakeCast(std::move(parameter), target)});
 }
 
 // Such a parameter has the collation of text, but a value that some functions read as bytes.
@@ -303,7 +303,7 @@ StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
   }
   if (derived.usage == Usage::kInput && value.kind() == ValueKind::kUint &&
       target.id == TypeId::kTime) {
-    return MakeCall("time_input", {std::move(parameter)});
+    return MakeCall(FunctionId::kTimeInput, {std::move(parameter)});
   }
   if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;

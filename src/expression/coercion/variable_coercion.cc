@@ -17,8 +17,9 @@ Status WidenVariables(bool is_double, ExpressionPtr& operand) {
   if (name == "get_user_variable") {
     DataType type = DataType::Double();
     type.scale = operand->type().scale;
-    TL_ASSIGN_OR_RETURN(operand, is_double ? RetypeVariable(*operand, type)
-                                           : MakeCall("get_decimal_variable", {arguments[0]}));
+    TL_ASSIGN_OR_RETURN(operand, is_double
+                                     ? RetypeVariable(*operand, type)
+                                     : MakeCall(FunctionId::kGetDecimalVariable, {arguments[0]}));
   } else if (IsChoice(operand)) {
     for (size_t i = 0; i < arguments.size(); ++i) {
       if (IsResultArgument(name, i, arguments.size()))
@@ -32,11 +33,11 @@ Status WidenVariables(bool is_double, ExpressionPtr& operand) {
 }  // namespace
 
 ExpressionPtr RetypeVariable(const Expression& operand, const DataType& type) {
-  if (!operand.IsCall("get_user_variable") || !operand.type().IsNumeric() ||
+  if (!operand.IsCall(FunctionId::kGetUserVariable) || !operand.type().IsNumeric() ||
       operand.type().IsFloatingPoint()) {
     return nullptr;
   }
-  return MakeCall("get_user_variable",
+  return MakeCall(FunctionId::kGetUserVariable,
                   {operand.arguments()[0], MakeConstant(GetZeroValue(type), type)})
       .value_or(nullptr);
 }

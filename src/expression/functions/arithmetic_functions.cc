@@ -217,13 +217,13 @@ Value Negate(const Invocation& call) {
 }
 
 constexpr Function kFunctions[] = {
-    {"+", "vv", BindArithmetic<kAdd>},
-    {"-", "vv", BindArithmetic<kSubtract>},
-    {"*", "vv", BindArithmetic<kMultiply>},
-    {"/", "vv", BindArithmetic<kDivide>},
-    {"% mod", "vv", BindArithmetic<kModulo>},
-    {"div", "vv", BindArithmetic<kIntegerDivide>},
-    {"neg", "n", InferNegation, Negate, Function::kNeverNull},
+    {FunctionId::kAdd, "+", "vv", BindArithmetic<kAdd>},
+    {FunctionId::kSubtract, "-", "vv", BindArithmetic<kSubtract>},
+    {FunctionId::kMultiply, "*", "vv", BindArithmetic<kMultiply>},
+    {FunctionId::kDivide, "/", "vv", BindArithmetic<kDivide>},
+    {FunctionId::kModulo, "% mod", "vv", BindArithmetic<kModulo>},
+    {FunctionId::kIntegerDivide, "div", "vv", BindArithmetic<kIntegerDivide>},
+    {FunctionId::kNegate, "neg", "n", InferNegation, Negate, Function::kNeverNull},
 };
 
 }  // namespace

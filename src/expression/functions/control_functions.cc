@@ -185,7 +185,7 @@ StatusOr<ExpressionPtr> BindCase(Definition definition) {
   }
   results.push_back(index < arguments.size() ? arguments[index] : MakeConstant(Value::Null()));
   MergeResults(definition, results);
-  const bool is_if = definition.function->GetName() == "if";
+  const bool is_if = definition.function->id == FunctionId::kIf;
   return std::make_shared<CaseNode>(std::move(definition), std::move(conditions),
                                     std::move(comparands), std::move(results), is_if);
 }
@@ -254,8 +254,8 @@ StatusOr<ExpressionPtr> BindParameterCast(Definition definition) {
   definition.type = result->type();
   definition.coercibility = result->coercibility();
   if (result->kind() == ExpressionKind::kCast && result->type().id == TypeId::kDecimal) {
-    TL_ASSIGN_OR_RETURN(
-        result, MakeCall("decimal_operand", {result->arguments()[0], result->arguments()[0]}));
+    TL_ASSIGN_OR_RETURN(result, MakeCall(FunctionId::kDecimalOperand,
+                                         {result->arguments()[0], result->arguments()[0]}));
   }
   return std::make_shared<CoalesceNode>(std::move(definition), ExpressionList{result});
 }
@@ -333,30 +333,31 @@ StatusOr<ExpressionPtr> BindSingleRow(Definition definition) {
 using enum Truth;
 
 constexpr Function kFunctions[] = {
-    {"and", "v|v*", BindJunction<false>},
-    {"or", "v|v*", BindJunction<true>},
-    {"xor", "nn", InferBoolean, ExclusiveOr, Function::kNeverNull},
-    {"not", "v", TruthTestNode<kUnknown, kTrue, kFalse>::Bind},
-    {"is_null isnull", "v", TruthTestNode<kTrue, kFalse, kFalse>::Bind},
-    {"is_not_null", "v", TruthTestNode<kFalse, kTrue, kTrue>::Bind},
-    {"is_true", "v", TruthTestNode<kFalse, kFalse, kTrue>::Bind},
-    {"is_false", "v", TruthTestNode<kFalse, kTrue, kFalse>::Bind},
-    {"case", "vv|v*", BindCase<false>},
-    {"simple_case", "vvv|v*", BindCase<true>},
-    {"if", "vvv", BindCase<false>},
-    {"coalesce", "v|v*", BindCoalesce},
-    {"ifnull", "vv", BindCoalesce},
-    {"nullif", "vv", BindNullIf},
-    {"first_row", "v", RowCountGuardNode<true>::Bind},
-    {"has_second_row", "v", RowCountGuardNode<false>::Bind},
-    {"single_row", "vi", BindSingleRow, Function::kAcceptsNull},
-    {"any_value", "v", BindIdentity},
+    {FunctionId::kAnd, "and", "v|v*", BindJunction<false>},
+    {FunctionId::kOr, "or", "v|v*", BindJunction<true>},
+    {FunctionId::kXor, "xor", "nn", InferBoolean, ExclusiveOr, Function::kNeverNull},
+    {FunctionId::kNot, "not", "v", TruthTestNode<kUnknown, kTrue, kFalse>::Bind},
+    {FunctionId::kIsNull, "is_null isnull", "v", TruthTestNode<kTrue, kFalse, kFalse>::Bind},
+    {FunctionId::kIsNotNull, "is_not_null", "v", TruthTestNode<kFalse, kTrue, kTrue>::Bind},
+    {FunctionId::kIsTrue, "is_true", "v", TruthTestNode<kFalse, kFalse, kTrue>::Bind},
+    {FunctionId::kIsFalse, "is_false", "v", TruthTestNode<kFalse, kTrue, kFalse>::Bind},
+    {FunctionId::kCase, "case", "vv|v*", BindCase<false>},
+    {FunctionId::kSimpleCase, "simple_case", "vvv|v*", BindCase<true>},
+    {FunctionId::kIf, "if", "vvv", BindCase<false>},
+    {FunctionId::kCoalesce, "coalesce", "v|v*", BindCoalesce},
+    {FunctionId::kIfnull, "ifnull", "vv", BindCoalesce},
+    {FunctionId::kNullif, "nullif", "vv", BindNullIf},
+    {FunctionId::kFirstRow, "first_row", "v", RowCountGuardNode<true>::Bind},
+    {FunctionId::kHasSecondRow, "has_second_row", "v", RowCountGuardNode<false>::Bind},
+    {FunctionId::kSingleRow, "single_row", "vi", BindSingleRow, Function::kAcceptsNull},
+    {FunctionId::kAnyValue, "any_value", "v", BindIdentity},
     // The value of an outer query's alias. It is constant during one run of the subquery.
-    {"alias_operand", "v", BindIdentity},
-    {"explicit_cast", "v", BindExplicitCast},
-    {"parameter_cast", "v", BindParameterCast},
-    {"parameter_time_sum", "v", BindIdentity},
-    {"assign_to_column", "vvxi", BindAssignment, Function::kAcceptsNull},
+    {FunctionId::kAliasOperand, "alias_operand", "v", BindIdentity},
+    {FunctionId::kExplicitCast, "explicit_cast", "v", BindExplicitCast},
+    {FunctionId::kParameterCast, "parameter_cast", "v", BindParameterCast},
+    {FunctionId::kParameterTimeSum, "parameter_time_sum", "v", BindIdentity},
+    {FunctionId::kAssignToColumn, "assign_to_column", "vvxi", BindAssignment,
+     Function::kAcceptsNull},
 };
 
 }  // namespace

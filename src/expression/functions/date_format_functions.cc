@@ -310,9 +310,9 @@ Value ParseFormatted(const Invocation& call) {
 }
 
 constexpr Function kFunctions[] = {
-    {"date_format", "zx", InferFormatted, FormatDate},
-    {"time_format", "tx", InferFormatted, FormatTime},
-    {"str_to_date", "xx", InferParsed, ParseFormatted},
+    {FunctionId::kDateFormat, "date_format", "zx", InferFormatted, FormatDate},
+    {FunctionId::kTimeFormat, "time_format", "tx", InferFormatted, FormatTime},
+    {FunctionId::kStrToDate, "str_to_date", "xx", InferParsed, ParseFormatted},
 };
 
 }  // namespace

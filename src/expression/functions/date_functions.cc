@@ -98,15 +98,16 @@ StatusOr<ExpressionPtr> BindFromUnixTime(Definition definition) {
     return BindKernel(std::move(definition), InferFromSeconds<TypeId::kDateTime>,
                       ConvertFromUnixTime);
   TL_ASSIGN_OR_RETURN(definition.arguments[0],
-                      MakeCall("from_unixtime", {definition.arguments[0]}));
-  return MakeCall("date_format", std::move(definition.arguments));
+                      MakeCall(FunctionId::kFromUnixtime, {definition.arguments[0]}));
+  return MakeCall(FunctionId::kDateFormat, std::move(definition.arguments));
 }
 
 template <TypeId Id>
 StatusOr<ExpressionPtr> BindTemporalCast(Definition definition) {
   ExpressionList& arguments = definition.arguments;
   arguments[0] = MakeCast(arguments[0], DataType::Temporal(Id, GetFractionalDigits(*arguments[0])));
-  return arguments.size() == 1 ? arguments[0] : MakeCall("addtime", std::move(arguments));
+  return arguments.size() == 1 ? arguments[0]
+                               : MakeCall(FunctionId::kAddtime, std::move(arguments));
 }
 
 Value ConvertTimeZone(const Invocation& call) {
@@ -214,67 +215,71 @@ StatusOr<Value> SubtractPeriods(const Invocation& call) {
 constexpr unsigned kClock = kUsesStatementTime | Function::kNeverNull;
 
 constexpr Function kFunctions[] = {
-    {"now current_timestamp localtime localtimestamp", "|v", BindClock<TypeId::kDateTime>, kClock},
-    {"sysdate", "|v", BindClock<TypeId::kDateTime>, kClock | kVolatile},
-    {"curdate current_date", "", BindClock<TypeId::kDate>, kClock},
-    {"curtime current_time", "|v", BindClock<TypeId::kTime>, kClock},
-    {"utc_timestamp", "|v", BindClock<TypeId::kDateTime, true>, kClock},
-    {"statement_timestamp", "|v", BindClock<TypeId::kTimestamp, true>, kClock},
-    {"utc_date", "", BindClock<TypeId::kDate, true>, kClock},
-    {"utc_time", "|v", BindClock<TypeId::kTime, true>, kClock},
-    {"unix_timestamp", "|v", InferSeconds, GetUnixTimestamp, kClock},
-    {"from_unixtime", "n|v", BindFromUnixTime, kUsesStatementTime},
-    {"convert_tz", "dxx", InferDateTime, ConvertTimeZone},
-    {"date", "v", BindTemporalCast<TypeId::kDate>},
-    {"time", "v", BindTemporalCast<TypeId::kTime>},
-    {"timestamp", "v|v", BindTemporalCast<TypeId::kDateTime>},
-    {"year", "z", InferInteger, GetDatePart<&DateTime::year>},
-    {"month", "z", InferInteger, GetDatePart<&DateTime::month>},
-    {"day dayofmonth", "z", InferInteger, GetDatePart<&DateTime::day>},
-    {"hour", "t", InferInteger, GetTimePart<kMicrosecondsPerHour, 1000>},
-    {"minute", "t", InferInteger, GetTimePart<kMicrosecondsPerMinute, 60>},
-    {"second", "t", InferInteger, GetTimePart<kMicrosecondsPerSecond, 60>},
-    {"microsecond", "t", InferInteger, GetTimePart<1, kMicrosecondsPerSecond>},
-    {"quarter", "z", InferInteger,
+    {FunctionId::kNow, "now current_timestamp localtime localtimestamp", "|v",
+     BindClock<TypeId::kDateTime>, kClock},
+    {FunctionId::kSysdate, "sysdate", "|v", BindClock<TypeId::kDateTime>, kClock | kVolatile},
+    {FunctionId::kCurdate, "curdate current_date", "", BindClock<TypeId::kDate>, kClock},
+    {FunctionId::kCurtime, "curtime current_time", "|v", BindClock<TypeId::kTime>, kClock},
+    {FunctionId::kUtcTimestamp, "utc_timestamp", "|v", BindClock<TypeId::kDateTime, true>, kClock},
+    {FunctionId::kStatementTimestamp, "statement_timestamp", "|v",
+     BindClock<TypeId::kTimestamp, true>, kClock},
+    {FunctionId::kUtcDate, "utc_date", "", BindClock<TypeId::kDate, true>, kClock},
+    {FunctionId::kUtcTime, "utc_time", "|v", BindClock<TypeId::kTime, true>, kClock},
+    {FunctionId::kUnixTimestamp, "unix_timestamp", "|v", InferSeconds, GetUnixTimestamp, kClock},
+    {FunctionId::kFromUnixtime, "from_unixtime", "n|v", BindFromUnixTime, kUsesStatementTime},
+    {FunctionId::kConvertTz, "convert_tz", "dxx", InferDateTime, ConvertTimeZone},
+    {FunctionId::kDate, "date", "v", BindTemporalCast<TypeId::kDate>},
+    {FunctionId::kTime, "time", "v", BindTemporalCast<TypeId::kTime>},
+    {FunctionId::kTimestamp, "timestamp", "v|v", BindTemporalCast<TypeId::kDateTime>},
+    {FunctionId::kYear, "year", "z", InferInteger, GetDatePart<&DateTime::year>},
+    {FunctionId::kMonth, "month", "z", InferInteger, GetDatePart<&DateTime::month>},
+    {FunctionId::kDay, "day dayofmonth", "z", InferInteger, GetDatePart<&DateTime::day>},
+    {FunctionId::kHour, "hour", "t", InferInteger, GetTimePart<kMicrosecondsPerHour, 1000>},
+    {FunctionId::kMinute, "minute", "t", InferInteger, GetTimePart<kMicrosecondsPerMinute, 60>},
+    {FunctionId::kSecond, "second", "t", InferInteger, GetTimePart<kMicrosecondsPerSecond, 60>},
+    {FunctionId::kMicrosecond, "microsecond", "t", InferInteger,
+     GetTimePart<1, kMicrosecondsPerSecond>},
+    {FunctionId::kQuarter, "quarter", "z", InferInteger,
      [](const Invocation& call) { return Value::Int((call.GetDateTime(0).month + 2) / 3); }},
-    {"weekday", "d", InferInteger,
+    {FunctionId::kWeekday, "weekday", "d", InferInteger,
      [](const Invocation& call) { return Value::Int(GetWeekday(call.GetDateTime(0))); }},
-    {"dayofweek", "d", InferInteger,
+    {FunctionId::kDayofweek, "dayofweek", "d", InferInteger,
      [](const Invocation& call) {
        return Value::Int((GetWeekday(call.GetDateTime(0)) + 1) % 7 + 1);
      }},
-    {"dayofyear", "d", InferInteger,
+    {FunctionId::kDayofyear, "dayofyear", "d", InferInteger,
      [](const Invocation& call) { return Value::Int(GetDayOfYear(call.GetDateTime(0))); }},
-    {"week", "d|i", InferInteger, GetWeekNumber},
-    {"weekofyear", "d", InferInteger,
+    {FunctionId::kWeek, "week", "d|i", InferInteger, GetWeekNumber},
+    {FunctionId::kWeekofyear, "weekofyear", "d", InferInteger,
      [](const Invocation& call) { return Value::Int(GetWeek(call.GetDateTime(0), 3).number); }},
-    {"yearweek", "d|i", InferInteger, GetYearAndWeek},
-    {"dayname", "d", InferVarchar<9>,
+    {FunctionId::kYearweek, "yearweek", "d|i", InferInteger, GetYearAndWeek},
+    {FunctionId::kDayname, "dayname", "d", InferVarchar<9>,
      [](const Invocation& call) {
        return Value::String(kWeekdayNames[GetWeekday(call.GetDateTime(0))]);
      }},
-    {"monthname", "z", InferVarchar<9>,
+    {FunctionId::kMonthname, "monthname", "z", InferVarchar<9>,
      [](const Invocation& call) {
        const int month = call.GetDateTime(0).month;
        return month == 0 ? Value::Null() : Value::String(kMonthNames[month - 1]);
      }},
-    {"last_day", "z", InferDate, GetLastDay},
-    {"to_days", "d", InferInteger,
+    {FunctionId::kLastDay, "last_day", "z", InferDate, GetLastDay},
+    {FunctionId::kToDays, "to_days", "d", InferInteger,
      [](const Invocation& call) { return Value::Int(GetDayNumber(call.GetDateTime(0))); }},
-    {"to_seconds", "d", InferInteger,
+    {FunctionId::kToSeconds, "to_seconds", "d", InferInteger,
      [](const Invocation& call) {
        return Value::Int(
            (call.GetDateTime(0).ToEpochMicroseconds() + kEpochDayNumber * kMicrosecondsPerDay) /
            kMicrosecondsPerSecond);
      }},
-    {"from_days", "i", InferDate, ConvertFromDays},
-    {"makedate", "ii", InferDate, MakeDate},
-    {"maketime", "iin", InferFromSeconds<TypeId::kTime, 2>, MakeTime},
-    {"time_to_sec", "t", InferInteger,
+    {FunctionId::kFromDays, "from_days", "i", InferDate, ConvertFromDays},
+    {FunctionId::kMakedate, "makedate", "ii", InferDate, MakeDate},
+    {FunctionId::kMaketime, "maketime", "iin", InferFromSeconds<TypeId::kTime, 2>, MakeTime},
+    {FunctionId::kTimeToSec, "time_to_sec", "t", InferInteger,
      [](const Invocation& call) { return MakeSeconds(call, call.GetInt(0)); }},
-    {"sec_to_time", "n", InferFromSeconds<TypeId::kTime>, ConvertSecondsToTime},
-    {"period_add", "ii", InferInteger, UnwrapResult<AddToPeriod>},
-    {"period_diff", "ii", InferInteger, UnwrapResult<SubtractPeriods>},
+    {FunctionId::kSecToTime, "sec_to_time", "n", InferFromSeconds<TypeId::kTime>,
+     ConvertSecondsToTime},
+    {FunctionId::kPeriodAdd, "period_add", "ii", InferInteger, UnwrapResult<AddToPeriod>},
+    {FunctionId::kPeriodDiff, "period_diff", "ii", InferInteger, UnwrapResult<SubtractPeriods>},
 };
 
 }  // namespace

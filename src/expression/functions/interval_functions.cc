@@ -279,14 +279,15 @@ Value SubtractDates(const Invocation& call) {
 }
 
 constexpr Function kFunctions[] = {
-    {"date_add", "vvv", BindWithUnit<2, InferDateSum, AddInterval<1>>},
-    {"date_sub", "vvv", BindWithUnit<2, InferDateSum, AddInterval<-1>>},
-    {"timestampdiff", "vdd", BindWithUnit<0, InferInteger, CountUnitsBetween>},
-    {"extract", "vv", BindWithUnit<0, InferInteger, Extract>},
-    {"addtime", "vv", InferTimeSum, AddTime<1>},
-    {"subtime", "vv", InferTimeSum, AddTime<-1>},
-    {"timediff", "vv", InferTimeDifference, SubtractTimes},
-    {"datediff", "dd", InferInteger, SubtractDates},
+    {FunctionId::kDateAdd, "date_add", "vvv", BindWithUnit<2, InferDateSum, AddInterval<1>>},
+    {FunctionId::kDateSub, "date_sub", "vvv", BindWithUnit<2, InferDateSum, AddInterval<-1>>},
+    {FunctionId::kTimestampdiff, "timestampdiff", "vdd",
+     BindWithUnit<0, InferInteger, CountUnitsBetween>},
+    {FunctionId::kExtract, "extract", "vv", BindWithUnit<0, InferInteger, Extract>},
+    {FunctionId::kAddtime, "addtime", "vv", InferTimeSum, AddTime<1>},
+    {FunctionId::kSubtime, "subtime", "vv", InferTimeSum, AddTime<-1>},
+    {FunctionId::kTimediff, "timediff", "vv", InferTimeDifference, SubtractTimes},
+    {FunctionId::kDatediff, "datediff", "dd", InferInteger, SubtractDates},
 };
 
 }  // namespace

@@ -251,10 +251,10 @@ Value ReplaceRegex(const Invocation& call) {
 }
 
 constexpr Function kFunctions[] = {
-    {"regexp_like", "ss|x", InferBoolean, MatchRegex},
-    {"regexp_instr", "ss|iiix", InferInteger, LocateRegex},
-    {"regexp_substr", "ss|iix", InferFirstString, ExtractRegex},
-    {"regexp_replace", "ssx|iix", InferLongString, ReplaceRegex},
+    {FunctionId::kRegexpLike, "regexp_like", "ss|x", InferBoolean, MatchRegex},
+    {FunctionId::kRegexpInstr, "regexp_instr", "ss|iiix", InferInteger, LocateRegex},
+    {FunctionId::kRegexpSubstr, "regexp_substr", "ss|iix", InferFirstString, ExtractRegex},
+    {FunctionId::kRegexpReplace, "regexp_replace", "ssx|iix", InferLongString, ReplaceRegex},
 };
 
 }  // namespace

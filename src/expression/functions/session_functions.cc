@@ -25,8 +25,8 @@ Value GetLastInsertId(const Invocation& call) {
 
 StatusOr<ExpressionPtr> BindLastInsertId(Expression::Definition definition) {
   // With an argument it has an effect, so it must not be folded or reordered.
-  if (!definition.arguments.empty() && definition.function->GetName() == "last_insert_id") {
-    return MakeCall("set_last_insert_id", std::move(definition.arguments));
+  if (!definition.arguments.empty() && definition.function->id == FunctionId::kLastInsertId) {
+    return MakeCall(FunctionId::kSetLastInsertId, std::move(definition.arguments));
   }
   return BindKernel(std::move(definition), InferUnsigned, GetLastInsertId);
 }
@@ -134,35 +134,42 @@ constexpr unsigned kEffect = kNeedsSession | kVolatile | Function::kAcceptsNull;
 constexpr unsigned kPresent = kNeedsSession | Function::kNeverNull;
 
 constexpr Function kFunctions[] = {
-    {"database schema", "", InferVarchar<64>, GetText<&SessionAccess::GetDatabase>, kNeedsSession},
-    {"user session_user system_user", "", InferVarchar<288>, GetText<&SessionAccess::GetUser>,
-     kNeedsSession},
-    {"current_user", "", InferVarchar<288>, GetText<&SessionAccess::GetCurrentUser>, kNeedsSession},
-    {"version", "", InferVarchar<64>, GetText<&SessionAccess::GetServerVersion>, kNeedsSession},
-    {"connection_id", "", InferUnsigned,
+    {FunctionId::kDatabase, "database schema", "", InferVarchar<64>,
+     GetText<&SessionAccess::GetDatabase>, kNeedsSession},
+    {FunctionId::kUser, "user session_user system_user", "", InferVarchar<288>,
+     GetText<&SessionAccess::GetUser>, kNeedsSession},
+    {FunctionId::kCurrentUser, "current_user", "", InferVarchar<288>,
+     GetText<&SessionAccess::GetCurrentUser>, kNeedsSession},
+    {FunctionId::kVersion, "version", "", InferVarchar<64>,
+     GetText<&SessionAccess::GetServerVersion>, kNeedsSession},
+    {FunctionId::kConnectionId, "connection_id", "", InferUnsigned,
      [](const Invocation& call) { return Value::Uint(call.context.session->GetConnectionId()); },
      kPresent},
-    {"row_count", "", InferInteger,
+    {FunctionId::kRowCount, "row_count", "", InferInteger,
      [](const Invocation& call) { return Value::Int(call.context.session->GetRowCount()); },
      kPresent},
-    {"found_rows", "", InferInteger,
+    {FunctionId::kFoundRows, "found_rows", "", InferInteger,
      [](const Invocation& call) {
        return Value::Int(static_cast<int64_t>(call.context.session->GetFoundRows()));
      },
      kPresent},
-    {"last_insert_id", "|u", BindLastInsertId, kPresent},
-    {"set_last_insert_id", "u", BindLastInsertId, kEffect},
-    {"sleep", "f", InferInteger, Sleep, kEffect | Function::kNeverNull},
-    {"get_lock", "xf", InferBoolean, UnwrapResult<AcquireLock>, kEffect},
-    {"release_lock", "x", InferBoolean, UnwrapResult<ReleaseLock>, kEffect},
-    {"release_all_locks", "", InferUnsigned, UnwrapResult<ReleaseAllLocks>,
-     kEffect | Function::kNeverNull},
-    {"is_free_lock", "x", InferBoolean, UnwrapResult<IsLockFree>, kEffect},
-    {"is_used_lock", "x", InferUnsigned, UnwrapResult<FindLockOwner>, kEffect},
-    {"get_user_variable", "xv", BindUserVariable, kNeedsSession | Function::kAcceptsNull},
-    {"get_decimal_variable", "x", [](const TypeInput&) { return DataType::Numeric(20, 0); },
-     GetDecimalVariable, kNeedsSession},
-    {"set_user_variable", "xv", InferUserVariable, SetUserVariable, kEffect},
+    {FunctionId::kLastInsertId, "last_insert_id", "|u", BindLastInsertId, kPresent},
+    {FunctionId::kSetLastInsertId, "set_last_insert_id", "u", BindLastInsertId, kEffect},
+    {FunctionId::kSleep, "sleep", "f", InferInteger, Sleep, kEffect | Function::kNeverNull},
+    {FunctionId::kGetLock, "get_lock", "xf", InferBoolean, UnwrapResult<AcquireLock>, kEffect},
+    {FunctionId::kReleaseLock, "release_lock", "x", InferBoolean, UnwrapResult<ReleaseLock>,
+     kEffect},
+    {FunctionId::kReleaseAllLocks, "release_all_locks", "", InferUnsigned,
+     UnwrapResult<ReleaseAllLocks>, kEffect | Function::kNeverNull},
+    {FunctionId::kIsFreeLock, "is_free_lock", "x", InferBoolean, UnwrapResult<IsLockFree>, kEffect},
+    {FunctionId::kIsUsedLock, "is_used_lock", "x", InferUnsigned, UnwrapResult<FindLockOwner>,
+     kEffect},
+    {FunctionId::kGetUserVariable, "get_user_variable", "xv", BindUserVariable,
+     kNeedsSession | Function::kAcceptsNull},
+    {FunctionId::kGetDecimalVariable, "get_decimal_variable", "x",
+     [](const TypeInput&) { return DataType::Numeric(20, 0); }, GetDecimalVariable, kNeedsSession},
+    {FunctionId::kSetUserVariable, "set_user_variable", "xv", InferUserVariable, SetUserVariable,
+     kEffect},
 };
 
 }  // namespace
