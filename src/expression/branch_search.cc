@@ -184,7 +184,7 @@ void VisitEqualities(const Expression& condition,
 void IndexConditions(const ExpressionList& conditions, SearchState& state,
                      EvaluationContext& context) {
   VisitEqualities(*conditions[conditions.size() / 2], [&](const auto& column, const auto& value) {
-    StatusOr<Comparand> prototype = Comparand::Make(column, value, "=");
+    StatusOr<Comparand> prototype = Comparand::Make(column, value, FunctionId::kEqual);
     if (!prototype.ok() || state.columns.size() == kMaxKeyPartCount) return;
     state.columns.push_back(column);
     state.index.AddPart(*std::move(prototype));
@@ -198,7 +198,7 @@ void IndexConditions(const ExpressionList& conditions, SearchState& state,
           !AreEqual(*column, *state.columns[comparands.size()])) {
         return;
       }
-      StatusOr<Comparand> comparand = Comparand::Make(column, value, "=");
+      StatusOr<Comparand> comparand = Comparand::Make(column, value, FunctionId::kEqual);
       if (comparand.ok()) comparands.push_back(*std::move(comparand));
     });
     state.index.AddBranch(comparands, context);

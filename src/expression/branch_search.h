@@ -5,8 +5,8 @@
 #include <optional>
 #include <span>
 
-#include "expression/coercion/comparand.h"
 #include "expression/expression.h"
+#include "expression/operands/comparand.h"
 
 namespace twinleaf::expression {
 

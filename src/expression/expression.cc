@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "expression/call_cost.h"
-#include "expression/coercion/operand.h"
 #include "expression/function.h"
+#include "expression/operands/operand.h"
 
 namespace twinleaf::expression {
 namespace {

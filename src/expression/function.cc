@@ -112,11 +112,11 @@ constexpr std::pair<FunctionId, std::string_view> kAggregateNames[] = {
 struct Registry {
   Registry() {
     for (const auto group :
-         {GetArithmeticFunctions(), GetBitFunctions(), GetComparisonFunctions(),
+         {GetArithmeticFunctions(), GetBitFunctions(), GetCastFunctions(), GetComparisonFunctions(),
           GetControlFunctions(), GetDateFunctions(), GetDateFormatFunctions(),
-          GetEncodingFunctions(), GetFloatComparisonFunctions(), GetIntervalFunctions(),
-          GetJsonFunctions(), GetMathFunctions(), GetParameterFunctions(), GetRegexFunctions(),
-          GetSessionFunctions(), GetStringFunctions()}) {
+          GetEncodingFunctions(), GetIntervalFunctions(), GetJsonFunctions(), GetMathFunctions(),
+          GetParameterFunctions(), GetRegexFunctions(), GetSessionFunctions(),
+          GetStringFunctions()}) {
       for (const Function& function : group) {
         AddNames(function.id, function.names);
         functions[static_cast<size_t>(function.id)] = &function;
@@ -168,8 +168,6 @@ const Function* FindFunction(FunctionId id) {
   return GetRegistry().functions[static_cast<size_t>(id)];
 }
 
-const Function* FindFunction(std::string_view name) { return FindFunction(FindFunctionId(name)); }
-
 bool IsInternalFunction(std::string_view name) {
   // ISNULL() is the public synonym of is_null.
   return FindFunctionId(name) >= FunctionId::kAliasOperand || name == "is_null";
@@ -192,8 +190,9 @@ char Signature::GetLetter(size_t index) const {
                                   : optional_[(index - required_.size()) % optional_.size()];
 }
 
-bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names) {
-  return std::ranges::find(names, name) != names.end();
+bool AcceptsArgumentCount(FunctionId id, size_t count) {
+  const Function* const function = FindFunction(id);
+  return function != nullptr && Signature(function->signature).Accepts(count);
 }
 
 uint64_t TypeInput::GetLength(size_t index) const {

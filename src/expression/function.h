@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
-#include "expression/coercion/operand.h"
 #include "expression/expression.h"
+#include "expression/operands/operand.h"
 
 // The table of operators and functions. Internal to this library.
 namespace twinleaf::expression {
@@ -80,8 +80,6 @@ struct Function {
   unsigned flags = 0;
 };
 
-// Returns null if there is no function with the case-insensitive `name`.
-const Function* FindFunction(std::string_view name);
 // Returns null for kNone and for an aggregate or window function.
 const Function* FindFunction(FunctionId id);
 
@@ -100,7 +98,8 @@ class Signature {
   std::string_view optional_;
 };
 
-bool IsOneOf(std::string_view name, std::initializer_list<std::string_view> names);
+// Returns false if FindFunction(id) is null.
+bool AcceptsArgumentCount(FunctionId id, size_t count);
 
 // Makes the node of a kernel. A Binder uses it after checking the arguments or choosing `kernel`.
 StatusOr<ExpressionPtr> BindKernel(Expression::Definition definition, Function::TypeRule infer_type,
@@ -168,12 +167,12 @@ Value MakeClampedTime(const Invocation& call, int64_t microseconds);
 // Each is defined by the file that implements the functions.
 std::span<const Function> GetArithmeticFunctions();
 std::span<const Function> GetBitFunctions();
+std::span<const Function> GetCastFunctions();
 std::span<const Function> GetComparisonFunctions();
 std::span<const Function> GetControlFunctions();
 std::span<const Function> GetDateFunctions();
 std::span<const Function> GetDateFormatFunctions();
 std::span<const Function> GetEncodingFunctions();
-std::span<const Function> GetFloatComparisonFunctions();
 std::span<const Function> GetIntervalFunctions();
 std::span<const Function> GetJsonFunctions();
 std::span<const Function> GetMathFunctions();

@@ -6,9 +6,9 @@
 #include <cctype>
 
 #include "base/errors.h"
-#include "expression/coercion/operand.h"
 #include "expression/encoding_dictionary.h"
 #include "expression/expression.h"
+#include "expression/operands/operand.h"
 #include "types/format.h"
 #include "types/row_encoding.h"
 

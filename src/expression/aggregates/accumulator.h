@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "expression/aggregates/aggregate.h"
-#include "expression/coercion/operand.h"
+#include "expression/operands/operand.h"
 
 // The algorithms of the aggregate functions. Internal to this library.
 namespace twinleaf::expression {

@@ -1,10 +1,12 @@
 #include "expression/coercion/literal_checks.h"
 
-#include "expression/coercion/operand.h"
-#include "expression/coercion/operand_traits.h"
+#include "expression/operands/operand.h"
+#include "expression/operands/operand_traits.h"
 
 namespace twinleaf::expression {
 namespace {
+
+using enum FunctionId;
 
 bool IsTextLiteral(const ExpressionPtr& operand) {
   return IsPlainText(operand) && DependsOnlyOnLiterals(operand);
@@ -14,17 +16,15 @@ Status AddDateCheck(const ExpressionPtr& date, const ExpressionPtr& text, bool i
                     ExpressionList* checks) {
   if (!HasDate(date) || !IsTextLiteral(text)) return OkStatus();
   const ExpressionPtr sample = MakeConstant(Value::FromDate({}));
-  TL_ASSIGN_OR_RETURN(ExpressionPtr check,
-                      is_list_item ? MakeCall(FunctionId::kBetween, {sample, text, sample})
-                                   : MakeCall(FunctionId::kEqual, {sample, text}));
+  TL_ASSIGN_OR_RETURN(ExpressionPtr check, is_list_item ? MakeCall(kBetween, {sample, text, sample})
+                                                        : MakeCall(kEqual, {sample, text}));
   checks->push_back(std::move(check));
   return OkStatus();
 }
 
-Status AddCharacterSetChecks(std::string_view name, const ExpressionList& arguments,
-                             ExpressionList* checks) {
+Status AddCharacterSetChecks(const ExpressionList& arguments, ExpressionList* checks) {
   if (!std::ranges::all_of(arguments, IsText)) return OkStatus();
-  const Collation collation = DeriveCollation(arguments, name).collation;
+  const Collation collation = DeriveCollation(arguments, "").collation;
   for (const ExpressionPtr& text : arguments) {
     if (collation == Collation::kBinary || !text->arguments().empty() ||
         text->HasAny(~unsigned{kUsesParameters}) ||
@@ -33,7 +33,7 @@ Status AddCharacterSetChecks(std::string_view name, const ExpressionList& argume
       continue;
     TL_ASSIGN_OR_RETURN(
         ExpressionPtr check,
-        MakeCall(FunctionId::kConvertibleText,
+        MakeCall(kConvertibleText,
                  {text, MakeConstant(Value::String(""), DataType::Varchar(0, collation)),
                   MakeConstant(Value::Uint(IsPreparedParameter(text) ? 0 : arguments.size()))}));
     checks->push_back(std::move(check));
@@ -42,7 +42,7 @@ Status AddCharacterSetChecks(std::string_view name, const ExpressionList& argume
 }
 
 bool IsJunction(const ExpressionPtr& condition) {
-  return condition->IsCall(FunctionId::kAnd) || condition->IsCall(FunctionId::kOr);
+  return condition->IsCall(kAnd) || condition->IsCall(kOr);
 }
 
 bool HasConstantTerm(const ExpressionPtr& condition) {
@@ -52,16 +52,17 @@ bool HasConstantTerm(const ExpressionPtr& condition) {
 
 }  // namespace
 
-Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments,
+Status AddLiteralChecks(FunctionId function, const ExpressionList& arguments,
                         ExpressionList* checks) {
-  const bool is_comparison = IsOneOf(name, {"=", "nullif", "in", "between"});
+  const bool is_comparison = FunctionSet{kEqual, kNullif, kIn, kBetween}.Contains(function);
   for (size_t i = 1; is_comparison && i < arguments.size(); ++i) {
     TL_RETURN_IF_ERROR(AddDateCheck(arguments[0], arguments[i], arguments.size() > 2, checks));
-    if (name != "between")
+    if (function != kBetween)
       TL_RETURN_IF_ERROR(AddDateCheck(arguments[i], arguments[0], arguments.size() > 2, checks));
   }
-  return is_comparison || IsOneOf(name, {"like", "concat", "concat_ws", "coalesce", "ifnull"})
-             ? AddCharacterSetChecks(name, arguments, checks)
+  return is_comparison ||
+                 FunctionSet{kLike, kConcat, kConcatWs, kCoalesce, kIfnull}.Contains(function)
+             ? AddCharacterSetChecks(arguments, checks)
              : OkStatus();
 }
 
@@ -71,7 +72,7 @@ void AddNumberChecks(const ExpressionPtr& condition, ExpressionList* checks) {
   if (IsJunction(condition)) {
     for (const ExpressionPtr& term : condition->arguments()) AddNumberChecks(term, checks);
   }
-  if (!IsRelationName(condition->GetFunctionName()) && !condition->IsCall(FunctionId::kIn)) return;
+  if (!condition->IsCall(kRelations) && !condition->IsCall(kIn)) return;
   const ExpressionList& operands = condition->arguments();
   const ExpressionPtr& column = operands[operands.size() == 2 && IsColumn(operands[1]) ? 1 : 0];
   if (!IsColumn(column) || !IsNumber(column) || column->type().id == TypeId::kBit) return;

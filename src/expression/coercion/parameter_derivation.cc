@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "expression/coercion/call_coercion.h"
-#include "expression/coercion/operand_traits.h"
-#include "expression/coercion/parameter_checks.h"
+#include "expression/coercion/casts.h"
 #include "expression/function.h"
+#include "expression/operands/operand_traits.h"
 
 namespace twinleaf::expression {
 namespace {
 
+using enum FunctionId;
 using Parsing = ParameterType::Parsing;
 using Usage = ParameterType::Usage;
 
@@ -69,46 +69,45 @@ ParameterType GetLetterType(char letter) {
 
 // Returns the signature of date_add and date_sub for an interval of `unit`.
 std::string_view GetIntervalSignature(std::string_view unit) {
-  if (IsOneOf(unit, {"day", "week", "month", "quarter", "year"})) return "aiv";
   if (unit == "year_month") return "axv";
+  if (IsDateUnit(unit)) return "aiv";
   if (unit == "second") return "dnv";
   return unit.find('_') == std::string_view::npos ? "div" : "dxv";
 }
 
-// Returns the letters that give the types of markers among the `arguments` of `name`.
-std::string_view GetMarkerSignature(std::string_view name, const ExpressionList& arguments) {
+// Returns the letters that give the types of markers among the `arguments` of `function`.
+std::string_view GetMarkerSignature(FunctionId function, const ExpressionList& arguments) {
   // The functions whose own signature does not give MySQL's types, or that have none.
-  static constexpr std::pair<std::string_view, std::string_view> kSignatures[] = {
-      {" and or xor not is_true is_false interval bin oct conv ntile ", "|i*"},
-      {" bit_and bit_or bit_xor ", "U"},
-      {" sign sum avg ", "f"},
-      {" std stddev stddev_pop stddev_samp variance var_pop var_samp ", "n"},
-      {" ~ bit_count << >> ", "b|i"},
-      {" json_array json_object ", "|x*"},
-      {" date ", "a"},
-      {" time ", "t"},
-      {" extract ", "vt"},
-      {" timestamp unix_timestamp ", "d|T"},
-      {" addtime subtime time_to_sec ", "T|T"},
-      {" get_lock nth_value lag lead ", "x|ix"},
+  static constexpr std::pair<FunctionSet, std::string_view> kSignatures[] = {
+      {{kAnd, kOr, kXor, kNot, kIsTrue, kIsFalse, kInterval, kBin, kOct, kConv, kNtile}, "|i*"},
+      {{kBitAnd, kBitOr, kBitXor}, "U"},
+      {{kSign, kSum, kAvg}, "f"},
+      {{kStddevPop, kStddevSamp, kVarPop, kVarSamp}, "n"},
+      {{kBitwiseNot, kBitCount, kShiftLeft, kShiftRight}, "b|i"},
+      {{kJsonArray, kJsonObject}, "|x*"},
+      {{kDate}, "a"},
+      {{kTime}, "t"},
+      {{kExtract}, "vt"},
+      {{kTimestamp, kUnixTimestamp}, "d|T"},
+      {{kAddtime, kSubtime, kTimeToSec}, "T|T"},
+      {{kGetLock, kNthValue, kLag, kLead}, "x|ix"},
   };
-  if (IsOneOf(name, {"date_add", "date_sub"}) && arguments.size() == 3) {
+  if (FunctionSet{kDateAdd, kDateSub}.Contains(function) && arguments.size() == 3) {
     return GetIntervalSignature(arguments[2]->constant().GetString());
   }
-  if (name == "extract" && IsDateUnit(arguments[0]->constant().GetString())) {
+  if (function == kExtract && IsDateUnit(arguments[0]->constant().GetString())) {
     return "vD";
   }
-  const std::string word = fmt::format(" {} ", name);
-  for (const auto& [names, signature] : kSignatures) {
-    if (names.find(word) != std::string_view::npos) return signature;
+  for (const auto& [functions, signature] : kSignatures) {
+    if (functions.Contains(function)) return signature;
   }
-  const Function* const function = FindFunction(name);
-  return function == nullptr ? "|x*" : function->signature;
+  const Function* const scalar = FindFunction(function);
+  return scalar == nullptr ? "|x*" : scalar->signature;
 }
 
 // The call distinguishes the cast from one that the statement has.
 StatusOr<ExpressionPtr> MakeParameterCast(ExpressionPtr parameter, const DataType& target) {
-  return MakeCall(FunctionId::kParameterCast, {MakeCast(std::move(parameter), target)});
+  return MakeCall(kParameterCast, {MakeCast(std::move(parameter), target)});
 }
 
 // Such a parameter has the collation of text, but a value that some functions read as bytes.
@@ -117,22 +116,23 @@ bool IsBlobInText(const ParameterType& derived) {
          !derived.type.IsBinaryString();
 }
 
-// Returns the function that makes a text parameter differ from a literal, or "" if there is none.
-std::string_view GetTextFunctionName(const ParameterType& derived) {
+// Returns the function that makes a text parameter differ from a literal, or kNone.
+FunctionId FindTextFunction(const ParameterType& derived) {
   const DataType& type = derived.type;
-  if (IsBlobInText(derived)) return "blob_parameter";
+  if (IsBlobInText(derived)) return kBlobParameter;
   if (derived.usage != Usage::kInput) {
-    return type.IsBinaryString() && type.length == 0 ? "null_peer" : "";
+    return type.IsBinaryString() && type.length == 0 ? kNullPeer : kNone;
   }
-  if (type.id == TypeId::kYear) return "year_input";
-  if (type.id == TypeId::kBit) return "bit_input";
-  if (type.id == TypeId::kTime) return "time_input";
-  return type.id == TypeId::kBigInt && type.is_unsigned ? "unsigned_input" : "";
+  if (type.id == TypeId::kYear) return kYearInput;
+  if (type.id == TypeId::kBit) return kBitInput;
+  if (type.id == TypeId::kTime) return kTimeInput;
+  return type.id == TypeId::kBigInt && type.is_unsigned ? kUnsignedInput : kNone;
 }
 
-bool IsArithmetic(std::string_view name) {
-  return IsOneOf(name, {"+", "-", "*", "/", "%", "neg", "abs", "floor", "ceiling"});
-}
+// The type of their result follows from those of their arguments.
+constexpr FunctionSet kArithmetic = {kAdd,    kSubtract, kMultiply, kDivide, kModulo,
+                                     kNegate, kAbs,      kFloor,    kCeiling};
+constexpr FunctionSet kBitwiseOperators = {kBitwiseAnd, kBitwiseOr, kBitwiseXor};
 
 }  // namespace
 
@@ -163,8 +163,8 @@ Status ParameterDerivation::DeriveFromContext(const ParameterType& context,
 }
 
 Status ParameterDerivation::DeriveDefault(ExpressionPtr& operand) {
-  return DeriveFromType(
-      IsArithmetic(operand->GetFunctionName()) ? DataType::Double() : DataType::Text(), operand);
+  return DeriveFromType(operand->IsCall(kArithmetic) ? DataType::Double() : DataType::Text(),
+                        operand);
 }
 
 Status ParameterDerivation::DeriveRows(std::span<ExpressionList> rows) {
@@ -194,48 +194,47 @@ Status ParameterDerivation::DeriveFromPeers(const Operands& operands) {
   return OkStatus();
 }
 
-Status ParameterDerivation::DeriveArguments(std::string_view name, ExpressionList& arguments) {
-  // MakeCoercedCall() checks the arguments of the other JSON functions.
-  if (IsOneOf(name, {"json_arrayagg", "json_objectagg"})) {
-    TL_RETURN_IF_ERROR(CheckParameterArguments(name, arguments));
+Status ParameterDerivation::DeriveArguments(FunctionId function, ExpressionList& arguments) {
+  // MakeCoercedCall() does this for the other JSON functions.
+  if (FunctionSet{kJsonArrayagg, kJsonObjectagg}.Contains(function) && !arguments.empty() &&
+      CanReturnBlob(arguments.back())) {
+    arguments.back() = CastBlobToBytes(arguments.back());
   }
   if (types_.empty() || std::ranges::none_of(arguments, IsUntyped)) return OkStatus();
-  if (const Function* function = FindFunction(name)) name = function->GetName();
-  if (IsArithmetic(name) || IsOneOf(name, {"div", "&", "|", "^"})) {
-    return DeriveArithmetic(name, arguments);
+  if ((kArithmetic | kBitwiseOperators).Contains(function) || function == kIntegerDivide) {
+    return DeriveArithmetic(function, arguments);
   }
-  if (IsOneOf(name, {"coalesce", "ifnull", "greatest", "least", "any_value"})) {
+  if (FunctionSet{kCoalesce, kIfnull, kGreatest, kLeast, kAnyValue}.Contains(function)) {
     return DeriveFromTypedPeer(SelectOperands(arguments));
   }
-  if (name == "nullif" && std::ranges::all_of(arguments, IsUntyped)) return OkStatus();
+  if (function == kNullif && std::ranges::all_of(arguments, IsUntyped)) return OkStatus();
   if (const auto peer = std::ranges::find_if_not(arguments, IsUntyped);
-      name == "field" && peer != arguments.end() && IsTemporal(*peer) &&
+      function == kField && peer != arguments.end() && IsTemporal(*peer) &&
       (*peer)->type().id != TypeId::kDate) {
     const ParameterType context{.type = (*peer)->type(), .parsing = Parsing::kNone};
     for (ExpressionPtr& item : arguments) TL_RETURN_IF_ERROR(DeriveFromContext(context, item));
   }
-  if (IsOneOf(name, {"=", "<>", "<", "<=", ">", ">=", "<=>", "between", "in", "nullif", "field",
-                     "timediff"})) {
+  if (kRelations.Contains(function) ||
+      FunctionSet{kBetween, kIn, kNullif, kField, kTimediff}.Contains(function)) {
     return DeriveFromPeers(SelectOperands(arguments));
   }
-  if (name == "if") {
+  if (function == kIf) {
     TL_RETURN_IF_ERROR(DeriveFromType(DataType::BigInt(), arguments[0]));
     return DeriveFromTypedPeer(SelectOperands(arguments, 1));
   }
-  if (IsOneOf(name, {"min", "max"})) {
-    const std::string_view choice = arguments[0]->GetFunctionName();
-    if (IsOneOf(choice, {"if", "case", "simple_case"})) {
+  if (FunctionSet{kMin, kMax}.Contains(function)) {
+    if (IsChoice(arguments[0])) {
       return DeriveFromContext({.type = DataType::BigInt(), .parsing = Parsing::kIntegerPrefix},
                                arguments[0]);
     }
-    if (IsOneOf(choice, {"coalesce", "ifnull"})) {
+    if (arguments[0]->IsCall(kCoalescingFunctions)) {
       return DeriveFromType(DataType::Double(), arguments[0]);
     }
   }
-  if (IsOneOf(name, {"lag", "lead"})) {
+  if (FunctionSet{kLag, kLead}.Contains(function)) {
     TL_RETURN_IF_ERROR(DeriveFromPeers(SelectOperands(arguments, 0, 2)));
   }
-  const Signature signature(GetMarkerSignature(name, arguments));
+  const Signature signature(GetMarkerSignature(function, arguments));
   if (!signature.Accepts(arguments.size())) return OkStatus();
   for (size_t i = 0; i < arguments.size(); ++i) {
     TL_RETURN_IF_ERROR(DeriveFromContext(GetLetterType(signature.GetLetter(i)), arguments[i]));
@@ -252,14 +251,15 @@ Status ParameterDerivation::DeriveFromTypedPeer(const Operands& operands) {
   return OkStatus();
 }
 
-Status ParameterDerivation::DeriveArithmetic(std::string_view name, ExpressionList& arguments) {
+Status ParameterDerivation::DeriveArithmetic(FunctionId function, ExpressionList& arguments) {
   const auto base = std::ranges::find_if_not(arguments, IsUntyped);
-  if (base == arguments.end() && IsArithmetic(name)) return OkStatus();
-  const DataType context =
-      base != arguments.end() ? (*base)->type() : GetLetterType(name == "div" ? 'i' : 'b').type;
+  if (base == arguments.end() && kArithmetic.Contains(function)) return OkStatus();
+  const DataType context = base != arguments.end()
+                               ? (*base)->type()
+                               : GetLetterType(function == kIntegerDivide ? 'i' : 'b').type;
   // A bit operation rounds a DECIMAL by its own rule.
-  const bool keeps_value =
-      context.id == TypeId::kJson || (context.IsFloatingPoint() && IsOneOf(name, {"&", "|", "^"}));
+  const bool keeps_value = context.id == TypeId::kJson ||
+                           (context.IsFloatingPoint() && kBitwiseOperators.Contains(function));
   const Usage usage = keeps_value ? Usage::kInput : Usage::kOperand;
   for (ExpressionPtr& argument : arguments) {
     TL_RETURN_IF_ERROR(DeriveFromType(context, argument, usage));
@@ -298,12 +298,12 @@ StatusOr<ExpressionPtr> MakeDerivedParameter(uint32_t index, const Value& value,
   ExpressionPtr parameter = MakeParameter(index, type);
   const bool is_year_input = derived.usage == Usage::kInput && target.id == TypeId::kYear;
   if ((fits || is_year_input) && type.IsString()) {
-    const std::string_view name = GetTextFunctionName(derived);
-    if (!name.empty()) return MakeCall(name, {std::move(parameter)});
+    const FunctionId function = FindTextFunction(derived);
+    if (function != kNone) return MakeCall(function, {std::move(parameter)});
   }
   if (derived.usage == Usage::kInput && value.kind() == ValueKind::kUint &&
       target.id == TypeId::kTime) {
-    return MakeCall(FunctionId::kTimeInput, {std::move(parameter)});
+    return MakeCall(kTimeInput, {std::move(parameter)});
   }
   if (!fits || derived.usage != Usage::kOperand || GetValueKind(type) == GetValueKind(target))
     return parameter;

@@ -2,7 +2,6 @@
 #define TWINLEAF_EXPRESSION_COERCION_PARAMETER_DERIVATION_H_
 
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "expression/expression.h"
@@ -31,9 +30,9 @@ class ParameterDerivation {
   Status DeriveDefault(ExpressionPtr& operand);
   // For rows of one size that are compared field by field.
   Status DeriveRows(std::span<ExpressionList> rows);
-  // For the arguments of an operator, or of a scalar, aggregate or window function. `name` is in
-  // lower case, as MakeCall() takes it. The arguments of an untyped call stay untyped.
-  Status DeriveArguments(std::string_view name, ExpressionList& arguments);
+  // For the arguments of an operator, or of a scalar, aggregate or window function.
+  // The arguments of an untyped call stay untyped.
+  Status DeriveArguments(FunctionId function, ExpressionList& arguments);
   // The last of `arguments` is the ELSE, or a NULL that is no context unless `has_else`.
   Status DeriveCase(bool has_operand, bool has_else, ExpressionList& arguments);
 
@@ -45,7 +44,7 @@ class ParameterDerivation {
   Status DeriveFromPeers(const Operands& operands);
   // Like DeriveFromPeers(), but does nothing if all of `operands` are untyped.
   Status DeriveFromTypedPeer(const Operands& operands);
-  Status DeriveArithmetic(std::string_view name, ExpressionList& arguments);
+  Status DeriveArithmetic(FunctionId function, ExpressionList& arguments);
 
   std::vector<ParameterType>& types_;
   Collation collation_;

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "base/errors.h"
-#include "expression/coercion/operand.h"
 #include "expression/function.h"
+#include "expression/operands/operand.h"
 
 namespace twinleaf::expression {
 namespace {

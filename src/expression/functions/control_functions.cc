@@ -4,8 +4,8 @@
 
 #include "base/errors.h"
 #include "expression/branch_search.h"
-#include "expression/coercion/comparand.h"
 #include "expression/function.h"
+#include "expression/operands/comparand.h"
 
 namespace twinleaf::expression {
 namespace {
@@ -176,8 +176,8 @@ StatusOr<ExpressionPtr> BindCase(Definition definition) {
   size_t index = HasOperand ? 1 : 0;
   for (; index + 1 < arguments.size(); index += 2) {
     if (HasOperand) {
-      TL_ASSIGN_OR_RETURN(comparands.emplace_back(),
-                          Comparand::Make(arguments[0], arguments[index], "case", collation));
+      TL_ASSIGN_OR_RETURN(comparands.emplace_back(), Comparand::Make(arguments[0], arguments[index],
+                                                                     FunctionId::kCase, collation));
     } else {
       conditions.push_back(MakeOperand(arguments[index], Conversion::kNumber));
     }
@@ -234,8 +234,9 @@ class NullIfNode final : public Expression {
 };
 
 StatusOr<ExpressionPtr> BindNullIf(Definition definition) {
-  TL_ASSIGN_OR_RETURN(Comparand comparand,
-                      Comparand::Make(definition.arguments[0], definition.arguments[1], "nullif"));
+  TL_ASSIGN_OR_RETURN(
+      Comparand comparand,
+      Comparand::Make(definition.arguments[0], definition.arguments[1], FunctionId::kNullif));
   definition.type = MergeTypes(definition.arguments[0]->type(), DataType::Null());
   definition.coercibility = definition.arguments[0]->coercibility();
   return std::make_shared<NullIfNode>(std::move(definition), std::move(comparand));

@@ -7,11 +7,9 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "expression/coercion/call_coercion.h"
-#include "expression/coercion/operand.h"
-#include "expression/coercion/operand_traits.h"
-#include "expression/coercion/variable_coercion.h"
 #include "expression/function.h"
+#include "expression/operands/operand.h"
+#include "expression/operands/operand_traits.h"
 #include "types/coercion.h"
 #include "types/format.h"
 
@@ -62,9 +60,8 @@ ExpressionPtr ConvertTemporalText(const ExpressionPtr& operand, Conversion conve
 }
 
 bool ReturnsArgument(const Expression& operand) {
-  static constexpr std::string_view kNames[] = {"if",     "case",   "simple_case", "coalesce",
-                                                "ifnull", "nullif", "greatest",    "least"};
-  return std::ranges::find(kNames, operand.GetFunctionName()) != std::end(kNames);
+  return operand.IsCall(kBranchingFunctions | kCoalescingFunctions | kExtremeFunctions |
+                        FunctionSet{FunctionId::kNullif});
 }
 
 bool HasArgumentOfType(const Expression& call, TypeId id) {
@@ -118,8 +115,8 @@ ExpressionPtr ConvertUncastParameter(const ExpressionPtr& value, const DataType&
                                     : MakeCast(value, GetArithmeticType(type));
 }
 
-ExpressionPtr ConvertCall(std::string_view name, ExpressionList arguments, Conversion conversion) {
-  const StatusOr<ExpressionPtr> call = MakeCall(name, std::move(arguments));
+ExpressionPtr ConvertCall(FunctionId function, ExpressionList arguments, Conversion conversion) {
+  const StatusOr<ExpressionPtr> call = MakeCall(function, std::move(arguments));
   return call.ok() ? MakeOperand(*call, conversion) : nullptr;
 }
 
@@ -136,7 +133,7 @@ ExpressionPtr ConvertTemporalExtreme(const Expression& call, Conversion conversi
     if (date_type.id == TypeId::kDate) number = MakeCast(number, date_type);
     number = MakeCast(number, DataType::Double());
   }
-  return ConvertCall(call.GetFunctionName(), std::move(numbers), conversion);
+  return ConvertCall(call.function_id(), std::move(numbers), conversion);
 }
 
 // A TIME parameter gets the zero date, where any other TIME gets the current one.
@@ -144,7 +141,7 @@ ExpressionPtr ConvertTimeParameterToDate(const ExpressionPtr& parameter, Convers
   return std::make_shared<TransformNode>(
       parameter, [conversion](EvaluationContext& context, Value* value) {
         if (conversion == kDateTime) {
-          *value = context.Fail(MakeUnsupportedError("a TIME parameter in place of a date"));
+          *value = context.Fail(MakeUnsupportedError(kTimeParameterAsDate));
           return;
         }
         DateTime date = *DateTime::FromEpochMicroseconds(
@@ -155,27 +152,28 @@ ExpressionPtr ConvertTimeParameterToDate(const ExpressionPtr& parameter, Convers
 }
 
 ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conversion) {
-  const std::string_view name = operand->GetFunctionName();
   const ExpressionList& arguments = operand->arguments();
-  if (name == "quotient" && conversion == kDouble) return MakeOperand(arguments[0], kDouble);
-  if (name == "elt" && conversion != kComparableDecimal)
+  if (operand->IsCall(FunctionId::kQuotient) && conversion == kDouble)
+    return MakeOperand(arguments[0], kDouble);
+  if (operand->IsCall(FunctionId::kElt) && conversion != kComparableDecimal)
     return ConvertElements(arguments, conversion);
-  if (name == "unix_timestamp" && !operand->type().IsInteger() &&
+  if (operand->IsCall(FunctionId::kUnixTimestamp) && !operand->type().IsInteger() &&
       (conversion == kInteger || conversion == kBits)) {
     return MakeOperand(*MakeCall(FunctionId::kFloor, {operand}), conversion);
   }
-  if (name == "dayname") return MakeOperand(*MakeCall(FunctionId::kWeekday, arguments), conversion);
-  if (name == "nullif" && arguments[0]->type().HasMembers()) {
+  if (operand->IsCall(FunctionId::kDayname))
+    return MakeOperand(*MakeCall(FunctionId::kWeekday, arguments), conversion);
+  if (operand->IsCall(FunctionId::kNullif) && arguments[0]->type().HasMembers()) {
     return std::make_shared<TransformNode>(operand, [type = arguments[0]->type(), conversion](
                                                         EvaluationContext& context, Value* value) {
       ApplyConversion(type, conversion, context, value);
     });
   }
-  if ((name == "greatest" || name == "least") && operand->type().IsString() &&
+  if (operand->IsCall(kExtremeFunctions) && operand->type().IsString() &&
       std::ranges::any_of(arguments, IsTemporal)) {
     return ConvertTemporalExtreme(*operand, conversion);
   }
-  if ((name == "coalesce" || name == "ifnull") && operand->type().id == TypeId::kDateTime &&
+  if (operand->IsCall(kCoalescingFunctions) && operand->type().id == TypeId::kDateTime &&
       HasArgumentOfType(*operand, TypeId::kDate) && conversion != kInteger && conversion != kBits &&
       (conversion != kNumber || operand->type().scale > 0)) {
     // Unless it is read as an integer, a DATE keeps its eight digits.
@@ -186,7 +184,7 @@ ExpressionPtr MakeNumericOperand(const ExpressionPtr& operand, Conversion conver
           MakeCast(value->type().id == TypeId::kDate ? value : MakeCast(argument, operand->type()),
                    GetArithmeticType(operand->type())));
     }
-    return ConvertCall(name, std::move(numbers), conversion);
+    return ConvertCall(operand->function_id(), std::move(numbers), conversion);
   }
   return nullptr;
 }
@@ -239,13 +237,12 @@ ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversi
       for (ExpressionPtr& argument : arguments) {
         if (IsJson(argument)) argument = RemoveParameterCast(argument);
       }
-      return ConvertCall(operand->GetFunctionName(), std::move(arguments), kText);
+      return ConvertCall(operand->function_id(), std::move(arguments), kText);
     }
     if (ExpressionPtr text = RetypeVariable(*operand, DataType::Text())) return text;
     // These print all digits of a FLOAT.
     if (type.id == TypeId::kFloat && type.scale >= kFloatingScale &&
-        operand->IsCall({FunctionId::kCoalesce, FunctionId::kIfnull, FunctionId::kGreatest,
-                         FunctionId::kLeast})) {
+        operand->IsCall(kCoalescingFunctions | kExtremeFunctions)) {
       return MakeOperand(MakeCast(operand, DataType::Double()), kText);
     }
     if (PrintsOwnDigits(*operand)) {
@@ -297,6 +294,16 @@ ExpressionPtr MakeFunctionSpecificOperand(const ExpressionPtr& operand, Conversi
   return is_to_number ? MakeNumericOperand(operand, conversion) : nullptr;
 }
 
+ExpressionPtr RetypeVariable(const Expression& operand, const DataType& type) {
+  if (!operand.IsCall(FunctionId::kGetUserVariable) || !operand.type().IsNumeric() ||
+      operand.type().IsFloatingPoint()) {
+    return nullptr;
+  }
+  return MakeCall(FunctionId::kGetUserVariable,
+                  {operand.arguments()[0], MakeConstant(GetZeroValue(type), type)})
+      .value_or(nullptr);
+}
+
 bool ChoosesUnparsedJson(const Expression& value) {
   return value.type().id == TypeId::kJson && ReturnsArgument(value) &&
          std::ranges::any_of(value.arguments(), [](const ExpressionPtr& argument) {
@@ -305,18 +312,18 @@ bool ChoosesUnparsedJson(const Expression& value) {
 }
 
 bool PrintsOwnDigits(const Expression& value) {
-  const std::string_view name = value.GetFunctionName();
-  if (name == "nullif" && value.type().id == TypeId::kDecimal) {
+  if (value.IsCall(FunctionId::kNullif) && value.type().id == TypeId::kDecimal) {
     // A deeper choice can return a quotient, whose extra digits must not show.
     const ExpressionPtr& first = value.arguments()[0];
     return PrintsOwnDigits(*first) ||
            (IsChoice(first) && (value.type().scale == kMaxDecimalScale || first->depth() == 2));
   }
   if (value.type().id == TypeId::kBit)
-    return IsOneOf(name, {"coalesce", "ifnull", "any_value", "greatest", "least"});
+    return value.IsCall(kCoalescingFunctions | kExtremeFunctions |
+                        FunctionSet{FunctionId::kAnyValue});
   return value.type().id == TypeId::kDecimal &&
          (value.kind() == ExpressionKind::kParameter ||
-          IsOneOf(name, {"get_user_variable", "set_user_variable"}));
+          value.IsCall({FunctionId::kGetUserVariable, FunctionId::kSetUserVariable}));
 }
 
 }  // namespace twinleaf::expression

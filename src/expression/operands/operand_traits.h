@@ -1,8 +1,8 @@
-#ifndef TWINLEAF_EXPRESSION_COERCION_OPERAND_TRAITS_H_
-#define TWINLEAF_EXPRESSION_COERCION_OPERAND_TRAITS_H_
+#ifndef TWINLEAF_EXPRESSION_OPERANDS_OPERAND_TRAITS_H_
+#define TWINLEAF_EXPRESSION_OPERANDS_OPERAND_TRAITS_H_
 
 #include <algorithm>
-#include <span>
+#include <string_view>
 
 #include "expression/expression.h"
 #include "expression/function.h"
@@ -10,7 +10,11 @@
 // The properties of an operand that MySQL's conversions depend on. Internal to this library.
 namespace twinleaf::expression {
 
-using Operands = std::span<ExpressionPtr>;
+inline constexpr FunctionSet kCoalescingFunctions = {FunctionId::kCoalesce, FunctionId::kIfnull};
+inline constexpr FunctionSet kExtremeFunctions = {FunctionId::kGreatest, FunctionId::kLeast};
+
+// The subject of error 1235.
+inline constexpr std::string_view kTimeParameterAsDate = "a TIME parameter in place of a date";
 
 inline bool IsColumn(const ExpressionPtr& operand) {
   return operand->kind() == ExpressionKind::kColumn;
@@ -46,33 +50,25 @@ inline bool IsTime(const ExpressionPtr& operand) { return operand->type().id == 
 inline bool HasDate(const ExpressionPtr& operand) { return operand->type().HasDate(); }
 inline bool IsTemporal(const ExpressionPtr& operand) { return operand->type().IsTemporal(); }
 
+// FLOAT(M,D) or DOUBLE(M,D). Excludes the slot of an aggregate, whose value is not rounded to its
+// scale.
+inline bool IsFixedScaleColumn(const ExpressionPtr& operand) {
+  return IsColumn(operand) && IsDouble(operand) && operand->type().length != 0;
+}
+
 // IF and CASE pass a conversion on to the chosen branch.
-inline bool IsChoice(const ExpressionPtr& operand) {
-  return operand->IsCall({FunctionId::kIf, FunctionId::kCase, FunctionId::kSimpleCase});
-}
-inline bool IsTextChoice(const ExpressionPtr& operand) {
-  return IsText(operand) && IsChoice(operand);
-}
+inline bool IsChoice(const ExpressionPtr& operand) { return operand->IsCall(kBranchingFunctions); }
 
 inline bool IsTemporalSum(const ExpressionPtr& operand) {
   return operand->IsCall(
       {FunctionId::kDateAdd, FunctionId::kDateSub, FunctionId::kAddtime, FunctionId::kSubtime});
 }
 
-// Its value decides whether such a text has a date.
-inline bool IsTextTimeSum(const ExpressionPtr& operand) {
-  return IsText(operand) &&
-         (operand->IsCall(FunctionId::kAddtime) || operand->IsCall(FunctionId::kSubtime));
-}
-
 inline bool IsDateUnit(std::string_view unit) {
-  return IsOneOf(unit, {"day", "week", "month", "quarter", "year", "year_month"});
-}
-
-inline bool IsRelationName(std::string_view name) {
-  return IsOneOf(name, {"=", "<>", "<", "<=", ">", ">=", "<=>"});
+  constexpr std::string_view kUnits[] = {"day", "week", "month", "quarter", "year", "year_month"};
+  return std::ranges::count(kUnits, unit) != 0;
 }
 
 }  // namespace twinleaf::expression
 
-#endif  // TWINLEAF_EXPRESSION_COERCION_OPERAND_TRAITS_H_
+#endif  // TWINLEAF_EXPRESSION_OPERANDS_OPERAND_TRAITS_H_

@@ -1,5 +1,5 @@
-#ifndef TWINLEAF_EXPRESSION_COERCION_OPERAND_H_
-#define TWINLEAF_EXPRESSION_COERCION_OPERAND_H_
+#ifndef TWINLEAF_EXPRESSION_OPERANDS_OPERAND_H_
+#define TWINLEAF_EXPRESSION_OPERANDS_OPERAND_H_
 
 #include <optional>
 #include <span>
@@ -97,6 +97,10 @@ std::optional<int64_t> GetConstantInteger(const Expression& expression);
 // DECIMAL parameter or variable without padding, or a BIT from COALESCE in decimal digits.
 bool PrintsOwnDigits(const Expression& value);
 
+// If `operand` reads an integer or DECIMAL variable, returns a node that reads the variable as
+// `type`. Otherwise returns null.
+ExpressionPtr RetypeVariable(const Expression& operand, const DataType& type);
+
 // Returns whether `value` chooses between JSON and a text parameter, whose text need not be JSON.
 bool ChoosesUnparsedJson(const Expression& value);
 
@@ -106,4 +110,4 @@ ExpressionPtr RemoveParameterCast(const ExpressionPtr& operand);
 
 }  // namespace twinleaf::expression
 
-#endif  // TWINLEAF_EXPRESSION_COERCION_OPERAND_H_
+#endif  // TWINLEAF_EXPRESSION_OPERANDS_OPERAND_H_

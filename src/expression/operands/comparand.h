@@ -1,11 +1,10 @@
-#ifndef TWINLEAF_EXPRESSION_COERCION_COMPARAND_H_
-#define TWINLEAF_EXPRESSION_COERCION_COMPARAND_H_
+#ifndef TWINLEAF_EXPRESSION_OPERANDS_COMPARAND_H_
+#define TWINLEAF_EXPRESSION_OPERANDS_COMPARAND_H_
 
 #include <optional>
-#include <string_view>
 
-#include "expression/coercion/operand.h"
 #include "expression/expression.h"
+#include "expression/operands/operand.h"
 
 namespace twinleaf::expression {
 
@@ -17,10 +16,10 @@ class Comparand {
   // Compare() returns it if the right operand is NULL.
   static constexpr int kUnknown = 2;
 
-  // `operation` names the operator in errors. Texts compare in `common_collation`, which all
+  // `operation` is the comparing function. Texts compare in `common_collation`, which all
   // operands of IN, BETWEEN or CASE decide.
   static StatusOr<Comparand> Make(const ExpressionPtr& left, const ExpressionPtr& right,
-                                  std::string_view operation,
+                                  FunctionId operation,
                                   std::optional<Collation> common_collation = std::nullopt);
 
   // Returns -1, 0, 1 or kUnknown. `left` is not NULL.
@@ -64,4 +63,4 @@ Collation DeriveComparisonCollation(const ExpressionList& operands);
 
 }  // namespace twinleaf::expression
 
-#endif  // TWINLEAF_EXPRESSION_COERCION_COMPARAND_H_
+#endif  // TWINLEAF_EXPRESSION_OPERANDS_COMPARAND_H_

@@ -1,4 +1,4 @@
-#include "expression/coercion/comparand.h"
+#include "expression/operands/comparand.h"
 
 #include "expression/function.h"
 #include "types/comparison.h"
@@ -12,10 +12,11 @@ bool IsRowInvariant(const Expression& expression) {
 }
 
 Conversion GetConversion(const Expression& operand, const DataType& comparison,
-                         std::string_view operation) {
+                         FunctionId operation) {
   if (comparison.id == TypeId::kJson) return Conversion::kToJson;
   if (comparison.id == TypeId::kDateTime) {
-    const bool is_lenient = IsOneOf(operation, {"between", "in", "case", "nullif"});
+    using enum FunctionId;
+    const bool is_lenient = FunctionSet{kBetween, kIn, kCase, kNullif}.Contains(operation);
     return operand.type().IsString() && IsRowInvariant(operand) && !is_lenient
                ? Conversion::kDateLiteral
                : Conversion::kComparableDateTime;
@@ -32,15 +33,16 @@ bool IsTemporalNumber(const Expression& column, const Expression& number) {
 }
 
 StatusOr<DataType> InferComparisonType(const Expression& left, const Expression& right,
-                                       std::string_view operation,
+                                       FunctionId operation,
                                        std::optional<Collation> common_collation) {
-  if (operation != "case" && (IsTemporalNumber(left, right) || IsTemporalNumber(right, left))) {
+  if (operation != FunctionId::kCase &&
+      (IsTemporalNumber(left, right) || IsTemporalNumber(right, left))) {
     return GetComparisonType((left.type().IsTemporal() ? left : right).type(), DataType::Text());
   }
   DataType type = GetComparisonType(left.type(), right.type());
   if (type.IsString()) {
-    const DerivedCollation derived =
-        CombineCollations(GetDerivedCollation(left), GetDerivedCollation(right), operation);
+    const DerivedCollation derived = CombineCollations(
+        GetDerivedCollation(left), GetDerivedCollation(right), GetFunctionName(operation));
     TL_RETURN_IF_ERROR(derived.conflict);
     type.collation = common_collation.value_or(derived.collation);
   }
@@ -50,7 +52,7 @@ StatusOr<DataType> InferComparisonType(const Expression& left, const Expression&
 }  // namespace
 
 StatusOr<DataType> GetComparisonType(const Expression& left, const Expression& right) {
-  return InferComparisonType(left, right, "=", std::nullopt);
+  return InferComparisonType(left, right, FunctionId::kEqual, std::nullopt);
 }
 
 Collation DeriveComparisonCollation(const ExpressionList& operands) {
@@ -64,7 +66,7 @@ Collation DeriveComparisonCollation(const ExpressionList& operands) {
 }
 
 StatusOr<Comparand> Comparand::Make(const ExpressionPtr& left, const ExpressionPtr& right,
-                                    std::string_view operation,
+                                    FunctionId operation,
                                     std::optional<Collation> common_collation) {
   Comparand comparand;
   TL_ASSIGN_OR_RETURN(comparand.type_,

@@ -1,4 +1,4 @@
-#include "expression/coercion/operand.h"
+#include "expression/operands/operand.h"
 
 #include <algorithm>
 #include <limits>
