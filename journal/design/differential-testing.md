@@ -141,7 +141,7 @@ A last round of half that size found two faults that are not fixed, both with nu
 two were MySQL's `INTERSECT ALL` and `EXCEPT ALL`, which disagreed with its own `EXISTS` form. The other two
 have the `NOT IN` and `id = -0.07` shapes above, and were not reduced.
 
-Three later differences were reduced, and each is a fault of MySQL. `tests/sql/answers/mysql_plan_faults.test`
+Three later differences were reduced, and each is a fault of MySQL. `tests/sql/answers/pushed_conditions.test`
 holds the minimal statements.
 
 | Seed | MySQL's fault | MySQL agrees with Twinleaf after |

@@ -24,5 +24,5 @@ of MySQL: 8 bits of a `YEAR` beside a `TINYINT`, and `STRCMP` as a JSON boolean.
 check, `JSON_VALID` of bytes parses them, as stored definitions of earlier releases expect. An `UPDATE` that violates
 both a unique and a foreign key gets error 1062, not 1451.
 
-**Test.** `tests/sql/answers/rare_conversions.test` and `tests/differential/test_parameters.py`.
+**Test.** `tests/sql/answers/column_conversions.test` and `tests/differential/test_parameters.py`.
 `test_known_differences.py` is expected to fail.

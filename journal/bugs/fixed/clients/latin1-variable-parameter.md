@@ -10,4 +10,4 @@ statement.
 
 **Fix.** `EXECUTE` encodes the parameters whose derived type is binary. The parser keeps the literal hexadecimal.
 
-**Test.** `tests/sql/answers/rare_conversions.test`.
+**Test.** `tests/sql/answers/latin1.test`.

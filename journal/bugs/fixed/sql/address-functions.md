@@ -9,4 +9,4 @@ was NULL.
 
 **Fix.** Their input and output are adjusted.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/address_functions.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** It saturates.
 
-**Test.** `tests/sql/answers/valid_statements.test`.
+**Test.** `tests/sql/answers/window_frames.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts the matches.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/json_functions.test`.

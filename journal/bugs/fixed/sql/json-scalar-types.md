@@ -9,4 +9,4 @@ instead of 254. A byte order mark was accepted.
 
 **Fix.** Each follows MySQL.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/json_functions.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** The pattern's collation applies unless it is a literal's, and `JSON_VALUE` has `utf8mb4_0900_bin`.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/json_functions.test`.

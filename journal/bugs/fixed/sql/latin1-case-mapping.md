@@ -8,4 +8,4 @@
 
 **Fix.** In latin1 only the pairs of ISO 8859-1 change.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/latin1.test`.

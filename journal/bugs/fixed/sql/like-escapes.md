@@ -8,4 +8,4 @@
 
 **Fix.** In that mode the parser supplies an empty escape. An escape character is no wildcard.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/text_search.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** One search for all sizes keeps a rolling hash of the weights of its window, and compares only where it matches.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/text_search.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both rules are followed.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/text_search.test`.

@@ -15,4 +15,4 @@ cached size of these statements.
 Commit 317c01b sorted in the only plan. It was undone, because a locking read with `LIMIT 1` then locked all rows of the
 value, in every time zone.
 
-**Test.** `ambiguous_keys.test` and `sharding_faults.test` in `tests/sql/answers`.
+**Test.** `ambiguous_keys.test` and `shard_key_values.test` in `tests/sql/answers`.

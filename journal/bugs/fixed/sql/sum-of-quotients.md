@@ -8,4 +8,4 @@
 
 **Fix.** Without `GROUP BY`, the result of `SUM` keeps those digits too.
 
-**Test.** `tests/sql/answers/rare_conversions.test`.
+**Test.** `tests/sql/answers/distributed_aggregates.test`.

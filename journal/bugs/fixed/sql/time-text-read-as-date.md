@@ -9,4 +9,4 @@
 
 **Fix.** A text with colons is a time unless a space or `T` separates a date from it.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/temporal_functions.test`.

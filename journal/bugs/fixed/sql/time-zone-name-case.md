@@ -8,4 +8,4 @@
 
 **Fix.** Each component is looked up without case in its directory.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/temporal_functions.test`.

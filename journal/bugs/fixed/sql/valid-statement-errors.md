@@ -13,4 +13,4 @@ other three checks were too strict.
 are accepted, except that the subquery in an `INSERT` of several rows is error 1235, because each row would have to see
 the earlier ones.
 
-**Test.** `tests/sql/answers/valid_statements.test`.
+**Test.** `tests/sql/answers/scalar_subqueries.test`, `nested_joins.test` and `window_frames.test`.

@@ -8,4 +8,4 @@
 
 **Fix.** The conversions to and from day numbers omit that day.
 
-**Test.** `tests/sql/answers/function_edge_cases.test`.
+**Test.** `tests/sql/answers/temporal_functions.test`.
