@@ -14,6 +14,8 @@ namespace {
 // cluster. Beyond that, a seek in every partition costs less than the lookups.
 constexpr size_t kMaxEnumeratedValuesPerPartition = 2;
 constexpr size_t kMaxInlineIntervalCount = 8192;
+// Beyond this many intervals, a search of a prefix index scans it, which bounds their memory.
+constexpr size_t kMaxPrefixIntervalCount = size_t{1} << 17;
 
 // Returns the index of the part that holds `column` among the first `part_count` of the index of
 // `codec`, or `part_count`.
@@ -41,14 +43,17 @@ class IntervalBuilder {
   // Adds an interval, unless no entry can match.
   Status AddRange(const plan::IndexRange& range, bool should_find_partition) {
     TL_ASSIGN_OR_RETURN(const bool can_match, EvaluatePrefix(range));
-    return can_match ? AddInterval(range, should_find_partition) : OkStatus();
+    if (!can_match) return OkStatus();
+    for (const std::string& key : shorter_keys_)
+      intervals_.push_back({.range = MakePrefixRange(key), .needs_truncated_text = true});
+    return AddInterval(range, should_find_partition);
   }
 
   // Returns false as EvaluateRoutedRanges() does.
   StatusOr<bool> AddRoutedRange(const plan::IndexRange& range) {
     TL_ASSIGN_OR_RETURN(const bool can_match, EvaluatePrefix(range));
     if (!can_match) return true;
-    if (GetPartCount() < range.prefix.size()) return false;
+    if (GetPartCount() < range.prefix.size() || !shorter_keys_.empty()) return false;
     if (!DeterminesPartition(codec_, GetPartCount())) return EnumerateValues(range);
     TL_RETURN_IF_ERROR(AddInterval(range, /*should_find_partition=*/true));
     return true;
@@ -68,6 +73,8 @@ class IntervalBuilder {
     part_offsets_.assign(1, prefix_.size());
     has_null_ = false;
     equal_ranges_.clear();
+    shorter_keys_.clear();
+    std::span<std::string> whole_keys;  // Those of `shorter_keys_` that the next part can follow.
     for (const plan::KeyValue& operand : range.prefix) {
       TL_ASSIGN_OR_RETURN(const KeyMatch match, EvaluateNextPart(operand.value));
       if (match == KeyMatch::kUnusable) break;
@@ -76,8 +83,10 @@ class IntervalBuilder {
       }
       // In a global index, the key of the prefix routes the search.
       if (match == KeyMatch::kExact && IsNextColumnTextPrefix() && !codec_.index().is_global) {
-        equal_ranges_ = MakePrefixBound().ListEqualRanges();
+        whole_keys = FindKeysOfEqualTexts();
         if (!equal_ranges_.empty()) break;
+      } else {
+        for (std::string& key : whole_keys) AppendNextPart(&key);
       }
       has_null_ = has_null_ || match == KeyMatch::kNull;
       ExtendPrefix();
@@ -96,6 +105,21 @@ class IntervalBuilder {
     const catalog::IndexColumn& column = GetNextColumn();
     return {prefix_, value_.GetString(), codec_.table().columns[column.position].type,
             column.prefix_length};
+  }
+
+  // Extends `shorter_keys_` for `value_`, and returns those that end with a whole part. Sets
+  // `equal_ranges_` unless all other equal texts have the key of `value_`.
+  std::span<std::string> FindKeysOfEqualTexts() {
+    const PrefixBound bound = MakePrefixBound();
+    if (!bound.has_expansions()) return {};
+    if (intervals_.size() > kMaxPrefixIntervalCount) {
+      equal_ranges_ = {MakePrefixRange(prefix_)};
+      return {};
+    }
+    if (bound.is_truncated()) equal_ranges_ = {MakePrefixRange(bound.GetBeginKey())};
+    const size_t offset = shorter_keys_.size();
+    const size_t whole_count = bound.AppendShorterKeys(&shorter_keys_);
+    return std::span(shorter_keys_).subspan(offset, whole_count);
   }
 
   void AddKeyRanges(std::vector<KeyRange> ranges, bool should_find_partition) {
@@ -271,6 +295,7 @@ class IntervalBuilder {
   bool has_null_ = false;  // In `prefix_`.
   Value value_;
   std::vector<KeyRange> equal_ranges_;  // Of the operand after `prefix_`, if it gives several keys.
+  std::vector<std::string> shorter_keys_;  // See PrefixBound::AppendShorterKeys().
   // Where each part of the equality prefix starts, and where the last ends.
   absl::InlinedVector<size_t, 8> part_offsets_;
 };
@@ -308,6 +333,7 @@ void NormalizeIntervals(const IndexCodec& codec, KeyIntervals& intervals, bool i
     // The end of a point is empty, and the merged interval has its key already.
     KeyInterval& merged = result.back();
     merged.is_point = merged.is_point && next.is_point;
+    merged.needs_truncated_text = merged.needs_truncated_text && next.needs_truncated_text;
     if (merged.partition != next.partition) merged.partition.reset();
     if (next.range.end > merged.range.end) merged.range.end = std::move(next.range.end);
   }

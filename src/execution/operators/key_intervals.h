@@ -18,6 +18,9 @@ struct KeyInterval {
   KeyRange range;
   // `range.begin` is the only key that can exist in it, and `range.end` is empty.
   bool is_point = false;
+  // Only an entry with a truncated text can match, and that text must have ignorable or expanded
+  // characters. So the interval seldom has a match.
+  bool needs_truncated_text = false;
   // If set, no other partition has entries in it.
   std::optional<PartitionId> partition;
 };

@@ -14,8 +14,7 @@ PrefixBound::PrefixBound(std::string_view key_prefix, std::string_view text, con
   const std::string_view truncated = text.substr(0, GetPrefixSize(text, prefix_length));
   is_truncated_ = truncated.size() < text.size();
   has_expansions_ = collation.weighting >= Weighting::kIcuRoot;
-  min_truncated_size_ =
-      prefix_length - (collation.pads_with_spaces ? std::ranges::count(truncated, ' ') : 0);
+  has_several_levels_ = collation.weighting >= Weighting::kUca900Accents;
   AppendKeyPart(Value::String(truncated), type, SortOrder::kAscending, &key_);
   AppendSortKey("", type.collation, &terminator_);
   if (collation.pads_with_spaces) {
@@ -32,31 +31,31 @@ std::string PrefixBound::GetEndKey() const {
 }
 
 std::vector<KeyRange> PrefixBound::ListShorterRanges() const {
-  return ListRanges(has_expansions_ ? 0 : key_.size() - weights_offset_);
-}
-
-std::vector<KeyRange> PrefixBound::ListEqualRanges() const {
-  if (!has_expansions_) return {};
-  // A decomposed letter has up to two accents. With all shorter prefixes, the locking reads of any
-  // two values would conflict.
-  constexpr size_t kMaxCharactersPerLetter = 3;
-  std::vector<KeyRange> ranges = ListRanges(
-      is_truncated_ ? (min_truncated_size_ + kMaxCharactersPerLetter - 1) / kMaxCharactersPerLetter
-                    : min_truncated_size_);
-  if (is_truncated_) ranges.push_back(MakePrefixRange(key_));
-  return ranges;
-}
-
-std::vector<KeyRange> PrefixBound::ListRanges(size_t min_size) const {
-  // Bounds the seeks and the memory: the last range covers all longer prefixes.
-  constexpr size_t kMaxRangeCount = 64;
   std::vector<KeyRange> ranges;
-  for (size_t size = weights_offset_ + min_size;
-       size <= key_.size() && ranges.size() < kMaxRangeCount; ++size) {
-    const bool is_last = ranges.size() + 1 == kMaxRangeCount;
-    ranges.push_back(MakePrefixRange(key_.substr(0, size) + (is_last ? "" : terminator_)));
-  }
+  for (const std::string& key : ListKeys(has_expansions_ ? 0 : key_.size() - weights_offset_))
+    ranges.push_back(MakePrefixRange(key));
   return ranges;
+}
+
+size_t PrefixBound::AppendShorterKeys(std::vector<std::string>* keys) const {
+  std::vector<std::string> shorter_keys = ListKeys(0);
+  const size_t whole_count = has_several_levels_ ? 0 : shorter_keys.size() - 1;
+  // With one level, all primary weights give the key of this value itself.
+  if (!has_several_levels_ && shorter_keys.back() == key_ + terminator_) shorter_keys.pop_back();
+  std::ranges::move(shorter_keys, std::back_inserter(*keys));
+  return whole_count;
+}
+
+std::vector<std::string> PrefixBound::ListKeys(size_t min_size) const {
+  // Bounds the seeks and the memory: the last one covers all longer prefixes.
+  constexpr size_t kMaxKeyCount = 128;
+  std::vector<std::string> keys;
+  for (size_t size = weights_offset_ + min_size; size <= key_.size() && keys.size() < kMaxKeyCount;
+       ++size) {
+    const bool is_last = keys.size() + 1 == kMaxKeyCount;
+    keys.push_back(key_.substr(0, size) + (is_last ? "" : terminator_));
+  }
+  return keys;
 }
 
 }  // namespace twinleaf::execution

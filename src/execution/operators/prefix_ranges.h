@@ -28,21 +28,25 @@ class PrefixBound {
   std::string GetEndKey() const;
   std::vector<KeyRange> ListShorterRanges() const;
 
-  // Returns the entries of the equal values, unless ignorable characters fill most of their
-  // prefix, or this value fits it. Returns none if only the entries with the key of the truncated
-  // value can match.
-  std::vector<KeyRange> ListEqualRanges() const;
+  // If set, equal values can have different keys, because one character can equal several or none.
+  bool has_expansions() const { return has_expansions_; }
+  // Whether the value is longer than the prefix. If so, its equals can have any key that starts
+  // with GetBeginKey().
+  bool is_truncated() const { return is_truncated_; }
+
+  // Appends the starts of the remaining keys of equal values: those of texts that have lost more
+  // weights by their truncation. Returns how many of the first ones are whole key parts.
+  size_t AppendShorterKeys(std::vector<std::string>* keys) const;
 
  private:
-  // Returns the entries whose primary weights are a prefix of at least `min_size` bytes of this
-  // value's.
-  std::vector<KeyRange> ListRanges(size_t min_size) const;
+  // Returns the starts of the keys whose primary weights are a prefix of at least `min_size` bytes
+  // of this value's.
+  std::vector<std::string> ListKeys(size_t min_size) const;
 
   std::string key_;            // Of the truncated value, up to the end of its primary weights.
   std::string terminator_;     // What follows the primary weights in each key.
   size_t weights_offset_ = 0;  // In `key_`.
-  size_t min_truncated_size_ =
-      0;  // Of the weights of an equal value that is longer than the prefix.
+  bool has_several_levels_ = false;
   bool is_truncated_ = false;
   bool has_expansions_ = false;
 };

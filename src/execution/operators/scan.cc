@@ -13,6 +13,7 @@
 #include "execution/operators/key_intervals.h"
 #include "execution/row_buffer.h"
 #include "execution/table_codec.h"
+#include "types/utf8.h"
 
 namespace twinleaf::execution {
 namespace {
@@ -102,6 +103,8 @@ class ScanOperator : public Operator {
       return cursor->status();
     }
 
+    static Status ReadTruncatedTexts(const KeyRange& /*range*/) { return OkStatus(); }
+
     access::PartitionAccess& partition;
     size_t max_count = 0;
     size_t count = 0;
@@ -185,6 +188,29 @@ class ScanOperator : public Operator {
       const KeyRange part{std::max(range.begin, bounds_->begin),
                           bounds_->end.empty() ? range.end : std::min(range.end, bounds_->end)};
       return part.begin < part.end ? ReadBoundedRange(part) : OkStatus();
+    }
+
+    // See KeyInterval::needs_truncated_text. The searches of many values have such a range in
+    // common, so it gets only a shared lock, and its rows none, unless an entry may match.
+    Status ReadTruncatedTexts(const KeyRange& range) {
+      TL_RETURN_IF_ERROR(frame_.CountRow());
+      std::unique_ptr<Cursor> cursor =
+          scan_.locks_ranges_ && patch_ == nullptr
+              ? partition_.ScanAndLock(range, node_.direction,
+                                       {access::LockMode::kShared, GetLockWait(*node_.lock)})
+              : OpenCursor(range);
+      const auto fills_prefix = [this](const catalog::IndexColumn& part) {
+        const Value& text = entry_row_[part.position];
+        return part.prefix_length != 0 && text.kind() == ValueKind::kString &&
+               CountCharacters(text.GetString()) == part.prefix_length;
+      };
+      while (cursor->Next()) {
+        TL_RETURN_IF_ERROR(scan_.codec_.DecodeValue(cursor->value(), &entry_row_));
+        if (std::ranges::none_of(scan_.codec_.index().columns, fills_prefix)) continue;
+        cursor.reset();
+        return ReadRange(range);
+      }
+      return cursor->status();
     }
 
    private:
@@ -409,7 +435,7 @@ class ScanOperator : public Operator {
     MemoryCharge charge_;
   };
 
-  // Calls `reader.ReadPoint()` or `reader.ReadRange()` for each interval, in scan order.
+  // Passes each interval to `reader`, in scan order.
   template <typename IntervalReader>
   Status VisitIntervals(Frame& frame, IntervalReader& reader) const {
     if (node_.has_routed_intervals)
@@ -426,8 +452,9 @@ class ScanOperator : public Operator {
     for (size_t i = 0; i < intervals->size(); ++i) {
       const KeyInterval& interval = (*intervals)[is_forward ? i : intervals->size() - 1 - i];
       if (interval.partition.value_or(partition) != partition) continue;
-      TL_RETURN_IF_ERROR(interval.is_point ? reader.ReadPoint(interval.range.begin)
-                                           : reader.ReadRange(interval.range));
+      TL_RETURN_IF_ERROR(interval.is_point               ? reader.ReadPoint(interval.range.begin)
+                         : interval.needs_truncated_text ? reader.ReadTruncatedTexts(interval.range)
+                                                         : reader.ReadRange(interval.range));
     }
     return OkStatus();
   }
