@@ -41,8 +41,10 @@ void BindingState::RecordTableUse(const sql::TableName& name, TableOperation ope
   if (std::ranges::find(uses, use) == uses.end()) uses.push_back(std::move(use));
 }
 
-Status BindingState::AddLiteralChecks(std::string_view name, const ExpressionList& arguments) {
-  return IsStored() ? OkStatus() : expression::AddLiteralChecks(name, arguments, &literal_checks);
+Status BindingState::AddLiteralChecks(expression::FunctionId function,
+                                      const ExpressionList& arguments) {
+  return IsStored() ? OkStatus()
+                    : expression::AddLiteralChecks(function, arguments, &literal_checks);
 }
 
 }  // namespace twinleaf::binder

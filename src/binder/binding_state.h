@@ -35,7 +35,7 @@ struct BindingState {
   void RecordTableUse(const sql::TableName& name, TableOperation operation);
 
   // Makes each execution check the literals among the `arguments` of the function `name`.
-  Status AddLiteralChecks(std::string_view name, const ExpressionList& arguments);
+  Status AddLiteralChecks(expression::FunctionId function, const ExpressionList& arguments);
 
   const PlanContext& context;
   LogicalStatement& statement;

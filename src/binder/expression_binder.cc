@@ -12,11 +12,7 @@
 #include "binder/type_name.h"
 #include "binder/variable_binder.h"
 #include "catalog/timestamp_default.h"
-#include "expression/coercion/call_coercion.h"
-#include "expression/coercion/float_comparison.h"
-#include "expression/coercion/operand_checks.h"
-#include "expression/coercion/parameter_checks.h"
-#include "expression/function.h"
+#include "expression/coercion/coercion.h"
 #include "sql/parser.h"
 #include "types/conversion.h"
 #include "types/row_encoding.h"
@@ -24,6 +20,7 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeCoercedCall;
 using expression::MakeConstant;
@@ -61,13 +58,12 @@ StatusOr<Expression> ExpressionBinder::BindCondition(const sql::Expression& node
         return BindCondition(*term, scope, is_below_or || node.op == Operator::kOr);
       }));
     }
-    return MakeCall(GetOperatorName(node.op), std::move(terms));
+    return MakeCall(GetOperatorFunction(node.op), std::move(terms));
   }
   TL_ASSIGN_OR_RETURN(Expression condition, BindInContext(node, {DataType::BigInt()}, scope));
-  if (is_below_or || !condition->IsCall("is_null") || node.arguments.size() != 1 ||
+  if (is_below_or || !condition->IsCall(FunctionId::kIsNull) || node.arguments.size() != 1 ||
       node.arguments[0]->kind != Kind::kColumn) {
-    TL_ASSIGN_OR_RETURN(condition, expression::ConvertDateParameter(condition));
-    return expression::ConvertFloatConstants(expression::MakeCondition(condition));
+    return expression::CoerceConditionTerm(condition);
   }
   // In MySQL, this finds the zero date in a DATE or DATETIME column that is NOT NULL.
   TL_ASSIGN_OR_RETURN(const ScopeColumn column, ResolveColumn(*node.arguments[0], scope));
@@ -77,9 +73,11 @@ StatusOr<Expression> ExpressionBinder::BindCondition(const sql::Expression& node
   if (column.table == nullptr || is_merged) return condition;
   const DataType& type = column.table->columns[column.position].type;
   if (type.nullable || !type.HasDate() || type.id == TypeId::kTimestamp) return condition;
-  TL_ASSIGN_OR_RETURN(Expression is_zero,
-                      MakeCall("=", {column.value, MakeConstant(GetZeroValue(type), type)}));
-  return column.value->type().nullable ? MakeCall("or", {condition, std::move(is_zero)}) : is_zero;
+  TL_ASSIGN_OR_RETURN(
+      Expression is_zero,
+      MakeCall(FunctionId::kEqual, {column.value, MakeConstant(GetZeroValue(type), type)}));
+  return column.value->type().nullable ? MakeCall(FunctionId::kOr, {condition, std::move(is_zero)})
+                                       : is_zero;
 }
 
 StatusOr<Expression> ExpressionBinder::BindStoredExpression(std::string_view text, Scope& scope) {
@@ -182,13 +180,14 @@ StatusOr<Expression> ExpressionBinder::BindNode(const sql::Expression& node, Sco
     case Kind::kFunction:
       return functions_.BindFunction(node, scope);
     case Kind::kCase:
-      return BindCall(node.has_operand ? "simple_case" : "case", node, scope);
+      return BindCall(node.has_operand ? FunctionId::kSimpleCase : FunctionId::kCase, node, scope);
     case Kind::kCast:
       return BindCast(node, scope);
     case Kind::kCollate: {
       TL_ASSIGN_OR_RETURN(Expression value,
                           BindInContext(*node.arguments[0], {DataType::Text()}, scope));
-      return MakeCall("collate", {std::move(value), MakeConstant(Value::String(node.name))});
+      return MakeCall(FunctionId::kCollate,
+                      {std::move(value), MakeConstant(Value::String(node.name))});
     }
     case Kind::kRow:
     case Kind::kSubquery: {
@@ -233,7 +232,7 @@ StatusOr<Expression> ExpressionBinder::BindColumnFunction(const sql::Expression&
 
 StatusOr<Expression> ExpressionBinder::BindOperator(const sql::Expression& node, Scope& scope) {
   if (node.op == Operator::kIn) return BindIn(node, scope);
-  if (!IsComparison(node.op)) return BindCall(GetOperatorName(node.op), node, scope);
+  if (!IsComparison(node.op)) return BindCall(GetOperatorFunction(node.op), node, scope);
   TL_ASSIGN_OR_RETURN(const auto rows, BindComparedRows(node.arguments, scope));
   return CompareRows(node.op, rows[0], rows[1], state_.IsStored());
 }
@@ -282,19 +281,19 @@ StatusOr<Expression> ExpressionBinder::BindCast(const sql::Expression& node, Sco
   value = expression::MakeCast(std::move(value), type);
   // In a stored definition, a conflict of collations must not arise after an upgrade.
   if (!type.IsString() || type.collation != kDefaultCollation || state_.IsStored()) return value;
-  return MakeCall("explicit_cast", {std::move(value)});
+  return MakeCall(FunctionId::kExplicitCast, {std::move(value)});
 }
 
-StatusOr<Expression> ExpressionBinder::BindCall(std::string_view name, const sql::Expression& node,
+StatusOr<Expression> ExpressionBinder::BindCall(FunctionId function, const sql::Expression& node,
                                                 Scope& scope) {
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, BindList(node.arguments, scope));
   TL_RETURN_IF_ERROR(node.kind == Kind::kCase
                          ? state_.derivation.DeriveCase(node.has_operand, node.has_else, arguments)
-                         : state_.derivation.DeriveArguments(name, arguments));
-  TL_RETURN_IF_ERROR(state_.AddLiteralChecks(name, arguments));
-  variables_.FoldNullVariables(name, arguments);
+                         : state_.derivation.DeriveArguments(function, arguments));
+  TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
+  variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(name, scope, arguments));
-  return MakeCoercedCall(name, std::move(arguments), state_.IsStored());
+  return MakeCoercedCall(function, std::move(arguments), state_.IsStored());
 }
 
 StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
@@ -309,7 +308,8 @@ StatusOr<std::vector<ExpressionList>> ExpressionBinder::BindComparedRows(
   for (size_t i = 0; i < rows[0].size(); ++i) {
     ExpressionList fields;
     for (const ExpressionList& row : rows) fields.push_back(row[i]);
-    TL_RETURN_IF_ERROR(state_.AddLiteralChecks(rows.size() > 2 ? "in" : "=", fields));
+    TL_RETURN_IF_ERROR(
+        state_.AddLiteralChecks(rows.size() > 2 ? FunctionId::kIn : FunctionId::kEqual, fields));
     TL_RETURN_IF_ERROR(MatchWindowScale("=", scope, fields));
     for (size_t row = 0; row < rows.size(); ++row) rows[row][i] = std::move(fields[row]);
   }

@@ -55,7 +55,8 @@ class ExpressionBinder {
   StatusOr<Expression> BindOperator(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindIn(const sql::Expression& node, Scope& scope);
   StatusOr<Expression> BindCast(const sql::Expression& node, Scope& scope);
-  StatusOr<Expression> BindCall(std::string_view name, const sql::Expression& node, Scope& scope);
+  StatusOr<Expression> BindCall(expression::FunctionId function, const sql::Expression& node,
+                                Scope& scope);
   // Returns BindRow() of each operand of a comparison or IN.
   StatusOr<std::vector<ExpressionList>> BindComparedRows(const sql::ExpressionList& nodes,
                                                          Scope& scope);

@@ -14,6 +14,8 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
+
 // A merged expression is copied to each of its uses.
 constexpr int kMaxMergedDepth = 3;
 
@@ -65,7 +67,8 @@ StatusOr<ExpressionList> MergeColumns(const std::vector<std::string>& names, Nam
       if (column == nullptr) return MakeUnknownColumnError(reference, "from clause");
       operands.push_back(column->value);
     }
-    TL_ASSIGN_OR_RETURN(conditions.emplace_back(), expression::MakeCall("=", std::move(operands)));
+    TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
+                        expression::MakeCall(FunctionId::kEqual, std::move(operands)));
   }
   const auto is_merged = [&](const ScopeColumn& column) {
     return std::ranges::any_of(

@@ -8,13 +8,14 @@
 #include "binder/quotient_digits.h"
 #include "binder/variable_binder.h"
 #include "binder/window_binder.h"
-#include "expression/coercion/call_coercion.h"
-#include "expression/coercion/operand.h"
+#include "expression/coercion/coercion.h"
 #include "expression/function.h"
+#include "expression/operands/operand.h"
 
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 
@@ -58,7 +59,9 @@ void ConvertStoredPredicates(const sql::ExpressionList& nodes, std::span<Express
     if (select != nullptr && select->from == nullptr) continue;
     const bool is_stored =
         node.kind == kColumn || node.kind == kSubquery || node.window != nullptr ||
-        (node.kind == kFunction && expression::IsOneOf(node.name, {"min", "max", "any_value"}));
+        (node.kind == kFunction &&
+         expression::FunctionSet{FunctionId::kMin, FunctionId::kMax, FunctionId::kAnyValue}
+             .Contains(expression::FindFunctionId(node.name)));
     if (is_stored && arguments[i]->type().WithNullable(true) == DataType::Boolean()) {
       arguments[i] = expression::MakeCast(arguments[i], DataType::BigInt());
     }
@@ -76,7 +79,9 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
     return MakeError(errors::kUnknownFunction, "FUNCTION {} does not exist", node.name);
   }
   TL_ASSIGN_OR_RETURN(ExpressionList arguments, expressions_.BindList(node.arguments, scope));
-  if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, arguments);
+  const FunctionId function = expression::FindFunctionId(node.name);
+  if (expression::kJsonFunctions.Contains(function))
+    ConvertStoredPredicates(node.arguments, arguments);
   if (node.name == "grouping") {
     if (!scope.clause.allows_aggregates || !scope.select->with_rollup || arguments.empty()) {
       return MakeError(errors::kInvalidAggregateUse, "Invalid use of group function");
@@ -86,20 +91,22 @@ StatusOr<Expression> FunctionBinder::BindFunction(const sql::Expression& node, S
     return statement_.slots.MakeReference(slot);
   }
   if (!node.text.empty()) {
-    const bool is_unit_last = node.name == "date_add" || node.name == "date_sub";
+    const bool is_unit_last = function == FunctionId::kDateAdd || function == FunctionId::kDateSub;
     arguments.insert(is_unit_last ? arguments.end() : arguments.begin(),
                      MakeConstant(Value::String(node.text)));
   }
-  TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(node.name, arguments));
-  TL_RETURN_IF_ERROR(state_.AddLiteralChecks(node.name, arguments));
-  variables_.FoldNullVariables(node.name, arguments);
+  TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(function, arguments));
+  TL_RETURN_IF_ERROR(state_.AddLiteralChecks(function, arguments));
+  variables_.FoldNullVariables(function, arguments);
   TL_RETURN_IF_ERROR(MatchWindowScale(node.name, scope, arguments));
   // Only a table's checks need JSON_VALID() to parse bytes.
-  const bool is_stored = state_.IsStored() && (node.name != "json_valid" || state_.view_depth == 0);
+  const bool is_stored =
+      state_.IsStored() && (function != FunctionId::kJsonValid || state_.view_depth == 0);
   TL_ASSIGN_OR_RETURN(Expression call,
                       expression::MakeCoercedCall(node.name, std::move(arguments), is_stored));
   if (call->HasAny(expression::kVolatile)) ++statement_.volatile_call_count;
-  state_.changes_user_locks |= node.name == "get_lock" || node.name.starts_with("release_");
+  state_.changes_user_locks |=
+      call->IsCall({FunctionId::kGetLock, FunctionId::kReleaseLock, FunctionId::kReleaseAllLocks});
   return call;
 }
 
@@ -107,7 +114,8 @@ StatusOr<expression::AggregatePtr> FunctionBinder::BindAggregateCall(const sql::
                                                                      Scope& scope) {
   expression::AggregateCall call{.name = node.name, .distinct = node.is_distinct};
   TL_ASSIGN_OR_RETURN(call.arguments, expressions_.BindList(node.arguments, scope));
-  TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(node.name, call.arguments));
+  TL_RETURN_IF_ERROR(
+      state_.derivation.DeriveArguments(expression::FindFunctionId(node.name), call.arguments));
   if (node.name.starts_with("json_")) ConvertStoredPredicates(node.arguments, call.arguments);
   // A member keeps the digits of a quotient.
   if (node.name.starts_with("json_") && !call.arguments.empty() &&
@@ -203,7 +211,8 @@ StatusOr<Expression> FunctionBinder::BindAggregate(const sql::Expression& node, 
   }
   if (result->type().scale != declared_type.scale)
     return MakeQuotient(std::move(result), declared_type);
-  if (id == TypeId::kYear || id == TypeId::kTime) return MakeCall("coalesce", {std::move(result)});
+  if (id == TypeId::kYear || id == TypeId::kTime)
+    return MakeCall(FunctionId::kCoalesce, {std::move(result)});
   return result;
 }
 

@@ -7,6 +7,8 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
+
 // Rows that agree in `determinants` agree in `dependents`.
 struct Dependency {
   SlotSet determinants;
@@ -64,7 +66,8 @@ void CollectDependencies(const JoinGroup& group, const SlotSet* nullable_slots,
   }
   SlotSet compared_slots;
   for (const Expression& condition : group.conditions) {
-    if (!condition->IsCall("=") || condition->HasAny(expression::kVolatile)) continue;
+    if (!condition->IsCall(FunctionId::kEqual) || condition->HasAny(expression::kVolatile))
+      continue;
     for (size_t side = 0; side < 2; ++side) {
       const Expression& column = condition->arguments()[side];
       if (!IsColumn(column) || preserved_slots.contains(column->index())) continue;
@@ -123,7 +126,7 @@ SlotSet FindVaryingSlots(const LogicalQuery& query, bool has_rollup) {
 // Returns a column of `varying` that `value` reads outside the expressions `fixed`, or null.
 Expression FindVaryingColumn(const Expression& value, const SlotSet& varying,
                              const ExpressionList& fixed, const SlotSet& fixed_in_subqueries = {}) {
-  if (!ReadsAny(value, varying) || value->IsCall("any_value") ||
+  if (!ReadsAny(value, varying) || value->IsCall(FunctionId::kAnyValue) ||
       std::ranges::any_of(fixed, [&](const Expression& key) { return IsSameValue(key, value); })) {
     return nullptr;
   }

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "expression/coercion/parameter_checks.h"
+#include "expression/coercion/coercion.h"
 #include "types/conversion.h"
 #include "types/latin1.h"
 

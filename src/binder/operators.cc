@@ -4,11 +4,12 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "expression/coercion/call_coercion.h"
+#include "expression/coercion/coercion.h"
 
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeCoercedCall;
 using Kind = sql::Expression::Kind;
@@ -16,40 +17,42 @@ using sql::Operator;
 
 }  // namespace
 
-std::string_view GetOperatorName(Operator op) {
+FunctionId GetOperatorFunction(Operator op) {
   using enum Operator;
-  static constexpr std::pair<Operator, std::string_view> kNames[] = {{kNegate, "neg"},
-                                                                     {kBitNot, "~"},
-                                                                     {kNot, "not"},
-                                                                     {kIsNull, "is_null"},
-                                                                     {kIsTrue, "is_true"},
-                                                                     {kIsFalse, "is_false"},
-                                                                     {kAdd, "+"},
-                                                                     {kSubtract, "-"},
-                                                                     {kMultiply, "*"},
-                                                                     {kDivide, "/"},
-                                                                     {kIntegerDivide, "div"},
-                                                                     {kModulo, "%"},
-                                                                     {kBitAnd, "&"},
-                                                                     {kBitOr, "|"},
-                                                                     {kBitXor, "^"},
-                                                                     {kShiftLeft, "<<"},
-                                                                     {kShiftRight, ">>"},
-                                                                     {kXor, "xor"},
-                                                                     {kEqual, "="},
-                                                                     {kNullSafeEqual, "<=>"},
-                                                                     {kNotEqual, "<>"},
-                                                                     {kLess, "<"},
-                                                                     {kLessOrEqual, "<="},
-                                                                     {kGreater, ">"},
-                                                                     {kGreaterOrEqual, ">="},
-                                                                     {kRegexp, "regexp_like"},
-                                                                     {kAnd, "and"},
-                                                                     {kOr, "or"},
-                                                                     {kLike, "like"},
-                                                                     {kBetween, "between"},
-                                                                     {kIn, "in"}};
-  return std::ranges::find(kNames, op, &std::pair<Operator, std::string_view>::first)->second;
+  static constexpr std::pair<Operator, FunctionId> kFunctions[] = {
+      {kNegate, FunctionId::kNegate},
+      {kBitNot, FunctionId::kBitwiseNot},
+      {kNot, FunctionId::kNot},
+      {kIsNull, FunctionId::kIsNull},
+      {kIsTrue, FunctionId::kIsTrue},
+      {kIsFalse, FunctionId::kIsFalse},
+      {kAdd, FunctionId::kAdd},
+      {kSubtract, FunctionId::kSubtract},
+      {kMultiply, FunctionId::kMultiply},
+      {kDivide, FunctionId::kDivide},
+      {kIntegerDivide, FunctionId::kIntegerDivide},
+      {kModulo, FunctionId::kModulo},
+      {kBitAnd, FunctionId::kBitwiseAnd},
+      {kBitOr, FunctionId::kBitwiseOr},
+      {kBitXor, FunctionId::kBitwiseXor},
+      {kShiftLeft, FunctionId::kShiftLeft},
+      {kShiftRight, FunctionId::kShiftRight},
+      {kXor, FunctionId::kXor},
+      {kEqual, FunctionId::kEqual},
+      {kNullSafeEqual, FunctionId::kNullSafeEqual},
+      {kNotEqual, FunctionId::kNotEqual},
+      {kLess, FunctionId::kLess},
+      {kLessOrEqual, FunctionId::kLessOrEqual},
+      {kGreater, FunctionId::kGreater},
+      {kGreaterOrEqual, FunctionId::kGreaterOrEqual},
+      {kRegexp, FunctionId::kRegexpLike},
+      {kAnd, FunctionId::kAnd},
+      {kOr, FunctionId::kOr},
+      {kLike, FunctionId::kLike},
+      {kBetween, FunctionId::kBetween},
+      {kIn, FunctionId::kIn},
+  };
+  return std::ranges::find(kFunctions, op, &std::pair<Operator, FunctionId>::first)->second;
 }
 
 Status MakeOperandError(size_t expected_count) {
@@ -57,15 +60,15 @@ Status MakeOperandError(size_t expected_count) {
                    expected_count);
 }
 
-StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms, bool is_stored) {
+StatusOr<Expression> CombineTerms(FunctionId function, ExpressionList terms, bool is_stored) {
   if (terms.size() == 1) return terms[0];
-  return MakeCoercedCall(name, std::move(terms), is_stored);
+  return MakeCoercedCall(function, std::move(terms), is_stored);
 }
 
 StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
                                  const ExpressionList& right, bool is_stored) {
   if (left.size() != right.size()) return MakeOperandError(left.size());
-  const auto compare_fields = [&](std::string_view name, size_t index) {
+  const auto compare_fields = [&](FunctionId function, size_t index) {
     ExpressionList fields = {left[index], right[index]};
     // Rows are ordered by the text of a TIME, if the other field is text.
     for (size_t side = 0; side < 2 && left.size() > 1 && op > Operator::kNotEqual; ++side) {
@@ -73,23 +76,26 @@ StatusOr<Expression> CompareRows(Operator op, const ExpressionList& left,
         fields[side] = expression::MakeCast(fields[side], DataType::Varchar(kLongTextLength));
       }
     }
-    return MakeCoercedCall(name, std::move(fields), is_stored);
+    return MakeCoercedCall(function, std::move(fields), is_stored);
   };
-  const std::string_view name = GetOperatorName(op);
+  const FunctionId function = GetOperatorFunction(op);
   if (op == Operator::kEqual || op == Operator::kNullSafeEqual || op == Operator::kNotEqual) {
     ExpressionList terms(left.size());
     for (size_t i = 0; i < left.size(); ++i) {
-      TL_ASSIGN_OR_RETURN(terms[i], compare_fields(name, i));
+      TL_ASSIGN_OR_RETURN(terms[i], compare_fields(function, i));
     }
-    return CombineTerms(op == Operator::kNotEqual ? "or" : "and", std::move(terms), is_stored);
+    return CombineTerms(op == Operator::kNotEqual ? FunctionId::kOr : FunctionId::kAnd,
+                        std::move(terms), is_stored);
   }
-  const std::string_view strict_name = name.substr(0, 1);
-  TL_ASSIGN_OR_RETURN(Expression result, compare_fields(name, left.size() - 1));
+  const FunctionId strict_relation = op == Operator::kLess || op == Operator::kLessOrEqual
+                                         ? FunctionId::kLess
+                                         : FunctionId::kGreater;
+  TL_ASSIGN_OR_RETURN(Expression result, compare_fields(function, left.size() - 1));
   for (size_t i = left.size() - 1; i-- > 0;) {
-    TL_ASSIGN_OR_RETURN(Expression differs, compare_fields(strict_name, i));
-    TL_ASSIGN_OR_RETURN(Expression equals, compare_fields("=", i));
-    TL_ASSIGN_OR_RETURN(result, MakeCall("and", {equals, result}));
-    TL_ASSIGN_OR_RETURN(result, MakeCall("or", {differs, result}));
+    TL_ASSIGN_OR_RETURN(Expression differs, compare_fields(strict_relation, i));
+    TL_ASSIGN_OR_RETURN(Expression equals, compare_fields(FunctionId::kEqual, i));
+    TL_ASSIGN_OR_RETURN(result, MakeCall(FunctionId::kAnd, {equals, result}));
+    TL_ASSIGN_OR_RETURN(result, MakeCall(FunctionId::kOr, {differs, result}));
   }
   return result;
 }

@@ -2,20 +2,19 @@
 #define TWINLEAF_BINDER_OPERATORS_H_
 
 #include <string>
-#include <string_view>
 
 #include "binder/logical_names.h"
 #include "sql/ast_expression.h"
 
 namespace twinleaf::binder {
 
-// Returns the name of `op` for expression::MakeCall().
-std::string_view GetOperatorName(sql::Operator op);
+expression::FunctionId GetOperatorFunction(sql::Operator op);
 
 Status MakeOperandError(size_t expected_count);
 
-// Returns the only element of `terms`, or else the call of the function `name` with all.
-StatusOr<Expression> CombineTerms(std::string_view name, ExpressionList terms, bool is_stored);
+// Returns the only element of `terms`, or else the call of `function` with all.
+StatusOr<Expression> CombineTerms(expression::FunctionId function, ExpressionList terms,
+                                  bool is_stored);
 
 // Expands a comparison of rows, which may have a single field, into comparisons of values.
 StatusOr<Expression> CompareRows(sql::Operator op, const ExpressionList& left,

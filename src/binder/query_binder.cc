@@ -16,11 +16,13 @@
 #include "binder/rollup.h"
 #include "binder/semi_join.h"
 #include "binder/set_operation_binder.h"
-#include "expression/coercion/call_coercion.h"
+#include "expression/coercion/coercion.h"
 #include "expression/coercion/literal_checks.h"
 
 namespace twinleaf::binder {
 namespace {
+
+using expression::FunctionId;
 
 using Kind = sql::Expression::Kind;
 
@@ -64,7 +66,8 @@ void RemoveAssignmentsFromOrder(LogicalQuery& query) {
   if (query.is_distinct) return;
   std::vector<OrderKey> order = query.order;
   for (auto& [key, is_descending] : order) {
-    if (key->IsCall("set_user_variable") && std::ranges::count(query.group_keys, key) == 0 &&
+    if (key->IsCall(FunctionId::kSetUserVariable) &&
+        std::ranges::count(query.group_keys, key) == 0 &&
         std::ranges::count(query.outputs, key, &Output::value) > 0) {
       const Expression operand = key->arguments()[1];
       const bool has_other_order =

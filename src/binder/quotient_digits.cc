@@ -8,6 +8,8 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
+
 // Returns `value` with its type, but without the digits beyond `scale`.
 StatusOr<Expression> RoundQuotient(const Expression& value, int scale) {
   const DataType& type = value->type();
@@ -19,7 +21,7 @@ StatusOr<Expression> RoundQuotient(const Expression& value, int scale) {
 // With GROUP BY, MySQL rounds each average in `value`, and computes with them afterwards.
 StatusOr<Expression> RoundAverages(const Expression& value, int scale) {
   return expression::Rewrite(value, [&](const Expression& node) {
-    const bool is_average = node->IsCall("quotient") && IsColumn(node->arguments()[0]);
+    const bool is_average = node->IsCall(FunctionId::kQuotient) && IsColumn(node->arguments()[0]);
     return is_average ? RoundQuotient(node, scale).value_or(node) : nullptr;
   });
 }
@@ -28,10 +30,11 @@ StatusOr<Expression> RoundAverages(const Expression& value, int scale) {
 
 bool HasQuotient(const expression::Expression& value) {
   if (value.type().id != TypeId::kDecimal || value.kind() == ExpressionKind::kCast ||
-      expression::IsOneOf(value.GetFunctionName(), {"round", "truncate", "floor", "ceiling"})) {
+      value.IsCall(
+          {FunctionId::kRound, FunctionId::kTruncate, FunctionId::kFloor, FunctionId::kCeiling})) {
     return false;
   }
-  return value.IsCall("/") || value.IsCall("quotient") ||
+  return value.IsCall(FunctionId::kDivide) || value.IsCall(FunctionId::kQuotient) ||
          std::ranges::any_of(value.arguments(),
                              [](const Expression& argument) { return HasQuotient(*argument); });
 }
@@ -43,13 +46,13 @@ Expression WidenQuotient(const Expression& value, bool is_stored) {
     return nullptr;
   const int scale = is_stored ? expression::RoundToWords(type.scale) : type.scale + kQuotientDigits;
   return expression::MakeCast(
-      !is_stored && value->IsCall("quotient") ? value->arguments()[0] : value,
+      !is_stored && value->IsCall(FunctionId::kQuotient) ? value->arguments()[0] : value,
       DataType::Numeric(kMaxDecimalPrecision, scale));
 }
 
 StatusOr<Expression> MakeQuotient(Expression value, const DataType& type) {
   return expression::MakeCall(
-      "quotient",
+      FunctionId::kQuotient,
       {std::move(value), expression::MakeConstant(GetZeroValue(type), type.WithNullable(false))});
 }
 

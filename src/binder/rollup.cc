@@ -9,6 +9,7 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 
@@ -97,7 +98,8 @@ class RollupBinder {
     for (const Expression& key : query_.group_keys) {
       const size_t index = rollup_.keys.size();
       TL_ASSIGN_OR_RETURN(is_rolled_up_.emplace_back(),
-                          MakeCall("<=", {slots.MakeReference(rollup_.level), MakeInteger(index)}));
+                          MakeCall(FunctionId::kLessOrEqual,
+                                   {slots.MakeReference(rollup_.level), MakeInteger(index)}));
       rollup_.keys.push_back(slots.Add(key->type().WithNullable(true),
                                        fmt::format("rollup key{}", index + 1),
                                        key->coercibility()));
@@ -128,8 +130,8 @@ class RollupBinder {
                          "Argument '{}' of GROUPING function is not in GROUP BY",
                          expression::FormatExpression(*argument));
       }
-      TL_ASSIGN_OR_RETURN(bits, MakeCall("*", {bits, MakeInteger(2)}));
-      TL_ASSIGN_OR_RETURN(bits, MakeCall("+", {bits, is_rolled_up_[*key]}));
+      TL_ASSIGN_OR_RETURN(bits, MakeCall(FunctionId::kMultiply, {bits, MakeInteger(2)}));
+      TL_ASSIGN_OR_RETURN(bits, MakeCall(FunctionId::kAdd, {bits, is_rolled_up_[*key]}));
     }
     return bits;
   }

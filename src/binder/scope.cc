@@ -8,6 +8,8 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
+
 std::string FormatReference(const sql::Expression& reference) {
   std::string text;
   if (!reference.database.empty()) text += reference.database + ".";
@@ -164,8 +166,9 @@ StatusOr<ScopeColumn> ResolveColumn(const sql::Expression& reference, Scope& sco
     if (owner != &scope && owner->clause.allows_aggregates)
       owner->query->subquery_inputs.push_back(column->value);
     // An assignment in the subquery does not change the alias during that run.
-    if (owner != &scope && column->value->IsCall("get_user_variable")) {
-      TL_ASSIGN_OR_RETURN(column->value, expression::MakeCall("alias_operand", {column->value}));
+    if (owner != &scope && column->value->IsCall(FunctionId::kGetUserVariable)) {
+      TL_ASSIGN_OR_RETURN(column->value,
+                          expression::MakeCall(FunctionId::kAliasOperand, {column->value}));
     }
     return *std::move(column);
   }

@@ -6,13 +6,14 @@
 #include "base/errors.h"
 #include "binder/query_binder.h"
 #include "binder/quotient_digits.h"
-#include "expression/coercion/operand.h"
+#include "expression/operands/operand.h"
 #include "types/coercion.h"
 #include "types/latin1.h"
 
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 
@@ -65,7 +66,7 @@ StatusOr<Branch> MakeBranch(LogicalQueryPointer query, const SlotSet& slots,
     // In a text column, COALESCE(3, 0.5) gives '3', not '3.0'.
     if (slot_table.GetType(slot).IsString() && output.column.type.id == TypeId::kDecimal &&
         !IsColumn(output.value) && !branch.query->is_distinct && branch.query->order.empty()) {
-      TL_ASSIGN_OR_RETURN(Expression text, MakeCall("unpadded_text", {output.value}));
+      TL_ASSIGN_OR_RETURN(Expression text, MakeCall(FunctionId::kUnpaddedText, {output.value}));
       ReplaceOutput(std::move(text), output, slot_table);
     }
     if (const DataType& merged = slot_table.GetType(slot);
@@ -98,13 +99,13 @@ StatusOr<Branch> MakeStep(LogicalQueryPointer query, const SlotSet& slots, SlotT
     const Output& output = step.query->outputs[i];
     const DataType& type = slot_table.GetType(slot);
     if (output.column.type.WithNullable(type.nullable) == type) continue;
-    TL_ASSIGN_OR_RETURN(
-        Expression value,
-        MakeCall("assign_to_column", {expression::MakeColumn(output.slot, output.column.type,
-                                                             slot_table.GetName(output.slot)),
-                                      MakeConstant(Value::Null(), type),
-                                      MakeConstant(Value::String(slot_table.GetName(slot))),
-                                      MakeConstant(Value::Int(is_strict ? 1 : 0))}));
+    TL_ASSIGN_OR_RETURN(Expression value,
+                        MakeCall(FunctionId::kAssignToColumn,
+                                 {expression::MakeColumn(output.slot, output.column.type,
+                                                         slot_table.GetName(output.slot)),
+                                  MakeConstant(Value::Null(), type),
+                                  MakeConstant(Value::String(slot_table.GetName(slot))),
+                                  MakeConstant(Value::Int(is_strict ? 1 : 0))}));
     step.computations[i] = {slot, std::move(value)};
   }
   return step;
@@ -226,8 +227,9 @@ Status SetOperationBinder::MatchOperands(const sql::SetOperation& operation, Bou
   const Slot result = slots.Add(function->type(), expression::FormatAggregate(*function));
   grouped->aggregates.push_back({result, std::move(function)});
   const auto expected = static_cast<int64_t>(is_except ? 0 : append.branches.size());
-  TL_ASSIGN_OR_RETURN(grouped->having, MakeCall("=", {slots.MakeReference(result),
-                                                      MakeConstant(Value::Int(expected))}));
+  TL_ASSIGN_OR_RETURN(grouped->having,
+                      MakeCall(FunctionId::kEqual,
+                               {slots.MakeReference(result), MakeConstant(Value::Int(expected))}));
   select_columns(columns, *grouped);
   from.group = {.sources = {MakeDerivedSource(std::move(grouped))}};
   return OkStatus();

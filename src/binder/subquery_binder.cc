@@ -13,6 +13,7 @@
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 using Kind = sql::Expression::Kind;
@@ -100,11 +101,11 @@ StatusOr<Expression> SubqueryBinder::BindQuantified(const sql::Expression& node,
   if (is_not_in || (!node.is_all && node.op == Operator::kEqual)) {
     subquery.in_operands = std::move(left);
   } else if (node.is_all) {
-    TL_ASSIGN_OR_RETURN(subquery.value, MakeCall("not", {subquery.value}));
+    TL_ASSIGN_OR_RETURN(subquery.value, MakeCall(FunctionId::kNot, {subquery.value}));
   }
   Expression any =
       AttachVolatileFields(volatile_fields, AddSubquery(std::move(subquery), DataType::Boolean()));
-  if (node.is_all) return MakeCall("not", {std::move(any)});
+  if (node.is_all) return MakeCall(FunctionId::kNot, {std::move(any)});
   return any;
 }
 

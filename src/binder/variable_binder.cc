@@ -3,13 +3,13 @@
 #include <utility>
 
 #include "binder/expression_binder.h"
-#include "expression/coercion/operand_checks.h"
-#include "expression/function.h"
+#include "expression/coercion/coercion.h"
 #include "types/conversion.h"
 
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 using Kind = sql::Expression::Kind;
@@ -39,7 +39,7 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
     // A variable that this statement assigns takes the type of the assigned value from there on.
     if (const auto assigned = assigned_variables_.find(node.name);
         assigned != assigned_variables_.end()) {
-      return MakeCall("get_user_variable",
+      return MakeCall(FunctionId::kGetUserVariable,
                       {name, MakeConstant(GetZeroValue(assigned->second), assigned->second)});
     }
     Value value = state_.context.variables->GetUserVariable(node.name);
@@ -48,7 +48,8 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
     DataType type = GetLiteralType(value);
     if (type.IsString())
       type.collation = state_.context.variables->GetUserVariableCollation(node.name);
-    return MakeCall("get_user_variable", {name, MakeConstant(std::move(value), std::move(type))});
+    return MakeCall(FunctionId::kGetUserVariable,
+                    {name, MakeConstant(std::move(value), std::move(type))});
   }
   statement_.assigns_variables = true;
   if (!assigned_variables_.contains(node.name)) {
@@ -59,14 +60,14 @@ StatusOr<Expression> VariableBinder::BindVariable(const sql::Expression& node, S
   ++statement_.volatile_call_count;
   TL_ASSIGN_OR_RETURN(Expression value, expressions_.BindExpression(*node.arguments[0], scope));
   assigned_variables_[node.name] = value->type();
-  return MakeCall("set_user_variable", {name, std::move(value)});
+  return MakeCall(FunctionId::kSetUserVariable, {name, std::move(value)});
 }
 
-void VariableBinder::FoldNullVariables(std::string_view function_name, ExpressionList& arguments) {
+void VariableBinder::FoldNullVariables(expression::FunctionId function, ExpressionList& arguments) {
   for (size_t i = 0; i < arguments.size() && folds_null_variables_; ++i) {
-    if (arguments[i]->IsCall("get_user_variable") &&
+    if (arguments[i]->IsCall(FunctionId::kGetUserVariable) &&
         arguments[i]->arguments()[1]->type().id == TypeId::kNull &&
-        expression::IsResultArgument(function_name, i, arguments.size())) {
+        expression::IsResultArgument(function, i, arguments.size())) {
       arguments[i] = MakeConstant(Value::Null());
       has_folded_variable_ = true;
     }

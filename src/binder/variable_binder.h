@@ -19,7 +19,7 @@ class VariableBinder {
       : state_(state), expressions_(*expressions) {}
 
   StatusOr<Expression> BindVariable(const sql::Expression& node, Scope& scope);
-  void FoldNullVariables(std::string_view function_name, ExpressionList& arguments);
+  void FoldNullVariables(expression::FunctionId function, ExpressionList& arguments);
 
   // Makes a variable that is NULL yield to the types of the other results of IF, COALESCE and their
   // relatives. That is valid only if the statement turns out to assign no variable.

@@ -7,12 +7,13 @@
 #include "binder/expression_binder.h"
 #include "binder/function_binder.h"
 #include "binder/quotient_digits.h"
-#include "expression/coercion/operand.h"
 #include "expression/function.h"
+#include "expression/operands/operand.h"
 
 namespace twinleaf::binder {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 using WindowKind = plan::WindowFunction::Kind;
@@ -94,7 +95,7 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
   const OrderKey& key = window.order_keys[0];
   const bool is_lower = (bound.kind == sql::FrameBound::Kind::kPreceding) != key.is_descending;
   TL_ASSIGN_OR_RETURN(result.value,
-                      MakeCall(is_lower ? "date_sub" : "date_add",
+                      MakeCall(is_lower ? FunctionId::kDateSub : FunctionId::kDateAdd,
                                {key.value, result.value, MakeConstant(Value::String(bound.unit))}));
   if (result.value->type().HasDate() != key.value->type().HasDate()) {
     return MakeUnsupportedError("a frame with an INTERVAL of days or more over a TIME");
@@ -105,12 +106,12 @@ StatusOr<plan::FrameBound> BindIntervalBound(const sql::FrameBound& bound, bool 
           ? Value::FromDateTime(is_lower ? DateTime() : DateTime{9999, 12, 31, 23, 59, 59, 999'999})
           : Value::Time(is_lower ? -kMaxTime : kMaxTime);
   TL_ASSIGN_OR_RETURN(const Expression same_key,
-                      MakeCall("date_add", {key.value, MakeConstant(Value::Int(0)),
-                                            MakeConstant(Value::String(bound.unit))}));
-  TL_ASSIGN_OR_RETURN(const Expression is_valid, MakeCall("is_not_null", {same_key}));
+                      MakeCall(FunctionId::kDateAdd, {key.value, MakeConstant(Value::Int(0)),
+                                                      MakeConstant(Value::String(bound.unit))}));
+  TL_ASSIGN_OR_RETURN(const Expression is_valid, MakeCall(FunctionId::kIsNotNull, {same_key}));
   TL_ASSIGN_OR_RETURN(const Expression fallback,
-                      MakeCall("case", {is_valid, MakeConstant(extreme)}));
-  TL_ASSIGN_OR_RETURN(result.value, MakeCall("ifnull", {result.value, fallback}));
+                      MakeCall(FunctionId::kCase, {is_valid, MakeConstant(extreme)}));
+  TL_ASSIGN_OR_RETURN(result.value, MakeCall(FunctionId::kIfnull, {result.value, fallback}));
   return result;
 }
 
@@ -189,7 +190,8 @@ StatusOr<DataType> WindowBinder::BindWindowCall(const sql::Expression& node, Sco
   function.kind = info->kind;
   ExpressionList& arguments = function.arguments;
   TL_ASSIGN_OR_RETURN(arguments, expressions_.BindList(node.arguments, scope));
-  TL_RETURN_IF_ERROR(state_.derivation.DeriveArguments(node.name, arguments));
+  TL_RETURN_IF_ERROR(
+      state_.derivation.DeriveArguments(expression::FindFunctionId(node.name), arguments));
   switch (function.kind) {
     case WindowKind::kPercentRank:
     case WindowKind::kCumulativeDistribution:
@@ -251,7 +253,8 @@ StatusOr<plan::FrameBound> WindowBinder::BindFrameBound(const sql::FrameBound& b
                                ? ConvertTo(key.value, DataType::Numeric(kMaxDecimalPrecision, 0))
                                : key.value;
   const bool is_lower = (bound.kind == sql::FrameBound::Kind::kPreceding) != key.is_descending;
-  TL_ASSIGN_OR_RETURN(result.value, MakeCall(is_lower ? "-" : "+", {value, result.value}));
+  TL_ASSIGN_OR_RETURN(result.value, MakeCall(is_lower ? FunctionId::kSubtract : FunctionId::kAdd,
+                                             {value, result.value}));
   return result;
 }
 

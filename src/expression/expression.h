@@ -94,7 +94,6 @@ class Expression {
   bool IsCall(const FunctionSet& ids) const { return ids.Contains(function_id_); }
   // Returns the canonical lower-case name of a kCall, and "" for other kinds.
   std::string_view GetFunctionName() const;
-  bool IsCall(std::string_view name) const { return GetFunctionName() == name; }
 
   // Returns whether the tree has any of the Property bits in `mask`.
   bool HasAny(unsigned mask) const { return (properties_ & mask) != 0; }

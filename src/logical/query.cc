@@ -5,6 +5,8 @@
 
 namespace twinleaf::logical {
 
+using expression::FunctionId;
+
 bool JoinGroup::HasOrderedSource() const {
   return std::ranges::any_of(sources, [](const SourcePointer& source) {
     return source->query != nullptr && !source->is_subquery && !source->query->order.empty();
@@ -63,7 +65,7 @@ StatusOr<Expression> ConvertToMergedType(const Expression& value, const DataType
   }
   TL_ASSIGN_OR_RETURN(
       const Expression checked,
-      expression::MakeCall("convertible_text",
+      expression::MakeCall(FunctionId::kConvertibleText,
                            {value, expression::MakeConstant(Value::String(""), type)}));
   return ConvertTo(checked, type);
 }

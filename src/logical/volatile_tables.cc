@@ -9,6 +9,8 @@
 namespace twinleaf::logical {
 namespace {
 
+using expression::FunctionId;
+
 using Node = expression::Expression;
 
 bool ReadsSlots(const LogicalQuery& query, const SlotSet& slots) {
@@ -22,8 +24,9 @@ bool ReadsSlots(const LogicalQuery& query, const SlotSet& slots) {
 // Returns whether MySQL merges the derived table `query` into a SELECT statement.
 bool IsMergeable(const LogicalQuery& query) {
   bool has_assignment = false;
-  VisitAllNodes(query,
-                [&](const Node& node) { has_assignment |= node.IsCall("set_user_variable"); });
+  VisitAllNodes(query, [&](const Node& node) {
+    has_assignment |= node.IsCall(FunctionId::kSetUserVariable);
+  });
   return !has_assignment && !IsMaterialized(query) && !query.from.sources.empty() &&
          query.from.sources[0]->branches.empty();
 }
@@ -56,8 +59,9 @@ bool AssignsOuterVariable(const LogicalQuery& query, const LogicalStatement& sta
   std::set<std::string_view> assigned_names;
   std::map<std::string_view, std::set<const Node*>> reads;
   VisitAllNodes(query, [&](const Node& node) {
-    const bool is_assignment = node.IsCall("set_user_variable");
-    if (!is_assignment && !node.IsCall("get_user_variable") && !node.IsCall("get_decimal_variable"))
+    const bool is_assignment = node.IsCall(FunctionId::kSetUserVariable);
+    if (!is_assignment && !node.IsCall(FunctionId::kGetUserVariable) &&
+        !node.IsCall(FunctionId::kGetDecimalVariable))
       return;
     const Node& name = *node.arguments()[0];
     if (is_assignment) {

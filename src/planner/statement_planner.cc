@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "binder/quotient_digits.h"
-#include "expression/coercion/operand.h"
+#include "expression/operands/operand.h"
 #include "planner/slot_resolver.h"
 
 namespace twinleaf::planner {
+
+using expression::FunctionId;
 
 namespace {
 
@@ -22,9 +24,9 @@ void KeepBranchDigits(LogicalQuery& query, SlotTable& slots) {
       is_volatile(query.having) || std::ranges::any_of(query.order, is_volatile, &OrderKey::value);
   for (Output& output : query.outputs) {
     const Expression& value = output.value;
-    const bool is_choice =
-        value->type().id == TypeId::kDecimal &&
-        (value->IsCall("if") || value->IsCall("case") || value->IsCall("simple_case"));
+    const bool is_choice = value->type().id == TypeId::kDecimal &&
+                           (value->IsCall(FunctionId::kIf) || value->IsCall(FunctionId::kCase) ||
+                            value->IsCall(FunctionId::kSimpleCase));
     if (!(is_choice || expression::PrintsOwnDigits(*value) ||
           expression::ChoosesUnparsedJson(*value)) ||
         (is_volatile(value) && reuses_volatile_value) ||

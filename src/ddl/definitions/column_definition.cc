@@ -7,7 +7,7 @@
 #include "binder/type_name.h"
 #include "catalog/timestamp_default.h"
 #include "ddl/names.h"
-#include "expression/coercion/call_coercion.h"
+#include "expression/coercion/coercion.h"
 #include "planner/planner.h"
 #include "sql/formatter.h"
 #include "sql/parser.h"

@@ -12,6 +12,8 @@
 namespace twinleaf::execution {
 namespace {
 
+using expression::FunctionId;
+
 // Returns the member of `node` that its rows start from, or null. A partition in which that input
 // has no rows contributes nothing to the result of a fragment.
 template <typename Node>
@@ -70,25 +72,26 @@ const expression::Expression* FindKeyValue(const expression::Expression& tested,
 bool IsImpliedByRange(const expression::Expression& condition, const plan::IndexRange& range,
                       const plan::Scan& scan) {
   const expression::ExpressionList& arguments = condition.arguments();
-  if (condition.IsCall("and")) {
+  if (condition.IsCall(FunctionId::kAnd)) {
     return std::ranges::all_of(
         arguments, [&](const auto& term) { return IsImpliedByRange(*term, range, scan); });
   }
-  return condition.IsCall("=") && (FindKeyValue(*arguments[0], range, scan) == arguments[1].get() ||
-                                   FindKeyValue(*arguments[1], range, scan) == arguments[0].get());
+  return condition.IsCall(FunctionId::kEqual) &&
+         (FindKeyValue(*arguments[0], range, scan) == arguments[1].get() ||
+          FindKeyValue(*arguments[1], range, scan) == arguments[0].get());
 }
 
 // Returns whether `conjunct` is a list of keys, with IN or OR, that every entry in the ranges of
 // `scan` satisfies.
 bool IsImpliedByRanges(const expression::Expression& conjunct, const plan::Scan& scan) {
   const expression::ExpressionList& arguments = conjunct.arguments();
-  if (conjunct.IsCall("or")) {
+  if (conjunct.IsCall(FunctionId::kOr)) {
     return std::ranges::equal(arguments, scan.ranges,
                               [&](const auto& term, const plan::IndexRange& range) {
                                 return IsImpliedByRange(*term, range, scan);
                               });
   }
-  if (!conjunct.IsCall("in")) return false;
+  if (!conjunct.IsCall(FunctionId::kIn)) return false;
   absl::flat_hash_set<const expression::Expression*> items;
   for (const plan::Expression& item : std::span(arguments).subspan(1)) {
     if (!IsEqualityOfKeys(arguments[0]->type(), item->type())) return false;

@@ -11,6 +11,8 @@
 namespace twinleaf::execution {
 namespace {
 
+using expression::FunctionId;
+
 template <typename Operation>
 plan::NodePointer MakeNode(Operation operation) {
   return std::make_shared<plan::Node>(plan::Node{std::move(operation)});
@@ -79,15 +81,15 @@ StatusOr<std::unique_ptr<const ChildLookup>> ChildLookup::Create(
     const uint32_t position = foreign_key.columns[slot];
     const auto column = expression::MakeColumn(key_size + position, child->columns[position].type);
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
-                        expression::MakeCall("=", {column, key_values.back()}));
+                        expression::MakeCall(FunctionId::kEqual, {column, key_values.back()}));
     // That comparison has the legacy weights. See ParentLink::compares_both_weights.
     if (DataType type = column->type();
         AreDifferentVersions(type.collation, key_types[slot].collation)) {
       type.collation = GetCurrentVersion(type.collation);
-      TL_ASSIGN_OR_RETURN(
-          conditions.emplace_back(),
-          expression::MakeCall("=", {expression::MakeColumn(key_size + position, type),
-                                     expression::MakeColumn(slot, type)}));
+      TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
+                          expression::MakeCall(FunctionId::kEqual,
+                                               {expression::MakeColumn(key_size + position, type),
+                                                expression::MakeColumn(slot, type)}));
     }
   }
 

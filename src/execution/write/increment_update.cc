@@ -16,6 +16,7 @@ namespace {
 
 using access::IncrementResult;
 using expression::Expression;
+using expression::FunctionId;
 
 constexpr unsigned kUnrepeatable =
     expression::kUsesSubqueries | expression::kVolatile | expression::kNeedsSession;
@@ -171,9 +172,9 @@ IncrementUpdate::Counter* IncrementUpdate::FindOrAddCounter(const Expression& ex
 
 bool IncrementUpdate::AddAssignment(const plan::Assignment& assignment) {
   const Expression& sum = *assignment.value;
-  const bool is_subtraction = sum.IsCall("-");
+  const bool is_subtraction = sum.IsCall(FunctionId::kSubtract);
   const auto is_indexed = [&](const auto& index) { return HasColumn(index, assignment.column); };
-  if ((!is_subtraction && !sum.IsCall("+")) || !IsCounterType(sum.type()) ||
+  if ((!is_subtraction && !sum.IsCall(FunctionId::kAdd)) || !IsCounterType(sum.type()) ||
       std::ranges::any_of(target_->table->indexes, is_indexed)) {
     return false;
   }
@@ -201,17 +202,18 @@ bool IncrementUpdate::AddCondition(const plan::Expression& condition, bool is_af
       stable_conditions_.push_back(term);
       continue;
     }
-    const std::string_view name = term->GetFunctionName();
-    if (name != "=" && name != "<" && name != "<=" && name != ">" && name != ">=") return false;
+    using enum FunctionId;
+    if (!term->IsCall({kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual})) return false;
     const size_t counter_index = IsConstant(*term->arguments()[0]) ? 1 : 0;
     Comparison comparison{.operand = term->arguments()[1 - counter_index],
                           .is_after_update = is_after_update};
     Counter* counter = FindOrAddCounter(*term->arguments()[counter_index]);
     if (counter == nullptr || !IsConstant(*comparison.operand)) return false;
-    const bool is_counter_greater = name.starts_with('>') == (counter_index == 0);
-    const int gap = name.ends_with('=') ? 0 : 1;
-    if (name == "=" || is_counter_greater) comparison.min_offset = gap;
-    if (name == "=" || !is_counter_greater) comparison.max_offset = -gap;
+    const bool is_counter_greater =
+        term->IsCall({kGreater, kGreaterOrEqual}) == (counter_index == 0);
+    const int gap = term->IsCall({kLess, kGreater}) ? 1 : 0;
+    if (term->IsCall(kEqual) || is_counter_greater) comparison.min_offset = gap;
+    if (term->IsCall(kEqual) || !is_counter_greater) comparison.max_offset = -gap;
     counter->comparisons.push_back(std::move(comparison));
   }
   return true;

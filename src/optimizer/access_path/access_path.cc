@@ -10,6 +10,8 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
+
 constexpr double kReferenceRowCount = 1e5;
 constexpr double kPartitionRowCount = 1e4;
 constexpr double kEqualitySelectivity = 1e-3;
@@ -214,7 +216,7 @@ struct Alternative {
 // Returns the best local index for each term of `disjunction`, if all have one and they differ.
 std::optional<Alternative> FindIndexUnion(const Source& source, const plan::Route& route,
                                           const Expression& disjunction) {
-  if (!disjunction->IsCall("or") || disjunction->arguments().size() > kMaxUnionTermCount)
+  if (!disjunction->IsCall(FunctionId::kOr) || disjunction->arguments().size() > kMaxUnionTermCount)
     return std::nullopt;
   Alternative result;
   for (const Expression& term : disjunction->arguments()) {
@@ -338,12 +340,12 @@ double EstimateSelectivity(const ExpressionList& conjuncts, const SlotSet& own_s
   double selectivity = 1;
   for (const Expression& conjunct : conjuncts) {
     if (!ReadsAny(conjunct, own_slots)) continue;
-    if (conjunct->IsCall("=")) {
+    if (conjunct->IsCall(FunctionId::kEqual)) {
       const bool is_join = !Subtract(GetSlots(conjunct), own_slots).empty();
       const ExpressionList& operands = conjunct->arguments();
       selectivity *= EstimateEqualitySelectivity(
           operands[ReadsAny(operands[0], own_slots) ? 0 : 1]->type(), is_join);
-    } else if (conjunct->IsCall("in") || conjunct->IsCall("or")) {
+    } else if (conjunct->IsCall(FunctionId::kIn) || conjunct->IsCall(FunctionId::kOr)) {
       selectivity *=
           std::min(kBoundSelectivity,
                    kEqualitySelectivity * static_cast<double>(conjunct->arguments().size()));

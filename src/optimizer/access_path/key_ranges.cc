@@ -9,6 +9,8 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
+
 // A conjunction multiplies the alternatives of its terms only up to this number.
 constexpr size_t kMaxProductSize = 4096;
 // Each range has its own copy of the excluded values.
@@ -69,8 +71,9 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
     return MakeConstant(Value::String(text),
                         DataType::Text(text.size(), pattern->type().collation));
   };
-  TL_ASSIGN_OR_RETURN(const Expression prefix,
-                      MakeCall("regexp_substr", {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
+  TL_ASSIGN_OR_RETURN(
+      const Expression prefix,
+      MakeCall(FunctionId::kRegexpSubstr, {pattern, make_string("^[0-9A-Za-z @.:/-]*")}));
   const CollationInfo& collation = GetCollationInfo(column.collation);
   // In ICU's weights, a run of U+FFFF sorts after a single 0xff.
   const uint32_t suffix_length = collation.weighting == Weighting::kIcuRoot
@@ -78,15 +81,15 @@ StatusOr<Constraint> MakePrefixBounds(const DataType& column, const Expression& 
                                      : 1;
   TL_ASSIGN_OR_RETURN(
       const Expression upper,
-      MakeCall("concat", {prefix, make_string(std::string(suffix_length, '\xff'))}));
+      MakeCall(FunctionId::kConcat, {prefix, make_string(std::string(suffix_length, '\xff'))}));
   if (!collation.pads_with_spaces) return Constraint{.lower = {{prefix}}, .upper = {{upper}}};
   if (column.length > kMaxPaddedLength || collation.weighting == Weighting::kIcuRoot)
     return Constraint{.upper = {{upper}}};
   // With PAD SPACE, a prefix sorts after its continuations with characters below the space.
   const std::string lowest_character(1, collation.weighting >= Weighting::kUca400 ? '\t' : '\0');
   TL_ASSIGN_OR_RETURN(const Expression lower,
-                      MakeCall("rpad", {prefix, MakeConstant(Value::Int(column.length)),
-                                        make_string(lowest_character)}));
+                      MakeCall(FunctionId::kRpad, {prefix, MakeConstant(Value::Int(column.length)),
+                                                   make_string(lowest_character)}));
   return Constraint{.lower = {{lower}}, .upper = {{upper}}};
 }
 
@@ -131,35 +134,35 @@ class RangeFinder {
 
  private:
   Boxes Analyze(const Expression& condition) const {
-    const std::string_view name = condition->GetFunctionName();
+    const FunctionId function = condition->function_id();
     const ExpressionList& arguments = condition->arguments();
-    if (name == "and") return AnalyzeConjunction(arguments);
-    if (name == "or") return AnalyzeDisjunction(arguments);
-    if (name == "=" || name == "<=>" || name == "<" || name == "<=" || name == ">" ||
-        name == ">=") {
-      Boxes boxes = AnalyzeComparison(name, arguments[0], arguments[1], /*is_mirrored=*/false);
+    if (function == FunctionId::kAnd) return AnalyzeConjunction(arguments);
+    if (function == FunctionId::kOr) return AnalyzeDisjunction(arguments);
+    if (condition->IsCall(expression::kRelations) && function != FunctionId::kNotEqual) {
+      Boxes boxes = AnalyzeComparison(function, arguments[0], arguments[1], /*is_mirrored=*/false);
       if (!boxes.empty()) return boxes;
-      return AnalyzeComparison(name, arguments[1], arguments[0], /*is_mirrored=*/true);
+      return AnalyzeComparison(function, arguments[1], arguments[0], /*is_mirrored=*/true);
     }
-    if (name == "<>") {
+    if (function == FunctionId::kNotEqual) {
       Boxes boxes = AnalyzeExclusion(arguments[0], std::span(arguments).last(1));
       if (!boxes.empty()) return boxes;
       return AnalyzeExclusion(arguments[1], std::span(arguments).first(1));
     }
-    if (name == "not" && arguments[0]->IsCall("in")) {
+    if (function == FunctionId::kNot && arguments[0]->IsCall(FunctionId::kIn)) {
       const std::span operands(arguments[0]->arguments());
       return AnalyzeExclusion(operands[0], operands.subspan(1));
     }
-    if (name == "is_null") {
+    if (function == FunctionId::kIsNull) {
       return MakeBoxes(
           arguments[0],
           {.equal = {{expression::MakeConstant(Value::Null()), /*matches_null=*/true}}});
     }
     // NO_BACKSLASH_ESCAPES gives an empty escape.
-    if (name == "like" && (arguments.size() == 2 || arguments[2]->constant() == Value::String("")))
+    if (function == FunctionId::kLike &&
+        (arguments.size() == 2 || arguments[2]->constant() == Value::String("")))
       return AnalyzeLike(arguments[0], arguments[1]);
-    if (name != "in" && name != "between") return {};
-    const bool is_range = name == "between";
+    if (function != FunctionId::kIn && function != FunctionId::kBetween) return {};
+    const bool is_range = function == FunctionId::kBetween;
     if (!std::all_of(arguments.begin() + 1, arguments.end(), [&](const Expression& value) {
           return IsUsable(arguments[0], value, is_range);
         })) {
@@ -207,13 +210,17 @@ class RangeFinder {
     return boxes;
   }
 
-  Boxes AnalyzeComparison(std::string_view name, const Expression& column, const Expression& value,
+  Boxes AnalyzeComparison(FunctionId function, const Expression& column, const Expression& value,
                           bool is_mirrored) const {
-    const bool is_equality = name == "=" || name == "<=>";
+    const bool is_equality =
+        function == FunctionId::kEqual || function == FunctionId::kNullSafeEqual;
     if (!IsUsable(column, value, !is_equality)) return {};
-    if (is_equality) return MakeBoxes(column, {.equal = {{value, name == "<=>"}}});
-    const plan::Bound bound{value, name.ends_with('=')};
-    if (name.starts_with('<') != is_mirrored) return MakeBoxes(column, {.upper = bound});
+    if (is_equality)
+      return MakeBoxes(column, {.equal = {{value, function == FunctionId::kNullSafeEqual}}});
+    const plan::Bound bound{
+        value, function == FunctionId::kLessOrEqual || function == FunctionId::kGreaterOrEqual};
+    const bool is_less = function == FunctionId::kLess || function == FunctionId::kLessOrEqual;
+    if (is_less != is_mirrored) return MakeBoxes(column, {.upper = bound});
     return MakeBoxes(column, {.lower = bound});
   }
 

@@ -9,6 +9,7 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeCall;
 using expression::MakeConstant;
 
@@ -67,16 +68,17 @@ StatusOr<Expression> MakeKeyCondition(const Expression& column, const plan::KeyV
   for (const bool is_second : {false, true}) {
     Expression value = key.value;
     if (column->type().id == TypeId::kTimestamp) {
-      TL_ASSIGN_OR_RETURN(
-          value, MakeCall("timestamp_operand", {value, MakeConstant(Value::Bool(is_second))}));
+      TL_ASSIGN_OR_RETURN(value, MakeCall(FunctionId::kTimestampOperand,
+                                          {value, MakeConstant(Value::Bool(is_second))}));
     } else if (is_second) {
       // A route of two distinct expressions asks all partitions if a value gives no single key.
-      TL_ASSIGN_OR_RETURN(value, MakeCall("coalesce", {value}));
+      TL_ASSIGN_OR_RETURN(value, MakeCall(FunctionId::kCoalesce, {value}));
     }
     TL_ASSIGN_OR_RETURN(terms.emplace_back(),
-                        MakeCall(key.matches_null ? "<=>" : "=", {column, value}));
+                        MakeCall(key.matches_null ? FunctionId::kNullSafeEqual : FunctionId::kEqual,
+                                 {column, value}));
   }
-  return is_first_instant ? terms[0] : MakeCall("or", std::move(terms));
+  return is_first_instant ? terms[0] : MakeCall(FunctionId::kOr, std::move(terms));
 }
 
 }  // namespace
@@ -104,7 +106,7 @@ StatusOr<ExpressionList> ExpandAmbiguousKeys(const Source& source, const Express
           MakeKeyCondition(column, *key,
                            is_time && IsInConstantUniqueKey(source, slot, conjuncts)));
       // In this form, the conjunct only filters.
-      TL_ASSIGN_OR_RETURN(result[i], MakeCall("is_true", {conjuncts[i]}));
+      TL_ASSIGN_OR_RETURN(result[i], MakeCall(FunctionId::kIsTrue, {conjuncts[i]}));
     }
   }
   return result;

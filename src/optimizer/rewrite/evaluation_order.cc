@@ -9,19 +9,22 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
+
 // Returns whether the conditions of `query` read a user variable that its select list assigns.
 bool ReadsAssignedVariable(const LogicalQuery& query) {
   std::set<std::string_view> names;
   for (const Output& output : query.outputs) {
     VisitNodes(*output.value, [&](const expression::Expression& node) {
-      if (node.IsCall("set_user_variable"))
+      if (node.IsCall(FunctionId::kSetUserVariable))
         names.insert(node.arguments()[0]->constant().GetString());
     });
   }
   bool is_read = false;
   for (const Expression& conjunct : query.from.conditions) {
     VisitNodes(*conjunct, [&](const expression::Expression& node) {
-      is_read |= (node.IsCall("get_user_variable") || node.IsCall("get_decimal_variable")) &&
+      is_read |= (node.IsCall(FunctionId::kGetUserVariable) ||
+                  node.IsCall(FunctionId::kGetDecimalVariable)) &&
                  names.contains(node.arguments()[0]->constant().GetString());
     });
   }
@@ -53,7 +56,8 @@ std::optional<OrderedAssignments> DeferAssignments(const LogicalQuery& query,
   const auto assigns = [&](const Expression& conjunct) {
     bool has_assignment = false;
     VisitNodes(*conjunct, [&](const expression::Expression& node) {
-      has_assignment |= node.IsCall("set_user_variable") || node.IsCall("set_last_insert_id") ||
+      has_assignment |= node.IsCall(FunctionId::kSetUserVariable) ||
+                        node.IsCall(FunctionId::kSetLastInsertId) ||
                         (node.kind() == ExpressionKind::kSubquery && statement.assigns_variables &&
                          statement.subqueries[node.index()].query->is_volatile);
     });

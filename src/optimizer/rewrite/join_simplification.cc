@@ -9,6 +9,7 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
 using expression::kUsesSubqueries;
 using expression::kVolatile;
 
@@ -17,13 +18,14 @@ bool RejectsNulls(const Expression& conjunct, const SlotSet& slots) {
   const auto is_null = [&](const Expression& value) {
     return IsColumn(value) && slots.contains(value->index());
   };
-  const std::string_view name = conjunct->GetFunctionName();
   const ExpressionList& arguments = conjunct->arguments();
-  if (name == "=" || name == "<>" || name == "<" || name == "<=" || name == ">" || name == ">=") {
+  if (conjunct->IsCall(expression::kRelations) && !conjunct->IsCall(FunctionId::kNullSafeEqual)) {
     return is_null(arguments[0]) || is_null(arguments[1]);
   }
-  if (name == "in" || name == "between" || name == "like") return is_null(arguments[0]);
-  return name == "not" && arguments[0]->IsCall("is_null") && is_null(arguments[0]->arguments()[0]);
+  if (conjunct->IsCall({FunctionId::kIn, FunctionId::kBetween, FunctionId::kLike}))
+    return is_null(arguments[0]);
+  return conjunct->IsCall(FunctionId::kNot) && arguments[0]->IsCall(FunctionId::kIsNull) &&
+         is_null(arguments[0]->arguments()[0]);
 }
 
 // Turns the outer joins whose unmatched rows would be filtered out into inner joins.
@@ -51,7 +53,8 @@ void PropagateConstants(ExpressionList& conjuncts, const SlotSet& own_slots) {
   std::map<Slot, Expression> constants;
   std::vector<std::pair<Expression, Expression>> equal_columns;
   for (const Expression& conjunct : conjuncts) {
-    if (!conjunct->IsCall("=") || conjunct->HasAny(kVolatile | kUsesSubqueries)) continue;
+    if (!conjunct->IsCall(FunctionId::kEqual) || conjunct->HasAny(kVolatile | kUsesSubqueries))
+      continue;
     for (size_t side = 0; side < 2; ++side) {
       const Expression& column = conjunct->arguments()[side];
       const Expression& value = conjunct->arguments()[1 - side];
@@ -72,7 +75,8 @@ void PropagateConstants(ExpressionList& conjuncts, const SlotSet& own_slots) {
         continue;
       }
       constants.emplace(column->index(), constant->second);
-      if (auto equality = expression::MakeCall("=", {column, constant->second}); equality.ok()) {
+      if (auto equality = expression::MakeCall(FunctionId::kEqual, {column, constant->second});
+          equality.ok()) {
         conjuncts.push_back(*std::move(equality));
       }
     }

@@ -8,6 +8,7 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
 using expression::kUsesSubqueries;
 using expression::kVolatile;
 
@@ -35,7 +36,7 @@ bool CanPushIntoQuery(const Expression& conjunct, const LogicalQuery& query) {
     // Strings of one group can differ, and only their own collation does not see it.
     return !(query.is_grouped || query.is_distinct || !query.windows.empty()) ||
            !output.value->type().IsString() ||
-           (conjunct->IsCall("=") &&
+           (conjunct->IsCall(FunctionId::kEqual) &&
             ((is_output(operands[0]) && CanCompareByKey(operands[0], operands[1], false)) ||
              (is_output(operands[1]) && CanCompareByKey(operands[1], operands[0], false))));
   });

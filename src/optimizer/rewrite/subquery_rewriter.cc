@@ -10,6 +10,7 @@
 namespace twinleaf::optimizer {
 namespace {
 
+using expression::FunctionId;
 using expression::kUsesSubqueries;
 using expression::kVolatile;
 using SubqueryKind = plan::Subquery::Kind;
@@ -31,7 +32,7 @@ bool IsPlainJoin(const LogicalQuery& query) {
 // Returns `inner` if `condition` is `inner = outer`, for two columns that compare as keys.
 Expression FindCorrelationKey(const Expression& condition, const SlotSet& inner_slots,
                               const SlotSet& outer_slots) {
-  if (!condition->IsCall("=")) return nullptr;
+  if (!condition->IsCall(FunctionId::kEqual)) return nullptr;
   for (size_t side = 0; side < 2; ++side) {
     const Expression& inner = condition->arguments()[side];
     const Expression& outer = condition->arguments()[1 - side];
@@ -62,10 +63,10 @@ void SubqueryRewriter::RewriteConditions(JoinGroup& group, bool has_limit) {
         TryDecorrelate(statement_.subqueries[condition->index()], max_key_count, group)) {
       continue;
     }
-    if (condition->IsCall("not") && IsSubquery(condition->arguments()[0]) &&
+    if (condition->IsCall(FunctionId::kNot) && IsSubquery(condition->arguments()[0]) &&
         row_count * kFanOutCost < kTableRowCount) {
       if (Expression exists = TryCorrelate(condition->arguments()[0])) {
-        condition = expression::MakeCall("not", {std::move(exists)}).value_or(condition);
+        condition = expression::MakeCall(FunctionId::kNot, {std::move(exists)}).value_or(condition);
       }
     }
     group.conditions.push_back(std::move(condition));

@@ -10,6 +10,8 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
+
 // Returns whether `value` reads only `columns`, and cannot fail or warn for a row that a join would
 // have dropped.
 bool IsSafeArgument(const Expression& value, const SlotSet& columns) {
@@ -17,7 +19,8 @@ bool IsSafeArgument(const Expression& value, const SlotSet& columns) {
   if (value->kind() == ExpressionKind::kConstant || value->kind() == ExpressionKind::kParameter) {
     return true;
   }
-  return (value->IsCall("+") || value->IsCall("-") || value->IsCall("*")) &&
+  return (value->IsCall(FunctionId::kAdd) || value->IsCall(FunctionId::kSubtract) ||
+          value->IsCall(FunctionId::kMultiply)) &&
          value->type().id == TypeId::kDecimal && value->type().length < kMaxDecimalPrecision &&
          std::ranges::all_of(value->arguments(), [&](const Expression& operand) {
            return operand->type().IsNumeric() && IsSafeArgument(operand, columns);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "expression/function.h"
 #include "planner/distribution/hash_keys.h"
 #include "planner/distribution/query_planner.h"
 #include "planner/distribution/stream_operations.h"
@@ -11,6 +10,7 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
 using expression::kNeedsSession;
 using expression::kUsesSubqueries;
 using expression::MakeCall;
@@ -37,8 +37,9 @@ bool IsSessionCall(const Expression& value) {
 void CollectSkippableSubqueries(const Expression& value, bool is_skippable, SlotSet* indexes) {
   if (!value->HasAny(kUsesSubqueries)) return;
   if (value->kind() == ExpressionKind::kSubquery && is_skippable) indexes->insert(value->index());
-  const bool is_conditional = expression::IsOneOf(
-      value->GetFunctionName(), {"if", "case", "simple_case", "coalesce", "ifnull", "and", "or"});
+  const bool is_conditional = value->IsCall(
+      {FunctionId::kIf, FunctionId::kCase, FunctionId::kSimpleCase, FunctionId::kCoalesce,
+       FunctionId::kIfnull, FunctionId::kAnd, FunctionId::kOr});
   for (const Expression& argument : value->arguments()) {
     CollectSkippableSubqueries(argument, is_skippable, indexes);
     is_skippable |= is_conditional;
@@ -55,9 +56,9 @@ StatusOr<Expression> MakeNullTest(const ExpressionList& values) {
   ExpressionList tests;
   for (const Expression& value : values) {
     if (!value->type().nullable) continue;
-    TL_ASSIGN_OR_RETURN(tests.emplace_back(), MakeCall("is_null", {value}));
+    TL_ASSIGN_OR_RETURN(tests.emplace_back(), MakeCall(FunctionId::kIsNull, {value}));
   }
-  if (tests.size() > 1) return MakeCall("or", std::move(tests));
+  if (tests.size() > 1) return MakeCall(FunctionId::kOr, std::move(tests));
   return tests.empty() ? nullptr : tests[0];
 }
 
@@ -78,7 +79,8 @@ StatusOr<Expression> ExpressionPlanner::TryLower(const Expression& value, Stream
   const auto has_failed = [&] { return !last_result.ok() || *last_result == nullptr; };
   const auto lower_node = [&](const Expression& node) {
     if (has_failed() || !node->HasAny(properties)) return node;
-    if (stream.is_open && node->IsCall("alias_operand")) return BindOnAggregator(node, stream);
+    if (stream.is_open && node->IsCall(FunctionId::kAliasOperand))
+      return BindOnAggregator(node, stream);
     const bool is_subquery = node->kind() == ExpressionKind::kSubquery;
     if (!is_subquery && !(stream.is_open && IsSessionCall(node))) return Expression();
     last_result =
@@ -106,9 +108,10 @@ StatusOr<Expression> ExpressionPlanner::TryLowerNode(const Expression& node, boo
   TL_ASSIGN_OR_RETURN(const Expression value, LowerForAggregator(node));
   if (!is_skippable || !CanReturnExcessRows(statement_.subqueries[node->index()]))
     return BindOnAggregator(value, stream);
-  TL_ASSIGN_OR_RETURN(const Expression first_row, MakeCall("first_row", {value}));
-  TL_ASSIGN_OR_RETURN(const Expression has_second_row, MakeCall("has_second_row", {value}));
-  return MakeCall("single_row",
+  TL_ASSIGN_OR_RETURN(const Expression first_row, MakeCall(FunctionId::kFirstRow, {value}));
+  TL_ASSIGN_OR_RETURN(const Expression has_second_row,
+                      MakeCall(FunctionId::kHasSecondRow, {value}));
+  return MakeCall(FunctionId::kSingleRow,
                   {BindOnAggregator(first_row, stream), BindOnAggregator(has_second_row, stream)});
 }
 
@@ -196,7 +199,7 @@ StatusOr<Stream> ExpressionPlanner::PlanRepeatedQuery(const LogicalQuery& query,
 }
 
 StatusOr<bool> ExpressionPlanner::TryApplyAsJoin(const Expression& conjunct, Stream& stream) {
-  const bool is_negated = conjunct->IsCall("not");
+  const bool is_negated = conjunct->IsCall(FunctionId::kNot);
   const Expression& node = is_negated ? conjunct->arguments()[0] : conjunct;
   if (node->kind() != ExpressionKind::kSubquery || statement_.volatile_call_count != 0 ||
       !ReadsAny(node, stream.produced_slots)) {
@@ -305,9 +308,10 @@ StatusOr<Expression> ExpressionPlanner::BuildSubquery(const Expression& node,
   if (operand_is_null) {
     TL_ASSIGN_OR_RETURN(const Expression test, TryLower(operand_is_null, stream));
     if (test == nullptr) return nullptr;
-    TL_ASSIGN_OR_RETURN(fallback, MakeCall("case", {test, compare_with_nulls(root), fallback}));
+    TL_ASSIGN_OR_RETURN(fallback,
+                        MakeCall(FunctionId::kCase, {test, compare_with_nulls(root), fallback}));
   }
-  return MakeCall("or", {has_match, fallback});
+  return MakeCall(FunctionId::kOr, {has_match, fallback});
 }
 
 }  // namespace twinleaf::planner

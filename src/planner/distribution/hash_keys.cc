@@ -3,6 +3,7 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
 using expression::kVolatile;
 
 }  // namespace
@@ -11,7 +12,7 @@ std::vector<plan::HashKey> FindHashKeys(const ExpressionList& links, const SlotS
                                         const SlotSet& probe_slots) {
   std::vector<plan::HashKey> keys;
   for (const Expression& link : links) {
-    if (!link->IsCall("=") || link->HasAny(kVolatile)) continue;
+    if (!link->IsCall(FunctionId::kEqual) || link->HasAny(kVolatile)) continue;
     Expression build = link->arguments()[0];
     Expression probe = link->arguments()[1];
     if (ReadsAny(probe, build_slots)) std::swap(build, probe);

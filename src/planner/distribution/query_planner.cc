@@ -13,6 +13,7 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
 using expression::MakeConstant;
 
 // Each MIN or MAX that is read from an end of an index takes a call.
@@ -94,8 +95,10 @@ StatusOr<Stream> QueryPlanner::PlanExtremum(const LogicalQuery& query, const Joi
   const Expression column =
       expression::MakeColumn(order.slot, statement_.slots.GetType(order.slot).WithNullable(true),
                              statement_.slots.GetName(order.slot));
-  TL_ASSIGN_OR_RETURN(const Expression is_null, expression::MakeCall("is_null", {column}));
-  TL_ASSIGN_OR_RETURN(const Expression has_value, expression::MakeCall("not", {is_null}));
+  TL_ASSIGN_OR_RETURN(const Expression is_null,
+                      expression::MakeCall(FunctionId::kIsNull, {column}));
+  TL_ASSIGN_OR_RETURN(const Expression has_value,
+                      expression::MakeCall(FunctionId::kNot, {is_null}));
   const plan::RowLimit limit{MakeConstant(Value::Int(1))};
   const optimizer::OrderRequest first_row{{order}, /*has_limit=*/true};
   // Otherwise each partition would lock its own extreme.

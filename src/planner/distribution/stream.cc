@@ -7,6 +7,8 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
+
 // Up to this cost a fragment runs on a leaf's event loop.
 constexpr double kMaxShortCost = 5e4;
 
@@ -64,7 +66,7 @@ bool Stream::IsColocatedWith(const Stream& other) const {
 
 void Stream::AddEqualities(const ExpressionList& conjuncts) {
   for (const Expression& conjunct : conjuncts) {
-    if (!conjunct->IsCall("=") ||
+    if (!conjunct->IsCall(FunctionId::kEqual) ||
         conjunct->HasAny(expression::kVolatile | expression::kUsesSubqueries |
                          expression::kNeedsSession)) {
       continue;

@@ -11,6 +11,7 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
 using expression::kUsesSubqueries;
 using expression::kVolatile;
 
@@ -122,7 +123,8 @@ StatusOr<ExpressionList> TablePlanner::PinSlots(const SlotSet& slots, bool is_nu
     const Slot copy = statement_.slots.Add(column->type(), "found " + column->label());
     copies->computations.push_back({copy, column});
     TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
-                        expression::MakeCall(column->type().nullable ? "<=>" : "=",
+                        expression::MakeCall(column->type().nullable ? FunctionId::kNullSafeEqual
+                                                                     : FunctionId::kEqual,
                                              {column, statement_.slots.MakeReference(copy)}));
   }
   return conditions;

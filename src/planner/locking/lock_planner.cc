@@ -13,6 +13,8 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
+
 // The candidates beyond the limit that are read once others have taken the first ones.
 constexpr int64_t kSpareCandidateCount = 128;
 
@@ -72,9 +74,9 @@ Status PinOuterJoins(JoinGroup& group, const ExpressionList& pins) {
     for (const Expression& pin : pins) {
       if (!ReadsAny(pin, source->slots)) continue;
       TL_ASSIGN_OR_RETURN(const Expression has_no_row,
-                          expression::MakeCall("is_null", {pin->arguments()[1]}));
+                          expression::MakeCall(FunctionId::kIsNull, {pin->arguments()[1]}));
       TL_ASSIGN_OR_RETURN(source->group.conditions.emplace_back(),
-                          expression::MakeCall("or", {has_no_row, pin}));
+                          expression::MakeCall(FunctionId::kOr, {has_no_row, pin}));
     }
   }
   return OkStatus();
@@ -308,7 +310,8 @@ StatusOr<plan::Join> LockPlanner::PlanLockedCopyFilter(const Source& table, bool
     TL_ASSIGN_OR_RETURN(
         conditions.emplace_back(),
         expression::MakeCall(
-            "=", {statement_.slots.MakeReference(copy.first_slot + column.position), key_part}));
+            FunctionId::kEqual,
+            {statement_.slots.MakeReference(copy.first_slot + column.position), key_part}));
   }
   // Each partition that skips the row returns one.
   TL_ASSIGN_OR_RETURN(Stream skipping, tables_.PlanTable(copy, conditions, {}));
@@ -318,8 +321,9 @@ StatusOr<plan::Join> LockPlanner::PlanLockedCopyFilter(const Source& table, bool
   skipping.route = {plan::Route::Kind::kAll};
   skipping.Close();
   plan::Join join{.kind = plan::Join::Kind::kAnti, .right = std::move(skipping.node)};
-  TL_ASSIGN_OR_RETURN(const Expression is_unmatched, expression::MakeCall("is_null", {key_part}));
-  TL_ASSIGN_OR_RETURN(join.condition, expression::MakeCall("not", {is_unmatched}));
+  TL_ASSIGN_OR_RETURN(const Expression is_unmatched,
+                      expression::MakeCall(FunctionId::kIsNull, {key_part}));
+  TL_ASSIGN_OR_RETURN(join.condition, expression::MakeCall(FunctionId::kNot, {is_unmatched}));
   return join;
 }
 
@@ -343,10 +347,11 @@ StatusOr<Stream> LockPlanner::LockFormerKeys(const Source& table, Stream rows) {
   ExpressionList conditions;
   for (const uint32_t position : positions) {
     const Expression column = statement_.slots.MakeReference(former.first_slot + position);
-    TL_ASSIGN_OR_RETURN(conditions.emplace_back(),
-                        expression::MakeCall(
-                            column->type().nullable ? "<=>" : "=",
-                            {column, statement_.slots.MakeReference(table.first_slot + position)}));
+    TL_ASSIGN_OR_RETURN(
+        conditions.emplace_back(),
+        expression::MakeCall(
+            column->type().nullable ? FunctionId::kNullSafeEqual : FunctionId::kEqual,
+            {column, statement_.slots.MakeReference(table.first_slot + position)}));
   }
   TL_ASSIGN_OR_RETURN(Stream lookup, tables_.PlanTable(former, conditions, {}));
   lookup.Close();

@@ -11,6 +11,8 @@
 namespace twinleaf::planner {
 namespace {
 
+using expression::FunctionId;
+
 using TargetRead = plan::Insert::TargetRead;
 
 bool IsDefault(const sql::Expression& node) {
@@ -108,9 +110,10 @@ bool IsAssignedToLatin1(std::string_view variable_name, const sql::LoadDataState
 // Returns `value` as `column` stores it, or null if that is nested too deeply.
 Expression MakeStoredValue(const Expression& value, const catalog::Column& column) {
   using expression::MakeConstant;
-  return expression::MakeCall("assign_to_column", {value, MakeConstant(Value::Null(), column.type),
-                                                   MakeConstant(Value::String(column.name)),
-                                                   MakeConstant(Value::Int(0))})
+  return expression::MakeCall(
+             FunctionId::kAssignToColumn,
+             {value, MakeConstant(Value::Null(), column.type),
+              MakeConstant(Value::String(column.name)), MakeConstant(Value::Int(0))})
       .value_or(nullptr);
 }
 
@@ -352,11 +355,11 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
     values[target.columns[i]] = expression::MakeColumn(output.slot, output.column.type,
                                                        logical_.slots.GetName(output.slot));
     // HAVING makes the assignments run before the sort, so each row repeats them for the upsert.
-    if (output.value->IsCall("set_user_variable") && query->having && !query->order.empty() &&
-        !statement.on_duplicate_key_update.empty()) {
+    if (output.value->IsCall(FunctionId::kSetUserVariable) && query->having &&
+        !query->order.empty() && !statement.on_duplicate_key_update.empty()) {
       Expression& value = values[target.columns[i]];
-      TL_ASSIGN_OR_RETURN(
-          value, expression::MakeCall("set_user_variable", {output.value->arguments()[0], value}));
+      TL_ASSIGN_OR_RETURN(value, expression::MakeCall(FunctionId::kSetUserVariable,
+                                                      {output.value->arguments()[0], value}));
     }
   }
   TL_RETURN_IF_ERROR(CompleteRow(target, values));

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/errors.h"
-#include "expression/coercion/call_coercion.h"
+#include "expression/coercion/coercion.h"
 #include "optimizer/access_path/access_path.h"
 #include "optimizer/join_order/row_estimates.h"
 #include "optimizer/rewrite/join_simplification.h"
@@ -12,6 +12,8 @@
 
 namespace twinleaf::planner {
 namespace {
+
+using expression::FunctionId;
 
 // Returns the stored table that `column` belongs to.
 StatusOr<Source*> GetTargetSource(const binder::ScopeColumn& column,
@@ -81,7 +83,7 @@ ExpressionList DeriveOwnConditions(const Source& source, const JoinGroup& from) 
   ExpressionList conditions;
   for (const Expression& condition : from.conditions) {
     const ExpressionList& operands = condition->arguments();
-    if (!condition->IsCall("=") || !std::ranges::all_of(operands, IsColumn)) {
+    if (!condition->IsCall(FunctionId::kEqual) || !std::ranges::all_of(operands, IsColumn)) {
       conditions.push_back(condition);
       continue;
     }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "expression/function.h"
 #include "optimizer/access_path/access_path.h"
 #include "optimizer/access_path/input_requirements.h"
 #include "optimizer/access_path/key_ranges.h"
@@ -12,6 +11,8 @@
 
 namespace twinleaf::planner {
 namespace {
+
+using expression::FunctionId;
 
 // Visits the groups in `source`, at any depth, but not those of subqueries.
 void VisitGroups(const Source& source, absl::FunctionRef<void(const JoinGroup&)> visit) {
@@ -66,11 +67,15 @@ bool IsAtEndOfRange(const Source& table, uint32_t index, const ExpressionList& c
   const auto is_range = [&](const Expression& conjunct) {
     if (!ReadsAny(conjunct, table.slots)) return true;
     const bool is_negated_bound =
-        conjunct->IsCall("not") && expression::IsOneOf(conjunct->arguments()[0]->GetFunctionName(),
-                                                       {"<", "<=", ">", ">=", "is_null"});
+        conjunct->IsCall(FunctionId::kNot) &&
+        conjunct->arguments()[0]->IsCall({FunctionId::kLess, FunctionId::kLessOrEqual,
+                                          FunctionId::kGreater, FunctionId::kGreaterOrEqual,
+                                          FunctionId::kIsNull});
     const Expression& condition = is_negated_bound ? conjunct->arguments()[0] : conjunct;
-    return expression::IsOneOf(condition->GetFunctionName(),
-                               {"=", "<=>", "<", "<=", ">", ">=", "between", "is_null"}) &&
+    return condition->IsCall({FunctionId::kEqual, FunctionId::kNullSafeEqual, FunctionId::kLess,
+                              FunctionId::kLessOrEqual, FunctionId::kGreater,
+                              FunctionId::kGreaterOrEqual, FunctionId::kBetween,
+                              FunctionId::kIsNull}) &&
            std::any_of(key.begin(), last + 1, [&](Slot slot) {
              return !optimizer::FindKeyRanges({slot}, {condition}, table.slots, 0).empty();
            });
