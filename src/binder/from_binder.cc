@@ -27,6 +27,7 @@ Status ApplyIndexHints(const std::vector<sql::IndexHint>& hints, Source& source)
   for (const sql::IndexHint& hint : hints) {
     const bool is_ignore = hint.kind == sql::IndexHint::Kind::kIgnore;
     has_list |= !is_ignore;
+    source.has_forced_index |= hint.kind == sql::IndexHint::Kind::kForce;
     for (const std::string& name : hint.indexes) {
       const catalog::Index* index = table.FindIndex(name);
       if (index == nullptr) {
@@ -249,7 +250,10 @@ StatusOr<BoundFrom> FromBinder::BindView(const catalog::View& view, const std::s
   TL_RETURN_IF_ERROR(query.status());
   TL_ASSIGN_OR_RETURN(BoundFrom from, BindDerived(*query, alias, view.column_names,
                                                   CanMerge(**query, is_nullable)));
-  for (const SourcePointer& source : from.group.sources) source->is_merged = false;
+  for (const SourcePointer& source : from.group.sources) {
+    source->is_merged = false;
+    source->is_view = true;
+  }
   for (ScopeColumn& column : from.columns.qualified) column.database = view.database;
   for (ScopeColumn& column : from.columns.unqualified) column.database = view.database;
   from.aliases[0].database = view.database;

@@ -60,6 +60,7 @@ struct Source {
   std::optional<Slot> key_slot;
   Expression last_key;
   std::vector<uint32_t> usable_indexes;
+  bool has_forced_index = false;  // FORCE INDEX has chosen `usable_indexes`.
   LogicalQueryPointer query;
   JoinGroup group;
   std::vector<Branch> branches;
@@ -68,7 +69,8 @@ struct Source {
   bool is_distinct = false;
   bool is_read_once = false;  // The aggregator keeps the rows of the table from their first use.
   bool is_merged = false;     // It comes from the FROM clause of a derived or common table.
-  bool is_subquery = false;   // It stands for IN (query), which a locking clause does not cover.
+  bool is_view = false;
+  bool is_subquery = false;  // It stands for IN (query), which a locking clause does not cover.
 };
 
 struct OrderKey {
@@ -113,6 +115,7 @@ struct LogicalQuery {
   std::optional<plan::RowLimit> counting_limit;  // Replaces `limit`. It has `reads_all_rows`.
   // It calls a function like RAND() or assigns a variable, so as a derived table it runs once.
   bool is_volatile = false;
+  bool runs_for_each_lookup = false;  // The exception to that; see MarkVolatileTables().
   // What the subqueries after grouping read from this query. A column of a merged derived table can
   // be computed.
   ExpressionList subquery_inputs = {};

@@ -45,10 +45,12 @@ void MarkVolatileTables(LogicalSubquery& subquery, const LogicalStatement& state
     }
   };
   const auto should_enter = [&](Source& source) {
-    source.is_read_once |= source.query != nullptr && source.query->is_volatile &&
-                           !source.alias.empty() &&
-                           !(statement.is_select && IsMergeable(*source.query)) &&
-                           !ReadsSlots(*source.query, subquery.outer_slots);
+    if (source.query != nullptr && source.query->is_volatile && !source.alias.empty() &&
+        !source.is_read_once && !ReadsSlots(*source.query, subquery.outer_slots)) {
+      const bool is_merged = (statement.is_select || source.is_view) && IsMergeable(*source.query);
+      source.is_read_once = !is_merged;
+      source.query->runs_for_each_lookup |= is_merged && !subquery.outer_slots.empty();
+    }
     return !source.is_read_once;
   };
   VisitQueryNodes(*subquery.query, visit, should_enter);

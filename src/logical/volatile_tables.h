@@ -8,7 +8,8 @@
 namespace twinleaf::logical {
 
 // Sets Source::is_read_once for the uncorrelated volatile derived tables of `subquery`, and
-// `subquery.is_deterministic` if nothing else in it varies.
+// `subquery.is_deterministic` if nothing else in it varies. MySQL instead merges a simple view, and
+// in a SELECT a simple derived table, so a correlated subquery computes those for each lookup.
 void MarkVolatileTables(LogicalSubquery& subquery, const LogicalStatement& statement);
 
 // Returns whether the derived table `query` assigns a user variable that is read outside it.

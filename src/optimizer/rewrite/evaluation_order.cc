@@ -31,15 +31,18 @@ bool ReadsAssignedVariable(const LogicalQuery& query) {
   return is_read;
 }
 
-// MySQL may sort instead of reading another index, and then filters all rows first.
-bool HasPrimaryKeyOrder(const LogicalQuery& query) {
+// Returns whether the primary key or a forced index has the order of `query`. MySQL may sort
+// instead of reading any other index, and then filters all rows first.
+bool HasCertainIndexOrder(const LogicalQuery& query) {
   return std::ranges::any_of(query.from.sources, [&](const SourcePointer& source) {
     if (source->kind != Source::Kind::kTable) return false;
     Source table = *source;
-    table.usable_indexes = {0};
+    if (!table.has_forced_index) table.usable_indexes = {0};
+    OrderRequest order = GetOrderRequest(query);
+    order.has_limit |= table.has_forced_index;  // Otherwise a sort would be cheaper.
     return ChooseAccessPath(
                table, query.from.sources.size() == 1 ? query.from.conditions : ExpressionList(),
-               GetOrderRequest(query))
+               order)
         .is_ordered;
   });
 }
@@ -64,7 +67,7 @@ std::optional<OrderedAssignments> DeferAssignments(const LogicalQuery& query,
     return has_assignment;
   };
   const bool has_assigning_condition = std::ranges::any_of(query.from.conditions, assigns);
-  if (!has_assigning_condition && !(HasPrimaryKeyOrder(query) && ReadsAssignedVariable(query)))
+  if (!has_assigning_condition && !(HasCertainIndexOrder(query) && ReadsAssignedVariable(query)))
     return std::nullopt;
   // Without its limit, such a scan would lock the rows of all other workers.
   if (std::ranges::any_of(query.from.sources, [](const SourcePointer& source) {
@@ -94,22 +97,28 @@ std::optional<OrderedAssignments> DeferAssignments(const LogicalQuery& query,
   return OrderedAssignments{std::move(sorted), std::move(deferred)};
 }
 
-bool SortsBeforeWindows(const LogicalQuery& query) {
-  if (query.is_grouped || query.is_distinct || query.from.sources.empty() ||
-      (query.from.sources.size() > 1 && query.from.HasOrderedSource())) {
-    return false;
-  }
+std::vector<OrderKey> GetWindowInputOrder(const LogicalQuery& query) {
   bool depends_on_order = false;
   for (const LogicalWindow& window : query.windows) {
-    if (!window.partition_keys.empty() || !window.order_keys.empty()) return false;
+    if (!window.partition_keys.empty() || !window.order_keys.empty()) return {};
     for (const plan::WindowFunction& function : window.functions) {
       depends_on_order |= function.aggregate == nullptr || !function.is_range_frame;
     }
   }
-  return depends_on_order && std::ranges::none_of(query.order, [&](const OrderKey& key) {
-           return key.value->HasAny(expression::kVolatile) ||
-                  !Subtract(GetSlots(key.value), query.from.sources[0]->slots).empty();
-         });
+  if (!depends_on_order || query.from.sources.empty() || query.rollup) return {};
+  // Such a query keeps the order of its derived table.
+  if (query.from.HasOrderedSource() &&
+      (query.is_grouped || query.is_distinct || query.from.sources.size() > 1))
+    return {};
+  std::vector<OrderKey> keys = query.is_grouped ? std::vector<OrderKey>() : query.order;
+  for (const Expression& key : query.group_keys) keys.push_back({key});
+  const SlotSet input_slots = query.from.GetSlots();
+  const auto is_known_before_windows = [&](const OrderKey& key) {
+    return !key.value->HasAny(expression::kVolatile) &&
+           Subtract(GetSlots(key.value), input_slots).empty();
+  };
+  if (!std::ranges::all_of(keys, is_known_before_windows)) keys.clear();
+  return keys;
 }
 
 }  // namespace twinleaf::optimizer

@@ -19,8 +19,10 @@ struct OrderedAssignments {
 std::optional<OrderedAssignments> DeferAssignments(const LogicalQuery& query,
                                                    const LogicalStatement& statement);
 
-// As in MySQL, windows without keys get their rows in the query's order, if that matters to them.
-bool SortsBeforeWindows(const LogicalQuery& query);
+// Returns the order in which the windows of `query` get their rows, if none has keys and the order
+// matters to one: that of GROUP BY, or without grouping that of ORDER BY. MySQL has this order if
+// it reads an index for the clause. Otherwise returns no keys.
+std::vector<OrderKey> GetWindowInputOrder(const LogicalQuery& query);
 
 }  // namespace twinleaf::optimizer
 

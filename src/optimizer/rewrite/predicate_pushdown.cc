@@ -16,8 +16,9 @@ using expression::kVolatile;
 constexpr size_t kMaxCopiedNodeCount = 100'000;
 
 bool CanPushIntoQuery(const Expression& conjunct, const LogicalQuery& query) {
-  if (query.limit || query.is_volatile || (query.is_grouped && query.group_keys.empty()) ||
-      query.rollup || conjunct->HasAny(kUsesSubqueries | kVolatile)) {
+  if (query.limit || (query.is_volatile && !query.runs_for_each_lookup) ||
+      (query.is_grouped && query.group_keys.empty()) || query.rollup ||
+      conjunct->HasAny(kUsesSubqueries | kVolatile)) {
     return false;
   }
   const SlotSet slots = GetSlots(conjunct);

@@ -42,8 +42,8 @@ ExpressionList MakeGroupKeys(ExpressionList values) {
 Status ClausePlanner::ApplyClauses(const LogicalQuery& query) {
   if (query.is_grouped) TL_RETURN_IF_ERROR(ApplyGrouping(query));
   if (query.having != nullptr) TL_RETURN_IF_ERROR(ApplyHaving(query));
-  if (optimizer::SortsBeforeWindows(query)) {
-    TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(query.order));
+  if (const auto order = optimizer::GetWindowInputOrder(query); !order.empty()) {
+    TL_ASSIGN_OR_RETURN(const auto keys, ComputeSortKeys(order));
     ApplyOrderAndLimit(keys, std::nullopt, stream_);
   }
   for (const LogicalWindow& window : query.windows) TL_RETURN_IF_ERROR(ApplyWindow(window));

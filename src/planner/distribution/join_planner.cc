@@ -77,9 +77,11 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
   const double row_count = left.row_count * step.match_count;
   double cost = left.cost + right.cost;
   bool is_hashed = true;
-  if (!links.empty() &&
-      (step.source.kind == Source::Kind::kTable ||
-       (lookup_depth_ < kMaxLookupDepth && statement_.volatile_call_count == 0))) {
+  const bool needs_lookups =
+      step.source.query != nullptr && step.source.query->runs_for_each_lookup;
+  if (needs_lookups || (!links.empty() && (step.source.kind == Source::Kind::kTable ||
+                                           (lookup_depth_ < kMaxLookupDepth &&
+                                            statement_.volatile_call_count == 0)))) {
     ++lookup_depth_;
     TL_ASSIGN_OR_RETURN(Stream lookup, sources_.PlanSource(step.source, step.conjuncts, {}));
     --lookup_depth_;
@@ -93,7 +95,7 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
     const bool has_few_lookups = left.row_count <= kMaxFanOutLookupCount &&
                                  left.row_count < right.row_count &&
                                  lookup_cost <= optimizer::kFanOutCost + optimizer::kMaxLookupCost;
-    if (has_few_lookups || left.row_count * lookup_cost <= right.cost ||
+    if (needs_lookups || has_few_lookups || left.row_count * lookup_cost <= right.cost ||
         (lookup_cost <= optimizer::kMaxLookupCost && lookup_cost <= right.cost)) {
       cost = left.cost + left.row_count * lookup.cost;
       right = std::move(lookup);
@@ -108,7 +110,8 @@ StatusOr<Stream> JoinPlanner::JoinSource(Stream left, const JoinStep& step) {
   TL_ASSIGN_OR_RETURN(std::optional<Stream> joined,
                       JoinInPartition(left, right, links, is_outer, is_hashed));
   if (!joined) {
-    const bool is_batched = !is_hashed && right.is_open;
+    // A batch looks up equal keys once.
+    const bool is_batched = !is_hashed && right.is_open && !needs_lookups;
     if (step.has_limit) ApplyPagination(statement_.slots, left);
     left.Close();
     right.Close();

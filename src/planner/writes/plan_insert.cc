@@ -368,9 +368,10 @@ Status StatementPlanner::PlanInsertQuery(const sql::InsertStatement& statement,
   if (!statement.on_duplicate_key_update.empty()) {
     TL_RETURN_IF_ERROR(BindUpsert(statement, target, query.get(), *insert));
   }
-  // Otherwise a parent may exist already, and an earlier write of it could fail.
+  // Otherwise a parent may exist already, and an earlier write of it could fail or displace
+  // the first of two duplicates.
   insert->writes_parents_first =
-      needs_order && insert->on_duplicate == plan::Insert::OnDuplicate::kFail;
+      needs_order && !insert->is_ignore && insert->on_duplicate == plan::Insert::OnDuplicate::kFail;
   return FinishInsert({.sources = {MakeDerivedSource(query)}}, values, *insert);
 }
 

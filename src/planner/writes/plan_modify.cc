@@ -170,11 +170,66 @@ bool IsUpdatedDuringJoin(const Source& source, const JoinGroup& from) {
   return FindFirstSource(from) == &source && CountSources(from, *source.table) == 1;
 }
 
-// The tables after that first table in FROM read its new row. A wrong guess of that table would
-// lose the amount of a transfer, so this applies only if a constant key selects its row, and its
+// Returns whether `conditions` fix a unique key of `source` without the other tables of `from`.
+bool HasConstantKey(const Source& source, const ExpressionList& conditions, const JoinGroup& from) {
+  const ExpressionList own_conditions =
+      optimizer::FindUsableConjuncts(conditions, Subtract(from.GetSlots(), source.slots));
+  return std::ranges::any_of(source.table->indexes, [&](const catalog::Index& index) {
+    return optimizer::IsUniqueKeyFixed(index, source, own_conditions);
+  });
+}
+
+// Returns whether no join condition of `group` reads `assigned_slots` of the table `first`, and no
+// other table of `group` is known to have at most one row, which MySQL would read before `first`.
+bool AllowsImmediateUpdate(const JoinGroup& group, const Source& first,
+                           const SlotSet& assigned_slots, const JoinGroup& from) {
+  const auto is_harmless = [&](const Expression& condition) {
+    return !condition->HasAny(expression::kUsesSubqueries) &&
+           (!ReadsAny(condition, assigned_slots) ||
+            (&group == &from && Subtract(GetSlots(condition), first.slots).empty()));
+  };
+  const auto is_read_later = [&](const SourcePointer& source) {
+    if (source->kind == Source::Kind::kOuterJoin)
+      return AllowsImmediateUpdate(source->group, first, assigned_slots, from);
+    if (source->kind == Source::Kind::kTable)
+      return source.get() == &first || !HasConstantKey(*source, group.conditions, from);
+    return source->query != nullptr && !source->query->group_keys.empty() && !source->query->limit;
+  };
+  return std::ranges::all_of(group.conditions, is_harmless) &&
+         std::ranges::all_of(group.sources, is_read_later);
+}
+
+// Returns whether outer or straight joins make MySQL start with `source` and update each row at
+// once, whichever index it chooses. It defers the update after a range scan, or if the row can move
+// in the scanned index.
+bool IsFirstInEveryPlan(const Source& source, const SlotSet& assigned_slots, JoinGroup from) {
+  optimizer::SimplifyJoins(from);
+  const auto can_be_first = [&](const SourcePointer& other) {
+    return other.get() != &source && other->kind != Source::Kind::kOuterJoin &&
+           other->earlier_slots.empty();
+  };
+  if (std::ranges::any_of(from.sources, can_be_first) ||
+      !AllowsImmediateUpdate(from, source, assigned_slots, from))
+    return false;
+  const ExpressionList conditions = DeriveOwnConditions(source, from);
+  const auto is_assigned = [&](uint32_t index) {
+    return std::ranges::any_of(source.table->indexes[index].columns,
+                               [&](const catalog::IndexColumn& part) {
+                                 return assigned_slots.contains(source.first_slot + part.position);
+                               });
+  };
+  return !is_assigned(0) && std::ranges::all_of(source.usable_indexes, [&](uint32_t index) {
+    const auto ranges = optimizer::FindIndexRanges(source, index, conditions);
+    return ranges.empty() || (ranges.size() == 1 && !ranges[0].lower && !ranges[0].upper &&
+                              ranges[0].excluded.empty() && !is_assigned(index));
+  });
+}
+
+// The tables after that first table read its new row. A wrong guess of that table would lose the
+// amount of a transfer, so this applies only if every plan of MySQL starts with it, and its
 // assignments precede their readers. Its target then moves to the front. `sources` has an element
 // for each of `targets`, and `early_reads` has the slots that are read before their assignment.
-void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
+void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from, bool has_right_join,
                       const SlotSet& early_reads, std::vector<plan::WriteTarget>& targets) {
   for (size_t first = 0; first < targets.size() && targets.size() > 1; ++first) {
     const Source& source = *sources[first];
@@ -182,22 +237,18 @@ void ShareFirstTarget(std::span<Source* const> sources, const JoinGroup& from,
     for (const plan::Assignment& assignment : targets[first].assignments)
       assigned_slots.insert(targets[first].row[assignment.column]);
     const auto reads_new_row = [&](const plan::WriteTarget& target) {
-      return target.row[0] > source.first_slot &&
+      return target.row[0] != source.first_slot &&
+             (has_right_join || target.row[0] > source.first_slot) &&
              std::ranges::any_of(target.assignments, [&](const plan::Assignment& assignment) {
                return ReadsAny(assignment.value, assigned_slots);
              });
     };
-    const ExpressionList own_conditions =
-        optimizer::FindUsableConjuncts(from.conditions, Subtract(from.GetSlots(), source.slots));
-    const auto is_constant_key = [&](const catalog::Index& index) {
-      return optimizer::IsUniqueKeyFixed(index, source, own_conditions);
-    };
     if (std::ranges::none_of(targets, reads_new_row) ||
-        !Intersect(early_reads, source.slots).empty() ||
-        std::ranges::none_of(source.table->indexes, is_constant_key) ||
-        !IsUpdatedDuringJoin(source, from)) {
+        !Intersect(early_reads, source.slots).empty() || !IsUpdatedDuringJoin(source, from)) {
       continue;
     }
+    const bool is_constant_row = !has_right_join && HasConstantKey(source, from.conditions, from);
+    if (!is_constant_row && !IsFirstInEveryPlan(source, assigned_slots, from)) continue;
     for (plan::WriteTarget& target : targets) target.reads_first_target = reads_new_row(target);
     if (first != 0) std::swap(targets[0], targets[first]);
     return;
@@ -362,8 +413,9 @@ Status StatementPlanner::Plan(const sql::UpdateStatement& update) {
         (!IsUpdatedDuringJoin(*sources[i], query.from) || starts_with_derived_row());
     TL_RETURN_IF_ERROR(BindAutomaticAssignments(*sources[i], modify.targets[i]));
   }
-  if (sources.size() > 1 && !HasRightJoin(*update.tables) && !starts_with_derived_row())
-    ShareFirstTarget(sources, query.from, early_reads, modify.targets);
+  if (sources.size() > 1 && !starts_with_derived_row())
+    ShareFirstTarget(sources, query.from, HasRightJoin(*update.tables), early_reads,
+                     modify.targets);
   TL_RETURN_IF_ERROR(binder_.queries().BindOrderAndLimit(update.order_by, update.limit, scope));
   return PlanModify(query, std::move(modify));
 }
